@@ -1,0 +1,180 @@
+//! What the cluster asks of a query engine. The cluster moves opaque bytes and knows no SQL.
+//!
+//! A query runs in stages. Each row of a stage's input has a [`Token`], and rows that must meet have the same one.
+//!
+//! ```text
+//! chunks --map--> Mapped --stream(token ranges)--> bytes --(shuffle)--> reduce --> chunks
+//! ```
+//!
+//! The cluster covers every token exactly once with reduce tasks, and gives each task every chunk's rows exactly
+//! once. How it groups chunks and tokens, and the order of the streams, change with faults and must not change the
+//! answer. Every method blocks, and is called through [`crate::Cpu`].
+
+use std::any::Any;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Scratch};
+
+/// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
+pub type Token = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TokenRange {
+    pub first: Token,
+    pub last: Token,
+}
+
+impl TokenRange {
+    pub const ALL: Self = Self { first: 0, last: Token::MAX };
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum EngineError {
+    /// The SQL or the file is at fault, and was refused before anything ran.
+    #[error("{0}")]
+    Invalid(String),
+    /// The query has no answer on this input, on any box.
+    #[error("{0}")]
+    Query(String),
+    /// This box cannot do the work: its disk is full, say. Another may.
+    #[error("{0}")]
+    Local(String),
+}
+
+impl From<std::io::Error> for EngineError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Local(error.to_string())
+    }
+}
+
+pub type Result<T> = std::result::Result<T, EngineError>;
+
+/// Receives chunks or pieces of output, in order. It may block.
+pub type Sink<'a> = &'a mut (dyn FnMut(Bytes) -> Result<()> + Send);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OutputFormat {
+    #[default]
+    Csv,
+    Parquet,
+}
+
+/// All that planning depends on. Every box plans for itself, and gets the same plan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub sql: String,
+    pub tables: Vec<QueryTable>,
+    /// The value of `now()`: the time of the first submission.
+    pub now_unix_ms: i64,
+    pub format: OutputFormat,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryTable {
+    pub name: String,
+    /// Its `CREATE TABLE` statement.
+    pub definition: String,
+    /// The size of its pinned chunks.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableInfo {
+    pub name: String,
+    /// The same text for any two statements that mean the same.
+    pub definition: String,
+    /// Declared `WITH (lookup = true)`: loaded in versions, not in windows.
+    pub is_lookup: bool,
+}
+
+pub trait Engine: Send + Sync {
+    fn parse_table(&self, create_table: &str) -> Result<TableInfo>;
+
+    /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an
+    /// error, the chunks already given must be thrown away. Errors call the file `name`.
+    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
+
+    fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
+}
+
+pub type StageId = u16;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    Table(String),
+    /// The chunks that an earlier stage's tasks gave.
+    Stage(StageId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageInfo {
+    pub id: StageId,
+    /// Mapped where they are held, and shuffled by token.
+    pub inputs: Vec<Source>,
+    /// Small, and given whole to every box.
+    pub sides: Vec<Source>,
+    /// A stream over many batches is hardly longer than over one, so combining beats coding.
+    pub combines: bool,
+    /// Its tasks give pieces of the output file, not chunks. Each task gets one range, and the pieces are joined in
+    /// token order, after [`Plan::output_header`]. No step follows it.
+    pub writes_output: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Run(StageInfo),
+    /// One box calls [`Plan::finish`] with the chunks of these sources.
+    Finish(Vec<Source>),
+}
+
+pub trait Plan: Send + Sync {
+    /// The tables that the query reads.
+    fn tables(&self) -> Vec<String>;
+
+    /// What follows these stages, given the bytes that each one gave. The first call gets none.
+    fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step>;
+
+    /// `sides[i]` has the chunks of `info.sides[i]`, in the same order on every box.
+    fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>>;
+
+    /// Writes the whole output file. `inputs[i]` has the chunks of `sources[i]`, in any order.
+    fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()>;
+
+    fn output_header(&self) -> Bytes;
+
+    /// The stages and their keys, for people.
+    fn explain(&self) -> String;
+}
+
+#[derive(Clone, Debug)]
+pub struct Resources {
+    /// For whatever outlives a call.
+    pub scratch: Scratch,
+    /// What one call may allocate while it runs. Past that it spills into the scratch folder.
+    pub working_bytes_max: usize,
+}
+
+pub trait Stage: Send + Sync {
+    /// Maps some chunks of `inputs[input]`: a few megabytes at most.
+    fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>>;
+
+    /// Appends the rows of `mapped` whose tokens lie in `ranges`, which are sorted and disjoint. It appends nothing if
+    /// there are none. XOR needs the same bytes from every box that mapped the same chunks.
+    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()>;
+
+    /// Each blob holds one or more whole streams, end to end. `ranges` are the task's own; it may have no rows.
+    /// Gives up soon after `cancelled` is set.
+    fn reduce(&self, ranges: &[TokenRange], streams: Vec<Blob>, cancelled: &AtomicBool, out: Sink<'_>) -> Result<()>;
+}
+
+/// Map output, ordered by token. All but a sparse index is kept in [`Scratch`].
+pub trait Mapped: Any + Send + Sync {
+    /// Visits each token with about the bytes that it adds to a stream.
+    fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()>;
+}

@@ -1,0 +1,65 @@
+//! The inventory: which boxes exist, and which of them share a segment.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A box's number. It is never given to another box.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u16);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "n{:03}", self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub segment: SegmentId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    pub members: BTreeMap<NodeId, Member>,
+}
+
+impl Grid {
+    /// Equal segments of boxes named `n000`, `n001` and so on.
+    pub fn uniform(segments: u16, nodes_per_segment: u16) -> Self {
+        let member = |i| Member { name: NodeId(i).to_string(), segment: SegmentId(i / nodes_per_segment) };
+        Self { members: (0..segments * nodes_per_segment).map(|i| (NodeId(i), member(i))).collect() }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.keys().copied()
+    }
+
+    pub fn segment_of(&self, node: NodeId) -> Option<SegmentId> {
+        self.members.get(&node).map(|member| member.segment)
+    }
+
+    pub fn nodes_on(&self, segment: SegmentId) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter(move |(_, member)| member.segment == segment).map(|(&node, _)| node)
+    }
+
+    pub fn segments(&self) -> Vec<SegmentId> {
+        let mut segments: Vec<_> = self.members.values().map(|member| member.segment).collect();
+        segments.sort();
+        segments.dedup();
+        segments
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.members.iter().find(|(_, member)| member.name == name).map(|(&node, _)| node)
+    }
+
+    pub fn name(&self, node: NodeId) -> String {
+        self.members.get(&node).map_or_else(|| node.to_string(), |member| member.name.clone())
+    }
+}

@@ -1,0 +1,19 @@
+//! The words that all parts of xorcast share, and the seam between the cluster and the query engine.
+
+mod cpu;
+mod digest;
+pub mod engine;
+mod grid;
+mod object;
+mod outcome;
+mod scratch;
+mod window;
+pub mod wire;
+
+pub use cpu::Cpu;
+pub use digest::Digest;
+pub use grid::{Grid, Member, NodeId, SegmentId};
+pub use object::{Cell, Design, Keeper, Object, ObjectId, Placement};
+pub use outcome::{JobError, JobStats, Output, OutputPart, Shuffle, TimelineEvent};
+pub use scratch::{Blob, MemoryBudget, Reservation, Scratch};
+pub use window::Window;

@@ -1,0 +1,183 @@
+//! A box's memory budget, and bytes that stay in memory while it lasts and go to disk when it does not.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::fs::FallocateFlags;
+
+#[derive(Clone, Debug)]
+pub struct MemoryBudget {
+    limit_bytes: usize,
+    used_bytes: Arc<AtomicUsize>,
+}
+
+/// Gives its bytes back when dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    used_bytes: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl MemoryBudget {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, used_bytes: Arc::default() }
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        let fits = |used: usize| used.checked_add(bytes).filter(|&total| total <= self.limit_bytes);
+        self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, fits).ok()?;
+        Some(Reservation { used_bytes: self.used_bytes.clone(), bytes })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.used_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+    }
+}
+
+/// Makes [`Blob`]s. Its spill file has no name, so the system frees it even after a crash.
+#[derive(Clone, Debug)]
+pub struct Scratch(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    budget: MemoryBudget,
+    dir: PathBuf,
+    file: Mutex<Option<Arc<File>>>,
+    spilled_bytes: AtomicU64,
+}
+
+impl Scratch {
+    pub fn new(budget: MemoryBudget, dir: PathBuf) -> Self {
+        Self(Arc::new(Shared { budget, dir, file: Mutex::default(), spilled_bytes: AtomicU64::new(0) }))
+    }
+
+    pub fn unlimited() -> Self {
+        Self::new(MemoryBudget::new(usize::MAX), std::env::temp_dir())
+    }
+
+    /// The same budget and folder, with a spill file of its own that goes when its last blob does.
+    pub fn for_job(&self) -> Self {
+        Self::new(self.0.budget.clone(), self.0.dir.clone())
+    }
+
+    pub fn budget(&self) -> &MemoryBudget {
+        &self.0.budget
+    }
+
+    pub fn dir(&self) -> &std::path::Path {
+        &self.0.dir
+    }
+
+    pub fn spilled_bytes(&self) -> u64 {
+        self.0.spilled_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn keep(&self, bytes: impl Into<Bytes>) -> io::Result<Blob> {
+        let bytes = bytes.into();
+        if let Some(reservation) = self.0.budget.try_reserve(bytes.len()) {
+            return Ok(Blob(Arc::new(Place::Memory { bytes, _reservation: reservation })));
+        }
+        let file = self.spill_file()?;
+        let offset = self.0.spilled_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        file.write_all_at(&bytes, offset)?;
+        Ok(Blob(Arc::new(Place::Disk { file, offset, len: bytes.len() })))
+    }
+
+    fn spill_file(&self) -> io::Result<Arc<File>> {
+        let mut file = self.0.file.lock();
+        match &*file {
+            Some(file) => Ok(file.clone()),
+            None => Ok(file.insert(Arc::new(tempfile::tempfile_in(&self.0.dir)?)).clone()),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Blob(Arc<Place>);
+
+#[derive(Debug)]
+enum Place {
+    Memory { bytes: Bytes, _reservation: Reservation },
+    Disk { file: Arc<File>, offset: u64, len: usize },
+}
+
+impl Blob {
+    pub fn len(&self) -> usize {
+        match &*self.0 {
+            Place::Memory { bytes, .. } => bytes.len(),
+            Place::Disk { len, .. } => *len,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Does not copy unless the blob is on disk.
+    pub fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
+        assert!(range.start <= range.end && range.end <= self.len());
+        match &*self.0 {
+            Place::Memory { bytes, .. } => Ok(bytes.slice(range)),
+            Place::Disk { file, offset, .. } => {
+                let mut bytes = vec![0; range.len()];
+                file.read_exact_at(&mut bytes, offset + range.start as u64)?;
+                Ok(bytes.into())
+            }
+        }
+    }
+
+    pub fn read_all(&self) -> io::Result<Bytes> {
+        self.read(0..self.len())
+    }
+
+    /// The bytes, unless they are on disk.
+    pub fn in_memory(&self) -> Option<&[u8]> {
+        match &*self.0 {
+            Place::Memory { bytes, .. } => Some(bytes),
+            Place::Disk { .. } => None,
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        if let Self::Disk { file, offset, len } = self {
+            // Where holes are not supported, the space comes back when the file is closed.
+            _ = rustix::fs::fallocate(&**file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, *offset, *len as u64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blobs_past_the_budget_go_to_disk_and_read_the_same() {
+        let scratch = Scratch::new(MemoryBudget::new(10), std::env::temp_dir());
+        let blobs = [b"12345678", b"abcdefgh", b"ABCDEFGH"].map(|bytes| scratch.keep(bytes.to_vec()).unwrap());
+        assert_eq!((scratch.budget().used_bytes(), scratch.spilled_bytes()), (8, 16));
+        let [first, second, third] = blobs;
+        assert_eq!(second.read(2..4).unwrap(), "cd");
+        drop((first, second));
+        assert_eq!(third.read_all().unwrap(), "ABCDEFGH");
+        assert_eq!(scratch.budget().used_bytes(), 0);
+    }
+}

@@ -1,0 +1,35 @@
+//! The encoding of messages between boxes. The link's datagram header carries its version.
+
+use std::io::Read;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// No message inflates to more than this.
+const INFLATED_BYTES_MAX: u64 = 256 << 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(String);
+
+pub fn encode<T: Serialize>(message: &T) -> Bytes {
+    postcard::to_stdvec(message).expect("messages hold only types that postcard can write").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
+}
+
+/// For long, repetitive messages, such as lists of objects.
+pub fn encode_compressed<T: Serialize>(message: &T) -> Bytes {
+    zstd::bulk::compress(&encode(message), 1).expect("compressing in memory cannot fail").into()
+}
+
+pub fn decode_compressed<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    let mut inflated = Vec::new();
+    zstd::Decoder::with_buffer(bytes)
+        .and_then(|decoder| decoder.take(INFLATED_BYTES_MAX).read_to_end(&mut inflated))
+        .map_err(|error| Malformed(error.to_string()))?;
+    decode(&inflated)
+}
