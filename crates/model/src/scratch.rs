@@ -160,7 +160,12 @@ impl Drop for Place {
     fn drop(&mut self) {
         if let Self::Disk { file, offset, len } = self {
             // Where holes are not supported, the space comes back when the file is closed.
-            _ = rustix::fs::fallocate(&**file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, *offset, *len as u64);
+            _ = rustix::fs::fallocate(
+                &**file,
+                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+                *offset,
+                *len as u64,
+            );
         }
     }
 }
