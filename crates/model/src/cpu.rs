@@ -28,7 +28,7 @@ impl Cpu {
                 .stack_size(STACK_BYTES)
                 .thread_name(move |_| name.to_owned())
                 // On Linux niceness belongs to the thread. Failing to raise it costs only speed.
-                .start_handler(move |_| drop(rustix::process::nice(niceness)))
+                .start_handler(move |_| _ = rustix::process::nice(niceness))
                 .build()
                 .expect("threads can be started at start-up")
         };
