@@ -1,0 +1,68 @@
+//! Durable files, on a real disk or a simulated one.
+
+mod memory;
+mod real;
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use memory::{DiskImage, MemoryDisk};
+pub use real::RealDisk;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileInfo {
+    /// With its folder, as the other calls take it.
+    pub name: String,
+    pub bytes: u64,
+}
+
+/// One box's files. A name is `folder/file`, and folders appear as they are needed.
+///
+/// A missing file is `ErrorKind::NotFound`, and a full disk `ErrorKind::StorageFull`. Callers make one change to a
+/// file at a time. A change whose future is dropped may still happen.
+#[async_trait]
+pub trait Disk: Send + Sync + 'static {
+    /// Creates or replaces a file, durably. A crash leaves the old content or the new.
+    async fn put(&self, name: &str, content: Bytes) -> io::Result<()>;
+
+    /// Adds to a file, creating it if need be. A crash before `sync` may lose or garble what was added. After an
+    /// error the file may end in a part of `content`.
+    async fn append(&self, name: &str, content: Bytes) -> io::Result<()>;
+
+    /// Makes the file, and all that was appended to it, durable.
+    async fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Cuts a file to at most `bytes`, durably.
+    async fn truncate(&self, name: &str, bytes: u64) -> io::Result<()>;
+
+    /// Up to `bytes` from `offset`: fewer if the file ends first.
+    async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes>;
+
+    /// `read_at` for threads that may block.
+    fn read_at_blocking(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes>;
+
+    async fn read(&self, name: &str) -> io::Result<Bytes> {
+        self.read_at(name, 0, usize::MAX).await
+    }
+
+    /// A folder's files, sorted by name.
+    async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
+
+    /// Removing a missing file succeeds. A crash may bring the file back.
+    async fn remove(&self, name: &str) -> io::Result<()>;
+
+    async fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Since the disk was opened.
+    fn bytes_written(&self) -> u64;
+}
+
+fn folder_of(name: &str) -> io::Result<&str> {
+    let is_plain = |part: &str| !part.is_empty() && !part.starts_with('.') && !part.contains('/');
+    match name.split_once('/') {
+        Some((folder, file)) if is_plain(folder) && is_plain(file) => Ok(folder),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{name:?} is not of the form folder/file"))),
+    }
+}

@@ -1,0 +1,219 @@
+//! A directory of the file system.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::{Disk, FileInfo, folder_of};
+
+/// Bounds threads and open files. Each folder has its own share, so that packs never hold up the log.
+const OPERATIONS_PER_FOLDER_MAX: usize = 8;
+/// Where `put` prepares files. No caller's name can begin with a dot.
+const STAGING: &str = ".staging";
+
+pub struct RealDisk {
+    files: Arc<Files>,
+    turns: Mutex<BTreeMap<String, Arc<Semaphore>>>,
+}
+
+struct Files {
+    root: PathBuf,
+    /// Folders known to be durable.
+    folders: Mutex<BTreeSet<String>>,
+    /// Files whose directory entry is known to be durable, kept only for the latest file synced in each folder.
+    entered: Mutex<BTreeMap<String, String>>,
+    staged: AtomicU64,
+    written: AtomicU64,
+    _lock: File,
+}
+
+impl RealDisk {
+    /// Creates `root` if need be. Fails if another process has it open.
+    pub fn open(root: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        let created = root.ancestors().take_while(|directory| !directory.exists()).count();
+        fs::create_dir_all(&root)?;
+        root.ancestors().skip(1).take(created).try_for_each(sync_directory)?;
+        let lock = File::create(root.join(".lock"))?;
+        lock.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => io::Error::other(format!("another process is using {}", root.display())),
+            fs::TryLockError::Error(error) => error,
+        })?;
+        unless_missing(fs::remove_dir_all(root.join(STAGING)))?;
+        fs::create_dir(root.join(STAGING))?;
+        let files = Files {
+            root,
+            folders: Mutex::default(),
+            entered: Mutex::default(),
+            staged: AtomicU64::new(0),
+            written: AtomicU64::new(0),
+            _lock: lock,
+        };
+        Ok(Self { files: Arc::new(files), turns: Mutex::default() })
+    }
+
+    async fn in_folder<T: Send + 'static>(
+        &self,
+        folder: &str,
+        work: impl FnOnce(&Files) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let new_turns = || Arc::new(Semaphore::new(OPERATIONS_PER_FOLDER_MAX));
+        let turns = self.turns.lock().entry(folder.to_owned()).or_insert_with(new_turns).clone();
+        let turn = turns.acquire_owned().await.map_err(io::Error::other)?;
+        let files = self.files.clone();
+        tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            work(&files)
+        })
+        .await?
+    }
+
+    async fn on_file<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Files, &str) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let owned = name.to_owned();
+        self.in_folder(folder_of(name)?, move |files| work(files, &owned)).await
+    }
+}
+
+impl Files {
+    fn make_folder(&self, name: &str) -> io::Result<PathBuf> {
+        let folder = folder_of(name)?;
+        let path = self.root.join(folder);
+        if !self.folders.lock().contains(folder) {
+            fs::create_dir_all(&path)?;
+            sync_directory(&self.root)?;
+            self.folders.lock().insert(folder.to_owned());
+        }
+        Ok(path)
+    }
+
+    fn write(&self, file: &mut File, content: &[u8]) -> io::Result<()> {
+        file.write_all(content)?;
+        self.written.fetch_add(content.len() as u64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn put(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let folder = self.make_folder(name)?;
+        let staged = self.root.join(STAGING).join(self.staged.fetch_add(1, Ordering::Relaxed).to_string());
+        let mut file = File::create(&staged)?;
+        self.write(&mut file, content)
+            .and_then(|()| file.sync_data())
+            .and_then(|()| fs::rename(&staged, self.root.join(name)))
+            .inspect_err(|_| drop(fs::remove_file(&staged)))?;
+        sync_directory(&folder)
+    }
+
+    /// A log that is synced again and again pays for its directory entry only once.
+    fn sync(&self, name: &str) -> io::Result<()> {
+        File::open(self.root.join(name))?.sync_data()?;
+        let folder = folder_of(name)?;
+        if self.entered.lock().get(folder).is_none_or(|latest| latest != name) {
+            sync_directory(&self.make_folder(name)?)?;
+            self.entered.lock().insert(folder.to_owned(), name.to_owned());
+        }
+        Ok(())
+    }
+
+    fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
+        let file = File::open(self.root.join(name))?;
+        let mut content = vec![0; file.metadata()?.len().saturating_sub(offset).min(bytes as u64) as usize];
+        file.read_exact_at(&mut content, offset)?;
+        Ok(content.into())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
+        let mut files = Vec::new();
+        for entry in unless_missing(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
+            let entry = entry?;
+            let name = format!("{folder}/{}", entry.file_name().to_string_lossy());
+            if let Some(metadata) = unless_missing(entry.metadata())?.filter(fs::Metadata::is_file) {
+                files.push(FileInfo { name, bytes: metadata.len() });
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+#[async_trait]
+impl Disk for RealDisk {
+    async fn put(&self, name: &str, content: Bytes) -> io::Result<()> {
+        self.on_file(name, move |files, name| files.put(name, &content)).await
+    }
+
+    async fn append(&self, name: &str, content: Bytes) -> io::Result<()> {
+        self.on_file(name, move |files, name| {
+            files.make_folder(name)?;
+            files.write(&mut OpenOptions::new().create(true).append(true).open(files.root.join(name))?, &content)
+        })
+        .await
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        self.on_file(name, Files::sync).await
+    }
+
+    async fn truncate(&self, name: &str, bytes: u64) -> io::Result<()> {
+        self.on_file(name, move |files, name| {
+            let file = OpenOptions::new().write(true).open(files.root.join(name))?;
+            file.set_len(bytes.min(file.metadata()?.len()))?;
+            files.sync(name)
+        })
+        .await
+    }
+
+    async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
+        self.on_file(name, move |files, name| files.read_at(name, offset, bytes)).await
+    }
+
+    fn read_at_blocking(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
+        folder_of(name)?;
+        self.files.read_at(name, offset, bytes)
+    }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
+        let owned = folder.to_owned();
+        self.in_folder(folder, move |files| files.list(&owned)).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.on_file(name, |files, name| {
+            files.entered.lock().retain(|_, latest| latest != name);
+            unless_missing(fs::remove_file(files.root.join(name))).map(drop)
+        })
+        .await
+    }
+
+    async fn free_bytes(&self) -> io::Result<u64> {
+        let space = self.in_folder(STAGING, |files| Ok(rustix::fs::statvfs(&files.root)?)).await?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn bytes_written(&self) -> u64 {
+        self.files.written.load(Ordering::Relaxed)
+    }
+}

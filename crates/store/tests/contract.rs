@@ -1,0 +1,82 @@
+//! Both disks keep one contract, so what holds in simulation holds on a box.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+
+use xorcast_store::{Disk, FileInfo, MemoryDisk, RealDisk};
+
+async fn keeps_the_contract(disk: &dyn Disk) {
+    assert_eq!(disk.list("log").await.unwrap(), []);
+    assert_eq!(disk.read("log/a").await.unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(disk.sync("log/a").await.unwrap_err().kind(), ErrorKind::NotFound);
+    disk.put("log/b", "old".into()).await.unwrap();
+    disk.put("log/b", "newer".into()).await.unwrap();
+    disk.append("log/a", "one".into()).await.unwrap();
+    disk.sync("log/a").await.unwrap();
+    disk.append("log/a", "two".into()).await.unwrap();
+    disk.put("logs/c", "".into()).await.unwrap();
+    let info = |name: &str, bytes| FileInfo { name: name.into(), bytes };
+    assert_eq!(disk.list("log").await.unwrap(), [info("log/a", 6), info("log/b", 5)]);
+    assert_eq!(disk.read_at("log/a", 2, 3).await.unwrap(), "etw");
+    assert_eq!(disk.read_at_blocking("log/a", 4, 100).unwrap(), "wo");
+    assert_eq!(disk.read_at("log/a", 40, 1).await.unwrap(), "");
+    disk.truncate("log/a", 4).await.unwrap();
+    disk.truncate("log/a", 400).await.unwrap();
+    disk.append("log/a", "!".into()).await.unwrap();
+    assert_eq!(disk.read("log/a").await.unwrap(), "onet!");
+    disk.remove("log/a").await.unwrap();
+    disk.remove("log/a").await.unwrap();
+    assert_eq!(disk.list("log").await.unwrap(), [info("log/b", 5)]);
+    assert_eq!(disk.bytes_written(), 15);
+    assert!(disk.free_bytes().await.unwrap() > 0);
+    for name in ["bare", "../x", "a/b/c", "a/", "/a", "a/.."] {
+        assert_eq!(disk.put(name, "x".into()).await.unwrap_err().kind(), ErrorKind::InvalidInput, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn the_real_disk_keeps_the_contract_and_has_one_user() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("new/box");
+    let disk = RealDisk::open(&root).unwrap();
+    keeps_the_contract(&disk).await;
+    assert!(RealDisk::open(&root).is_err_and(|error| error.to_string().contains("another process")));
+    drop(disk);
+    assert_eq!(RealDisk::open(&root).unwrap().read("log/b").await.unwrap(), "newer");
+}
+
+#[tokio::test]
+async fn the_memory_disk_keeps_the_contract() {
+    keeps_the_contract(&*MemoryDisk::new(0).mount()).await;
+}
+
+#[tokio::test]
+async fn a_crash_keeps_what_was_synced_and_does_anything_to_the_rest() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..100 {
+        let disk = MemoryDisk::new(seed);
+        let before = disk.mount();
+        before.append("log/a", "safe".into()).await.unwrap();
+        before.sync("log/a").await.unwrap();
+        before.append("log/a", "xy".into()).await.unwrap();
+        disk.crash();
+        assert!(before.put("log/late", "x".into()).await.is_err());
+        outcomes.insert(disk.mount().read("log/a").await.unwrap());
+    }
+    assert_eq!(Vec::from_iter(outcomes), ["safe", "safe\0\0", "safex", "safex\0", "safexy"]);
+}
+
+#[tokio::test]
+async fn the_memory_disk_fills_rots_and_goes_back_in_time() {
+    let disk = MemoryDisk::new(0);
+    disk.mount().put("log/a", "old".into()).await.unwrap();
+    let image = disk.snapshot();
+    disk.set_capacity(Some(5));
+    assert_eq!(disk.mount().put("log/b", "long".into()).await.unwrap_err().kind(), ErrorKind::StorageFull);
+    assert!(disk.corrupt("log/a", None));
+    assert_ne!(disk.mount().read("log/a").await.unwrap(), "old");
+    disk.wipe();
+    assert_eq!(disk.files(), []);
+    disk.roll_back(&image);
+    assert_eq!(disk.mount().read("log/a").await.unwrap(), "old");
+}
