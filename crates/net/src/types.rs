@@ -1,0 +1,140 @@
+//! The words of the link's interface.
+
+use std::collections::BTreeSet;
+use std::ops::{AddAssign, Index, IndexMut};
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::NodeId;
+
+/// The largest request or reply.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
+/// The largest frame of a spray. With its headers it fills an MTU of 1,500.
+pub const SPRAY_BYTES_MAX: usize = 1436;
+
+/// Names a handler: 0-15 belong to the link, 16-31 to the catalog, 32-47 to the vault, 48-63 to jobs,
+/// and the rest to the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Service(pub u8);
+
+/// What airtime is spent on. `Control` goes ahead of the others, which are bulk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Control,
+    Ingest,
+    Coded,
+    Plain,
+    Repair,
+    Output,
+}
+
+impl Class {
+    pub const ALL: [Self; 6] = [Self::Control, Self::Ingest, Self::Coded, Self::Plain, Self::Repair, Self::Output];
+
+    pub fn name(self) -> &'static str {
+        ["control", "ingest", "coded", "plain", "repair", "output"][self as usize]
+    }
+}
+
+/// Why a call has no reply. Its handler may or may not have run, but not more than once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum CallError {
+    #[error("the box shows no sign of life, has restarted, or is not in the grid")]
+    Unreachable,
+    #[error("the box has no handler for this service, or its handler failed")]
+    NotServed,
+    #[error("the request or its reply is larger than {} MiB", MESSAGE_BYTES_MAX >> 20)]
+    TooLarge,
+    #[error("this box's link is shut down")]
+    Closed,
+}
+
+/// One run of a box's process. A restart gives another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// Which boxes of the grid seem to be down. At the start none does.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Health {
+    pub down: BTreeSet<NodeId>,
+}
+
+/// Bytes on the wire by class, with Ethernet, IP and UDP framing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Airtime {
+    pub control: u64,
+    pub ingest: u64,
+    pub coded: u64,
+    pub plain: u64,
+    pub repair: u64,
+    pub output: u64,
+}
+
+impl Airtime {
+    pub fn total(&self) -> u64 {
+        Class::ALL.iter().map(|&class| self[class]).sum()
+    }
+
+    /// What was added after `earlier` was read.
+    pub fn since(mut self, earlier: &Self) -> Self {
+        for class in Class::ALL {
+            self[class] = self[class].saturating_sub(earlier[class]);
+        }
+        self
+    }
+}
+
+impl Index<Class> for Airtime {
+    type Output = u64;
+
+    fn index(&self, class: Class) -> &u64 {
+        [&self.control, &self.ingest, &self.coded, &self.plain, &self.repair, &self.output][class as usize]
+    }
+}
+
+impl IndexMut<Class> for Airtime {
+    fn index_mut(&mut self, class: Class) -> &mut u64 {
+        match class {
+            Class::Control => &mut self.control,
+            Class::Ingest => &mut self.ingest,
+            Class::Coded => &mut self.coded,
+            Class::Plain => &mut self.plain,
+            Class::Repair => &mut self.repair,
+            Class::Output => &mut self.output,
+        }
+    }
+}
+
+impl AddAssign for Airtime {
+    fn add_assign(&mut self, other: Self) {
+        for class in Class::ALL {
+            self[class] += other[class];
+        }
+    }
+}
+
+/// What one box has sent and dropped since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub sent: Airtime,
+    /// Frames for a call that is over, or sent before this box or their sender restarted.
+    pub late: u64,
+    /// Frames that had arrived before.
+    pub repeated: u64,
+    /// Frames that are cut short, malformed or of another version.
+    pub damaged: u64,
+    /// Frames that fail authentication, or come from no box of the grid.
+    pub forged: u64,
+}
+
+/// What an emulated segment has carried, by the channel's own count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentTraffic {
+    /// All airtime, framing included.
+    pub bytes: u64,
+    pub by_class: Airtime,
+    pub frames: u64,
+    /// Frames that found the queue full.
+    pub queue_drops: u64,
+}
