@@ -136,14 +136,13 @@ impl Layout {
         holders & !own_class | 1 << receiver
     }
 
-    /// The members in an order whose first few hold every batch between them. `turn` varies who is first.
-    pub fn cover_order(&self, turn: u32) -> impl Iterator<Item = u8> + Clone + use<> {
-        let count = self.holding().count_ones();
+    /// One of `holders`, chosen so that few members are chosen for all batches between them. `turn` varies which.
+    pub fn first_in_cover(&self, holders: Mask, turn: u32) -> Option<u8> {
         let first = match self.design {
-            Design::Subsets { .. } => turn % count,
+            Design::Subsets { .. } => turn % self.members,
             Design::Resolvable { r } => turn % u32::from(r) * self.class_size(),
         };
-        (0..count).map(move |i| ((first + i) % count) as u8)
+        members_of(holders & !low_bits(first)).chain(members_of(holders)).next()
     }
 
     fn class_size(&self) -> u32 {
