@@ -1,0 +1,5 @@
+//! The replicated log of tables, files, jobs and commits.
+
+mod state;
+
+pub use state::*;

@@ -1,0 +1,188 @@
+//! What a job is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::engine::{OutputFormat, Query, QueryTable};
+use xorcast_model::{JobError, JobStats, NodeId, Object, Output, SegmentId, Shuffle, Window};
+
+use super::{File, Position, RefusedFile, Stamp, Totals};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    pub id: String,
+    pub sql: String,
+    pub windows: BTreeSet<Window>,
+    /// The tables that the SQL reads.
+    pub tables: BTreeSet<String>,
+    pub format: OutputFormat,
+    pub options: JobOptions,
+    /// Accepts a result with [`Gaps`].
+    pub provisional: bool,
+    /// The files that these segments took in are not read. Only a provisional job may leave any out.
+    pub leave_out: BTreeSet<SegmentId>,
+    /// The schedule that asked for it.
+    pub schedule: Option<String>,
+    pub by: Stamp,
+}
+
+/// How an attempt runs. None of this changes the result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobOptions {
+    /// The faults that it must survive.
+    pub s: u16,
+    pub shuffle: Shuffle,
+    /// How long it may wait for boxes that are away.
+    pub deadline_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub id: String,
+    pub sql: String,
+    pub windows: BTreeSet<Window>,
+    pub format: OutputFormat,
+    pub schedule: Option<String>,
+    /// The first submission. Its time is the query's `now()`.
+    pub submitted: Stamp,
+    pub pin: Pin,
+    /// The current or last attempt, counted from 1, and its options. A new leader carries on the same attempt.
+    pub attempt: u32,
+    pub options: JobOptions,
+    pub state: JobState,
+}
+
+/// ```text
+/// Submit --> Running --Commit--> Committed
+///             ^   |--Fail------> Failed ----+
+///             |   +--Cancel----> Cancelled -+
+///             +-----------Submit------------+
+/// ```
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobState {
+    Running(Running),
+    Committed(Committed),
+    Failed(Failed),
+    Cancelled(Cancelled),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Running {
+    pub since_unix_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Committed {
+    pub output: Output,
+    /// Emptied once the job is no longer among the latest thousand to commit.
+    pub stats: JobStats,
+    pub unix_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failed {
+    pub error: JobError,
+    pub unix_ms: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cancelled {
+    pub by: Stamp,
+}
+
+/// A job's input is every file of its tables and windows that was listed before `position`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub position: Position,
+    pub tables: BTreeMap<String, Totals>,
+    /// The version of each lookup table.
+    pub versions: BTreeMap<String, Position>,
+    pub gaps: Gaps,
+}
+
+/// What is known to be missing from a job's input.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps {
+    /// Boxes that had not marked a window's end, or whose files were left out.
+    pub missing_boxes: BTreeSet<NodeId>,
+    pub refused_files: Vec<RefusedFile>,
+    pub left_out: BTreeSet<SegmentId>,
+}
+
+impl Gaps {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl fmt::Display for Gaps {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const NAMED_MAX: usize = 20;
+        let boxes = self.missing_boxes.iter().map(|node| format!("{node} has not finished delivering"));
+        let files = self.refused_files.iter().map(|it| format!("{} refused {:?} ({})", it.node, it.name, it.reason));
+        let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
+        let mut gaps = segments.chain(boxes).chain(files);
+        f.write_str(&gaps.by_ref().take(NAMED_MAX).collect::<Vec<_>>().join(", "))?;
+        match gaps.count() {
+            0 => Ok(()),
+            more => write!(f, ", and {more} more"),
+        }
+    }
+}
+
+impl Job {
+    pub fn is_provisional(&self) -> bool {
+        !self.pin.gaps.is_empty()
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, JobState::Running(_))
+    }
+
+    pub fn output(&self) -> Option<&Output> {
+        match &self.state {
+            JobState::Committed(committed) => Some(&committed.output),
+            _ => None,
+        }
+    }
+}
+
+/// A job's pinned input, with its objects where they are now. Tables and files always come in the same order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedInput {
+    pub query: Query,
+    /// For each of `query.tables`, by name.
+    pub files: BTreeMap<String, Vec<File>>,
+}
+
+impl PinnedInput {
+    pub(super) fn new(job: &Job, tables: Vec<QueryTable>, files: BTreeMap<String, Vec<File>>) -> Self {
+        let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
+        Self { query, files }
+    }
+
+    pub fn objects(&self, table: &str) -> impl Iterator<Item = &Object> {
+        self.files.get(table).into_iter().flatten().flat_map(|file| &file.objects)
+    }
+}
+
+/// Chooses jobs for a listing. The default takes all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobFilter {
+    pub schedule: Option<String>,
+    pub window: Option<Window>,
+    pub only_running: bool,
+    pub only_committed: bool,
+    pub only_final: bool,
+}
+
+impl JobFilter {
+    pub(super) fn takes(&self, job: &Job) -> bool {
+        (self.schedule.is_none() || self.schedule == job.schedule)
+            && self.window.is_none_or(|window| job.windows.contains(&window))
+            && (!self.only_running || job.is_running())
+            && (!self.only_committed || job.output().is_some())
+            && !(self.only_final && job.is_provisional())
+    }
+}

@@ -1,0 +1,103 @@
+//! Every stored object that the catalog lists: what repair looks after, and what a sweep must leave alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, Object, ObjectId, Window};
+
+use super::{Applied, JobState, Position, Refusal, State, Verdict};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Owner {
+    File { table: String, window: Window, node: NodeId, name: String },
+    Lookup { table: String, version: Position },
+    Output { job: String },
+}
+
+/// Counts the places that list each object.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ObjectIndex(BTreeMap<ObjectId, u32>);
+
+impl ObjectIndex {
+    pub fn list<'a>(&mut self, objects: impl IntoIterator<Item = &'a Object>) {
+        for object in objects {
+            *self.0.entry(object.id).or_default() += 1;
+        }
+    }
+
+    pub fn unlist<'a>(&mut self, objects: impl IntoIterator<Item = &'a Object>) {
+        for object in objects {
+            let count = self.0.get_mut(&object.id).expect("it was listed when it was added");
+            *count -= 1;
+            if *count == 0 {
+                self.0.remove(&object.id);
+            }
+        }
+    }
+}
+
+impl State {
+    /// Those of `ids` that no file or output uses.
+    pub fn unlisted(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
+        ids.iter().copied().filter(|id| !self.objects.0.contains_key(id)).collect()
+    }
+
+    /// Outputs, then each table from its newest window back. This unpacks every window, so walk a clone of the state.
+    pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
+        let outputs = self.jobs.values().flat_map(|job| {
+            let parts = job.output().into_iter().flat_map(|output| &output.parts);
+            parts.map(|part| (Owner::Output { job: job.id.clone() }, part.object.clone()))
+        });
+        let inputs = self.tables.iter().flat_map(|(table, data)| {
+            let lookups = data.versions.iter().flat_map(move |(&version, loaded)| {
+                let objects = loaded.files.iter().flat_map(|file| file.objects.clone());
+                objects.map(move |object| (Owner::Lookup { table: table.clone(), version }, object))
+            });
+            let windows = data.windows.iter().rev().flat_map(move |(&window, files)| {
+                files.files().into_owned().into_iter().flat_map(move |((node, name), listed)| {
+                    let owner = Owner::File { table: table.clone(), window, node, name };
+                    listed.file.objects.into_iter().map(move |object| (owner.clone(), object))
+                })
+            });
+            lookups.chain(windows)
+        });
+        outputs.chain(inputs)
+    }
+
+    pub(super) fn replace_object(&mut self, owner: Owner, old: Object, new: Object) -> Verdict {
+        if (old.digest, old.chunks, old.bytes) != (new.digest, new.chunks, new.bytes) {
+            return Err(Refusal::Invalid("an object can be moved, but not changed".into()));
+        }
+        let slot = self.objects_of(owner).unwrap_or_default().into_iter().find(|it| **it == old || **it == new);
+        let verdict = match slot {
+            None => Err(Refusal::ObjectMoved),
+            Some(slot) if *slot == new => Ok(Applied::Unchanged),
+            Some(slot) => {
+                slot.clone_from(&new);
+                self.objects.unlist([&old]);
+                self.objects.list([&new]);
+                Ok(Applied::Changed)
+            }
+        };
+        self.pack_idle_windows();
+        verdict
+    }
+
+    fn objects_of(&mut self, owner: Owner) -> Option<Vec<&mut Object>> {
+        Some(match owner {
+            Owner::File { table, window, node, name } => {
+                let files = self.tables.get_mut(&table)?.windows.get_mut(&window)?.open(self.position);
+                files.get_mut(&(node, name))?.file.objects.iter_mut().collect()
+            }
+            Owner::Lookup { table, version } => {
+                let files = &mut self.tables.get_mut(&table)?.versions.get_mut(&version)?.files;
+                files.iter_mut().flat_map(|file| &mut file.objects).collect()
+            }
+            Owner::Output { job } => match &mut Arc::make_mut(self.jobs.get_mut(&job)?).state {
+                JobState::Committed(done) => done.output.parts.iter_mut().map(|part| &mut part.object).collect(),
+                _ => return None,
+            },
+        })
+    }
+}
