@@ -1,0 +1,212 @@
+//! What a `CREATE TABLE` statement means.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use itertools::Itertools;
+use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
+use sqlparser::ast::{self, ColumnDef, ColumnOption, CreateTableOptions, ExactNumberInfo, Ident, Statement};
+use sqlparser::dialect::GenericDialect;
+use sqlparser::parser::Parser;
+use xorcast_model::engine::{self, EngineError, TableInfo};
+
+use crate::excerpt;
+use crate::limits::{DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
+use crate::options::Options;
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    name: String,
+    schema: SchemaRef,
+    definition: String,
+    time_column: Option<usize>,
+    pub(crate) options: Options,
+}
+
+impl Table {
+    pub fn parse(create_table: &str) -> engine::Result<Self> {
+        parse(create_table).map_err(|problem| EngineError::Invalid(format!("table definition: {problem}")))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    /// The same text for any two statements that mean the same.
+    pub fn definition(&self) -> &str {
+        &self.definition
+    }
+
+    pub fn is_lookup(&self) -> bool {
+        self.options.is_lookup
+    }
+
+    /// The column that puts a row in a window: the declared `time_column`, or else the only TIMESTAMP.
+    pub fn time_column(&self) -> Option<usize> {
+        self.time_column
+    }
+
+    pub fn info(&self) -> TableInfo {
+        TableInfo { name: self.name.clone(), definition: self.definition.clone(), is_lookup: self.is_lookup() }
+    }
+}
+
+fn parse(text: &str) -> Result<Table, String> {
+    let create = statement(text)?;
+    let name = match create.name.0.as_slice() {
+        [part] => part.as_ident().map(identifier).unwrap_or_default(),
+        _ => String::new(),
+    };
+    if !(1..=64).contains(&name.len()) || !name.chars().all(|c| c.is_alphanumeric() || c == '_') {
+        return Err("a table's name is 1 to 64 bytes of letters, digits and underscores".into());
+    }
+    if !(1..=TABLE_COLUMNS_MAX).contains(&create.columns.len()) {
+        return Err(format!("a table has 1 to {TABLE_COLUMNS_MAX} columns"));
+    }
+    let schema = Schema::new(create.columns.iter().map(field).collect::<Result<Vec<_>, _>>()?);
+    if let Some(twin) = schema.fields().iter().duplicates_by(|field| match_key(field.name())).next() {
+        return Err(format!("column {:?} is declared twice", twin.name()));
+    }
+    let options = match &create.table_options {
+        CreateTableOptions::None => Options::default(),
+        CreateTableOptions::With(list) => Options::parse(list)?,
+        _ => return Err("options go in WITH (name = 'value', ...)".into()),
+    };
+    let time_column = time_column(&schema, options.time_column.as_deref())?;
+    let columns = schema.fields().iter().map(|field| {
+        let not_null = if field.is_nullable() { "" } else { " NOT NULL" };
+        format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()))
+    });
+    let definition = format!("CREATE TABLE {} ({}){}", quoted(&name), columns.format(", "), options.canonical());
+    if definition.len() > DEFINITION_BYTES_MAX {
+        return Err(too_long());
+    }
+    Ok(Table { name, schema: Arc::new(schema), definition, time_column, options })
+}
+
+fn too_long() -> String {
+    format!("it is over the limit of {} KiB", DEFINITION_BYTES_MAX >> 10)
+}
+
+fn statement(text: &str) -> Result<ast::CreateTable, String> {
+    if text.len() > DEFINITION_BYTES_MAX {
+        return Err(too_long());
+    }
+    let statements = Parser::parse_sql(&GenericDialect, text.trim_start_matches('\u{feff}'));
+    let Ok(Statement::CreateTable(create)) = statements.map_err(|error| error.to_string())?.into_iter().exactly_one()
+    else {
+        return Err("expected one CREATE TABLE statement".into());
+    };
+    let plain = CreateTableBuilder::new(create.name.clone())
+        .if_not_exists(create.if_not_exists)
+        .columns(create.columns.clone())
+        .table_options(create.table_options.clone());
+    if plain.build().to_string() != create.to_string() {
+        return Err("only columns and WITH (...) are supported: keys and other clauses would not be enforced".into());
+    }
+    Ok(create)
+}
+
+fn field(column: &ColumnDef) -> Result<Field, String> {
+    let name = identifier(&column.name);
+    if match_key(&name).is_empty() {
+        return Err("a column has no name".into());
+    }
+    let mut is_nullable = true;
+    for option in &column.options {
+        match option.option {
+            ColumnOption::NotNull => is_nullable = false,
+            ColumnOption::Null | ColumnOption::Comment(_) => {}
+            _ => {
+                let option = excerpt(option.to_string().as_bytes());
+                return Err(format!("column {name:?}: {option} would not be enforced; only NOT NULL is supported"));
+            }
+        }
+    }
+    let data_type = arrow_type(&column.data_type).map_err(|problem| format!("column {name:?}: {problem}"))?;
+    Ok(Field::new(name, data_type, is_nullable))
+}
+
+fn arrow_type(declared: &ast::DataType) -> Result<DataType, String> {
+    use ast::DataType as Sql;
+    use ast::TimezoneInfo as Zone;
+    Ok(match declared {
+        Sql::Bool | Sql::Boolean => DataType::Boolean,
+        Sql::TinyInt(_) => DataType::Int8,
+        Sql::SmallInt(_) | Sql::Int2(_) => DataType::Int16,
+        Sql::Int(_) | Sql::Integer(_) | Sql::Int4(_) => DataType::Int32,
+        Sql::BigInt(_) | Sql::Int8(_) => DataType::Int64,
+        Sql::Real | Sql::Float4 | Sql::Float(ExactNumberInfo::None) => DataType::Float32,
+        Sql::Double(ExactNumberInfo::None) | Sql::DoublePrecision | Sql::Float8 => DataType::Float64,
+        Sql::Decimal(size) | Sql::Numeric(size) | Sql::Dec(size) => {
+            let (precision, scale) = match *size {
+                ExactNumberInfo::None => (18, 3),
+                ExactNumberInfo::Precision(precision) => (precision, 0),
+                ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
+            };
+            if !(1..=38).contains(&precision) || !(0..=precision as i64).contains(&scale) {
+                return Err("DECIMAL(p, s) needs p from 1 to 38, and s from 0 to p".into());
+            }
+            DataType::Decimal128(precision as u8, scale as i8)
+        }
+        Sql::Varchar(_) | Sql::Nvarchar(_) | Sql::CharacterVarying(_) | Sql::Text | Sql::String(_) => DataType::Utf8,
+        Sql::Char(_) | Sql::Character(_) => DataType::Utf8,
+        Sql::Date => DataType::Date32,
+        Sql::Time(None | Some(0..=6), Zone::None | Zone::WithoutTimeZone) => DataType::Time64(TimeUnit::Microsecond),
+        Sql::Timestamp(None | Some(0..=6), Zone::None | Zone::WithoutTimeZone) | Sql::Datetime(None | Some(0..=6)) => {
+            DataType::Timestamp(TimeUnit::Microsecond, None)
+        }
+        Sql::Timestamp(None | Some(0..=6), _) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        _ => {
+            return Err(format!(
+                "type {} is not supported; use BOOLEAN, TINYINT, SMALLINT, INTEGER, BIGINT, DECIMAL(p, s), REAL, \
+                 DOUBLE, VARCHAR, DATE, TIME, TIMESTAMP or TIMESTAMPTZ",
+                excerpt(declared.to_string().as_bytes())
+            ));
+        }
+    })
+}
+
+pub(crate) fn type_name(data_type: &DataType) -> String {
+    match data_type {
+        DataType::Boolean => "BOOLEAN",
+        DataType::Int8 => "TINYINT",
+        DataType::Int16 => "SMALLINT",
+        DataType::Int32 => "INTEGER",
+        DataType::Int64 => "BIGINT",
+        DataType::Float32 => "REAL",
+        DataType::Float64 => "DOUBLE",
+        DataType::Decimal128(precision, scale) => return format!("DECIMAL({precision}, {scale})"),
+        DataType::Utf8 => "VARCHAR",
+        DataType::Date32 => "DATE",
+        DataType::Time64(_) => "TIME",
+        DataType::Timestamp(_, None) => "TIMESTAMP",
+        DataType::Timestamp(_, Some(_)) => "TIMESTAMPTZ",
+        other => return other.to_string(),
+    }
+    .into()
+}
+
+fn time_column(schema: &Schema, declared: Option<&str>) -> Result<Option<usize>, String> {
+    let mut timestamps = schema.fields().iter().positions(|field| matches!(field.data_type(), DataType::Timestamp(..)));
+    let Some(name) = declared else { return Ok(timestamps.exactly_one().ok()) };
+    let found = timestamps.find(|&index| match_key(schema.field(index).name()) == name);
+    found.map(Some).ok_or_else(|| format!("time_column: there is no TIMESTAMP column {name:?}"))
+}
+
+fn identifier(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Names with the same key are the same column: `Meter ID` in a file is `meter_id` in a table.
+pub(crate) fn match_key(name: &str) -> String {
+    name.trim_start_matches('\u{feff}').split_whitespace().join("_").to_lowercase()
+}

@@ -1,0 +1,13 @@
+//! What is refused for its size alone.
+
+/// A `CREATE TABLE` statement.
+pub const DEFINITION_BYTES_MAX: usize = 64 << 10;
+pub const TABLE_COLUMNS_MAX: usize = 1_000;
+/// A file, before and after decompression.
+pub const FILE_BYTES_MAX: u64 = 64 << 30;
+/// A CSV row, which may span lines.
+pub const ROW_BYTES_MAX: usize = 1 << 20;
+/// The header is one of this many first lines.
+pub const HEADER_LINES_MAX: usize = 100;
+/// The windows that one file is split into: over a year of quarter hours.
+pub const FILE_WINDOWS_MAX: usize = 40_000;

@@ -1,0 +1,137 @@
+//! Reads numbers exactly. Only a float is ever rounded, to the nearest one.
+
+use std::str::FromStr;
+
+use super::column::Misfit;
+use super::rows;
+use crate::options::Options;
+
+const POWERS_OF_TEN: [i64; 19] = {
+    let (mut powers, mut index) = ([1; 19], 1);
+    while index < powers.len() {
+        powers[index] = powers[index - 1] * 10;
+        index += 1;
+    }
+    powers
+};
+
+#[derive(Clone, Copy)]
+pub struct Numbers {
+    decimal_mark: u8,
+    thousands_mark: Option<char>,
+}
+
+impl Numbers {
+    pub fn new(options: &Options) -> Self {
+        Self { decimal_mark: options.decimal_mark.unwrap_or('.') as u8, thousands_mark: options.thousands_mark }
+    }
+
+    #[inline]
+    pub fn integer<T: TryFrom<i128>>(self, cell: &[u8]) -> Result<T, Misfit> {
+        self.decimal(cell, 0, u128::MAX)?.try_into().map_err(|_| Misfit::OutOfRange)
+    }
+
+    /// The value times 10^scale, whose size must be below `limit`.
+    #[inline]
+    pub fn decimal(self, cell: &[u8], scale: usize, limit: u128) -> Result<i128, Misfit> {
+        let units = match self.short_decimal(cell, scale) {
+            Some(units) => units,
+            None => self.any_decimal(cell, scale)?,
+        };
+        if units.unsigned_abs() < limit { Ok(units) } else { Err(Misfit::OutOfRange) }
+    }
+
+    #[inline]
+    fn short_decimal(self, cell: &[u8], scale: usize) -> Option<i128> {
+        let is_negative = *cell.first()? == b'-';
+        let digits = &cell[usize::from(is_negative)..];
+        if digits.len() > 18 || !digits.last()?.is_ascii_digit() {
+            return None;
+        }
+        let (mut units, mut places) = (0i64, 0);
+        for (index, &byte) in digits.iter().enumerate() {
+            if byte.is_ascii_digit() {
+                units = units * 10 + i64::from(byte - b'0');
+            } else if byte == self.decimal_mark && places == 0 {
+                places = digits.len() - index - 1;
+            } else {
+                return None;
+            }
+        }
+        let factor = *POWERS_OF_TEN.get(scale.checked_sub(places)?)?;
+        Some(i128::from(if is_negative { -units } else { units }) * i128::from(factor))
+    }
+
+    #[cold]
+    fn any_decimal(self, cell: &[u8], scale: usize) -> Result<i128, Misfit> {
+        let text = self.standard(cell).ok_or(Misfit::Malformed)?;
+        let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((&text, "0"));
+        let exponent: i32 = exponent.parse().map_err(|_| Misfit::Malformed)?;
+        let unsigned = mantissa.strip_prefix(['-', '+']).unwrap_or(mantissa);
+        let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+        let digits = [whole, fraction].concat();
+        if !is_digits(&digits) {
+            return Err(Misfit::Malformed);
+        }
+        let significant = digits.trim_end_matches('0');
+        if significant.is_empty() {
+            return Ok(0);
+        }
+        let shift = scale as i64 + i64::from(exponent) + whole.len() as i64 - significant.len() as i64;
+        let shift = u32::try_from(shift).map_err(|_| Misfit::TooPrecise)?;
+        let units = significant.parse::<i128>().ok().and_then(|units| units.checked_mul(10i128.checked_pow(shift)?));
+        units.map(|units| if mantissa.starts_with('-') { -units } else { units }).ok_or(Misfit::OutOfRange)
+    }
+
+    #[inline]
+    pub fn float<T: FromStr + Into<f64> + Copy>(self, cell: &[u8]) -> Result<T, Misfit> {
+        let direct = str::from_utf8(cell).ok().filter(|_| self.decimal_mark == b'.').and_then(|text| text.parse().ok());
+        let value: T = direct.or_else(|| self.standard(cell)?.parse().ok()).ok_or(Misfit::Malformed)?;
+        let is_lost = match value.into() {
+            0.0 => cell.iter().take_while(|byte| !b"eE".contains(byte)).any(|byte| (b'1'..=b'9').contains(byte)),
+            value => value.is_infinite() && cell.iter().any(u8::is_ascii_digit),
+        };
+        if is_lost { Err(Misfit::OutOfRange) } else { Ok(value) }
+    }
+
+    /// The number with a point, an ASCII minus and no grouping, if its marks are where they may be.
+    fn standard(self, cell: &[u8]) -> Option<String> {
+        let text = str::from_utf8(cell).ok()?.replace('\u{2212}', "-").replace(['\u{a0}', '\u{202f}'], " ");
+        let (whole, fraction) = match text.split_once(char::from(self.decimal_mark)) {
+            Some((whole, fraction)) => (whole, format!(".{fraction}")),
+            None => (text.as_str(), String::new()),
+        };
+        // A space can only be grouping, so it needs no declaring.
+        let mark = self.thousands_mark.unwrap_or(' ');
+        if let Some((head, groups)) = whole.split_once(mark) {
+            let head = head.trim_start_matches(['-', '+']);
+            let is_head = is_digits(head) && head.len() <= 3 && !head.starts_with('0');
+            if !is_head || !groups.split(mark).all(|group| group.len() == 3 && is_digits(group)) {
+                return None;
+            }
+        }
+        let whole = whole.replace(mark, "");
+        (!whole.contains('.')).then(|| whole + &fraction)
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// A point, if a number has one. A comma, if a number has one that cannot be grouping: `0,523` or `240,1`.
+pub fn decimal_mark_shown<'a>(cells: impl Iterator<Item = &'a [u8]>) -> Option<char> {
+    let mut shown = None;
+    for cell in cells.map(rows::content).filter(|cell| cell.last().is_some_and(u8::is_ascii_digit)) {
+        if cell.contains(&b'.') {
+            return Some('.');
+        }
+        let mut parts = cell.strip_prefix(b"-").unwrap_or(cell).split(|&byte| byte == b',');
+        if let (Some(whole), Some(fraction), None) = (parts.next(), parts.next(), parts.next())
+            && (whole == b"0" || fraction.len() != 3)
+        {
+            shown = Some(',');
+        }
+    }
+    shown
+}

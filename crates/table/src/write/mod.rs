@@ -1,0 +1,31 @@
+//! The output formats. Their bytes depend only on the rows and their order.
+
+mod csv;
+mod parquet;
+mod text;
+
+use arrow::datatypes::DataType;
+use xorcast_model::engine::EngineError;
+
+pub use self::csv::{csv_header, write_csv_rows};
+pub use self::parquet::ParquetWriter;
+
+/// One type for all the ways in which Arrow can lay out the same values.
+fn plain_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Dictionary(_, values) => plain_type(values),
+        DataType::RunEndEncoded(_, values) => plain_type(values.data_type()),
+        DataType::Utf8View | DataType::LargeUtf8 => DataType::Utf8,
+        DataType::BinaryView | DataType::LargeBinary => DataType::Binary,
+        DataType::Decimal32(precision, scale) | DataType::Decimal64(precision, scale) => {
+            DataType::Decimal128(*precision, *scale)
+        }
+        DataType::Float16 => DataType::Float32,
+        DataType::Date64 => DataType::Date32,
+        other => other.clone(),
+    }
+}
+
+fn unwritable(error: impl std::fmt::Display) -> EngineError {
+    EngineError::Query(format!("the output cannot be written: {error}"))
+}

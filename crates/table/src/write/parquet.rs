@@ -1,0 +1,100 @@
+//! Writes Parquet whose bytes do not depend on how the rows were batched.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, StringBuilder};
+use arrow::compute::{CastOptions, cast_with_options, concat_batches};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+use xorcast_model::engine::Result;
+
+use super::{plain_type, text, unwritable};
+
+/// The encoder cuts pages where its input is cut, so it always gets this many rows at once.
+const STEP_ROWS: usize = 1024;
+/// About what the encoder holds in memory.
+const ROW_GROUP_BYTES: usize = 16 << 20;
+
+/// The file is what [`Self::write`] and [`Self::finish`] return, end to end.
+pub struct ParquetWriter {
+    schema: SchemaRef,
+    encoder: ArrowWriter<Vec<u8>>,
+    waiting: Vec<RecordBatch>,
+    waiting_rows: usize,
+}
+
+impl ParquetWriter {
+    pub fn new(schema: &Schema) -> Result<Self> {
+        let fields = schema.fields().iter().map(|field| Field::new(field.name(), stored_type(field.data_type()), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let properties = WriterProperties::builder()
+            .set_created_by("xorcast".into())
+            .set_compression(Compression::ZSTD(ZstdLevel::default()))
+            .build();
+        let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
+        let encoder = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
+        Ok(Self { schema, encoder, waiting: Vec::new(), waiting_rows: 0 })
+    }
+
+    /// Returns the file's next bytes, which are often none.
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+        let columns = batch.columns().iter().zip(self.schema.fields()).map(|(array, field)| stored(array, field));
+        let mut rest =
+            RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?).map_err(unwritable)?;
+        while rest.num_rows() > 0 {
+            let count = rest.num_rows().min(STEP_ROWS - self.waiting_rows);
+            self.waiting.push(rest.slice(0, count));
+            self.waiting_rows += count;
+            rest = rest.slice(count, rest.num_rows() - count);
+            if self.waiting_rows == STEP_ROWS {
+                self.encode_waiting()?;
+            }
+        }
+        Ok(std::mem::take(self.encoder.inner_mut()))
+    }
+
+    pub fn finish(mut self) -> Result<Vec<u8>> {
+        self.encode_waiting()?;
+        self.encoder.into_inner().map_err(unwritable)
+    }
+
+    fn encode_waiting(&mut self) -> Result<()> {
+        let step = concat_batches(&self.schema, &std::mem::take(&mut self.waiting)).map_err(unwritable)?;
+        self.waiting_rows = 0;
+        self.encoder.write(&step).map_err(unwritable)?;
+        if self.encoder.in_progress_size() > ROW_GROUP_BYTES {
+            self.encoder.flush().map_err(unwritable)?;
+        }
+        Ok(())
+    }
+}
+
+/// Parquet has no durations and counts no whole seconds.
+fn stored_type(data_type: &DataType) -> DataType {
+    match plain_type(data_type) {
+        DataType::Interval(_) | DataType::Duration(_) | DataType::Union(..) => DataType::Utf8,
+        DataType::Timestamp(TimeUnit::Second, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone),
+        DataType::Time32(TimeUnit::Second) => DataType::Time32(TimeUnit::Millisecond),
+        other => other,
+    }
+}
+
+fn stored(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+    let exact = CastOptions { safe: false, ..CastOptions::default() };
+    let array = cast_with_options(array, &plain_type(array.data_type()), &exact).map_err(unwritable)?;
+    if *field.data_type() != DataType::Utf8 || *array.data_type() == DataType::Utf8 {
+        return cast_with_options(&array, field.data_type(), &exact).map_err(unwritable);
+    }
+    let (mut print, mut texts) = (text::printer(&array)?, StringBuilder::new());
+    for row in 0..array.len() {
+        let mut text = Vec::new();
+        if array.is_valid(row) {
+            print(row, &mut text).ok_or_else(|| unwritable(format!("column {:?} is out of range", field.name())))?;
+        }
+        texts.append_option(array.is_valid(row).then(|| String::from_utf8_lossy(&text)));
+    }
+    Ok(Arc::new(texts.finish()))
+}
