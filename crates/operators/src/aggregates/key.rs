@@ -1,0 +1,118 @@
+//! Values of any type, in a form that sorts.
+
+use std::fmt::Debug;
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, Rows, SortField};
+use datafusion::common::Result;
+use itertools::Itertools;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::narrow::{narrow, widen};
+
+pub trait Key: Clone + Debug + Default + Ord + Send + Serialize + DeserializeOwned + Sync + 'static {
+    type Column: Debug + Send + Sync;
+
+    fn read(array: &ArrayRef) -> Result<Self::Column>;
+
+    fn of(column: &Self::Column, rows: Range<usize>) -> impl Iterator<Item = Self>;
+
+    fn write(keys: impl Iterator<Item = Option<Self>>, data_type: &DataType) -> Result<ArrayRef>;
+
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
+    /// A value that encodes shorter, from which `after_gap` gives this one back.
+    fn gap_from(&self, _previous: &Self) -> Self {
+        self.clone()
+    }
+
+    fn after_gap(&self, gap: Self) -> Self {
+        gap
+    }
+
+    /// The distinct keys in order, with how often each comes.
+    fn tally(keys: Vec<Self>) -> Vec<(Self, u64)> {
+        tally_by_sorting(keys)
+    }
+
+    /// The key that sorting would put at `rank`.
+    fn select(keys: &mut [Self], rank: usize) -> Self {
+        keys.select_nth_unstable(rank).1.clone()
+    }
+}
+
+fn tally_by_sorting<K: Ord>(mut keys: Vec<K>) -> Vec<(K, u64)> {
+    keys.sort_unstable();
+    keys.into_iter().dedup_with_count().map(|(count, key)| (key, count as u64)).collect()
+}
+
+impl Key for i64 {
+    type Column = ScalarBuffer<i64>;
+
+    fn read(array: &ArrayRef) -> Result<Self::Column> {
+        Ok(narrow(array)?.into_parts().1)
+    }
+
+    #[inline]
+    fn of(column: &Self::Column, rows: Range<usize>) -> impl Iterator<Item = Self> {
+        column[rows].iter().copied()
+    }
+
+    fn write(keys: impl Iterator<Item = Option<Self>>, data_type: &DataType) -> Result<ArrayRef> {
+        widen(&keys.collect(), data_type)
+    }
+
+    fn gap_from(&self, previous: &Self) -> Self {
+        self.wrapping_sub(*previous)
+    }
+
+    fn after_gap(&self, gap: Self) -> Self {
+        self.wrapping_add(gap)
+    }
+
+    fn tally(keys: Vec<Self>) -> Vec<(Self, u64)> {
+        let (low, high) = keys.iter().fold((i64::MAX, i64::MIN), |(low, high), &key| (low.min(key), high.max(key)));
+        if high.abs_diff(low) / 2 >= keys.len() as u64 || keys.len() > u32::MAX as usize {
+            return tally_by_sorting(keys);
+        }
+        let mut counts = vec![0_u32; high.abs_diff(low) as usize + 1];
+        keys.into_iter().for_each(|key| counts[(key - low) as usize] += 1);
+        (low..=high).zip(counts).filter(|&(_, count)| count > 0).map(|(key, count)| (key, count.into())).collect()
+    }
+}
+
+/// A value in Arrow's row format.
+pub type RowKey = Box<[u8]>;
+
+fn converter(data_type: &DataType) -> Result<RowConverter> {
+    Ok(RowConverter::new(vec![SortField::new(data_type.clone())])?)
+}
+
+impl Key for RowKey {
+    type Column = Rows;
+
+    fn read(array: &ArrayRef) -> Result<Rows> {
+        Ok(converter(array.data_type())?.convert_columns(std::slice::from_ref(array))?)
+    }
+
+    fn of(column: &Rows, rows: Range<usize>) -> impl Iterator<Item = Self> {
+        rows.map(|row| column.row(row).data().into())
+    }
+
+    fn write(keys: impl Iterator<Item = Option<Self>>, data_type: &DataType) -> Result<ArrayRef> {
+        let (converter, keys) = (converter(data_type)?, keys.collect_vec());
+        let (parser, null) = (converter.parser(), Self::read(&new_null_array(data_type, 1))?);
+        let rows = keys.iter().map(|key| parser.parse(key.as_deref().unwrap_or(null.row(0).data())));
+        Ok(converter.convert_rows(rows)?.swap_remove(0))
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.len().next_multiple_of(16)
+    }
+}

@@ -1,0 +1,4 @@
+//! One program for all the tests, because linking DataFusion is slow.
+
+mod aggregates;
+mod session;
