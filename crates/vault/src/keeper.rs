@@ -1,0 +1,150 @@
+//! What a box does for the others, and the messages that ask for it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Cpu, Digest, NodeId, Object, ObjectId, wire};
+use xorcast_net::{CallError, Link, Service};
+
+use crate::pack::{self, Manifest};
+use crate::shelf::Shelf;
+use crate::{AUDIT, KEEP_CHUNKS, KEEP_PACK, READ};
+
+/// Why a box is of no use to a put or a fetch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error("not answering")]
+    Silent,
+    #[error("disk full")]
+    DiskFull,
+    #[error("disk failing")]
+    DiskFailed,
+    #[error("copy lost or damaged")]
+    Missing,
+    #[error("message not understood")]
+    Malformed,
+}
+
+/// Multicast. The object's keepers are the boxes that are asked, each with the shard that it is to work out.
+#[derive(Serialize, Deserialize)]
+pub struct KeepChunks {
+    pub object: Object,
+    pub job: Option<Digest>,
+    pub manifest: Manifest,
+    pub chunks: Vec<Bytes>,
+}
+
+/// Unicast, to a box that does not hear the multicast.
+#[derive(Serialize, Deserialize)]
+pub struct KeepPack {
+    pub job: Option<Digest>,
+    pub pack: Bytes,
+}
+
+/// The reply to both: the number of the shard that is now fsynced.
+pub type Kept = Result<u8, Refusal>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    Manifest,
+    Chunk(u32),
+}
+
+/// A read request is a list of these, and its reply has an `Answer` for each.
+#[derive(Serialize, Deserialize)]
+pub struct Ask {
+    pub id: ObjectId,
+    pub items: Vec<Item>,
+}
+
+pub type Answer = Vec<Option<Piece>>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Piece {
+    Whole(Bytes),
+    Shard(u8, Bytes),
+}
+
+pub fn reply<T: DeserializeOwned>(reply: Result<Bytes, CallError>) -> Result<T, Refusal> {
+    wire::decode(&reply.map_err(|_| Refusal::Silent)?).map_err(|_| Refusal::Malformed)
+}
+
+/// A request that cannot be decoded gets an empty reply, which cannot be decoded either.
+pub fn serve_typed<Q: DeserializeOwned, R: Serialize, F: Future<Output = R> + Send + 'static>(
+    link: &Link,
+    service: Service,
+    handler: impl Fn(Q) -> F + Send + Sync + 'static,
+) {
+    link.serve(service, move |_, request| {
+        let work = wire::decode(&request).ok().map(&handler);
+        async move {
+            match work {
+                Some(work) => wire::encode(&work.await),
+                None => Bytes::new(),
+            }
+        }
+    });
+}
+
+pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
+    let (me, parts) = (link.id(), (shelf.clone(), cpu.clone()));
+    let with_parts = || {
+        let parts = parts.clone();
+        move || parts.clone()
+    };
+    let parts = with_parts();
+    link.serve(KEEP_CHUNKS, move |_, request| {
+        let (shelf, cpu) = parts();
+        async move {
+            let kept: Kept = match cpu.brief(move || own_pack(&request, me)).await {
+                Some(KeepPack { job, pack }) => shelf.keep(pack, job, &cpu).await,
+                None => Err(Refusal::Malformed),
+            };
+            wire::encode(&kept)
+        }
+    });
+    let parts = with_parts();
+    serve_typed(link, KEEP_PACK, move |KeepPack { job, pack }| {
+        let (shelf, cpu) = parts();
+        async move { shelf.keep(pack, job, &cpu).await }
+    });
+    let parts = with_parts();
+    serve_typed(link, READ, move |asks: Vec<Ask>| {
+        let (shelf, cpu) = parts();
+        async move { cpu.brief(move || asks.iter().map(|ask| answer(&shelf, ask)).collect::<Vec<_>>()).await }
+    });
+    let parts = with_parts();
+    serve_typed(link, AUDIT, move |ids: Vec<ObjectId>| {
+        let (shelf, cpu) = parts();
+        async move { cpu.heavy(move || intact_shards(&shelf, &ids)).await }
+    });
+}
+
+fn own_pack(request: &[u8], me: NodeId) -> Option<KeepPack> {
+    let KeepChunks { object, job, manifest, chunks } = wire::decode(request).ok()?;
+    let shard = object.placement.keepers.iter().find(|keeper| keeper.node == me)?.shard;
+    (object.placement.k > 0).then(|| KeepPack { job, pack: pack::build(&object, &manifest, &chunks, me, shard) })
+}
+
+/// It blocks.
+pub fn answer(shelf: &Shelf, ask: &Ask) -> Answer {
+    let index = shelf.index(ask.id);
+    let piece = |item: &Item| {
+        let index = index.as_ref()?;
+        let &Item::Chunk(chunk) = item else { return Some(Piece::Whole(wire::encode(&index.header.manifest))) };
+        let content = shelf.read_piece(index, chunk)?;
+        Some(if index.piece(chunk)?.0.is_whole {
+            Piece::Whole(content)
+        } else {
+            Piece::Shard(index.header.shard, content)
+        })
+    };
+    ask.items.iter().map(piece).collect()
+}
+
+/// For each object, the shard in this box's pack, if it has a sound header and length and no known damage. It blocks.
+pub fn intact_shards(shelf: &Shelf, ids: &[ObjectId]) -> Vec<Option<u8>> {
+    ids.iter().map(|&id| shelf.read_index(id).filter(|_| shelf.has(id)).map(|index| index.header.shard)).collect()
+}

@@ -1,0 +1,147 @@
+//! Objects that survive the loss of any s boxes. `docs/storage.md` describes the whole.
+//!
+//! The order of a put is a contract: keepers fsync their packs, then `put` returns the `Object`, then the caller
+//! writes it to the log, and only then answers its client. A crash before the log has it leaves orphans to `sweep`.
+
+mod asker;
+mod fetch;
+mod keeper;
+mod pack;
+mod peers;
+mod plan;
+mod put;
+mod shard;
+mod shelf;
+mod slots;
+mod spread;
+mod upkeep;
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Cell, Cpu, Design, Digest, NodeId, Object, ObjectId, SegmentId, Window};
+use xorcast_net::{Link, Service};
+use xorcast_store::Disk;
+
+pub use plan::margin;
+pub use shelf::PackInfo;
+pub use upkeep::{Audit, Protection};
+
+pub const OBJECT_BYTES_MAX: usize = 16 << 20;
+pub const OBJECT_CHUNKS_MAX: usize = 1 << 15;
+
+const KEEP_CHUNKS: Service = Service(32);
+const KEEP_PACK: Service = Service(33);
+const READ: Service = Service(34);
+const SLOTS: Service = Service(35);
+const AUDIT: Service = Service(36);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VaultConfig {
+    /// How many boxes an object can lose, whichever they are.
+    pub s: u8,
+    /// Holders of each chunk. `None` leaves it to `Layout::choose`.
+    pub r: Option<u8>,
+    /// Used instead of `Layout::choose` in every cell that it fits.
+    pub design: Option<Design>,
+    /// For object IDs. It should differ from run to run of a box.
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    Input {
+        window: Window,
+    },
+    /// A stage's result. It is placed like input, and freed by `release_job`.
+    Intermediate {
+        job: Digest,
+    },
+    /// Whole copies on max(2, s + 1) boxes, on two segments if two are alive.
+    Output,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum VaultError {
+    /// Trying again may help, once some of `boxes` are back.
+    #[error("{reason}")]
+    Unavailable { reason: String, boxes: Vec<NodeId> },
+    #[error(
+        "an object of {bytes} bytes in {chunks} chunks is past the limit of {OBJECT_BYTES_MAX} bytes in {OBJECT_CHUNKS_MAX}"
+    )]
+    TooLarge { bytes: u64, chunks: u64 },
+    #[error("there is no chunk {index} in an object of {chunks}")]
+    NoSuchChunk { index: u32, chunks: u32 },
+}
+
+/// One box's access to all objects. It keeps and serves packs for other boxes until the link is shut down.
+#[derive(Clone)]
+pub struct Vault(Arc<Inner>);
+
+struct Inner {
+    config: VaultConfig,
+    link: Link,
+    cpu: Cpu,
+    shelf: Arc<shelf::Shelf>,
+    peers: peers::Peers,
+    asker: Arc<asker::Asker>,
+    rng: Mutex<SmallRng>,
+}
+
+impl Vault {
+    pub async fn open(config: VaultConfig, link: Link, disk: Arc<dyn Disk>, cpu: Cpu) -> io::Result<Self> {
+        let shelf = Arc::new(shelf::Shelf::open(disk).await?);
+        keeper::serve(&link, &shelf, &cpu);
+        slots::serve(&link);
+        let run = link.incarnation(link.id()).map(|run| run.0);
+        let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
+        let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
+        Ok(Self(Arc::new(Inner { config, link, cpu, shelf, peers: peers::Peers::default(), asker, rng })))
+    }
+
+    /// Where boxes of `segment` place input or a stage's result. `None` if the segment has no boxes.
+    pub fn cell(&self, segment: SegmentId, purpose: Purpose) -> Option<Cell> {
+        plan::cell(&self.0.link.grid(), segment, purpose, &self.0.config)
+    }
+
+    /// Whether this box has a pack of the object, in which it has seen no damage.
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.0.shelf.has(id)
+    }
+
+    /// This box's whole copy of a chunk, unless it is missing or damaged. It blocks for the disk.
+    pub fn read_held(&self, object: &Object, chunk: u32) -> Option<Bytes> {
+        self.0.shelf.read_whole(object.id, object.digest, chunk)
+    }
+
+    /// Frees this box's packs of the job's intermediate results.
+    pub async fn release_job(&self, job: Digest) {
+        for pack in self.packs().into_iter().filter(|pack| pack.job == Some(job)) {
+            self.0.shelf.remove(pack.id).await;
+        }
+    }
+
+    pub fn packs(&self) -> Vec<PackInfo> {
+        self.0.shelf.packs()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.rng.lock().random()
+    }
+
+    fn unavailable(&self, what: String, boxes: impl IntoIterator<Item = (NodeId, keeper::Refusal)>) -> VaultError {
+        use itertools::Itertools;
+        let grid = self.0.link.grid();
+        let boxes: Vec<_> = boxes.into_iter().sorted_by_key(|&(node, refusal)| (refusal, node)).dedup().collect();
+        let causes = boxes
+            .chunk_by(|a, b| a.1 == b.1)
+            .map(|alike| format!("; {}: {}", alike[0].1, alike.iter().map(|&(node, _)| grid.name(node)).join(", ")));
+        let reason = what + &causes.collect::<String>();
+        VaultError::Unavailable { reason, boxes: boxes.iter().map(|&(node, _)| node).sorted().dedup().collect() }
+    }
+}

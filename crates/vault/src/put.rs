@@ -1,0 +1,149 @@
+//! Placing an object: choose a code and boxes, and choose again if too many of them fail.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use xorcast_coding::Layout;
+use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement};
+use xorcast_net::Class;
+
+use crate::keeper::Refusal;
+use crate::pack::Manifest;
+use crate::plan::{Code, Supply, choose_code, spares_wanted};
+use crate::spread::Spread;
+use crate::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError};
+
+/// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
+const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
+
+/// What is to be placed, and how.
+pub struct Content {
+    pub chunks: Vec<Bytes>,
+    pub manifest: Manifest,
+    pub job: Option<Digest>,
+    pub protection: Protection,
+    pub class: Class,
+}
+
+/// Boxes that have failed this object, and are not asked again.
+pub type Failures = BTreeMap<NodeId, Refusal>;
+
+impl Vault {
+    /// Returns when every chunk is fsynced so as to survive the loss of any s more boxes.
+    pub async fn put(&self, chunks: Vec<Bytes>, purpose: Purpose) -> Result<Object, VaultError> {
+        let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
+        if bytes > OBJECT_BYTES_MAX || count > OBJECT_CHUNKS_MAX {
+            return Err(VaultError::TooLarge { bytes: bytes as u64, chunks: count as u64 });
+        }
+        let (job, protection, class) = match purpose {
+            Purpose::Input { .. } => (None, Protection::Shards, Class::Ingest),
+            Purpose::Intermediate { job } => (Some(job), Protection::Shards, Class::Output),
+            Purpose::Output => (None, Protection::Copies, Class::Output),
+        };
+        let me = self.0.link.id();
+        let segment = self.0.link.grid().segment_of(me).filter(|_| protection == Protection::Shards);
+        let cell = segment.and_then(|segment| self.cell(segment, purpose));
+        let slot = async {
+            match cell {
+                Some(cell) => (self.first_slot(&cell, purpose, count as u32).await, cell),
+                None => (0, Cell { members: vec![me], design: Design::Subsets { r: 1 } }),
+            }
+        };
+        let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
+        let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
+        let content = Arc::new(Content { chunks, manifest, job, protection, class });
+        self.place(&content, &cell, first_slot, Failures::new()).await
+    }
+
+    /// Each attempt is a new object, and each one that fails adds to `failures`, so this ends.
+    pub(crate) async fn place(
+        &self,
+        content: &Arc<Content>,
+        cell: &Cell,
+        first_slot: u32,
+        mut failures: Failures,
+    ) -> Result<Object, VaultError> {
+        loop {
+            let candidates = self.candidates(cell, |node| failures.contains_key(&node));
+            let chosen = match content.protection {
+                Protection::Shards => self.choose_for_shards(cell, &candidates),
+                Protection::Copies => self.choose_for_copies(content, &candidates).map(|targets| (1, targets)),
+            };
+            let Some((k, targets)) = chosen else { return Err(self.too_few_boxes(content.protection, failures)) };
+            let object = Object {
+                id: ObjectId(self.random()),
+                digest: content.manifest.digest(),
+                chunks: content.chunks.len() as u32,
+                bytes: content.manifest.bytes(),
+                placement: Placement {
+                    cell: cell.clone(),
+                    first_slot,
+                    k,
+                    shards: cell.members.len() as u8,
+                    keepers: Vec::new(),
+                },
+            };
+            match Spread::new(self, content, object, failures).run(&targets).await {
+                Ok(object) => return Ok(object),
+                Err(more) => failures = more,
+            }
+        }
+    }
+
+    /// The fewest boxes that can protect an object.
+    pub(crate) fn boxes_needed(&self, protection: Protection) -> usize {
+        let at_least = if protection == Protection::Copies { self.0.link.grid().members.len().min(2) } else { 1 };
+        at_least.max(usize::from(self.0.config.s) + 1)
+    }
+
+    pub(crate) fn is_near(&self) -> impl Fn(NodeId) -> bool + use<> {
+        let grid = self.0.link.grid();
+        let segment = grid.segment_of(self.0.link.id());
+        move |node| grid.segment_of(node) == segment
+    }
+
+    /// The boxes that are up, the best first: the trusted, the cell's, those that hear us. Equals take turns.
+    pub(crate) fn candidates(&self, cell: &Cell, is_excluded: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let (link, peers, is_near) = (&self.0.link, &self.0.peers, self.is_near());
+        let grid = link.grid();
+        let usable = grid.nodes().filter(|&node| link.is_up(node) && !is_excluded(node));
+        let rank =
+            |&node: &NodeId| (peers.is_doubtful(node), !cell.members.contains(&node), !is_near(node), self.random());
+        usable.sorted_by_cached_key(rank).collect()
+    }
+
+    fn choose_for_shards(&self, cell: &Cell, candidates: &[NodeId]) -> Option<(u8, Vec<NodeId>)> {
+        let (is_member, is_near) = (|node: &&NodeId| cell.members.contains(node), self.is_near());
+        let trusted = candidates.iter().take_while(|&&node| !self.0.peers.is_doubtful(node)).count();
+        [trusted, candidates.len()].into_iter().find_map(|counted| {
+            let (counted, doubtful) = candidates.split_at(counted);
+            let supply = Supply {
+                members: counted.iter().filter(is_member).count(),
+                doubtful_members: doubtful.iter().filter(is_member).count(),
+                near: counted.iter().filter(|&&node| is_near(node)).count(),
+                all: counted.len(),
+            };
+            let Code { k, keepers } = choose_code(supply, self.0.config.s.into(), Layout::of(cell)?.r().into())?;
+            Some((k, counted[..keepers].iter().chain(candidates.iter().filter(is_member)).copied().unique().collect()))
+        })
+    }
+
+    fn choose_for_copies(&self, content: &Content, candidates: &[NodeId]) -> Option<Vec<NodeId>> {
+        let needed = self.boxes_needed(Protection::Copies);
+        let is_near = self.is_near();
+        let (near, far): (Vec<NodeId>, Vec<NodeId>) = candidates.iter().partition(|&&node| is_near(node));
+        let far_spares = usize::from(content.manifest.bytes() <= SMALL_OUTPUT_BYTES_MAX);
+        let far_count = far.len().min(needed.saturating_sub(near.len()).max(1) + far_spares);
+        let near_count = near.len().min(needed + spares_wanted(needed) + 1 - far_count.min(1));
+        (candidates.len() >= needed).then(|| [&near[..near_count], &far[..far_count]].concat())
+    }
+
+    fn too_few_boxes(&self, protection: Protection, mut failures: Failures) -> VaultError {
+        let grid = self.0.link.grid();
+        failures.extend(grid.nodes().filter(|&node| !self.0.link.is_up(node)).map(|node| (node, Refusal::Silent)));
+        let (needed, usable) = (self.boxes_needed(protection), grid.members.len().saturating_sub(failures.len()));
+        self.unavailable(format!("storing data safely takes {needed} boxes, and {usable} can do it now"), failures)
+    }
+}

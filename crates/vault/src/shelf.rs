@@ -1,0 +1,223 @@
+//! The packs on this box's disk.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xorcast_model::{Cpu, Digest, ObjectId};
+use xorcast_store::Disk;
+
+use crate::keeper::Refusal;
+use crate::pack::{Index, PREFIX_BYTES};
+
+const FOLDER: &str = "packs";
+/// Packs leave this much of the disk to the log.
+const RESERVED_BYTES: u64 = 64 << 20;
+/// At 29 bytes a chunk, the cached indexes take about 12 MB.
+const CACHED_CHUNKS_MAX: usize = 400_000;
+/// What an index takes by itself, in chunks.
+const INDEX_OVERHEAD_CHUNKS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PackInfo {
+    pub id: ObjectId,
+    /// The job whose intermediate result this is.
+    pub job: Option<Digest>,
+    pub bytes: u64,
+}
+
+impl PackInfo {
+    fn name(&self) -> String {
+        format!("{FOLDER}/{:016x}{}", self.id.0, self.job.map(|job| format!("-{job}")).unwrap_or_default())
+    }
+
+    fn parse(name: &str, bytes: u64) -> Option<Self> {
+        let mut parts = name.strip_prefix(FOLDER)?.strip_prefix('/')?.split('-');
+        let id = ObjectId(u64::from_str_radix(parts.next()?, 16).ok()?);
+        let job = parts.next().map(|job| u128::from_str_radix(job, 16)).transpose().ok()?;
+        Some(Self { id, job: job.map(|job| Digest(job.to_be_bytes())), bytes }).filter(|pack| pack.name() == name)
+    }
+}
+
+pub struct Entry {
+    pub info: PackInfo,
+    /// When a sweep first found that nothing refers to the pack.
+    pub unreferenced_since: Option<Instant>,
+    is_damaged: bool,
+    index: Option<Arc<Index>>,
+}
+
+impl Entry {
+    fn new(info: PackInfo) -> Self {
+        Self { info, unreferenced_since: None, is_damaged: false, index: None }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<ObjectId, Entry>,
+    /// Packs being written or removed. One change at a time keeps `entries` true to the disk.
+    changing: BTreeSet<ObjectId>,
+    /// Cached indexes with their weights, the oldest first.
+    cached: VecDeque<(ObjectId, usize)>,
+    cached_chunks: usize,
+}
+
+pub struct Shelf {
+    disk: Arc<dyn Disk>,
+    state: Mutex<State>,
+}
+
+impl Shelf {
+    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let files = disk.list(FOLDER).await?;
+        let packs = files.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes));
+        let entries = packs.map(|info| (info.id, Entry::new(info))).collect();
+        Ok(Self { disk, state: Mutex::new(State { entries, ..State::default() }) })
+    }
+
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.state.lock().entries.get(&id).is_some_and(|entry| !entry.is_damaged)
+    }
+
+    pub fn packs(&self) -> Vec<PackInfo> {
+        self.state.lock().entries.values().map(|entry| entry.info).collect()
+    }
+
+    pub fn with_entry<T>(&self, id: ObjectId, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+        self.state.lock().entries.get_mut(&id).map(change)
+    }
+
+    /// Stores a pack durably, and returns its shard's number. An intact pack of the object is never replaced, since
+    /// the log may list it: then the number is that pack's.
+    pub async fn keep(self: &Arc<Self>, pack: Bytes, job: Option<Digest>, cpu: &Cpu) -> Result<u8, Refusal> {
+        let index = Index::parse(&pack).filter(|index| index.pack_bytes() == pack.len() as u64);
+        let index = index.ok_or(Refusal::Malformed)?;
+        let (id, shard) = (index.header.id, index.header.shard);
+        let (shelf, cpu) = (self.clone(), cpu.clone());
+        let store = async move {
+            if let Some(old) = shelf.scrub(id, &cpu).await {
+                let is_same = old.digest == index.digest && old.header.k == index.header.k;
+                return if is_same { Ok(old.header.shard) } else { Err(Refusal::Malformed) };
+            }
+            let info = PackInfo { id, job, bytes: pack.len() as u64 };
+            if shelf.disk.free_bytes().await? < RESERVED_BYTES + info.bytes {
+                return Err(Refusal::DiskFull);
+            }
+            shelf.disk.put(&info.name(), pack).await?;
+            shelf.state.lock().entries.insert(id, Entry::new(info));
+            Ok(shard)
+        };
+        self.change(id, store).await.unwrap_or(Err(Refusal::Silent))
+    }
+
+    /// Returns the bytes freed.
+    pub async fn remove(self: &Arc<Self>, id: ObjectId) -> u64 {
+        let shelf = self.clone();
+        let remove = async move {
+            let Entry { info, .. } = shelf.state.lock().entries.remove(&id)?;
+            if let Err(error) = shelf.disk.remove(&info.name()).await {
+                tracing::warn!(pack = info.name(), %error, "cannot remove a pack");
+                shelf.state.lock().entries.insert(id, Entry::new(info));
+                return None;
+            }
+            Some(info.bytes)
+        };
+        self.change(id, remove).await.flatten().unwrap_or(0)
+    }
+
+    /// Runs `work` to its end even if the caller gives up. `None` if the pack is being changed already.
+    async fn change<T: Send + 'static>(
+        self: &Arc<Self>,
+        id: ObjectId,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        self.state.lock().changing.insert(id).then_some(())?;
+        let shelf = self.clone();
+        let task = tokio::spawn(async move {
+            let result = work.await;
+            shelf.state.lock().changing.remove(&id);
+            result
+        });
+        task.await.ok()
+    }
+
+    /// Reads and checks a whole pack. `None` if it is missing or damaged.
+    pub async fn scrub(&self, id: ObjectId, cpu: &Cpu) -> Option<Index> {
+        let name = self.with_entry(id, |entry| entry.info.name())?;
+        let pack = self.disk.read(&name).await.unwrap_or_default();
+        let index = cpu.brief(move || Index::verify(&pack)).await.filter(|index| index.header.id == id);
+        self.set_damaged(id, index.is_none());
+        index
+    }
+
+    fn set_damaged(&self, id: ObjectId, is_damaged: bool) {
+        if self.with_entry(id, |entry| std::mem::replace(&mut entry.is_damaged, is_damaged)) == Some(false)
+            && is_damaged
+        {
+            tracing::warn!(object = format!("{:016x}", id.0), "a pack is damaged or cannot be read");
+        }
+    }
+
+    /// Reads a pack's header, passing by the cache. It blocks.
+    pub fn read_index(&self, id: ObjectId) -> Option<Index> {
+        let info = self.with_entry(id, |entry| entry.info)?;
+        let read = |bytes| self.disk.read_at_blocking(&info.name(), 0, bytes).ok();
+        let index = read(PREFIX_BYTES)
+            .and_then(|prefix| Index::parse(&read(Index::bytes_needed(&prefix)?)?))
+            .filter(|index| index.header.id == id);
+        if index.as_ref().is_none_or(|index| index.pack_bytes() != info.bytes) {
+            self.set_damaged(id, true);
+        }
+        index
+    }
+
+    /// It blocks if the index is not cached.
+    pub fn index(&self, id: ObjectId) -> Option<Arc<Index>> {
+        if let Some(index) = self.with_entry(id, |entry| entry.index.clone())? {
+            return Some(index);
+        }
+        let index = Arc::new(self.read_index(id)?);
+        let state = &mut *self.state.lock();
+        state.entries.get_mut(&id)?.index = Some(index.clone());
+        let weight = index.header.pieces.len() + INDEX_OVERHEAD_CHUNKS;
+        state.cached.push_back((id, weight));
+        state.cached_chunks += weight;
+        while state.cached_chunks > CACHED_CHUNKS_MAX {
+            let (oldest, weight) = state.cached.pop_front()?;
+            state.cached_chunks -= weight;
+            state.entries.entry(oldest).and_modify(|entry| entry.index = None);
+        }
+        Some(index)
+    }
+
+    /// The whole chunk or this box's shard of it, checked. It blocks.
+    pub fn read_piece(&self, index: &Index, chunk: u32) -> Option<Bytes> {
+        let (piece, range) = index.piece(chunk)?;
+        let name = self.with_entry(index.header.id, |entry| entry.info)?.name();
+        let content = self.disk.read_at_blocking(&name, range.start as u64, range.len()).ok();
+        let content = content.filter(|content| piece.matches(content));
+        if content.is_none() {
+            self.set_damaged(index.header.id, true);
+        }
+        content
+    }
+
+    pub fn read_whole(&self, id: ObjectId, digest: Digest, chunk: u32) -> Option<Bytes> {
+        let index = self.index(id).filter(|index| index.digest == digest)?;
+        index.piece(chunk)?.0.is_whole.then(|| self.read_piece(&index, chunk))?
+    }
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Self {
+        tracing::warn!(%error, "cannot store a pack");
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::DiskFailed,
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! One attempt to get an object onto enough boxes: send, count the answers, and top up where boxes fail or lag.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
+use tokio::time::{Instant, timeout_at};
+use xorcast_model::{Keeper, NodeId, Object, wire};
+
+use crate::keeper::{KeepChunks, KeepPack, Kept, Refusal, reply};
+use crate::put::{Content, Failures};
+use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, pack};
+
+// A busy segment delays all boxes alike, so a box is judged against its peers: each wait counts from the latest
+// answer, and grows with the time that the answers have taken.
+
+/// For members that are not needed for safety. Each that is left out costs the job coding gain.
+const GRACE_MIN: Duration = Duration::from_millis(300);
+const GRACE_MAX: Duration = Duration::from_secs(1);
+/// Before other boxes are asked in the place of those that lag.
+const TOP_UP_WAIT_MIN: Duration = Duration::from_millis(400);
+/// Before the whole object is sent again with a lower `k`.
+const REPLACE_WAIT_MIN: Duration = Duration::from_secs(2);
+/// The same two while no box has answered the multicast, which may still be queueing.
+const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// For boxes that show signs of life, and without which the object cannot be safe.
+const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
+/// How often a wait looks at which boxes are down.
+const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Spread<'a> {
+    vault: &'a Vault,
+    content: &'a Arc<Content>,
+    /// Its keepers are the boxes that have answered.
+    object: Object,
+    failures: Failures,
+    answers: SelectAll<BoxStream<'static, (NodeId, Kept)>>,
+    pending: BTreeSet<NodeId>,
+    /// Pending boxes that are no longer counted on. Their answers are still welcome.
+    lagging: BTreeSet<NodeId>,
+    /// The receivers of a multicast that none of them has answered.
+    unheard: Vec<NodeId>,
+    top_ups: usize,
+    started: Instant,
+    progressed: Instant,
+}
+
+impl<'a> Spread<'a> {
+    pub fn new(vault: &'a Vault, content: &'a Arc<Content>, object: Object, failures: Failures) -> Self {
+        let (answers, pending, lagging, unheard) = Default::default();
+        let (started, progressed) = (Instant::now(), Instant::now());
+        Self { vault, content, object, failures, answers, pending, lagging, unheard, top_ups: 0, started, progressed }
+    }
+
+    /// Fails, with at least one more box among the failures or down, if this `k` cannot be made safe.
+    pub async fn run(mut self, targets: &[NodeId]) -> Result<Object, Failures> {
+        self.send(targets);
+        while !self.is_safe(&self.object) {
+            let is_hopeful = self.is_safe(&self.with(self.pending.difference(&self.lagging)));
+            let top_up = self.top_up();
+            if is_hopeful {
+                if !self.wait(self.patience(TOP_UP_WAIT_MIN), |_| true).await {
+                    self.lagging.clone_from(&self.pending);
+                }
+            } else if let Some(targets) = top_up {
+                self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
+                self.top_ups += 1;
+                self.send(&targets);
+            } else if !self.is_safe(&self.with(&self.pending)) || !self.wait(self.last_patience(), |_| true).await {
+                self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
+                self.failures.extend(self.lagging.iter().map(|&node| (node, Refusal::Silent)));
+                if self.content.protection == Protection::Shards || !self.is_safe(&self.object) {
+                    return Err(self.failures);
+                }
+            }
+        }
+        if self.content.protection == Protection::Shards {
+            self.wait_for_members().await;
+        }
+        self.object.placement.keepers.sort();
+        Ok(self.object)
+    }
+
+    async fn wait_for_members(&mut self) {
+        let (peers, members) = (&self.vault.0.peers, self.object.placement.cell.members.clone());
+        let grace = (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX);
+        let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
+        while self.pending.difference(&self.lagging).any(|&node| is_awaited(node)) && self.wait(grace, is_awaited).await
+        {
+        }
+        self.pending.iter().for_each(|&node| peers.missed(node));
+    }
+
+    fn patience(&self, least: Duration) -> Duration {
+        let is_queueing = self.unheard.iter().any(|node| self.pending.contains(node) && !self.lagging.contains(node));
+        if is_queueing { FIRST_ANSWER_WAIT } else { least.max(self.progressed - self.started) }
+    }
+
+    /// How long to wait for lagging boxes that no others can stand in for.
+    fn last_patience(&self) -> Duration {
+        let others =
+            self.object.placement.keepers.len() + self.pending.len() - self.lagging.len() + self.unasked().len();
+        let can_do_without = others >= self.vault.boxes_needed(self.content.protection);
+        if can_do_without { self.patience(REPLACE_WAIT_MIN) } else { LAST_RESORT_WAIT }
+    }
+
+    /// Waits until a box answers or an awaited one goes down. False if `patience` since the latest answer ends first.
+    async fn wait(&mut self, patience: Duration, is_awaited: impl Fn(NodeId) -> bool) -> bool {
+        let deadline = self.progressed + patience;
+        loop {
+            match timeout_at(deadline.min(Instant::now() + HEALTH_INTERVAL), self.answers.next()).await {
+                Ok(Some((node, kept))) => {
+                    self.record(node, kept);
+                    return true;
+                }
+                Ok(None) => return false,
+                Err(_) if Instant::now() >= deadline => return false,
+                Err(_) => {}
+            }
+            let is_down = |node: &NodeId| is_awaited(*node) && !self.vault.0.link.is_up(*node);
+            let down: Vec<_> = self.pending.difference(&self.lagging).copied().filter(is_down).collect();
+            if !down.is_empty() {
+                self.lagging.extend(down);
+                return true;
+            }
+        }
+    }
+
+    fn record(&mut self, node: NodeId, kept: Kept) {
+        self.pending.remove(&node);
+        let was_lagging = self.lagging.remove(&node);
+        let placement = &mut self.object.placement;
+        // A box may have had a pack already, with a shard that another has since been given.
+        let is_new = |shard| placement.k == 1 || placement.keepers.iter().all(|keeper| keeper.shard != shard);
+        match kept.and_then(|shard| is_new(shard).then_some(shard).ok_or(Refusal::Missing)) {
+            Ok(shard) => {
+                placement.keepers.push(Keeper { node, shard });
+                placement.shards = placement.shards.max(shard.saturating_add(1));
+                self.failures.remove(&node);
+                self.progressed = Instant::now();
+                if self.unheard.contains(&node) {
+                    self.unheard.clear();
+                }
+                if !was_lagging {
+                    self.vault.0.peers.kept_in_time(node);
+                }
+            }
+            Err(refusal) => {
+                self.failures.insert(node, refusal);
+                self.vault.0.peers.hindered(node);
+            }
+        }
+    }
+
+    /// The object as it would be if `nodes` answered.
+    fn with<'n>(&self, nodes: impl IntoIterator<Item = &'n NodeId>) -> Object {
+        let mut object = self.object.clone();
+        object.placement.keepers.extend(nodes.into_iter().map(|&node| Keeper { node, shard: 0 }));
+        object
+    }
+
+    fn is_safe(&self, object: &Object) -> bool {
+        self.vault.is_protected(object, self.content.protection, |node| self.failures.contains_key(&node))
+    }
+
+    fn unasked(&self) -> Vec<NodeId> {
+        let placement = &self.object.placement;
+        let is_keeper = |node| placement.keepers.iter().any(|keeper| keeper.node == node);
+        let is_asked = |node| self.failures.contains_key(&node) || self.pending.contains(&node) || is_keeper(node);
+        self.vault.candidates(&placement.cell, is_asked)
+    }
+
+    /// Boxes that would make the object safe without the lagging ones. Each top-up asks more spares than the last.
+    fn top_up(&self) -> Option<Vec<NodeId>> {
+        let hoped = self.with(self.pending.difference(&self.lagging));
+        if self.is_safe(&hoped) {
+            return None;
+        }
+        let mut unasked = self.unasked();
+        let Object { placement, .. } = &hoped;
+        let (lacking, spares) = if self.content.protection == Protection::Copies {
+            let grid = self.vault.0.link.grid();
+            let segments = placement.keepers.iter().map(|keeper| grid.segment_of(keeper.node));
+            let elsewhere =
+                segments.dedup().exactly_one().ok().map(|only| move |&node: &NodeId| grid.segment_of(node) != only);
+            let lacking = self.vault.boxes_needed(Protection::Copies).saturating_sub(placement.keepers.len());
+            if let Some(elsewhere) = elsewhere.filter(|_| lacking == 0) {
+                unasked.retain(elsewhere);
+            }
+            (lacking.max(1), self.top_ups)
+        } else {
+            unasked.truncate((u8::MAX - placement.shards).into());
+            let needed = usize::from(placement.k) + usize::from(self.vault.0.config.s);
+            (needed.saturating_sub(placement.keepers.len()), self.top_ups + 1)
+        };
+        unasked.truncate(lacking + spares);
+        (unasked.len() >= lacking).then_some(unasked)
+    }
+
+    fn send(&mut self, targets: &[NodeId]) {
+        let (link, cpu, content) = (&self.vault.0.link, &self.vault.0.cpu, self.content);
+        let mut asked = self.object.clone();
+        let placement = &mut self.object.placement;
+        let mut assign = |&node: &NodeId| {
+            let own = placement.cell.members.iter().position(|&member| member == node);
+            let shard = own.map_or(placement.shards, |member| member as u8);
+            placement.shards = placement.shards.max(shard.saturating_add(1));
+            Keeper { node, shard }
+        };
+        let is_near = self.vault.is_near();
+        let (mut heard, mut direct): (Vec<_>, Vec<_>) =
+            targets.iter().map(&mut assign).partition(|keeper| keeper.node != link.id() && is_near(keeper.node));
+        if !is_multicast_cheaper(&asked, &heard) {
+            direct.append(&mut heard);
+        }
+        asked.placement.keepers = heard;
+        let asked = Arc::new(asked);
+        if !asked.placement.keepers.is_empty() {
+            let nodes: Vec<_> = asked.placement.keepers.iter().map(|keeper| keeper.node).collect();
+            self.unheard.clone_from(&nodes);
+            let (link, cpu, content, asked) = (link.clone(), cpu.clone(), content.clone(), asked.clone());
+            let call = async move {
+                let Content { job, class, .. } = *content;
+                let (object, manifest, chunks) = ((*asked).clone(), content.manifest.clone(), content.chunks.clone());
+                let request = cpu.brief(move || wire::encode(&KeepChunks { object, job, manifest, chunks })).await;
+                link.multicall(&nodes, KEEP_CHUNKS, class, request).map(|(node, kept)| (node, reply(kept).flatten()))
+            };
+            self.answers.push(call.flatten_stream().boxed());
+        }
+        for Keeper { node, shard } in direct {
+            let (vault, content, asked) = (self.vault.0.clone(), content.clone(), asked.clone());
+            let call = async move {
+                let Content { job, class, .. } = *content;
+                let pack =
+                    vault.cpu.brief(move || pack::build(&asked, &content.manifest, &content.chunks, node, shard)).await;
+                if node == vault.link.id() {
+                    return (node, vault.shelf.keep(pack, job, &vault.cpu).await);
+                }
+                let call = vault.link.call(node, KEEP_PACK, class, wire::encode(&KeepPack { job, pack }));
+                (node, reply(call.await).flatten())
+            };
+            self.answers.push(stream::once(call).boxed());
+        }
+        self.pending.extend(targets);
+        self.progressed = Instant::now();
+    }
+}
+
+/// Whether the keepers' packs add up to more than the object.
+fn is_multicast_cheaper(object: &Object, keepers: &[Keeper]) -> bool {
+    let holding = crate::plan::Holding::of(&object.placement);
+    let k = u64::from(object.placement.k);
+    let kths = |chunk| {
+        let is_whole = holding.whole_on(chunk);
+        keepers.iter().map(|keeper| if is_whole(keeper.node) { k } else { 1 }).sum::<u64>()
+    };
+    (0..object.chunks).map(kths).sum::<u64>() >= u64::from(object.chunks) * k
+}

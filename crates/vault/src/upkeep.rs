@@ -1,0 +1,144 @@
+//! Keeping objects safe over time. The caller, who knows the log, decides when and for which objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use tokio::time::{Instant, timeout};
+use xorcast_model::{NodeId, Object, ObjectId, wire};
+use xorcast_net::Class;
+
+use crate::keeper::{Refusal, reply};
+use crate::pack::Manifest;
+use crate::put::{Content, Failures};
+use crate::spread::Spread;
+use crate::{AUDIT, PackInfo, Vault, VaultError, margin};
+
+const AUDIT_WAIT_MAX: Duration = Duration::from_secs(20);
+const AUDIT_CALLS_MAX: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protection {
+    /// For input and intermediate results.
+    Shards,
+    /// For output.
+    Copies,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Audit {
+    /// Listed keepers that answered, and have no intact pack.
+    pub lost: BTreeSet<(ObjectId, NodeId)>,
+    /// Keepers that did not answer. Nothing is known of their packs.
+    pub silent: BTreeSet<NodeId>,
+}
+
+impl Vault {
+    /// Asks every listed keeper whether it still has its packs. Damage inside a pack shows once a read or the
+    /// keeper's `scrub` has met it.
+    pub async fn audit(&self, objects: &[Object]) -> Audit {
+        let mut listed = BTreeMap::<NodeId, Vec<(ObjectId, u8)>>::new();
+        for object in objects {
+            for keeper in &object.placement.keepers {
+                listed.entry(keeper.node).or_default().push((object.id, keeper.shard));
+            }
+        }
+        let ask = |(node, packs): (NodeId, Vec<(ObjectId, u8)>)| async move {
+            let ids: Vec<_> = packs.iter().map(|&(id, _)| id).collect();
+            let call = timeout(AUDIT_WAIT_MAX, self.0.link.call(node, AUDIT, Class::Repair, wire::encode(&ids)));
+            let shards = if self.0.link.is_up(node) { call.await.ok() } else { None };
+            (node, packs, shards.and_then(|shards| reply::<Vec<Option<u8>>>(shards).ok()))
+        };
+        let mut answers = stream::iter(listed).map(ask).buffer_unordered(AUDIT_CALLS_MAX);
+        let mut audit = Audit::default();
+        while let Some((node, packs, shards)) = answers.next().await {
+            let Some(shards) = shards.filter(|shards| shards.len() == packs.len()) else {
+                audit.silent.insert(node);
+                continue;
+            };
+            let lost = packs.into_iter().zip(shards).filter(|&((_, listed), kept)| kept != Some(listed));
+            audit.lost.extend(lost.map(|((id, _), _)| (id, node)));
+        }
+        audit
+    }
+
+    /// Whether the object, as listed, keeps the promise of `put`. Boxes that are down or `is_unusable` do not count
+    /// as a second segment that it could have been on.
+    pub fn is_protected(&self, object: &Object, protection: Protection, is_unusable: impl Fn(NodeId) -> bool) -> bool {
+        let (link, keepers) = (&self.0.link, &object.placement.keepers);
+        if protection == Protection::Shards {
+            return margin(object, |_| false) >= self.0.config.s.into();
+        }
+        let grid = link.grid();
+        let only_segment = keepers.iter().map(|keeper| grid.segment_of(keeper.node)).all_equal_value();
+        let is_elsewhere = |node, only| grid.segment_of(node) != only && link.is_up(node) && !is_unusable(node);
+        keepers.len() >= self.boxes_needed(protection)
+            && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
+    }
+
+    /// Brings an object back to the promise of `put`, without the copies on boxes that are `is_lost`. Such a box is
+    /// given a new pack if it is up.
+    ///
+    /// It adds keepers under the same ID if it can, and otherwise places the object anew with a lower `k`. It removes
+    /// nothing, so the old `Object` stays readable until `sweep` takes it.
+    pub async fn restore(
+        &self,
+        object: &Object,
+        protection: Protection,
+        is_lost: impl Fn(NodeId) -> bool,
+    ) -> Result<Object, VaultError> {
+        let mut left = object.clone();
+        left.placement.keepers.retain(|keeper| !is_lost(keeper.node));
+        let cell = &object.placement.cell;
+        let is_keeper = |node| left.placement.keepers.iter().any(|keeper| keeper.node == node);
+        let is_wanted =
+            |&node: &NodeId| protection == Protection::Shards && self.0.link.is_up(node) && !is_keeper(node);
+        let members: Vec<_> = cell.members.iter().copied().filter(is_wanted).collect();
+        if members.is_empty() && self.is_protected(&left, protection, |_| false) {
+            return Ok(left);
+        }
+        let chunks = self.fetch_all(Class::Repair, object).await?;
+        let (manifest, chunks) = self.0.cpu.heavy(move || (Manifest::of(&chunks), chunks)).await;
+        let content = Arc::new(Content { chunks, manifest, job: None, protection, class: Class::Repair });
+        match Spread::new(self, &content, left, Failures::new()).run(&members).await {
+            Ok(restored) => Ok(restored),
+            Err(mut failures) => {
+                failures.retain(|_, refusal| *refusal != Refusal::Missing);
+                self.place(&content, cell, object.placement.first_slot, failures).await
+            }
+        }
+    }
+
+    /// Reads one of this box's packs and checks every byte. A damaged pack stops counting in `has` and `audit`.
+    pub async fn scrub(&self, id: ObjectId) -> bool {
+        self.0.shelf.scrub(id, &self.0.cpu).await.is_some()
+    }
+
+    /// Removes this box's packs that sweeps have found unreferenced for `older_than`, and returns the bytes freed.
+    ///
+    /// No delay can rule out a put whose box is paused on its way to the log. So the packs are first offered to
+    /// `condemn`, which returns those that the log does not refer to and from now on refuses.
+    pub async fn sweep(
+        &self,
+        is_referenced: impl Fn(&PackInfo) -> bool,
+        older_than: Duration,
+        condemn: impl AsyncFnOnce(Vec<PackInfo>) -> Vec<ObjectId>,
+    ) -> u64 {
+        let mut orphans = self.packs();
+        orphans.retain(|pack| {
+            let is_orphan = !is_referenced(pack);
+            let since = self.0.shelf.with_entry(pack.id, |entry| {
+                entry.unreferenced_since = is_orphan.then(|| entry.unreferenced_since.unwrap_or_else(Instant::now));
+                entry.unreferenced_since
+            });
+            since.flatten().is_some_and(|since| since.elapsed() >= older_than)
+        });
+        let mut freed_bytes = 0;
+        for id in if orphans.is_empty() { Vec::new() } else { condemn(orphans).await } {
+            freed_bytes += self.0.shelf.remove(id).await;
+        }
+        freed_bytes
+    }
+}
