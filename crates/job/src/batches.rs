@@ -1,0 +1,129 @@
+//! A cell's batches as a stage sees them, and who is asked for each.
+//!
+//! A box that was away when an object was placed does not hold its chunks. So a batch here is a batch of the design
+//! together with the holders that its chunks really have. Every box derives the same list from a cell's outline.
+
+use serde::{Deserialize, Serialize};
+use xorcast_coding::{Layout, Mask, Want, members_of};
+use xorcast_model::{Cell, Digest, NodeId, Object};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::protocol::{Lengths, TaskOrder};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CellOutline {
+    pub cell: Cell,
+    /// The distinct sets of members that kept the cell's objects.
+    pub kept: Vec<Mask>,
+    pub manifest: Digest,
+}
+
+impl CellOutline {
+    pub fn member(&self, node: NodeId) -> Option<u8> {
+        self.cell.members.iter().position(|&member| member == node).map(|member| member as u8)
+    }
+
+    pub fn node(&self, member: u8) -> NodeId {
+        self.cell.members[usize::from(member)]
+    }
+
+    pub fn nodes(&self, members: Mask) -> Vec<NodeId> {
+        members_of(members).map(|member| self.node(member)).collect()
+    }
+
+    pub fn members_where(&self, is_chosen: impl Fn(NodeId) -> bool) -> Mask {
+        (0..).zip(&self.cell.members).filter(|&(_, &node)| is_chosen(node)).fold(0, |mask, (i, _)| mask | 1 << i)
+    }
+}
+
+pub struct Batches {
+    pub layout: Layout,
+    /// Each batch of the design, with each set of holders that it has. Sorted.
+    list: Vec<(u32, Mask)>,
+    /// Where each batch of the design starts in `list`.
+    starts: Vec<u32>,
+}
+
+impl Batches {
+    pub fn of(outline: &CellOutline) -> Self {
+        let layout = Layout::of(&outline.cell).expect("objects are placed only in cells that their design fits");
+        let (mut list, mut starts) = (Vec::new(), Vec::new());
+        for batch in 0..layout.batches() {
+            let (start, holders) = (list.len(), layout.holders(batch));
+            starts.push(start as u32);
+            for kept in &outline.kept {
+                if !list[start..].contains(&(batch, holders & kept)) {
+                    list.push((batch, holders & kept));
+                }
+            }
+        }
+        Self { layout, list, starts }
+    }
+
+    pub fn len(&self) -> usize {
+        self.list.len()
+    }
+
+    pub fn all(&self) -> std::ops::Range<u32> {
+        0..self.list.len() as u32
+    }
+
+    pub fn holders(&self, batch: u32) -> Mask {
+        self.list[batch as usize].1
+    }
+
+    pub fn is_held_by(&self, batch: u32, member: u8) -> bool {
+        self.holders(batch) & 1 << member != 0
+    }
+
+    /// The batch of each of an object's chunks.
+    pub fn of_chunks<'a>(&'a self, object: &'a Object) -> impl Iterator<Item = u32> + 'a {
+        let kept = object.placement.kept_mask();
+        (0..object.chunks).map(move |chunk| {
+            let of_design = self.layout.batch_of_slot(object.placement.first_slot.wrapping_add(chunk));
+            let wanted = (of_design, self.layout.holders(of_design) & kept);
+            let found =
+                (self.starts[of_design as usize]..self.all().end).find(|&batch| self.list[batch as usize] == wanted);
+            found.expect("the outline lists every object's keepers")
+        })
+    }
+
+    /// The member of `usable` to ask for a batch: a holder or, without one, a spare that will rebuild it. With a `turn`,
+    /// few holders serve all batches, which makes for few and long flows. Without, all serve equally.
+    pub fn server(&self, batch: u32, usable: Mask, turn: Option<u32>) -> Option<u8> {
+        let holders = self.holders(batch) & usable;
+        match turn {
+            Some(turn) if holders != 0 => self.layout.first_in_cover(holders, turn),
+            _ => rendezvous(batch, members_of(if holders != 0 { holders } else { usable }), |&member| member.into()),
+        }
+    }
+
+    /// The streams of a wave that `member` holds and another wants, as (task, batch).
+    pub fn held_streams<'a>(&'a self, tasks: &'a [TaskOrder], member: u8) -> impl Iterator<Item = (usize, u32)> + 'a {
+        let held: Vec<_> = self.all().filter(|&batch| self.is_held_by(batch, member)).collect();
+        tasks.iter().enumerate().filter(|(_, order)| order.is_scheduled).flat_map(move |(task, order)| {
+            let wanted = held.clone().into_iter().filter(|&batch| !self.is_held_by(batch, order.member));
+            wanted.map(move |batch| (task, batch))
+        })
+    }
+
+    pub fn stream_number(&self, task: usize, batch: u32) -> usize {
+        task * self.len() + batch as usize
+    }
+
+    /// One want for each stream number. It has no holders if the schedule will not bring it.
+    pub fn wants(&self, tasks: &[TaskOrder], lengths: &Lengths) -> Vec<Want> {
+        let streams = tasks.iter().flat_map(|task| self.all().map(move |batch| (task, self.holders(batch))));
+        let want = |((task, holders), &bytes): ((&TaskOrder, Mask), &u32)| {
+            let is_wanted = task.is_scheduled && lengths.ready & !holders & 1 << task.member != 0;
+            let holders = if is_wanted { self.layout.group(holders, task.member) & holders & lengths.ready } else { 0 };
+            Want { receiver: task.member, holders, bytes: if holders == 0 { 0 } else { bytes } }
+        };
+        streams.zip(&lengths.streams).map(want).collect()
+    }
+}
+
+/// Picks a candidate for a batch, such that boxes with slightly different candidates mostly pick the same one.
+pub fn rendezvous<T>(batch: u32, candidates: impl Iterator<Item = T>, number: impl Fn(&T) -> u64) -> Option<T> {
+    candidates.max_by_key(|candidate| xxh3_64_with_seed(&batch.to_le_bytes(), number(candidate)))
+}

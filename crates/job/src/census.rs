@@ -1,0 +1,91 @@
+//! How a stage's bytes are spread over tokens.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xorcast_model::engine::Token;
+
+/// A token is heavy if it has at least this share of the bytes counted.
+const HEAVY_ONE_IN: u64 = 32_768;
+const TOKENS_TRACKED_MAX: usize = 4 * HEAVY_ONE_IN as usize;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// In token order, each token given as its distance from the one before, which is shorter on the wire.
+    heavy: Vec<(Token, u64)>,
+    /// The bytes of all other tokens, which are taken to be spread evenly.
+    pub light_bytes: u64,
+}
+
+impl Census {
+    pub fn light(light_bytes: u64) -> Self {
+        Self { heavy: Vec::new(), light_bytes }
+    }
+
+    pub fn heavy(&self) -> impl Iterator<Item = (Token, u64)> + '_ {
+        self.heavy.iter().scan(0, |token: &mut Token, &(distance, bytes)| {
+            *token = token.wrapping_add(distance);
+            Some((*token, bytes))
+        })
+    }
+
+    /// Makes up for members that were not heard from.
+    pub fn scale(&mut self, expected: u32, heard: u32) {
+        for bytes in self.heavy.iter_mut().map(|(_, bytes)| bytes).chain([&mut self.light_bytes]) {
+            *bytes = *bytes * u64::from(expected) / u64::from(heard.max(1));
+        }
+    }
+}
+
+/// Counts in bounded memory, by forgetting tokens that are too light so far.
+#[derive(Default)]
+pub struct Tally {
+    by_token: FxHashMap<Token, u64>,
+    total_bytes: u64,
+}
+
+impl Tally {
+    pub fn add(&mut self, token: Token, bytes: u64) {
+        *self.by_token.entry(token).or_default() += bytes;
+        self.total_bytes += bytes;
+        if self.by_token.len() > TOKENS_TRACKED_MAX {
+            self.forget_light();
+        }
+    }
+
+    pub fn add_census(&mut self, census: &Census) {
+        census.heavy().for_each(|(token, bytes)| self.add(token, bytes));
+        self.total_bytes += census.light_bytes;
+    }
+
+    pub fn into_census(mut self) -> Census {
+        self.forget_light();
+        let mut heavy: Vec<_> = self.by_token.into_iter().collect();
+        heavy.sort_unstable();
+        let light_bytes = self.total_bytes - heavy.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        for i in (1..heavy.len()).rev() {
+            heavy[i].0 -= heavy[i - 1].0;
+        }
+        Census { heavy, light_bytes }
+    }
+
+    fn forget_light(&mut self) {
+        self.by_token.retain(|_, bytes| *bytes * HEAVY_ONE_IN > self.total_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_tokens_stand_out_of_a_million_light_ones() {
+        let mut tally = Tally::default();
+        for token in 0..1_000_000 {
+            tally.add(token * 4000 + 1, 10);
+            tally.add([Token::MAX, 8][token as usize % 2], 2);
+        }
+        let census = tally.into_census();
+        assert_eq!(census.heavy().collect::<Vec<_>>(), [(8, 1_000_000), (Token::MAX, 1_000_000)]);
+        assert_eq!(census.light_bytes, 10_000_000);
+    }
+}

@@ -1,0 +1,201 @@
+//! Cuts the tokens into buckets, and gives each bucket to a cell.
+//!
+//! A heavy key gets a bucket of its own, in the cell that has most of it, so that few of its rows cross segments. Light
+//! keys go with the heavy one after them or, where there are many, in buckets that fill up the idler cells.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use xorcast_model::engine::{Token, TokenRange};
+
+use crate::census::Census;
+
+/// Each range is named in every pull, so more would cost more airtime than their locality saves.
+const HEAVY_BUCKETS_PER_REDUCER_MAX: usize = 256;
+const LIGHT_BUCKETS_PER_REDUCER: u64 = 32;
+const LIGHT_BUCKET_BYTES: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 20;
+/// A cell with this share of a bucket gets it, however busy it is.
+const HOME_PERCENT_MIN: u64 = 40;
+const TOKENS: u64 = 1 << Token::BITS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bucket {
+    pub range: TokenRange,
+    pub bytes: u64,
+    pub cell: u16,
+}
+
+pub struct CellCensus {
+    pub census: Census,
+    pub reducers: u32,
+}
+
+/// A bucket with its bytes in each cell.
+struct Stretch {
+    range: TokenRange,
+    bytes_by_cell: Vec<u64>,
+}
+
+impl Stretch {
+    fn bytes(&self) -> u64 {
+        self.bytes_by_cell.iter().sum()
+    }
+}
+
+/// Covers each token that is not in `finished` exactly once. `finished` is sorted and disjoint, and some cell has
+/// reducers. With `whole_task_bytes`, neighbours are joined into buckets that each make a task.
+pub fn cut(cells: &[CellCensus], finished: &[TokenRange], whole_task_bytes: Option<u64>) -> Vec<Bucket> {
+    let mut stretches = stretches(cells);
+    if let Some(task_bytes) = whole_task_bytes {
+        stretches.dedup_by(|next, joined| {
+            let joins = joined.bytes() + next.bytes() / 2 <= task_bytes;
+            if joins {
+                joined.range.last = next.range.last;
+                joined.bytes_by_cell.iter_mut().zip(&next.bytes_by_cell).for_each(|(bytes, more)| *bytes += more);
+            }
+            joins
+        });
+    }
+    let mut buckets = Vec::new();
+    for (stretch, cell) in stretches.iter().zip(assign(cells, &stretches)) {
+        let pieces = subtract(stretch.range, finished);
+        buckets.extend(pieces.iter().map(|&range| Bucket {
+            range,
+            bytes: stretch.bytes() / pieces.len() as u64,
+            cell,
+        }));
+    }
+    buckets
+}
+
+fn stretches(cells: &[CellCensus]) -> Vec<Stretch> {
+    let reducers = cells.iter().map(|cell| u64::from(cell.reducers)).sum::<u64>().max(1);
+    let mut light: Vec<_> = cells.iter().map(|cell| cell.census.light_bytes).collect();
+    let mut by_token = BTreeMap::<Token, Vec<(usize, u64)>>::new();
+    for (cell, CellCensus { census, .. }) in cells.iter().enumerate() {
+        census.heavy().for_each(|(token, bytes)| by_token.entry(token).or_default().push((cell, bytes)));
+    }
+    let weight = |shares: &[(usize, u64)]| shares.iter().map(|(_, bytes)| bytes).sum::<u64>();
+    let mut heavy: Vec<_> = by_token.into_iter().collect();
+    let total_bytes = light.iter().sum::<u64>() + heavy.iter().map(|(_, shares)| weight(shares)).sum::<u64>();
+    let heavy_max = reducers as usize * HEAVY_BUCKETS_PER_REDUCER_MAX;
+    if heavy.len() > heavy_max {
+        heavy.sort_by_cached_key(|(_, shares)| Reverse(weight(shares)));
+        heavy.drain(heavy_max..).flat_map(|(_, shares)| shares).for_each(|(cell, bytes)| light[cell] += bytes);
+        heavy.sort_unstable();
+    }
+
+    let bucket_bytes = (total_bytes / reducers / LIGHT_BUCKETS_PER_REDUCER)
+        .clamp(*LIGHT_BUCKET_BYTES.start(), *LIGHT_BUCKET_BYTES.end());
+    let width_max = (TOKENS / light.iter().sum::<u64>().div_ceil(bucket_bytes).max(1)).max(1);
+    let mut stretches = Vec::new();
+    let mut first = 0;
+    let end = heavy.last().is_none_or(|&(token, _)| token < Token::MAX).then(|| (Token::MAX, Vec::new()));
+    for (token, shares) in heavy.into_iter().chain(end) {
+        while first <= u64::from(token) {
+            let width = width_max.min(u64::from(token) + 1 - first);
+            let share_of = |&bytes: &u64| (u128::from(bytes) * u128::from(width) / u128::from(TOKENS)) as u64;
+            let range = TokenRange { first: first as Token, last: (first + width - 1) as Token };
+            stretches.push(Stretch { range, bytes_by_cell: light.iter().map(share_of).collect() });
+            first += width;
+        }
+        let last = stretches.last_mut().expect("the token's stretch was just added");
+        shares.into_iter().for_each(|(cell, bytes)| last.bytes_by_cell[cell] += bytes);
+    }
+    stretches
+}
+
+/// Each stretch's cell: its home if it has one, and otherwise the least loaded, largest stretches first.
+fn assign(cells: &[CellCensus], stretches: &[Stretch]) -> Vec<u16> {
+    let able = || (0..cells.len()).filter(|&cell| cells[cell].reducers > 0);
+    let home = |stretch: &Stretch| {
+        let richest = able().max_by_key(|&cell| stretch.bytes_by_cell[cell]);
+        // An even spread over two cells gives neither a claim.
+        let percent_min = HOME_PERCENT_MIN.max(120 / able().count() as u64);
+        richest.filter(|&cell| stretch.bytes_by_cell[cell] * 100 >= stretch.bytes() * percent_min)
+    };
+    let mut homes: Vec<_> = stretches.iter().map(home).collect();
+    let mut loads = vec![0; cells.len()];
+    homes
+        .iter()
+        .zip(stretches)
+        .for_each(|(home, stretch)| home.iter().for_each(|&cell| loads[cell] += stretch.bytes()));
+    let mut homeless: Vec<_> = (0..stretches.len()).filter(|&i| homes[i].is_none()).collect();
+    homeless.sort_by_cached_key(|&i| Reverse(stretches[i].bytes()));
+    for i in homeless {
+        let load_with_it = |&cell: &usize| (loads[cell] + stretches[i].bytes()) / u64::from(cells[cell].reducers);
+        let cell = able().min_by_key(load_with_it).expect("some cell has reducers");
+        loads[cell] += stretches[i].bytes();
+        homes[i] = Some(cell);
+    }
+    homes.into_iter().map(|home| home.expect("every stretch has a cell by now") as u16).collect()
+}
+
+fn subtract(range: TokenRange, holes: &[TokenRange]) -> Vec<TokenRange> {
+    let (mut pieces, mut first) = (Vec::new(), Some(range.first));
+    let overlapping = holes[holes.partition_point(|hole| hole.last < range.first)..].iter();
+    for hole in overlapping.take_while(|hole| hole.first <= range.last) {
+        pieces
+            .extend(first.filter(|&first| first < hole.first).map(|first| TokenRange { first, last: hole.first - 1 }));
+        first = hole.last.checked_add(1);
+    }
+    pieces.extend(first.filter(|&first| first <= range.last).map(|first| TokenRange { first, last: range.last }));
+    pieces
+}
+
+/// Whether the ranges, in any order, hold every token exactly once.
+pub fn is_exact_cover(mut ranges: Vec<TokenRange>) -> bool {
+    ranges.sort_unstable();
+    let follows = |next: u64, range: &TokenRange| (u64::from(range.first) == next).then_some(u64::from(range.last) + 1);
+    ranges.iter().try_fold(0, follows) == Some(TOKENS)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::census::Tally;
+
+    fn cell(heavy: &[(Token, u64)], light_bytes: u64, reducers: u32) -> CellCensus {
+        let mut tally = Tally::default();
+        heavy.iter().for_each(|&(token, bytes)| tally.add(token, bytes));
+        tally.add_census(&Census::light(light_bytes));
+        CellCensus { census: tally.into_census(), reducers }
+    }
+
+    #[test]
+    fn a_heavy_key_goes_to_the_cell_that_has_most_of_it_unless_that_cell_is_down() {
+        let cell_of = |reducers, token| {
+            let cells = [cell(&[(5, 9000), (6, 100)], 0, reducers), cell(&[(5, 1000), (6, 900)], 0, 3)];
+            cut(&cells, &[], None)
+                .iter()
+                .find(|bucket| bucket.range.last == token)
+                .map(|bucket| (bucket.cell, bucket.bytes))
+        };
+        assert_eq!((cell_of(3, 5), cell_of(3, 6)), (Some((0, 10_000)), Some((1, 1000))));
+        assert_eq!(cell_of(0, 5), Some((1, 10_000)));
+    }
+
+    #[test]
+    fn keys_without_a_home_are_spread_by_the_cells_sizes() {
+        let buckets = cut(&[cell(&[], 50 << 20, 6), cell(&[], 50 << 20, 2)], &[], None);
+        let first_cell: u64 = buckets.iter().filter(|bucket| bucket.cell == 0).map(|bucket| bucket.bytes).sum();
+        assert!(first_cell.abs_diff(75 << 20) < 1 << 20);
+    }
+
+    proptest! {
+        #[test]
+        fn buckets_and_finished_ranges_cover_every_token_once(
+            heavy in prop::collection::vec((prop_oneof![any::<u32>(), 0..4u32, u32::MAX - 3..=u32::MAX], 0..1u64 << 22), 0..600),
+            light in 0..1u64 << 26,
+            cuts in prop::collection::btree_set(prop_oneof![any::<u32>(), Just(0), Just(u32::MAX)], 0..20),
+            whole_task_bytes in prop::option::of(1..1u64 << 24),
+        ) {
+            let finished: Vec<_> = Vec::from_iter(cuts).chunks_exact(2).map(|pair| TokenRange { first: pair[0], last: pair[1] }).collect();
+            let buckets = cut(&[cell(&heavy, light, 1), cell(&heavy[..heavy.len() / 2], 0, 0)], &finished, whole_task_bytes);
+            prop_assert!(buckets.iter().all(|bucket| bucket.cell == 0));
+            prop_assert!(is_exact_cover(buckets.iter().map(|bucket| bucket.range).chain(finished).collect()));
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The figures and the timeline of one attempt.
+
+use tokio::time::Instant;
+use xorcast_model::{Digest, JobStats, NodeId, TimelineEvent};
+
+use super::desk::{Desk, Phase};
+
+/// The timeline goes into the log with the commit.
+const EVENTS_MAX: usize = 200;
+
+pub struct Journal<'a> {
+    desk: &'a Desk,
+    job: Digest,
+    began: Instant,
+    phase: (Phase, Instant),
+    stats: JobStats,
+}
+
+impl<'a> Journal<'a> {
+    pub fn begin(desk: &'a Desk, job: Digest) -> Self {
+        let began = Instant::now();
+        desk.set_phase(job, Some(Phase::Plan));
+        Self { desk, job, began, phase: (Phase::Plan, began), stats: JobStats::default() }
+    }
+
+    pub fn enter(&mut self, phase: Phase) {
+        if phase != self.phase.0 {
+            self.charge_phase(phase);
+            self.desk.set_phase(self.job, Some(phase));
+            self.note(phase.name(), Vec::new(), String::new());
+        }
+    }
+
+    pub fn note(&mut self, kind: &str, nodes: Vec<NodeId>, detail: String) {
+        let at_s = self.began.elapsed().as_secs_f64();
+        tracing::info!(job = %self.job, at_s, kind, ?nodes, detail);
+        if self.stats.timeline.len() < EVENTS_MAX {
+            self.stats.timeline.push(TimelineEvent { at_s, kind: kind.to_owned(), nodes, detail });
+        }
+    }
+
+    pub fn add_bytes(&mut self, name: &str, bytes: u64) {
+        *self.stats.bytes.entry(name.to_owned()).or_default() += bytes;
+    }
+
+    pub fn count(&mut self, name: &str, count: u64) {
+        *self.stats.counts.entry(name.to_owned()).or_default() += count;
+    }
+
+    pub fn end(mut self) -> JobStats {
+        self.charge_phase(self.phase.0);
+        std::mem::take(&mut self.stats)
+    }
+
+    fn charge_phase(&mut self, next: Phase) {
+        let (phase, since) = std::mem::replace(&mut self.phase, (next, Instant::now()));
+        *self.stats.seconds.entry(phase.name().to_owned()).or_default() += since.elapsed().as_secs_f64();
+    }
+}
+
+impl Drop for Journal<'_> {
+    fn drop(&mut self) {
+        self.desk.set_phase(self.job, None);
+    }
+}

@@ -1,0 +1,332 @@
+//! Which task owes each bucket, and which results count. It takes every bucket from exactly one task.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xorcast_model::engine::TokenRange;
+use xorcast_model::{Blob, NodeId, OutputPart};
+
+use super::buckets::{Bucket, is_exact_cover};
+
+/// A task is late when it has taken twice as long as its peers for its size, and this much more.
+const LATENESS: Duration = Duration::from_millis(800);
+/// With no finished peer to compare with, a task is late after this, beyond its bytes at the slowest speed.
+const LONE_LATENESS: Duration = Duration::from_secs(3);
+const SLOWEST_BYTES_PER_S: f64 = 500e3;
+/// Each move of a bucket multiplies the time allowed, so work that is slow everywhere still ends.
+const BACK_OFF: u32 = 3;
+
+/// A task's output, as the coordinator keeps it.
+pub enum Kept {
+    Inline(Vec<Blob>),
+    Stored(Vec<OutputPart>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TaskId {
+    pub wave: u32,
+    pub node: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Owner {
+    Pool,
+    Task(TaskId),
+    Done,
+}
+
+struct Entry {
+    bucket: Bucket,
+    owner: Owner,
+    moves: u32,
+    failures: u32,
+}
+
+struct Task {
+    buckets: Vec<u32>,
+    bytes: u64,
+    /// When its wave ended. Only its own speed counts from then on.
+    closed_at: Option<Instant>,
+    /// Its buckets have been offered to others. It may still win.
+    is_overtaken: bool,
+}
+
+/// The time from the end of its wave to its report, and its bytes, for each finished task of a wave.
+#[derive(Default)]
+struct Pace {
+    tasks: usize,
+    finished: Vec<(Duration, u64)>,
+}
+
+pub struct Ledger {
+    /// Largest first.
+    entries: Vec<Entry>,
+    pools: Vec<BTreeSet<u32>>,
+    tasks: BTreeMap<TaskId, Task>,
+    paces: BTreeMap<u32, Pace>,
+    buckets_left: usize,
+    results: Vec<(Vec<TokenRange>, Kept)>,
+}
+
+impl Ledger {
+    pub fn new(cells: usize, mut buckets: Vec<Bucket>, results: Vec<(Vec<TokenRange>, Kept)>) -> Self {
+        buckets.sort_by_key(|bucket| Reverse(bucket.bytes));
+        let mut pools = vec![BTreeSet::new(); cells];
+        for (number, bucket) in (0..).zip(&buckets) {
+            pools[usize::from(bucket.cell)].insert(number);
+        }
+        let entries: Vec<_> =
+            buckets.into_iter().map(|bucket| Entry { bucket, owner: Owner::Pool, moves: 0, failures: 0 }).collect();
+        Self { buckets_left: entries.len(), entries, pools, tasks: BTreeMap::new(), paces: BTreeMap::new(), results }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.buckets_left == 0
+    }
+
+    /// In token order.
+    pub fn into_results(mut self) -> Vec<Kept> {
+        let covered = self.results.iter().flat_map(|(ranges, _)| ranges).copied().collect();
+        assert!(is_exact_cover(covered), "a stage's results must cover every token exactly once");
+        self.results.sort_by_key(|(ranges, _)| ranges[0]);
+        self.results.into_iter().map(|(_, kept)| kept).collect()
+    }
+
+    pub fn has_waiting(&self, cell: u16) -> bool {
+        !self.pools[usize::from(cell)].is_empty()
+    }
+
+    /// Numbers and bytes, largest first.
+    pub fn waiting(&self, cell: u16) -> Vec<(u32, u64)> {
+        self.pools[usize::from(cell)]
+            .iter()
+            .map(|&number| (number, self.entries[number as usize].bucket.bytes))
+            .collect()
+    }
+
+    /// Spreads what waits in a cell over others.
+    pub fn rehome(&mut self, cell: u16, others: &[u16]) {
+        for (number, &other) in
+            std::mem::take(&mut self.pools[usize::from(cell)]).into_iter().zip(others.iter().cycle())
+        {
+            self.entries[number as usize].bucket.cell = other;
+            self.pools[usize::from(other)].insert(number);
+        }
+    }
+
+    /// Gives waiting buckets to a task, and returns its ranges and bytes.
+    pub fn start(&mut self, id: TaskId, buckets: Vec<u32>) -> (Vec<TokenRange>, u64) {
+        for &number in &buckets {
+            let entry = &mut self.entries[number as usize];
+            assert!(self.pools[usize::from(entry.bucket.cell)].remove(&number));
+            entry.owner = Owner::Task(id);
+        }
+        let (ranges, bytes) =
+            (self.ranges(&buckets), buckets.iter().map(|&n| self.entries[n as usize].bucket.bytes).sum());
+        self.paces.entry(id.wave).or_default().tasks += 1;
+        self.tasks.insert(id, Task { buckets, bytes, closed_at: None, is_overtaken: false });
+        (ranges, bytes)
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = TaskId> + '_ {
+        self.tasks.keys().copied()
+    }
+
+    /// Each task whose wave is over, and since when.
+    pub fn closed(&self) -> impl Iterator<Item = (TaskId, Instant)> + '_ {
+        self.tasks.iter().filter_map(|(&id, task)| Some((id, task.closed_at?)))
+    }
+
+    pub fn close_wave(&mut self, wave: u32, now: Instant) {
+        self.tasks.iter_mut().filter(|(id, _)| id.wave == wave).for_each(|(_, task)| task.closed_at = Some(now));
+    }
+
+    /// The task will give no result. Returns the most blame that any of its buckets has now gathered.
+    pub fn fail(&mut self, id: TaskId, blame: u32) -> u32 {
+        let Some(task) = self.tasks.remove(&id) else { return 0 };
+        self.paces.entry(id.wave).or_default().tasks -= 1;
+        self.give_back(id, &task.buckets);
+        task.buckets.iter().for_each(|&number| self.entries[number as usize].failures += blame);
+        task.buckets.iter().map(|&number| self.entries[number as usize].failures).max().unwrap_or(0)
+    }
+
+    /// Offers the buckets of all of a box's tasks to others, and returns how many tasks that was.
+    pub fn overtake(&mut self, node: NodeId) -> usize {
+        let mut overtaken = Vec::new();
+        for (&id, task) in self.tasks.iter_mut().filter(|(id, task)| id.node == node && !task.is_overtaken) {
+            task.is_overtaken = true;
+            overtaken.push((id, task.buckets.clone()));
+        }
+        for (id, buckets) in &overtaken {
+            buckets.iter().for_each(|&number| self.entries[number as usize].moves += 1);
+            self.give_back(*id, buckets);
+        }
+        overtaken.len()
+    }
+
+    /// Counts a task's result unless a rival has won, or would lose other work by it. Returns the tasks that are no
+    /// longer needed, or `None` if the result does not count.
+    pub fn finish(&mut self, id: TaskId, ranges: Vec<TokenRange>, kept: Kept, now: Instant) -> Option<Vec<TaskId>> {
+        let task = self.tasks.get(&id)?;
+        assert_eq!(ranges, self.ranges(&task.buckets), "a result must be for its task's tokens");
+        let own: BTreeSet<_> = task.buckets.iter().copied().collect();
+        let is_free = |&number: &u32| match self.entries[number as usize].owner {
+            Owner::Pool => true,
+            Owner::Task(owner) => owner == id || self.tasks[&owner].buckets.iter().all(|bucket| own.contains(bucket)),
+            Owner::Done => false,
+        };
+        let lag = task.closed_at.map_or(Duration::ZERO, |closed_at| now - closed_at);
+        if !task.buckets.iter().all(is_free) {
+            self.fail(id, 0);
+            return None;
+        }
+        let task = self.tasks.remove(&id).expect("found above");
+        let may_share = task.buckets.iter().any(|&number| self.entries[number as usize].moves > 0);
+        for &number in &task.buckets {
+            let entry = &mut self.entries[number as usize];
+            self.pools[usize::from(entry.bucket.cell)].remove(&number);
+            entry.owner = Owner::Done;
+        }
+        self.buckets_left -= task.buckets.len();
+        self.paces.entry(id.wave).or_default().finished.push((lag, task.bytes));
+        self.results.push((ranges, kept));
+
+        let shares = |rival: &Task| may_share && rival.buckets.iter().any(|bucket| own.contains(bucket));
+        let losers: Vec<_> = self.tasks.iter().filter(|(_, rival)| shares(rival)).map(|(&loser, _)| loser).collect();
+        losers.iter().for_each(|&loser| _ = self.fail(loser, 0));
+        Some(losers)
+    }
+
+    /// The boxes with a task that lags its peers.
+    pub fn late(&self, now: Instant) -> BTreeSet<NodeId> {
+        let is_late = |id: &TaskId, task: &Task| {
+            let lag = task.closed_at.map_or(Duration::ZERO, |closed_at| now - closed_at);
+            let back_off = || {
+                BACK_OFF.pow(task.buckets.iter().map(|&n| self.entries[n as usize].moves).max().unwrap_or(0).min(12))
+            };
+            !task.is_overtaken
+                && lag > LATENESS
+                && self.allowance(id.wave, task.bytes).is_some_and(|allowed| lag > allowed * back_off())
+        };
+        self.tasks.iter().filter(|(id, task)| is_late(id, task)).map(|(id, _)| id.node).collect()
+    }
+
+    /// `None` while most of a wave's tasks are unfinished: then the work is slow, not the box.
+    fn allowance(&self, wave: u32, bytes: u64) -> Option<Duration> {
+        const PEERS_MIN: usize = 3;
+        let pace = &self.paces[&wave];
+        if pace.finished.len() * 2 >= pace.tasks {
+            let lag = median(pace.finished.iter().map(|&(lag, _)| lag))?;
+            let peer_bytes = median(pace.finished.iter().map(|&(_, bytes)| bytes))?;
+            let by_peers = lag.mul_f64(2.0 * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + LATENESS;
+            // Next to much smaller tasks, whose time is mostly fixed cost, the ratio says little.
+            return Some(by_peers.min(lag * 2 + lone_allowance(bytes)));
+        }
+        (pace.tasks < PEERS_MIN).then(|| lone_allowance(bytes))
+    }
+
+    fn give_back(&mut self, id: TaskId, buckets: &[u32]) {
+        for &number in buckets {
+            let entry = &mut self.entries[number as usize];
+            if entry.owner == Owner::Task(id) {
+                entry.owner = Owner::Pool;
+                self.pools[usize::from(entry.bucket.cell)].insert(number);
+            }
+        }
+    }
+
+    fn ranges(&self, buckets: &[u32]) -> Vec<TokenRange> {
+        let mut ranges: Vec<_> = buckets.iter().map(|&number| self.entries[number as usize].bucket.range).collect();
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, range| {
+            let joins = range.last + 1 == next.first;
+            if joins {
+                range.last = next.last;
+            }
+            joins
+        });
+        ranges
+    }
+}
+
+fn lone_allowance(bytes: u64) -> Duration {
+    LONE_LATENESS + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
+}
+
+fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    let middle = values.len() / 2;
+    values.into_iter().nth(middle)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn ledger(buckets: u32) -> Ledger {
+        let last = |i| if i + 1 == buckets { u32::MAX } else { i };
+        Ledger::new(
+            1,
+            (0..buckets)
+                .map(|i| Bucket { range: TokenRange { first: i, last: last(i) }, bytes: 10, cell: 0 })
+                .collect(),
+            vec![],
+        )
+    }
+
+    fn task(wave: u32, node: u16) -> TaskId {
+        TaskId { wave, node: NodeId(node) }
+    }
+
+    fn finish(ledger: &mut Ledger, id: TaskId, ranges: &[TokenRange], now: Instant) -> Option<Vec<TaskId>> {
+        ledger.finish(id, ranges.to_vec(), Kept::Stored(Vec::new()), now)
+    }
+
+    #[test]
+    fn a_box_that_lags_its_peers_is_overtaken_and_the_first_copy_wins() {
+        let (mut ledger, start) = (ledger(3), Instant::now());
+        let ranges: Vec<_> = (0..3).map(|i| ledger.start(task(0, i), vec![i.into()]).0).collect();
+        ledger.close_wave(0, start);
+        assert!(ledger.late(start + Duration::from_secs(60)).is_empty(), "all are equally slow");
+        for i in 0..2 {
+            finish(&mut ledger, task(0, i), &ranges[usize::from(i)], start + Duration::from_secs(1));
+        }
+        assert!(ledger.late(start + Duration::from_secs(2)).is_empty());
+        assert_eq!(ledger.late(start + Duration::from_secs(3)), [NodeId(2)].into());
+
+        ledger.overtake(NodeId(2));
+        ledger.start(task(1, 0), vec![2]);
+        assert_eq!(finish(&mut ledger, task(0, 2), &ranges[2], start), Some(vec![task(1, 0)]));
+        assert_eq!(finish(&mut ledger, task(1, 0), &ranges[2], start), None);
+        assert_eq!(ledger.into_results().len(), 3);
+    }
+
+    proptest! {
+        #[test]
+        fn any_order_of_failures_and_rivals_covers_every_token_once(steps in prop::collection::vec((0..4u8, any::<usize>()), 0..200)) {
+            let (mut ledger, now, mut started) = (ledger(12), Instant::now(), Vec::new());
+            let finishing = (0..200).map(|i| if i % 2 == 0 { (0, 11) } else { (3, usize::MAX) });
+            for (wave, (step, pick)) in (0..).zip(steps.into_iter().chain(finishing)) {
+                let waiting: Vec<_> = ledger.waiting(0).iter().map(|&(number, _)| number).take(pick % 12 + 1).collect();
+                match (step, started.get(pick % started.len().max(1)).cloned()) {
+                    (0, _) if !waiting.is_empty() => {
+                        let id = task(wave, pick as u16 % 4);
+                        started.push((id, ledger.start(id, waiting).0));
+                    }
+                    (1, Some((id, _))) => _ = ledger.fail(id, 1),
+                    (2, Some((id, _))) => _ = ledger.overtake(id.node),
+                    (3, _) if pick == usize::MAX => started.iter().for_each(|(id, ranges)| _ = finish(&mut ledger, *id, ranges, now)),
+                    (3, Some((id, ranges))) => _ = finish(&mut ledger, id, &ranges, now),
+                    _ => {}
+                }
+            }
+            prop_assert!(ledger.is_complete());
+            ledger.into_results();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Has every cell map its batches, and turns what they counted into the stage's ledger.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use xorcast_coding::{Mask, members_of};
+use xorcast_model::engine::{Token, TokenRange};
+use xorcast_model::{JobError, NodeId, Scratch};
+use xorcast_net::Link;
+
+use super::buckets::{self, CellCensus};
+use super::deal;
+use super::ledger::{Kept, Ledger};
+use super::outline::Outlined;
+use crate::batches::Batches;
+use crate::census::Census;
+use crate::protocol::*;
+
+pub async fn prepare(link: &Link, outlined: &Outlined) -> Outcome<Vec<Prepared>> {
+    try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, outlined, cell))).await
+}
+
+async fn prepare_cell(link: &Link, outlined: &Outlined, cell: usize) -> Outcome<Prepared> {
+    let outline = &outlined.cells[cell];
+    let mut failed: Mask = 0;
+    loop {
+        let usable = outline.members_where(|node| link.is_up(node)) & !failed;
+        // The first boxes of a segment are the likeliest to be voters, with other work to do.
+        let Some(lead) = members_of(usable).last() else { break };
+        let (spec, manifest) = (outlined.spec.clone(), outlined.manifests[cell].clone());
+        let request = Prepare { coordinator: link.id(), spec, cell: cell as u16, manifest, usable };
+        match call(link, outline.node(lead), request.class(), &PrepareCell(request)).await {
+            Ok(prepared) if prepared.ready == 0 => break,
+            Err(Failure::Box(_)) => failed |= 1 << lead,
+            outcome => return outcome,
+        }
+    }
+    Ok(Prepared { census: Census::light(outlined.input_bytes[cell]), ..Default::default() })
+}
+
+pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
+    Ok(match output {
+        TaskOutput::Inline(chunks) => {
+            Kept::Inline(chunks.into_iter().map(|chunk| scratch.keep(chunk)).collect::<Result<_, _>>()?)
+        }
+        TaskOutput::Stored(parts) => Kept::Stored(parts),
+    })
+}
+
+pub fn no_reducers(nodes: Vec<NodeId>) -> Failure {
+    Failure::Job(JobError::Unavailable { reason: "no box that holds the input is up".to_owned(), nodes })
+}
+
+/// The ledger, and how many results of earlier attempts it starts with.
+pub fn open_ledger(
+    prepared: Vec<Prepared>,
+    reducers: &[u32],
+    batches: &[Batches],
+    writes_output: bool,
+    scratch: &Scratch,
+) -> Outcome<(Ledger, usize)> {
+    let (mut cells, mut results, mut covered) = (Vec::new(), Vec::new(), BTreeMap::<Token, Token>::new());
+    for (Prepared { census, finished, .. }, &reducers) in prepared.into_iter().zip(reducers) {
+        cells.push(CellCensus { census, reducers });
+        for TaskResult { ranges, output, .. } in finished {
+            let is_new = |range: &TokenRange| {
+                covered.range(..=range.last).next_back().is_none_or(|(_, &last)| last < range.first)
+            };
+            if ranges.iter().all(is_new) {
+                covered.extend(ranges.iter().map(|range| (range.first, range.last)));
+                results.push((ranges, keep(output, scratch)?));
+            }
+        }
+    }
+    let bytes: u64 = cells
+        .iter()
+        .map(|cell| cell.census.light_bytes + cell.census.heavy().map(|(_, bytes)| bytes).sum::<u64>())
+        .sum();
+    let whole_task_bytes =
+        writes_output.then(|| deal::quota(&batches[0], bytes / u64::from(reducers.iter().sum::<u32>())));
+    let covered: Vec<_> = covered.into_iter().map(|(first, last)| TokenRange { first, last }).collect();
+    let adopted = results.len();
+    Ok((Ledger::new(cells.len(), buckets::cut(&cells, &covered, whole_task_bytes), results), adopted))
+}

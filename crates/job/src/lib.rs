@@ -1,0 +1,55 @@
+//! Runs a job across the boxes.
+//!
+//! For each stage, the coordinator has every cell map what it holds and count its bytes by token. It cuts the tokens
+//! into buckets, gives each bucket to the cell that has most of it, and deals them out in waves:
+//!
+//! ```text
+//! coordinator      a cell's lead         the cell's members
+//!   RunWave  --->   Open   --->   build a stream for each (batch, task), and give their lengths
+//!                   Go     --->   all work out one XOR schedule, send their part, and decode
+//!            <---   Close  --->   pull what is missing, reduce
+//!   TaskEnded <------------------
+//! ```
+//!
+//! Two rules make every chunk count exactly once, whatever fails. A task takes each batch from one source only, whole
+//! (`worker::gather`). The coordinator takes each bucket from one task only (`coordinator::ledger`). Everything else,
+//! from health to timeouts, decides only how long the job takes.
+
+mod batches;
+mod census;
+mod coordinator;
+mod protocol;
+mod results;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use xorcast_model::engine::{Engine, Query, Resources};
+use xorcast_model::{Cpu, Digest, Object, Shuffle};
+use xorcast_net::Link;
+use xorcast_vault::Vault;
+
+pub use coordinator::Phase;
+pub use worker::{Worker, WorkerCounters};
+
+/// What a box lends to jobs.
+#[derive(Clone)]
+pub struct Env {
+    pub link: Link,
+    pub vault: Vault,
+    pub cpu: Cpu,
+    pub engine: Arc<dyn Engine>,
+    /// `working_bytes_max` is shared by all the reduces that run at once.
+    pub resources: Resources,
+}
+
+#[derive(Clone, Debug)]
+pub struct JobSpec {
+    /// The same for every attempt at a job, and for no other job.
+    pub key: Digest,
+    pub query: Query,
+    /// The pinned input.
+    pub tables: BTreeMap<String, Vec<Object>>,
+    pub shuffle: Shuffle,
+}

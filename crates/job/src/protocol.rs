@@ -1,0 +1,328 @@
+//! The messages of a job. Each request names its service and its reply.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xorcast_coding::Mask;
+use xorcast_model::engine::{EngineError, Query, StageInfo, TokenRange};
+use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire};
+use xorcast_net::{CallError, Class, Link, Service};
+use xorcast_vault::VaultError;
+
+use crate::batches::CellOutline;
+use crate::census::Census;
+
+pub const PACKETS: Service = Service(63);
+
+pub trait Request: Serialize + DeserializeOwned + Send + 'static {
+    const SERVICE: Service;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+macro_rules! requests {
+    ($($service:literal: $request:ty => $reply:ty;)*) => {$(
+        impl Request for $request {
+            const SERVICE: Service = Service($service);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+requests! {
+    48: PrepareCell => Prepared;
+    49: Prepare => Prepared;
+    50: RunWave => WaveSummary;
+    51: WaveOrder => Vec<u32>;
+    52: Go => bool;
+    53: Close => bool;
+    54: Pull => Page;
+    55: Repair => Bytes;
+    56: TaskEnded => ();
+    57: Cancel => ();
+    58: Describe => Bytes;
+    59: Release => ();
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Failure {
+    /// The box that was asked did not answer, or cannot do the work. Another may.
+    Box(String),
+    Job(JobError),
+}
+
+pub type Outcome<T> = Result<T, Failure>;
+
+impl Failure {
+    pub fn of_box(reason: &str) -> Self {
+        Self::Box(reason.to_owned())
+    }
+
+    pub fn into_job_error(self, node: NodeId) -> JobError {
+        match self {
+            Self::Box(reason) => JobError::Unavailable { reason, nodes: vec![node] },
+            Self::Job(error) => error,
+        }
+    }
+}
+
+impl From<CallError> for Failure {
+    fn from(error: CallError) -> Self {
+        Self::Box(error.to_string())
+    }
+}
+
+impl From<wire::Malformed> for Failure {
+    fn from(error: wire::Malformed) -> Self {
+        Self::Box(error.to_string())
+    }
+}
+
+impl From<std::io::Error> for Failure {
+    fn from(error: std::io::Error) -> Self {
+        Self::Box(error.to_string())
+    }
+}
+
+impl From<EngineError> for Failure {
+    fn from(error: EngineError) -> Self {
+        match error {
+            EngineError::Invalid(reason) | EngineError::Query(reason) => Self::Job(JobError::Query(reason)),
+            EngineError::Local(reason) => Self::Box(reason),
+        }
+    }
+}
+
+impl From<VaultError> for Failure {
+    fn from(error: VaultError) -> Self {
+        match error {
+            VaultError::Unavailable { reason, boxes: nodes } => Self::Job(JobError::Unavailable { reason, nodes }),
+            other => Self::Box(other.to_string()),
+        }
+    }
+}
+
+pub async fn call<R: Request>(link: &Link, peer: NodeId, class: Class, request: &R) -> Outcome<R::Reply> {
+    wire::decode(&link.call(peer, R::SERVICE, class, wire::encode(request)).await?)?
+}
+
+pub fn multicall<R: Request>(
+    link: &Link,
+    peers: &[NodeId],
+    class: Class,
+    request: &R,
+) -> impl Stream<Item = (NodeId, Outcome<R::Reply>)> + Send + Unpin + use<R> {
+    let decode = |reply: Result<Bytes, CallError>| wire::decode(&reply?)?;
+    link.multicall(peers, R::SERVICE, class, wire::encode(request)).map(move |(peer, reply)| (peer, decode(reply)))
+}
+
+/// All that decides a stage's bytes. Its digest is the stage's key, so two boxes that agree on the key agree on the
+/// plan, the side inputs and every chunk of every batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StageSpec {
+    pub job: Digest,
+    pub query: Query,
+    pub info: StageInfo,
+    pub sides: Vec<Vec<Bytes>>,
+    pub cells: Vec<CellOutline>,
+}
+
+/// A cell's part of a stage's input: each object, with the number of the input that it belongs to.
+pub type Manifest = Vec<(u16, Object)>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StageRef {
+    pub key: Digest,
+    /// Whom to ask about a stage that this box does not know.
+    pub coordinator: NodeId,
+}
+
+/// Asks a member to lead [`Prepare`] in its cell.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PrepareCell(pub Prepare);
+
+/// Asks a member to map its batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub coordinator: NodeId,
+    /// A compressed [`StageSpec`].
+    pub spec: Bytes,
+    pub cell: u16,
+    /// A compressed [`Manifest`].
+    pub manifest: Bytes,
+    pub usable: Mask,
+}
+
+impl Prepare {
+    /// Side inputs can be too large to go ahead of bulk traffic.
+    pub fn class(&self) -> Class {
+        if self.spec.len() + self.manifest.len() < 256 << 10 { Class::Control } else { Class::Plain }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Prepared {
+    pub ready: Mask,
+    pub census: Census,
+    /// Work that was done for an earlier coordinator.
+    pub finished: Vec<TaskResult>,
+}
+
+/// Tells waves apart across stages and coordinators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WaveId {
+    pub attempt: u32,
+    pub number: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RunWave {
+    pub order: WaveOrder,
+    /// The first lead was lost: see the wave out, and start nothing.
+    pub is_takeover: bool,
+}
+
+/// Opens a wave. The reply has the length of each stream that the member holds, by task and then by batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaveOrder {
+    pub stage: StageRef,
+    pub id: WaveId,
+    pub cell: u16,
+    pub shuffle: Shuffle,
+    /// For each cell, the members that are up and keeping pace.
+    pub usable: Vec<Mask>,
+    pub tasks: Vec<TaskOrder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskOrder {
+    pub member: u8,
+    pub ranges: Vec<TokenRange>,
+    /// An estimate.
+    pub bytes: u64,
+    /// Its cell's streams come by the wave's schedule. If not, it pulls them.
+    pub is_scheduled: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct WaveSummary {
+    /// The members that took part. Others' tasks never began.
+    pub ready: Mask,
+    /// The members that were to blame for not taking part.
+    pub late: Mask,
+    pub sent_bytes: u64,
+    pub delivered_bytes: u64,
+}
+
+/// Starts the transmissions, and is answered when the member's own has been sent. The reply says whether it
+/// takes part in the wave.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Go {
+    pub wave: WaveId,
+    /// `None` only waits for the answer.
+    pub lengths: Option<Lengths>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Lengths {
+    pub ready: Mask,
+    /// By task and then by batch.
+    pub streams: Vec<u32>,
+}
+
+/// No more packets will come. The reply says whether the member's task began and has yet to be reported.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Close(pub WaveId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cancel(pub WaveId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Selection {
+    /// The batches for which [`crate::batches::Batches::server`] names the box that is asked.
+    Share {
+        usable: Mask,
+        turn: Option<u32>,
+    },
+    List(Vec<u32>),
+}
+
+/// Asks for one stream over many batches. Any box can answer, if need be by rebuilding them from shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub stage: StageRef,
+    pub cell: u16,
+    pub selection: Selection,
+    pub ranges: Vec<TokenRange>,
+    /// The answer may be large, so it comes in short pages.
+    pub is_large: bool,
+    /// Others have refused, so answer even if that means fetching much.
+    pub insists: bool,
+    pub first_unit: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub stream: Bytes,
+    pub next_unit: Option<u32>,
+}
+
+/// Asks for pieces of sealed streams. The reply has them end to end.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Repair {
+    pub stage: StageRef,
+    pub cell: u16,
+    pub ranges: Vec<TokenRange>,
+    /// Batch, offset and length, in order.
+    pub pieces: Vec<(u32, u32, u32)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TaskEnded {
+    pub stage: Digest,
+    pub wave: WaveId,
+    pub outcome: Outcome<TaskResult>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskResult {
+    pub ranges: Vec<TokenRange>,
+    pub output: TaskOutput,
+    pub traffic: TaskTraffic,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TaskOutput {
+    Inline(Vec<Bytes>),
+    Stored(Vec<OutputPart>),
+}
+
+/// Where a task's bytes came from.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TaskTraffic {
+    pub held: u64,
+    pub decoded: u64,
+    pub repaired: u64,
+    pub pulled_in_cell: u64,
+    pub pulled_across: u64,
+    /// Streams that failed their digest.
+    pub streams_rejected: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Describe {
+    pub stage: Digest,
+    pub part: StagePart,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum StagePart {
+    /// Only whether the stage still runs.
+    Nothing,
+    Spec,
+    Manifest(u16),
+}
+
+/// The job is over.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Release(pub Digest);

@@ -1,0 +1,77 @@
+//! Collects what a reduce gives, and stores it.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use xorcast_model::engine::EngineError;
+use xorcast_model::{Blob, OutputPart, Scratch};
+use xorcast_vault::{OBJECT_BYTES_MAX, Purpose};
+
+use crate::Env;
+use crate::protocol::Outcome;
+
+/// Well under the vault's limit, so that a few puts at once fit in memory.
+const PART_BYTES_MAX: usize = OBJECT_BYTES_MAX / 4;
+const PUTS_AT_ONCE: usize = 2;
+const FRAME_BYTES_MAX: usize = 1 << 20;
+const ZSTD_LEVEL: i32 = 1;
+
+/// Chunks in order, each with the bytes that it stands for.
+pub struct Results {
+    scratch: Scratch,
+    chunks: Vec<(Blob, u64)>,
+}
+
+impl Results {
+    pub fn new(scratch: Scratch) -> Self {
+        Self { scratch, chunks: Vec::new() }
+    }
+
+    pub fn of_chunks(scratch: Scratch, chunks: Vec<Blob>) -> Self {
+        Self { scratch, chunks: chunks.into_iter().map(|chunk| (chunk.clone(), chunk.len() as u64)).collect() }
+    }
+
+    pub fn push_chunk(&mut self, chunk: Bytes) -> Result<(), EngineError> {
+        let bytes = chunk.len() as u64;
+        self.chunks.push((self.scratch.keep(chunk)?, bytes));
+        Ok(())
+    }
+
+    /// Adds a piece of the output file.
+    pub fn push_output(&mut self, piece: &[u8]) -> Result<(), EngineError> {
+        for frame in piece.chunks(FRAME_BYTES_MAX) {
+            let mut compressed = zstd::bulk::compress(frame, ZSTD_LEVEL)?;
+            compressed.shrink_to_fit();
+            self.chunks.push((self.scratch.keep(compressed)?, frame.len() as u64));
+        }
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.chunks.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    pub async fn read(self, env: &Env) -> Outcome<Vec<Bytes>> {
+        Ok(env
+            .cpu
+            .brief(move || self.chunks.iter().map(|(chunk, _)| chunk.read_all()).collect::<Result<_, _>>())
+            .await?)
+    }
+
+    /// Returns once every part would survive the loss of any s boxes.
+    pub async fn store(self, env: &Env, purpose: Purpose) -> Outcome<Vec<OutputPart>> {
+        let (mut parts, mut room) = (Vec::<Self>::new(), 0);
+        for (chunk, bytes) in self.chunks {
+            if chunk.len() >= room {
+                parts.push(Self::new(self.scratch.clone()));
+                room = PART_BYTES_MAX;
+            }
+            room = room.saturating_sub(chunk.len());
+            parts.last_mut().expect("the first chunk finds no room").chunks.push((chunk, bytes));
+        }
+        let put = |part: Self| async move {
+            let bytes = part.bytes();
+            Ok(OutputPart { object: env.vault.put(part.read(env).await?, purpose).await?, bytes })
+        };
+        stream::iter(parts).map(put).buffered(PUTS_AT_ONCE).try_collect().await
+    }
+}

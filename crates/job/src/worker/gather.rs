@@ -1,0 +1,169 @@
+//! Pulls a task's rows from the boxes that have them.
+//!
+//! Every batch is counted once by construction. A set of batches is split among servers. Each part then comes either
+//! from its server, whole, or from a fresh split of that same part. What a failed or overtaken server had sent is dropped.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select, try_join_all};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+use xorcast_model::{Blob, JobError, NodeId};
+use xorcast_net::Class;
+
+use super::stage::StageState;
+use crate::batches::rendezvous;
+use crate::protocol::*;
+
+const PULLS_AT_ONCE: usize = 48;
+/// A task of more bytes than this pulls in short pages, a few at a time.
+const SMALL_TASK_BYTES_MAX: u64 = 12 << 20;
+const LARGE_PULLS_AT_ONCE: usize = 6;
+/// When none of a task's pulls has moved for this long, another holder is asked too. It doubles with each one asked.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// Rebuilding from shards takes longer, and asking twice doubles its airtime.
+const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
+/// A page takes at least its bytes at this speed before it counts as stuck.
+const SLOWEST_BYTES_PER_S: f64 = 1e6;
+const SERVERS_TRIED_MAX: usize = 40;
+const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
+
+pub struct Gatherer<'a> {
+    stage: &'a StageState,
+    order: &'a WaveOrder,
+    task: &'a TaskOrder,
+    permits: Semaphore,
+    moved_at: Mutex<Instant>,
+}
+
+impl<'a> Gatherer<'a> {
+    pub fn new(stage: &'a StageState, order: &'a WaveOrder, task: &'a TaskOrder) -> Self {
+        let permits =
+            Semaphore::new(if task.bytes > SMALL_TASK_BYTES_MAX { LARGE_PULLS_AT_ONCE } else { PULLS_AT_ONCE });
+        Self { stage, order, task, permits, moved_at: Mutex::new(Instant::now()) }
+    }
+
+    pub async fn whole_cell(&self, cell: u16) -> Outcome<Vec<Blob>> {
+        self.gather(cell, self.stage.batches(cell).all().collect(), Vec::new()).await
+    }
+
+    pub async fn batches(&self, cell: u16, batches: Vec<u32>) -> Outcome<Vec<Blob>> {
+        self.gather(cell, batches, Vec::new()).await
+    }
+
+    /// Batches that this box holds.
+    pub async fn held(&self, cell: u16, batches: Vec<u32>) -> Outcome<Vec<Blob>> {
+        self.pull(self.stage.env.link.id(), cell, Selection::List(batches), true).await
+    }
+
+    fn gather(&self, cell: u16, batches: Vec<u32>, tried: Vec<NodeId>) -> BoxFuture<'_, Outcome<Vec<Blob>>> {
+        async move {
+            let parts = self.split(cell, batches, &tried)?;
+            let gathering =
+                parts.into_iter().map(|(server, (part, selection))| self.part(cell, server, part, selection, &tried));
+            Ok(try_join_all(gathering).await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    fn split(&self, cell: u16, wanted: Vec<u32>, tried: &[NodeId]) -> Outcome<BTreeMap<NodeId, (Vec<u32>, Selection)>> {
+        let (link, outline, batches) = (&self.stage.env.link, self.stage.outline(cell), self.stage.batches(cell));
+        let is_candidate = |node: NodeId| link.is_up(node) && !tried.contains(&node);
+        let candidates = outline.members_where(is_candidate);
+        let usable =
+            Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
+        // A stage that combines maps each batch only once, so all its tasks must ask the same holder.
+        let turn = (!self.stage.spec.info.combines).then_some(link.id().0.into());
+        let outsiders: Vec<_> =
+            if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
+
+        let is_share = wanted.len() == batches.len() && usable != 0;
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        for batch in wanted {
+            let member = batches.server(batch, usable, turn).map(|member| outline.node(member));
+            let server = member.or_else(|| rendezvous(batch, outsiders.iter().copied(), |node| node.0.into()));
+            let server = server.filter(|_| tried.len() < SERVERS_TRIED_MAX).ok_or_else(|| {
+                let reason = "no box could give some of the input".to_owned();
+                Failure::Job(JobError::Unavailable { reason, nodes: outline.nodes(batches.holders(batch)) })
+            })?;
+            parts.entry(server).or_default().push(batch);
+        }
+        let selection =
+            |part: &Vec<u32>| if is_share { Selection::Share { usable, turn } } else { Selection::List(part.clone()) };
+        Ok(parts.into_iter().map(|(server, part)| (server, (part.clone(), selection(&part)))).collect())
+    }
+
+    async fn part(
+        &self,
+        cell: u16,
+        server: NodeId,
+        part: Vec<u32>,
+        selection: Selection,
+        tried: &[NodeId],
+    ) -> Outcome<Vec<Blob>> {
+        let patience = self.patience(cell, server, &part, tried);
+        let permit = self.permits.acquire().await;
+        let asked_at = Instant::now();
+        let mut pulling = pin!(self.pull(server, cell, selection, tried.len() >= SERVERS_TRIED_BEFORE_INSISTING));
+        let early = match select(pulling.as_mut(), pin!(self.stall(asked_at, patience))).await {
+            Either::Left((outcome, _)) => Some(outcome),
+            Either::Right(_) => None,
+        };
+        drop(permit);
+        let elsewhere = self.gather(cell, part, [tried, &[server]].concat());
+        match early {
+            Some(Err(Failure::Box(_))) => elsewhere.await,
+            Some(outcome) => outcome,
+            None => match select(pulling, elsewhere).await {
+                Either::Left((Err(Failure::Box(_)), elsewhere)) => elsewhere.await,
+                Either::Right((Err(failure), pulling)) => pulling.await.map_err(|_| failure),
+                Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
+            },
+        }
+    }
+
+    fn patience(&self, cell: u16, server: NodeId, part: &[u32], tried: &[NodeId]) -> Duration {
+        let batches = self.stage.batches(cell);
+        let others = self.stage.outline(cell).members_where(|node| node != server && !tried.contains(&node));
+        let others = others & self.order.usable[usize::from(cell)];
+        let has_other_holders = part.iter().all(|&batch| batches.holders(batch) & others != 0);
+        let expected_bytes =
+            self.task.bytes.min(SMALL_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
+        let carrying =
+            if cell == self.order.cell || self.task.bytes > SMALL_TASK_BYTES_MAX { expected_bytes } else { 0.0 };
+        let base = if has_other_holders { PATIENCE } else { PATIENCE_BEFORE_REBUILDING };
+        (base + Duration::from_secs_f64(carrying / SLOWEST_BYTES_PER_S)) * (1 << tried.len().min(6))
+    }
+
+    async fn stall(&self, since: Instant, patience: Duration) {
+        loop {
+            let due = since.max(*self.moved_at.lock()) + patience;
+            if due <= Instant::now() {
+                return;
+            }
+            sleep_until(due).await;
+        }
+    }
+
+    async fn pull(&self, server: NodeId, cell: u16, selection: Selection, insists: bool) -> Outcome<Vec<Blob>> {
+        let (ranges, is_large) = (self.task.ranges.clone(), self.task.bytes > SMALL_TASK_BYTES_MAX);
+        let mut request = Pull { stage: self.order.stage, cell, selection, ranges, is_large, insists, first_unit: 0 };
+        let mut blobs = Vec::new();
+        loop {
+            let page = call(&self.stage.env.link, server, Class::Plain, &request).await?;
+            *self.moved_at.lock() = Instant::now();
+            if !page.stream.is_empty() {
+                let scratch = self.stage.env.resources.scratch.clone();
+                blobs.push(self.stage.env.cpu.brief(move || scratch.keep(page.stream)).await?);
+            }
+            match page.next_unit {
+                Some(next) => request.first_unit = next,
+                None => return Ok(blobs),
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! A box's part in jobs: the stages and waves that it knows, and the requests that it serves.
+
+mod gather;
+mod lead;
+mod seal;
+mod serve;
+mod stage;
+mod task;
+mod wave;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use xorcast_model::{Digest, JobError, JobStats, NodeId, Output, wire};
+use xorcast_net::Class;
+
+use self::stage::StageState;
+use self::wave::Waves;
+use crate::coordinator::{self, Desk, Phase};
+use crate::protocol::*;
+use crate::{Env, JobSpec};
+
+/// A stage is dropped when its coordinator has not vouched for it this long. Until then, a successor can take over
+/// its finished work.
+const LEASE: Duration = Duration::from_secs(20);
+const LEASE_RENEWAL: Duration = Duration::from_secs(6);
+const REDUCES_AT_ONCE_MAX: usize = 4;
+
+#[derive(Clone)]
+pub struct Worker(Arc<Shared>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkerCounters {
+    /// XOR packets that were late or repeated, or found their wave's queue full.
+    pub packets_dropped: u64,
+    /// Stages whose map output and results this box still keeps.
+    pub stages: usize,
+}
+
+pub(crate) struct Shared {
+    pub env: Env,
+    pub desk: Desk,
+    stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
+    /// Many requests may find a stage unknown at once. One asks for it.
+    describing: tokio::sync::Mutex<()>,
+    waves: Waves,
+    /// Transmissions leave in wave order, so that the earlier wave can be reduced while the later one is sent.
+    sending: tokio::sync::Mutex<()>,
+    reducing: Arc<Semaphore>,
+    packets_dropped: AtomicU64,
+    stop: CancellationToken,
+}
+
+impl Worker {
+    /// Serves until [`Self::shut_down`].
+    pub fn start(mut env: Env) -> Self {
+        let reduces_at_once = env.cpu.threads().min(REDUCES_AT_ONCE_MAX);
+        env.resources.working_bytes_max /= reduces_at_once;
+        let shared = Arc::new(Shared {
+            env,
+            desk: Desk::default(),
+            stages: Mutex::default(),
+            describing: Default::default(),
+            waves: Waves::default(),
+            sending: Default::default(),
+            reducing: Arc::new(Semaphore::new(reduces_at_once)),
+            packets_dropped: AtomicU64::new(0),
+            stop: CancellationToken::new(),
+        });
+        shared.serve(|worker, _, request| lead::prepare_cell(worker, request));
+        shared.serve(|worker, _, request| lead::run_wave(worker, request));
+        shared.serve(|worker, _, request| serve::prepare(worker, request));
+        shared.serve(|worker, _, request| serve::pull(worker, request));
+        shared.serve(|worker, _, request| serve::repair(worker, request));
+        shared.serve(|worker, _, order| wave::open(worker, order));
+        shared.serve(async |worker: Arc<Shared>, _, go: Go| Ok(worker.waves.go(go).await));
+        shared.serve(async |worker: Arc<Shared>, _, Close(wave)| Ok(worker.waves.close(wave)));
+        shared.serve(async |worker: Arc<Shared>, _, Cancel(wave)| {
+            worker.waves.cancel_task(wave);
+            Ok(())
+        });
+        shared.serve(async |worker: Arc<Shared>, from, ended: TaskEnded| worker.desk.report(from, ended).await);
+        shared.serve(async |worker: Arc<Shared>, _, request: Describe| worker.desk.describe(&request));
+        shared.serve(async |worker: Arc<Shared>, _, Release(job)| {
+            worker.drop_stages(|stage| stage.spec.job == job);
+            worker.env.vault.release_job(job).await;
+            Ok(())
+        });
+        let worker = shared.clone();
+        shared.env.link.on_spray(PACKETS, move |from, packet| {
+            if !worker.waves.deliver(from, &packet) {
+                worker.count_dropped_packet();
+            }
+        });
+        Self(shared)
+    }
+
+    /// Runs a job from this box, and returns once its output is durable. Dropping the future abandons the attempt.
+    /// What the boxes have finished is kept for the next attempt, here or on another box, until [`Self::release`].
+    pub async fn coordinate(&self, job: JobSpec) -> Result<(Output, JobStats), JobError> {
+        coordinator::run(&self.0, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+    }
+
+    /// How far a job that this box coordinates has come.
+    pub fn phase(&self, job: Digest) -> Option<Phase> {
+        self.0.desk.phase(job)
+    }
+
+    /// Tells every box that a job is over. Those that do not hear it find out when their lease ends.
+    pub fn release(&self, job: Digest) {
+        let link = &self.0.env.link;
+        let nodes: Vec<_> = link.grid().nodes().filter(|&node| link.is_up(node)).collect();
+        self.0.spawn(timeout(LEASE, multicall(link, &nodes, Class::Control, &Release(job)).count()));
+    }
+
+    pub fn counters(&self) -> WorkerCounters {
+        let packets_dropped = self.0.packets_dropped.load(Ordering::Relaxed);
+        WorkerCounters { packets_dropped, stages: self.0.stages.lock().len() }
+    }
+
+    pub fn shut_down(&self) {
+        self.0.stop.cancel();
+        self.0.drop_stages(|_| true);
+    }
+}
+
+impl Shared {
+    fn serve<R: Request, F>(self: &Arc<Self>, handle: impl Fn(Arc<Self>, NodeId, R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Outcome<R::Reply>> + Send + 'static,
+    {
+        let worker = self.clone();
+        self.env.link.serve(R::SERVICE, move |from, request| {
+            let handling = wire::decode(&request).map(|request| handle(worker.clone(), from, request));
+            async move { wire::encode(&async { handling?.await }.await) }
+        });
+    }
+
+    pub fn spawn<T>(&self, work: impl Future<Output = T> + Send + 'static) {
+        spawn_until(self.stop.clone(), work);
+    }
+
+    fn count_dropped_packet(&self) {
+        self.packets_dropped.fetch_add(1, Ordering::Relaxed);
+    }
+
+    async fn stage(self: &Arc<Self>, named: StageRef) -> Outcome<Arc<StageState>> {
+        if let Some(stage) = self.known_stage(named) {
+            return Ok(stage);
+        }
+        let _turn = self.describing.lock().await;
+        if let Some(stage) = self.known_stage(named) {
+            return Ok(stage);
+        }
+        let request = Describe { stage: named.key, part: StagePart::Spec };
+        self.adopt_stage(named.coordinator, &call(&self.env.link, named.coordinator, Class::Plain, &request).await?)
+    }
+
+    fn known_stage(&self, named: StageRef) -> Option<Arc<StageState>> {
+        self.stages.lock().get(&named.key).cloned().inspect(|stage| stage.renew_lease(named.coordinator))
+    }
+
+    fn adopt_stage(self: &Arc<Self>, coordinator: NodeId, spec: &Bytes) -> Outcome<Arc<StageState>> {
+        let named = StageRef { key: Digest::of(spec), coordinator };
+        if let Some(stage) = self.known_stage(named) {
+            return Ok(stage);
+        }
+        let stage =
+            Arc::new(StageState::new(&self.env, named, wire::decode_compressed(spec)?, self.stop.child_token())?);
+        self.drop_stages(|earlier| earlier.spec.job == stage.spec.job && earlier.spec.info.id < stage.spec.info.id);
+        self.stages.lock().insert(named.key, stage.clone());
+        stage.spawn(self.clone().hold_lease(stage.clone()));
+        Ok(stage)
+    }
+
+    async fn hold_lease(self: Arc<Self>, stage: Arc<StageState>) {
+        loop {
+            sleep(LEASE_RENEWAL).await;
+            let (coordinator, renewed_at) = stage.lease();
+            let request = Describe { stage: stage.key, part: StagePart::Nothing };
+            if renewed_at.elapsed() < LEASE_RENEWAL {
+                continue;
+            } else if call(&self.env.link, coordinator, Class::Control, &request).await.is_ok() {
+                stage.renew_lease(coordinator);
+            } else if stage.lease().1 + LEASE < Instant::now() {
+                return self.drop_stages(|expired| expired.key == stage.key);
+            }
+        }
+    }
+
+    fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) {
+        for (_, stage) in self.stages.lock().extract_if(.., |_, stage| is_over(stage)) {
+            stage.stop.cancel();
+        }
+    }
+}
+
+fn spawn_until<T>(stop: CancellationToken, work: impl Future<Output = T> + Send + 'static) {
+    tokio::spawn(async move { drop(stop.run_until_cancelled(work).await) });
+}

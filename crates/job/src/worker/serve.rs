@@ -1,0 +1,94 @@
+//! A box as a source of map output. These answers depend on no wave, so any box can give them at any time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use xorcast_model::engine::EngineError;
+
+use super::Shared;
+use super::seal::Seal;
+use crate::census::Tally;
+use crate::protocol::*;
+
+/// The input behind one page of a stream that is expected to be large, and of one that is not.
+const LARGE_PAGE_INPUT_BYTES_MAX: u64 = 4 << 20;
+const PAGE_INPUT_BYTES_MAX: u64 = 256 << 20;
+
+/// Maps the batches that this box holds, and counts its share of them.
+pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared> {
+    let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
+    let Prepare { cell, usable, manifest, .. } = request;
+    stage.input(cell, Some(manifest)).await?.check_fit()?;
+    let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
+    let share = batches.all().filter(|&batch| batches.server(batch, usable, None) == Some(member));
+    let (counted, orphans): (Vec<_>, Vec<_>) = share.partition(|&batch| batches.is_held_by(batch, member));
+    let held = batches.all().filter(|&batch| batches.is_held_by(batch, member));
+    let needed = if stage.spec.info.combines { counted.clone() } else { held.collect() };
+
+    // The lead may stop waiting for this box, which should still be ready for a later wave.
+    let (ahead, all_needed) = (stage.clone(), [needed.clone(), orphans].concat());
+    stage.spawn(async move { ahead.map_batches(cell, &all_needed).await });
+    stage.map_batches(cell, &needed).await?;
+
+    let counted = stage.map_batches(cell, &counted).await?;
+    let count = move || {
+        let mut tally = Tally::default();
+        counted.units.iter().try_for_each(|unit| unit.weigh(&mut |token, bytes| tally.add(token, bytes.into())))?;
+        Ok::<_, EngineError>(tally.into_census())
+    };
+    let census = stage.env.cpu.brief(count).await?;
+    Ok(Prepared { ready: 1 << member, census, finished: stage.finished.lock().clone() })
+}
+
+pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
+    let Pull { cell, ranges, first_unit, .. } = request;
+    let stage = worker.stage(request.stage).await?;
+    let input = stage.input(cell, None).await?;
+    if !request.insists {
+        input.check_fit()?;
+    }
+    let batches = match request.selection {
+        Selection::List(batches) => batches,
+        Selection::Share { usable, turn } => {
+            let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
+            batches.all().filter(|&batch| batches.server(batch, usable, turn) == Some(member)).collect()
+        }
+    };
+    let mut units = input.units(&batches).split_off(first_unit as usize);
+    let mut room = if request.is_large { LARGE_PAGE_INPUT_BYTES_MAX } else { PAGE_INPUT_BYTES_MAX };
+    let fitting = units.iter().take_while(|unit| room.checked_sub(unit.bytes).inspect(|&left| room = left).is_some());
+    let on_page = fitting.count().max(1);
+    let next_unit = (on_page < units.len()).then_some(first_unit + on_page as u32);
+    units.truncate(on_page);
+
+    let output = stage.map(input, units).await?;
+    let cut = move || {
+        let mut stream = Vec::new();
+        output.stream(&ranges, &mut stream)?;
+        Ok(Page { stream: stream.into(), next_unit })
+    };
+    stage.env.cpu.brief(cut).await
+}
+
+pub async fn repair(worker: Arc<Shared>, request: Repair) -> Outcome<Bytes> {
+    let Repair { cell, ranges, pieces, .. } = request;
+    let stage = worker.stage(request.stage).await?;
+    let mut batches: Vec<_> = pieces.iter().map(|&(batch, ..)| batch).collect();
+    batches.dedup();
+    let (outputs, seal) = (stage.map_each(cell, &batches).await?, Seal::new(stage.key, cell, &ranges));
+    let cut = move || {
+        let (mut sealed, mut reply) = (Vec::new(), Vec::new());
+        for of_one_batch in pieces.chunk_by(|a, b| a.0 == b.0) {
+            let batch = of_one_batch[0].0;
+            sealed.clear();
+            outputs[&batch].stream(&ranges, &mut sealed)?;
+            seal.close(batch, &mut sealed, 0);
+            for &(_, offset, bytes) in of_one_batch {
+                let piece = sealed.get(offset as usize..offset as usize + bytes as usize);
+                reply.extend_from_slice(piece.ok_or_else(|| Failure::of_box("this box's stream is shorter"))?);
+            }
+        }
+        Ok(reply.into())
+    };
+    stage.env.cpu.brief(cut).await
+}

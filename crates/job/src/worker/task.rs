@@ -1,0 +1,194 @@
+//! A reduce task: take every batch's rows once, reduce them, and report.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::{join_all, try_join, try_join_all};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use xorcast_coding::Gap;
+use xorcast_model::Blob;
+use xorcast_net::Class;
+use xorcast_vault::Purpose;
+
+use super::Shared;
+use super::gather::Gatherer;
+use super::seal::Seal;
+use super::stage::StageState;
+use super::wave::Received;
+use crate::protocol::*;
+use crate::results::Results;
+
+/// A result of more bytes is stored, and only its place is reported.
+const INLINE_BYTES_MAX: u64 = 32 << 10;
+const REPORT_TRIES: u32 = 5;
+const REPORT_PAUSE: Duration = Duration::from_millis(300);
+/// A repair that takes longer than this, beyond its bytes at the slowest speed, gives way to a pull.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(1);
+const SLOWEST_REPAIR_BYTES_PER_S: f64 = 100e3;
+
+pub async fn run(
+    worker: &Shared,
+    stage: &Arc<StageState>,
+    order: &WaveOrder,
+    member: u8,
+    received: oneshot::Receiver<Received>,
+) {
+    let Some(task) = order.tasks.iter().find(|task| task.member == member) else { return };
+    let outcome = async {
+        let (streams, traffic) = collect(stage, order, task, received).await?;
+        let output = reduce(worker, stage, task, streams).await?;
+        let result = TaskResult { ranges: task.ranges.clone(), output, traffic };
+        stage.finished.lock().push(result.clone());
+        Ok(result)
+    };
+    let report = TaskEnded { stage: stage.key, wave: order.id, outcome: outcome.await };
+    for _ in 0..REPORT_TRIES {
+        match call(&stage.env.link, order.stage.coordinator, Class::Control, &report).await {
+            Ok(()) => break,
+            Err(_) => sleep(REPORT_PAUSE).await,
+        }
+    }
+}
+
+fn bytes_of(blobs: &[Blob]) -> u64 {
+    blobs.iter().map(|blob| blob.len() as u64).sum()
+}
+
+/// Other cells are pulled whole, while this cell's packets arrive.
+async fn collect(
+    stage: &Arc<StageState>,
+    order: &WaveOrder,
+    task: &TaskOrder,
+    received: oneshot::Receiver<Received>,
+) -> Outcome<(Vec<Blob>, TaskTraffic)> {
+    let gatherer = Gatherer::new(stage, order, task);
+    let other_cells = (0..stage.spec.cells.len() as u16).filter(|&cell| cell != order.cell);
+    let across = try_join_all(other_cells.map(|cell| gatherer.whole_cell(cell)));
+    let in_cell = async {
+        let mut traffic = TaskTraffic::default();
+        if stage.spec.info.combines {
+            let pulled = gatherer.whole_cell(order.cell).await?;
+            traffic.pulled_in_cell = bytes_of(&pulled);
+            return Ok((pulled, traffic));
+        }
+        let batches = stage.batches(order.cell);
+        let (held, mut lacking): (Vec<_>, Vec<_>) =
+            batches.all().partition(|&batch| batches.is_held_by(batch, task.member));
+        let held = gatherer.held(order.cell, held).await?;
+        let mut decoded = Vec::new();
+        if task.is_scheduled {
+            let received = received.await.map_err(|_| Failure::of_box("the wave was abandoned"))?;
+            (decoded, lacking) = take_decoded(stage, order, task, received, lacking, &mut traffic).await?;
+        }
+        let pulled = gatherer.batches(order.cell, lacking).await?;
+        (traffic.held, traffic.pulled_in_cell) = (bytes_of(&held), bytes_of(&pulled));
+        Ok(([held, decoded, pulled].concat(), traffic))
+    };
+    let (across, (mut streams, mut traffic)) = try_join(across, in_cell).await?;
+    traffic.pulled_across = across.iter().map(|blobs| bytes_of(blobs)).sum();
+    streams.extend(across.into_iter().flatten());
+    Ok((streams, traffic))
+}
+
+/// Returns the streams of `lacking` that are whole and match their digests, and the batches that are still lacking.
+async fn take_decoded(
+    stage: &Arc<StageState>,
+    order: &WaveOrder,
+    task: &TaskOrder,
+    mut received: Received,
+    lacking: Vec<u32>,
+    traffic: &mut TaskTraffic,
+) -> Outcome<(Vec<Blob>, Vec<u32>)> {
+    traffic.repaired = repair(stage, order, task, &mut received).await;
+    let (seal, scratch) = (Seal::new(stage.key, order.cell, &task.ranges), stage.env.resources.scratch.clone());
+    let check = move || {
+        let Received { decoder, gaps, mut senders, first_stream } = received;
+        gaps.iter().for_each(|gap| senders[(gap.stream - first_stream) as usize] = 0);
+        let (arrived, mut still_lacking): (Vec<_>, Vec<_>) =
+            lacking.iter().partition(|&&batch| senders[batch as usize] != 0);
+        let (mut streams, mut rejected) = (Vec::new(), 0);
+        for batch in arrived {
+            match seal.open(batch, decoder.stream(first_stream + batch)) {
+                Some(stream) => streams.push(stream),
+                None => {
+                    rejected += 1;
+                    still_lacking.push(batch);
+                }
+            }
+        }
+        Ok::<_, Failure>((scratch.keep(streams.concat())?, still_lacking, rejected))
+    };
+    let (decoded, still_lacking, rejected) = stage.env.cpu.brief(check).await?;
+    (traffic.decoded, traffic.streams_rejected) = ((decoded.len() as u64).saturating_sub(traffic.repaired), rejected);
+    Ok((Vec::from_iter((!decoded.is_empty()).then_some(decoded)), still_lacking))
+}
+
+/// Asks holders, once, for just the bytes that were lost, and returns how many came. Gaps that stay are left listed.
+async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, received: &mut Received) -> u64 {
+    let (link, outline, batches) = (&stage.env.link, stage.outline(order.cell), stage.batches(order.cell));
+    let (up, first_stream) = (outline.members_where(|node| link.is_up(node)), received.first_stream);
+    let mut by_holder = BTreeMap::<u8, Vec<Gap>>::new();
+    for gap in std::mem::take(&mut received.gaps) {
+        match batches
+            .layout
+            .first_in_cover(received.senders[(gap.stream - first_stream) as usize] & up, link.id().0.into())
+        {
+            Some(holder) => by_holder.entry(holder).or_default().push(gap),
+            None => received.gaps.push(gap),
+        }
+    }
+    let ask = async |(holder, gaps): (u8, Vec<Gap>)| {
+        let pieces =
+            gaps.iter().map(|gap| (gap.stream - first_stream, gap.span.start, gap.span.len() as u32)).collect();
+        let request = Repair { stage: order.stage, cell: order.cell, ranges: task.ranges.clone(), pieces };
+        let bytes: usize = gaps.iter().map(|gap| gap.span.len()).sum();
+        let patience = REPAIR_PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_REPAIR_BYTES_PER_S);
+        let reply = timeout(patience, call(link, outline.node(holder), Class::Repair, &request)).await;
+        (gaps, reply.ok().and_then(Result::ok).filter(|reply| reply.len() == bytes))
+    };
+    let mut repaired_bytes = 0;
+    for (gaps, reply) in join_all(by_holder.into_iter().map(ask)).await {
+        match reply {
+            Some(mut pieces) => {
+                repaired_bytes += pieces.len() as u64;
+                gaps.iter().for_each(|gap| received.decoder.fill(gap, &pieces.split_to(gap.span.len())));
+            }
+            None => received.gaps.extend(gaps),
+        }
+    }
+    repaired_bytes
+}
+
+/// Tells a reduce that is under way to stop, when nobody waits for it any more.
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+async fn reduce(worker: &Shared, stage: &StageState, task: &TaskOrder, streams: Vec<Blob>) -> Outcome<TaskOutput> {
+    let (env, engine, ranges) = (&stage.env, stage.engine().await?.clone(), task.ranges.clone());
+    let (writes_output, mut results) = (stage.spec.info.writes_output, Results::new(env.resources.scratch.clone()));
+    let permit = worker.reducing.clone().acquire_owned().await;
+    let cancel = CancelOnDrop(Arc::default());
+    let cancelled = cancel.0.clone();
+    let reduce = move || {
+        let _permit = permit;
+        let mut sink =
+            |piece: bytes::Bytes| if writes_output { results.push_output(&piece) } else { results.push_chunk(piece) };
+        engine.reduce(&ranges, streams, &cancelled, &mut sink).map(|()| results)
+    };
+    let results = env.cpu.heavy(reduce).await?;
+    Ok(if writes_output {
+        TaskOutput::Stored(results.store(env, Purpose::Output).await?)
+    } else if results.bytes() > INLINE_BYTES_MAX {
+        TaskOutput::Stored(results.store(env, Purpose::Intermediate { job: stage.spec.job }).await?)
+    } else {
+        TaskOutput::Inline(results.read(env).await?)
+    })
+}

@@ -1,0 +1,292 @@
+//! A member's part in one wave: build its streams, send its XORs, decode the others'.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+use xorcast_coding::{Decoder, Gap, Schedule, SideInformation, Want, encode};
+use xorcast_model::engine::EngineError;
+use xorcast_model::{NodeId, Shuffle, wire};
+use xorcast_net::{Class, SPRAY_BYTES_MAX};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::seal::Seal;
+use super::stage::StageState;
+use super::{Shared, spawn_until, task};
+use crate::protocol::*;
+
+/// A packet is its wave's tag, its number in the sender's transmission, and the XOR.
+const TAG_BYTES: usize = 4;
+const HEADER_BYTES: usize = TAG_BYTES + 3;
+const PACKET_BYTES: usize = SPRAY_BYTES_MAX - HEADER_BYTES;
+/// Packets wait only while the schedule is worked out. More than this, about 4 MB, are dropped and repaired.
+const PACKETS_QUEUED_MAX: usize = 3000;
+/// A stage has two waves under way. Others have lost their coordinator, and only hold memory.
+const OPEN_WAVES_MAX: usize = 3;
+
+type Tag = [u8; TAG_BYTES];
+type Packet = (NodeId, usize, Vec<u8>);
+
+fn tag(wave: WaveId) -> Tag {
+    (xxh3_64(&wire::encode(&wave)) as u32).to_le_bytes()
+}
+
+pub fn schedule(shuffle: Shuffle, wants: &[Want]) -> Schedule {
+    match shuffle {
+        Shuffle::Coded => Schedule::coded(wants),
+        Shuffle::Plain => Schedule::plain(wants),
+    }
+}
+
+/// The waves that this box is in, from `Open` until its task is reported.
+#[derive(Default)]
+pub struct Waves(Mutex<BTreeMap<Tag, Arc<Wave>>>);
+
+struct Wave {
+    order: WaveOrder,
+    lengths: Mutex<Option<oneshot::Sender<Lengths>>>,
+    has_begun: AtomicBool,
+    packets: mpsc::Sender<Packet>,
+    sent: CancellationToken,
+    closed: CancellationToken,
+    task_cancelled: CancellationToken,
+}
+
+/// What a wave's packets brought for this box's task.
+pub struct Received {
+    pub decoder: Decoder,
+    pub gaps: Vec<Gap>,
+    /// For each batch, the members that its stream came from. None did if the schedule left it out.
+    pub senders: Vec<u32>,
+    pub first_stream: u32,
+}
+
+impl Waves {
+    fn get(&self, id: WaveId) -> Option<Arc<Wave>> {
+        self.0.lock().get(&tag(id)).filter(|wave| wave.order.id == id).cloned()
+    }
+
+    pub async fn go(&self, go: Go) -> bool {
+        let Some(wave) = self.get(go.wave) else { return false };
+        let waiting = wave.lengths.lock().take();
+        if let Some((waiting, lengths)) = waiting.zip(go.lengths) {
+            wave.has_begun.store(waiting.send(lengths).is_ok(), Ordering::Relaxed);
+        }
+        wave.sent.cancelled().await;
+        wave.has_begun.load(Ordering::Relaxed)
+    }
+
+    pub fn close(&self, id: WaveId) -> bool {
+        self.get(id).is_some_and(|wave| {
+            wave.close();
+            wave.has_begun.load(Ordering::Relaxed)
+        })
+    }
+
+    pub fn cancel_task(&self, id: WaveId) {
+        self.get(id).inspect(|wave| wave.task_cancelled.cancel());
+    }
+
+    /// False if the packet is dropped.
+    pub fn deliver(&self, from: NodeId, packet: &[u8]) -> bool {
+        let Some((&[t0, t1, t2, t3, n0, n1, n2], xor)) = packet.split_first_chunk::<HEADER_BYTES>() else {
+            return false;
+        };
+        let number = u32::from_le_bytes([n0, n1, n2, 0]) as usize;
+        self.0
+            .lock()
+            .get(&[t0, t1, t2, t3])
+            .is_some_and(|wave| wave.packets.try_send((from, number, xor.to_vec())).is_ok())
+    }
+
+    fn insert(&self, wave: Arc<Wave>) -> Outcome<()> {
+        let mut waves = self.0.lock();
+        if waves.contains_key(&tag(wave.order.id)) {
+            return Err(Failure::of_box("a wave with this tag is open"));
+        }
+        let is_rival =
+            |other: &&Arc<Wave>| other.order.stage.key == wave.order.stage.key && other.order.cell == wave.order.cell;
+        let open: Vec<_> = waves.values().filter(is_rival).filter(|other| !other.closed.is_cancelled()).collect();
+        if open.len() >= OPEN_WAVES_MAX {
+            let oldest =
+                open.iter().min_by_key(|other| (other.order.id.attempt == wave.order.id.attempt, other.order.id));
+            oldest.inspect(|oldest| oldest.close());
+        }
+        waves.insert(tag(wave.order.id), wave);
+        Ok(())
+    }
+}
+
+impl Wave {
+    fn close(&self) {
+        self.lengths.lock().take();
+        self.closed.cancel();
+    }
+}
+
+/// Takes a wave off the list however it ends.
+struct Listing(Arc<Shared>, Arc<Wave>);
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.1.sent.cancel();
+        self.0.waves.0.lock().remove(&tag(self.1.order.id));
+    }
+}
+
+/// The sealed streams that this box holds, end to end in the order of their numbers.
+struct Streams {
+    bytes: Vec<u8>,
+    spans: Vec<(u32, u32)>,
+}
+
+impl SideInformation for Streams {
+    fn stream(&self, stream: u32) -> &[u8] {
+        let (start, end) = self.spans[stream as usize];
+        &self.bytes[start as usize..end as usize]
+    }
+}
+
+pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
+    let stage = worker.stage(order.stage).await?;
+    let member = stage.own_member(order.cell)?;
+    stage.input(order.cell, None).await?.check_fit()?;
+    let (streams, lengths) = build_streams(&stage, &order, member).await?;
+
+    let ((give_lengths, agreed), (packets, queue)) = (oneshot::channel(), mpsc::channel(PACKETS_QUEUED_MAX));
+    let wave = Arc::new(Wave {
+        order,
+        lengths: Mutex::new(Some(give_lengths)),
+        has_begun: AtomicBool::new(false),
+        packets,
+        sent: CancellationToken::new(),
+        closed: CancellationToken::new(),
+        task_cancelled: CancellationToken::new(),
+    });
+    worker.waves.insert(wave.clone())?;
+    let listing = Listing(worker.clone(), wave.clone());
+    spawn_until(stage.stop.clone(), async move {
+        let _listing = listing;
+        let Ok(lengths) = agreed.await else { return };
+        let (hand_over, received) = oneshot::channel();
+        let exchanging = async {
+            let brought =
+                Exchange::plan(&stage, &wave, member, streams, lengths).await.run(&worker, &stage, &wave, queue).await;
+            if let Some(brought) = brought {
+                drop(hand_over.send(brought));
+            }
+        };
+        let task = task::run(&worker, &stage, &wave.order, member, received);
+        tokio::join!(exchanging, wave.task_cancelled.run_until_cancelled(task));
+    });
+    Ok(lengths)
+}
+
+async fn build_streams(stage: &Arc<StageState>, order: &WaveOrder, member: u8) -> Outcome<(Streams, Vec<u32>)> {
+    let batches = stage.batches(order.cell);
+    let is_scheduled = order.tasks.iter().any(|task| task.is_scheduled);
+    let held: Vec<_> = batches.all().filter(|&batch| is_scheduled && batches.is_held_by(batch, member)).collect();
+    let outputs = stage.map_each(order.cell, &held).await?;
+    let (shared, cell, tasks) = (stage.clone(), order.cell, order.tasks.clone());
+    let build = move || {
+        let batches = shared.batches(cell);
+        let seals: Vec<_> = tasks.iter().map(|task| Seal::new(shared.key, cell, &task.ranges)).collect();
+        let expected_bytes =
+            tasks.iter().filter(|task| task.is_scheduled).map(|task| task.bytes as usize).sum::<usize>()
+                * outputs.len()
+                / batches.len().max(1);
+        let mut streams =
+            Streams { bytes: Vec::with_capacity(expected_bytes), spans: vec![(0, 0); tasks.len() * batches.len()] };
+        let mut lengths = Vec::new();
+        for (task, batch) in batches.held_streams(&tasks, member) {
+            let start = streams.bytes.len();
+            outputs[&batch].stream(&tasks[task].ranges, &mut streams.bytes)?;
+            seals[task].close(batch, &mut streams.bytes, start);
+            let end =
+                u32::try_from(streams.bytes.len()).map_err(|_| EngineError::Local("the wave is too large".into()))?;
+            streams.spans[batches.stream_number(task, batch)] = (start as u32, end);
+            lengths.push(end - start as u32);
+        }
+        Ok((streams, lengths))
+    };
+    stage.env.cpu.brief(build).await
+}
+
+struct Exchange {
+    member: u8,
+    streams: Streams,
+    schedule: Schedule,
+    /// Each with its audience.
+    packets: Vec<(u64, Bytes)>,
+    received: Option<Received>,
+}
+
+impl Exchange {
+    async fn plan(stage: &Arc<StageState>, wave: &Arc<Wave>, member: u8, streams: Streams, lengths: Lengths) -> Self {
+        let (shared, wave) = (stage.clone(), wave.clone());
+        let plan = move || {
+            let (order, batches) = (&wave.order, shared.batches(wave.order.cell));
+            let wants = batches.wants(&order.tasks, &lengths);
+            let schedule = schedule(order.shuffle, &wants);
+            let (transmission, tag) = (encode(&schedule, member, &streams), tag(order.id));
+            let packet = |(number, xor): (usize, &[u8])| {
+                let audience = schedule.audience(member, number * PACKET_BYTES..number * PACKET_BYTES + xor.len());
+                (audience.into(), [&tag, &number.to_le_bytes()[..HEADER_BYTES - TAG_BYTES], xor].concat().into())
+            };
+            let packets = transmission.chunks(PACKET_BYTES).enumerate().map(packet).collect();
+            let received = order.tasks.iter().position(|task| task.member == member).map(|task| {
+                let first_stream = batches.stream_number(task, 0);
+                Received {
+                    decoder: Decoder::new(&schedule, &wants, member, PACKET_BYTES),
+                    gaps: Vec::new(),
+                    senders: wants[first_stream..][..batches.len()].iter().map(|want| want.holders).collect(),
+                    first_stream: first_stream as u32,
+                }
+            });
+            Self { member, streams, schedule, packets, received }
+        };
+        stage.env.cpu.brief(plan).await
+    }
+
+    /// Sends and decodes until the wave is closed.
+    async fn run(
+        mut self,
+        worker: &Shared,
+        stage: &StageState,
+        wave: &Wave,
+        mut queue: mpsc::Receiver<Packet>,
+    ) -> Option<Received> {
+        let outline = stage.outline(wave.order.cell);
+        let class = if wave.order.shuffle == Shuffle::Coded { Class::Coded } else { Class::Plain };
+        let sending = wave.closed.run_until_cancelled(async {
+            if !self.packets.is_empty() {
+                let _turn = worker.sending.lock().await;
+                stage.env.link.spray(PACKETS, class, &outline.cell.members, self.packets).await;
+            }
+            wave.sent.cancel();
+        });
+        let decoding = async {
+            loop {
+                let packet = tokio::select! { biased;
+                    packet = queue.recv() => packet,
+                    () = wave.closed.cancelled() => queue.try_recv().ok(),
+                };
+                let Some((from, number, mut xor)) = packet else { break };
+                let is_used = self.received.as_mut().zip(outline.member(from)).is_some_and(|(received, sender)| {
+                    sender != self.member
+                        && received.decoder.accept(&self.schedule, &self.streams, sender, number, &mut xor)
+                });
+                if !is_used {
+                    worker.count_dropped_packet();
+                }
+            }
+        };
+        tokio::join!(sending, decoding);
+        wave.sent.cancel();
+        self.received.map(|received| Received { gaps: received.decoder.gaps(&self.schedule), ..received })
+    }
+}
