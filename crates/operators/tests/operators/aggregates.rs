@@ -81,10 +81,8 @@ async fn only_the_final_sum_must_fit() {
     let largest = 10_i128.pow(38) - 1;
     assert_eq!(one_row(&integers([i64::MAX, i64::MAX, -i64::MAX]), "sum(x)").await, i64::MAX.to_string());
     let wide = decimals(&[largest, largest, largest, -largest, -largest], 38, 0);
-    assert_eq!(
-        one_row(&wide, "sum(x), sum(CAST(x AS DECIMAL(60, 0))) AS widest").await,
-        format!("{largest} {largest}")
-    );
+    assert_eq!(one_row(&wide, "sum(x)").await, largest.to_string());
+    assert_eq!(one_row(&wide, "sum(CAST(x AS DECIMAL(60, 0)))").await, largest.to_string());
     for rows in [integers([i64::MAX, 1]), decimals(&[largest, 1], 38, 0), floats(&[f64::MAX, f64::MAX])] {
         let error = one_row(&rows, "sum(x)").await;
         assert!(error.contains("overflow: sum(t.x) does not fit"), "{error}");
