@@ -1,0 +1,209 @@
+//! A tiny query engine, for testing the cluster without SQL. One lost, doubled or damaged row changes its answer.
+//!
+//! A table's definition is its name. A file has a `key,value` line for each row. A query is a verb and a table:
+//!
+//! | Verb | Stages | Answer |
+//! |---|---|---|
+//! | `group` | one, then a finish | a checksum of each key's values |
+//! | `combine` | the same, pulled and not coded | the same |
+//! | `rekey` | two, the second with the first as its side input | the checksums, grouped again by another key |
+//! | `sort` | one, whose tasks write the output | every row, in token order |
+//! | `fail` | one | an error |
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use xorcast_model::Blob;
+use xorcast_model::engine::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A key and a value.
+pub type Row = (u32, u64);
+
+const ROW_BYTES: usize = 12;
+const CHUNK_ROWS: usize = 50;
+const HEADER: &str = "key,value\n";
+
+#[derive(Clone, Copy, Default)]
+pub struct Toy {
+    /// Gives the rows of each stream in the opposite order, as another release might.
+    pub reverses_streams: bool,
+}
+
+pub fn chunks(rows: &[Row]) -> Vec<Bytes> {
+    rows.chunks(CHUNK_ROWS).map(|rows| encode(rows).into()).collect()
+}
+
+pub fn file(rows: &[Row]) -> String {
+    rows.iter().map(|(key, value)| format!("{key},{value}\n")).collect()
+}
+
+/// The answer, worked out on one machine.
+pub fn reference(verb: &str, rows: &[Row]) -> Vec<u8> {
+    let answer = match verb {
+        "sort" => in_token_order(rows.to_vec()),
+        "rekey" => {
+            let groups = group(rows);
+            group(&rekey(&groups, checksum(&groups)))
+        }
+        _ => group(rows),
+    };
+    (HEADER.to_owned() + &file(&answer)).into_bytes()
+}
+
+fn token(key: u32) -> Token {
+    xxh3_64(&key.to_le_bytes()) as Token
+}
+
+fn in_token_order(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort_unstable_by_key(|&row| (token(row.0), row));
+    rows
+}
+
+fn checksum(rows: &[Row]) -> u64 {
+    rows.iter().fold(0, |sum, row| sum.wrapping_add(xxh3_64(&encode(&[*row]))))
+}
+
+/// A key that is split between two tasks, or reduced twice, shows as two rows.
+fn group(rows: &[Row]) -> Vec<Row> {
+    let mut sums = BTreeMap::<u32, u64>::new();
+    for row in rows {
+        let sum = sums.entry(row.0).or_default();
+        *sum = sum.wrapping_add(checksum(&[*row]));
+    }
+    sums.into_iter().collect()
+}
+
+fn rekey(rows: &[Row], salt: u64) -> Vec<Row> {
+    rows.iter().map(|&(_, value)| ((value % 97) as u32, value ^ salt)).collect()
+}
+
+fn encode(rows: &[Row]) -> Vec<u8> {
+    rows.iter().flat_map(|(key, value)| key.to_le_bytes().into_iter().chain(value.to_le_bytes())).collect()
+}
+
+fn decode(bytes: &[u8]) -> impl Iterator<Item = Row> + '_ {
+    let (rows, rest) = bytes.as_chunks::<ROW_BYTES>();
+    assert!(rest.is_empty(), "a stream or chunk is cut short");
+    rows.iter().map(|&[a, b, c, d, value @ ..]| (u32::from_le_bytes([a, b, c, d]), u64::from_le_bytes(value)))
+}
+
+fn decode_all(blobs: &[Blob]) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for blob in blobs {
+        rows.extend(decode(&blob.read_all()?));
+    }
+    Ok(rows)
+}
+
+impl Engine for Toy {
+    fn parse_table(&self, name: &str) -> Result<TableInfo> {
+        Ok(TableInfo { name: name.to_owned(), definition: name.to_owned(), is_lookup: false })
+    }
+
+    fn read_file(&self, _: &str, path: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
+        let parse = |line: &str| line.split_once(',').and_then(|(key, value)| key.parse().ok().zip(value.parse().ok()));
+        let rows: Option<Vec<Row>> = std::fs::read_to_string(path)?.lines().map(parse).collect();
+        let rows = rows.ok_or_else(|| EngineError::Invalid(format!("{name} has a line that is not key,value")))?;
+        chunks(&rows).into_iter().try_for_each(sink)?;
+        Ok(rows.len() as u64)
+    }
+
+    fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
+        match query.sql.split_once(' ') {
+            Some((verb @ ("group" | "combine" | "rekey" | "sort" | "fail"), table)) => {
+                Ok(Arc::new(ToyPlan { toy: *self, verb: verb.to_owned(), table: table.to_owned(), salt: None }))
+            }
+            _ => Err(EngineError::Invalid("a query is a verb and a table".to_owned())),
+        }
+    }
+}
+
+#[derive(Clone)]
+struct ToyPlan {
+    toy: Toy,
+    verb: String,
+    table: String,
+    /// Only in the second stage.
+    salt: Option<u64>,
+}
+
+impl Plan for ToyPlan {
+    fn tables(&self) -> Vec<String> {
+        vec![self.table.clone()]
+    }
+
+    fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step> {
+        let (combines, writes_output) = (self.verb == "combine", self.verb == "sort");
+        let stage = |id, input, sides| Step::Run(StageInfo { id, inputs: vec![input], sides, combines, writes_output });
+        Ok(match finished {
+            [] => stage(0, Source::Table(self.table.clone()), Vec::new()),
+            [_] if self.verb == "rekey" => stage(1, Source::Stage(0), vec![Source::Stage(0)]),
+            [.., (last, _)] => Step::Finish(vec![Source::Stage(*last)]),
+        })
+    }
+
+    fn stage(&self, _: &StageInfo, sides: Vec<Vec<Blob>>, _: &Resources) -> Result<Arc<dyn Stage>> {
+        let salt = sides.first().map(|side| decode_all(side)).transpose()?.map(|rows| checksum(&rows));
+        Ok(Arc::new(Self { salt, ..self.clone() }))
+    }
+
+    fn finish(&self, _: &[Source], inputs: Vec<Vec<Blob>>, _: &Resources, sink: Sink<'_>) -> Result<()> {
+        let mut rows = decode_all(&inputs[0])?;
+        rows.sort_unstable();
+        sink((HEADER.to_owned() + &file(&rows)).into())
+    }
+
+    fn output_header(&self) -> Bytes {
+        HEADER.into()
+    }
+
+    fn explain(&self) -> String {
+        format!("{} {}", self.verb, self.table)
+    }
+}
+
+/// In token order.
+struct MappedRows(Vec<(Token, Row)>);
+
+impl Mapped for MappedRows {
+    fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()> {
+        self.0.iter().for_each(|&(token, _)| visit(token, ROW_BYTES as u32));
+        Ok(())
+    }
+}
+
+impl Stage for ToyPlan {
+    fn map(&self, _: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
+        let rows: Vec<_> = chunks.iter().flat_map(|chunk| decode(chunk)).collect();
+        let rows = in_token_order(self.salt.map_or_else(|| rows.clone(), |salt| rekey(&rows, salt)));
+        Ok(Arc::new(MappedRows(rows.into_iter().map(|row| (token(row.0), row)).collect())))
+    }
+
+    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+        let is_wanted = |token| {
+            ranges.get(ranges.partition_point(|range| range.last < token)).is_some_and(|range| range.first <= token)
+        };
+        let all =
+            mapped.iter().flat_map(|&mapped| &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").0);
+        let mut rows: Vec<_> = all.filter(|&&(token, _)| is_wanted(token)).map(|&(_, row)| row).collect();
+        if self.toy.reverses_streams {
+            rows.reverse();
+        }
+        out.extend(encode(&rows));
+        Ok(())
+    }
+
+    fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<()> {
+        let rows = decode_all(&streams)?;
+        match &*self.verb {
+            "fail" => Err(EngineError::Query("the sum does not fit".to_owned())),
+            "sort" => sink(file(&in_token_order(rows)).into()),
+            _ => chunks(&group(&rows)).into_iter().try_for_each(sink),
+        }
+    }
+}
