@@ -1,0 +1,35 @@
+//! Writes a workload to a folder.
+
+use std::path::PathBuf;
+
+use clap::Parser;
+use xorcast_workload::{Meters, Shape, TeraSort};
+
+#[derive(Parser)]
+struct Arguments {
+    dir: PathBuf,
+    #[arg(long, default_value_t = 4)]
+    segments: usize,
+    #[arg(long, default_value_t = 8)]
+    nodes_per_segment: usize,
+    #[arg(long, default_value_t = 5e6)]
+    rows: f64,
+    #[arg(long, default_value_t)]
+    shape: Shape,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Random records to sort, in place of readings
+    #[arg(long)]
+    terasort: bool,
+}
+
+fn main() -> std::io::Result<()> {
+    let Arguments { dir, segments, nodes_per_segment, rows, shape, seed, terasort } = Arguments::parse();
+    let written = if terasort {
+        TeraSort { boxes: segments * nodes_per_segment, rows: rows as u64, seed }.write(&dir, &|_, _| ())?
+    } else {
+        Meters { segments, nodes_per_segment, rows: rows as u64, shape, seed, boxes: None }.write(&dir, &|_, _| ())?
+    };
+    println!("{} rows, {} bytes, {} files", written.rows, written.bytes, written.files);
+    Ok(())
+}

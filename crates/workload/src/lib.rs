@@ -1,0 +1,34 @@
+//! Seeded synthetic input for the demo and the benchmarks.
+//!
+//! Each workload writes `DIR/input/nNNN/*.csv`, `DIR/schema.sql` and `DIR/job.sql`, on all of rayon's threads. The
+//! bytes depend on its fields alone.
+
+mod folder;
+mod grid;
+mod meter;
+mod readings;
+mod terasort;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+pub use folder::{Progress, Written};
+pub use grid::Shape;
+pub use readings::Meters;
+pub use terasort::TeraSort;
+
+pub const SCHEMA_SQL: &str = include_str!("../../../examples/schema.sql");
+pub const FEEDER_LOAD_SQL: &str = include_str!("../../../examples/feeder_load.sql");
+pub const FEEDER_TOTALS_SQL: &str = include_str!("../../../examples/feeder_totals.sql");
+pub const TERASORT_SCHEMA_SQL: &str = include_str!("../../../examples/terasort/schema.sql");
+pub const TERASORT_SQL: &str = include_str!("../../../examples/terasort/job.sql");
+
+/// The window that the readings fill.
+pub const WINDOW: &str = "2027-01-05T10:15Z";
+const WINDOW_START_UNIX_S: i64 = 1_799_144_100;
+const WINDOW_S: usize = 900;
+
+/// Random numbers for one thing, which do not depend on what else is drawn or on which thread.
+fn random_for(seed: u64, kind: &str, index: usize) -> SmallRng {
+    SmallRng::seed_from_u64(xxhash_rust::xxh3::xxh3_64_with_seed(format!("{kind} {index}").as_bytes(), seed))
+}

@@ -1,0 +1,126 @@
+//! The main job's input: one window of readings as each box receives them, a file a minute.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, Int32Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::datatypes::SchemaRef;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+use rayon::prelude::*;
+use xorcast_table::{Table, csv_header, write_csv_rows};
+
+use crate::folder::{Folder, Progress, Written, require};
+use crate::grid::{METER_NUMBERS, Shape, Site, lay_out};
+use crate::meter::Meter;
+use crate::{FEEDER_LOAD_SQL, SCHEMA_SQL, WINDOW_S, WINDOW_START_UNIX_S, random_for};
+
+const BOXES_MAX: usize = 65_536;
+const LOST_SHARE: f64 = 0.01;
+const CORRECTED_SHARE: f64 = 0.005;
+const CORRECTION_DELAY_S: f64 = 120.0;
+const MEAN_DELAY_S: f64 = 1.5;
+const NULL_SHARE: f64 = 0.001;
+
+/// Meters that report once a second.
+#[derive(Clone, Debug)]
+pub struct Meters {
+    pub segments: usize,
+    pub nodes_per_segment: usize,
+    /// In the whole grid. Losses, echoes and corrections together add about 2.5%.
+    pub rows: u64,
+    pub shape: Shape,
+    pub seed: u64,
+    /// Writes only these boxes' files, which are the same as in the whole.
+    pub boxes: Option<Range<usize>>,
+}
+
+struct Arrival {
+    /// Orders the rows that arrive in one second.
+    fraction: u32,
+    second: u16,
+    revision: u8,
+    site: u32,
+    values: [Option<i32>; 3],
+}
+
+impl Meters {
+    pub fn write(&self, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        let box_count = self.segments.saturating_mul(self.nodes_per_segment);
+        let boxes = self.boxes.clone().unwrap_or(0..box_count);
+        let meter_count = (self.rows / WINDOW_S as u64).max(1);
+        require((1..=BOXES_MAX).contains(&box_count), "a grid has 1 to 65,536 boxes")?;
+        require(!boxes.is_empty() && boxes.end <= box_count, "the range of boxes must lie inside the grid")?;
+        require(self.rows > 0 && meter_count <= METER_NUMBERS as u64 / 10, "a window has 1 to 9e10 rows")?;
+        let folder = Folder::create(dir, SCHEMA_SQL, FEEDER_LOAD_SQL, boxes.len() * WINDOW_S / 60, progress)?;
+        let schema = Table::parse(SCHEMA_SQL).map_err(io::Error::other)?.schema();
+        let heard = lay_out(self.segments, self.nodes_per_segment, meter_count as usize, self.shape, self.seed);
+        boxes
+            .into_par_iter()
+            .with_max_len(1)
+            .try_for_each(|node| self.write_box(node, &heard[node], &schema, &folder))?;
+        Ok(folder.finish())
+    }
+
+    fn write_box(&self, node: usize, sites: &[Site], schema: &SchemaRef, folder: &Folder) -> io::Result<()> {
+        let random = &mut random_for(self.seed, "box", node);
+        let mut meters: Vec<_> = sites.iter().map(|site| Meter::new(self.seed, site.meter_number)).collect();
+        let names: Vec<_> = (sites.iter())
+            .map(|site| [format!("M{:09}", site.meter_number), format!("F{:04}", site.feeder_number)])
+            .collect();
+        let mut arrivals: Vec<Vec<Arrival>> = (0..WINDOW_S).map(|_| Vec::new()).collect();
+        let mut csv = Vec::new();
+        for minute in 0..WINDOW_S / 60 {
+            csv.clear();
+            csv.extend(csv_header(schema));
+            let mut row_count = 0;
+            for second in minute * 60..(minute + 1) * 60 {
+                for (site, meter) in meters.iter_mut().enumerate() {
+                    send(meter.read(), site, second, random, &mut arrivals);
+                }
+                let mut rows = std::mem::take(&mut arrivals[second]);
+                rows.sort_by_key(|row| row.fraction);
+                write_csv_rows(&batch(&rows, &names, schema), &mut csv).map_err(io::Error::other)?;
+                row_count += rows.len();
+            }
+            folder.write(node, minute, &csv, row_count)?;
+        }
+        Ok(())
+    }
+}
+
+/// Files a reading, and perhaps its correction, under the second when each arrives. All do so within the window.
+fn send(values: [i32; 3], site: usize, second: usize, random: &mut SmallRng, arrivals: &mut [Vec<Arrival>]) {
+    if random.random_bool(LOST_SHARE) {
+        return;
+    }
+    for revision in 0..1 + u8::from(random.random_bool(CORRECTED_SHARE)) {
+        let delay_s = random.sample::<f64, _>(Exp1) * MEAN_DELAY_S + f64::from(revision) * CORRECTION_DELAY_S;
+        let values = values.map(|value| {
+            let change = if revision > 0 { random.random_range(-40..40) } else { 0 };
+            (!random.random_bool(NULL_SHARE)).then_some(value + change)
+        });
+        let fraction = (delay_s * 2f64.powi(32)) as u64 as u32;
+        let arrival = Arrival { fraction, second: second as u16, revision, site: site as u32, values };
+        arrivals[(second + delay_s as usize).min(WINDOW_S - 1)].push(arrival);
+    }
+}
+
+fn batch(rows: &[Arrival], names: &[[String; 2]], schema: &SchemaRef) -> RecordBatch {
+    let times = rows.iter().map(|row| (WINDOW_START_UNIX_S + i64::from(row.second)) * 1_000_000);
+    let name = |index: usize| StringArray::from_iter_values(rows.iter().map(|row| &names[row.site as usize][index]));
+    let mut columns: Vec<ArrayRef> = vec![
+        Arc::new(TimestampMicrosecondArray::from_iter_values(times)),
+        Arc::new(name(0)),
+        Arc::new(name(1)),
+        Arc::new(Int32Array::from_iter_values(rows.iter().map(|row| row.revision.into()))),
+    ];
+    for (index, field) in schema.fields()[columns.len()..].iter().enumerate() {
+        let units: Decimal128Array = rows.iter().map(|row| row.values[index].map(i128::from)).collect();
+        columns.push(Arc::new(units.with_data_type(field.data_type().clone())));
+    }
+    RecordBatch::try_new(schema.clone(), columns).expect("these are the columns of schema.sql")
+}
