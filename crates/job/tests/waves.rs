@@ -1,0 +1,244 @@
+//! Whole jobs on the simulated network, with the toy engine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
+use xorcast_job::{Env, JobSpec, Phase, Worker};
+use xorcast_model::engine::{OutputFormat, Query, Resources};
+use xorcast_model::*;
+use xorcast_net::Link;
+use xorcast_net::sim::{Conditions, Network};
+use xorcast_store::MemoryDisk;
+use xorcast_toy::{Row, Toy};
+use xorcast_vault::{Purpose, Vault, VaultConfig};
+
+struct Setup {
+    segments: u16,
+    per_segment: u16,
+    s: u8,
+    rows_per_box: usize,
+    odd_box: Option<u16>,
+    budget_bytes: usize,
+}
+
+const SMALL: Setup =
+    Setup { segments: 2, per_segment: 8, s: 4, rows_per_box: 40_000, odd_box: None, budget_bytes: usize::MAX };
+
+struct Member {
+    link: Link,
+    vault: Vault,
+    cpu: Cpu,
+    worker: Worker,
+}
+
+struct Cluster {
+    network: Network,
+    boxes: Vec<Member>,
+    rows: Vec<Row>,
+    objects: Vec<Object>,
+}
+
+impl Cluster {
+    /// Nine rows in ten are born on their key's home segment.
+    async fn start(setup: Setup) -> Self {
+        let network = Network::new(Grid::uniform(setup.segments, setup.per_segment), 1);
+        let mut cluster = Self { network, boxes: Vec::new(), rows: Vec::new(), objects: Vec::new() };
+        for node in cluster.network.grid().nodes() {
+            let (link, cpu) = (cluster.network.attach(node), Cpu::simulated());
+            let config = VaultConfig { s: setup.s, r: Some(3), design: None, seed: 1 };
+            let vault = Vault::open(config, link.clone(), MemoryDisk::new(1).mount(), cpu.clone()).await.unwrap();
+            let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
+            let scratch = Scratch::new(MemoryBudget::new(setup.budget_bytes), std::env::temp_dir());
+            let resources = Resources { scratch, working_bytes_max: 1 << 20 };
+            let worker =
+                Worker::start(Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine, resources });
+            cluster.boxes.push(Member { link, vault, cpu, worker });
+        }
+        let (mut rng, segments) = (StdRng::seed_from_u64(1), u32::from(setup.segments));
+        for (i, origin) in (0..).zip(&cluster.boxes) {
+            let mut row = |_| {
+                let home =
+                    if rng.random_bool(0.9) { i / u32::from(setup.per_segment) } else { rng.random_range(0..segments) };
+                (rng.random_range(0..400) * segments + home, rng.random())
+            };
+            let rows: Vec<_> = (0..setup.rows_per_box).map(&mut row).collect();
+            let purpose = Purpose::Input { window: Window { start_unix_s: 0 } };
+            cluster.objects.push(origin.vault.put(xorcast_toy::chunks(&rows), purpose).await.unwrap());
+            cluster.rows.extend(rows);
+        }
+        cluster
+    }
+
+    fn job(&self, verb: &str, shuffle: Shuffle) -> JobSpec {
+        let query = Query { sql: format!("{verb} t"), tables: Vec::new(), now_unix_ms: 0, format: OutputFormat::Csv };
+        JobSpec {
+            key: Digest::of(verb.as_bytes()),
+            query,
+            tables: [("t".to_owned(), self.objects.clone())].into(),
+            shuffle,
+        }
+    }
+
+    /// Runs a job from `coordinator`, and checks its answer.
+    async fn run_from(&self, coordinator: usize, verb: &str, shuffle: Shuffle) -> JobStats {
+        let Member { worker, vault, .. } = &self.boxes[coordinator];
+        let running = timeout(Duration::from_secs(120), worker.coordinate(self.job(verb, shuffle)));
+        let (output, stats) = running.await.expect("the job hangs").unwrap();
+        let mut file = Vec::new();
+        for OutputPart { object, .. } in output.parts {
+            for frame in vault.fetch(&object, &Vec::from_iter(0..object.chunks)).await.unwrap() {
+                file.extend(zstd::decode_all(&*frame).unwrap());
+            }
+        }
+        assert!(file == xorcast_toy::reference(verb, &self.rows), "{verb} is wrong: {stats:#?}");
+        stats
+    }
+
+    async fn run(&self, verb: &str) -> JobStats {
+        self.run_from(0, verb, Shuffle::Coded).await
+    }
+
+    async fn reach(&self, verb: &str, phase: Phase) {
+        while self.boxes[0].worker.phase(Digest::of(verb.as_bytes())) < Some(phase) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    fn kill(&self, node: u16) {
+        self.network.detach(NodeId(node));
+        self.boxes[usize::from(node)].link.shut_down();
+        self.boxes[usize::from(node)].worker.shut_down();
+    }
+}
+
+fn gain(stats: &JobStats) -> f64 {
+    stats.bytes["shuffle_delivered"] as f64 / stats.bytes["shuffle_sent"] as f64
+}
+
+#[tokio::test(start_paused = true)]
+async fn coding_gains_about_r_and_rows_stay_on_their_segment() {
+    let cluster = Cluster::start(SMALL).await;
+    let plain = cluster.run_from(0, "group", Shuffle::Plain).await;
+    cluster.boxes[0].worker.release(Digest::of(b"group"));
+    sleep(Duration::from_secs(1)).await;
+    let coded = cluster.run("group").await;
+    assert_eq!(gain(&plain), 1.0);
+    assert!(gain(&coded) > 2.9, "{coded:#?}");
+    assert_eq!((coded.bytes["repaired"], coded.bytes["pulled_in_cell"]), (0, 0));
+    assert!(coded.bytes["cross_segment"] < cluster.rows.len() as u64 * 12 * 6 / 100, "{coded:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_stage_is_right_with_no_memory_to_spare() {
+    let cluster = Cluster::start(Setup { budget_bytes: 0, rows_per_box: 5000, ..SMALL }).await;
+    for verb in ["group", "combine", "rekey", "sort"] {
+        cluster.run(verb).await;
+    }
+    let failed = cluster.boxes[0].worker.coordinate(cluster.job("fail", Shuffle::Coded)).await;
+    assert_eq!(failed.unwrap_err(), JobError::Query("the sum does not fit".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_input_gives_an_empty_answer() {
+    let mut cluster = Cluster::start(Setup { rows_per_box: 1, ..SMALL }).await;
+    (cluster.rows, cluster.objects) = Default::default();
+    cluster.run("rekey").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_packets_are_repaired() {
+    let cluster = Cluster::start(SMALL).await;
+    cluster.network.set_conditions(Conditions { loss: 0.1, duplication: 0.05, corruption: 0.01, ..Default::default() });
+    let stats = cluster.run("group").await;
+    assert!(stats.bytes["repaired"] > 0 && stats.counts["streams_rejected"] == 0, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_side_information_fails_the_digest_and_is_never_used() {
+    let stats = Cluster::start(Setup { odd_box: Some(3), ..SMALL }).await.run("group").await;
+    assert!(stats.counts["streams_rejected"] > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_multicast_the_job_falls_back_and_says_so() {
+    let cluster = Cluster::start(SMALL).await;
+    cluster.network.set_multicast_blocked(SegmentId(1), true);
+    let stats = cluster.run("group").await;
+    assert!(stats.timeline.iter().any(|event| event.kind == "fallback"), "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_holders_of_a_batch_and_the_lead_may_die_or_pause_at_any_moment() {
+    for (verb, delay_ms) in
+        ["group", "rekey", "sort"].into_iter().flat_map(|verb| [0, 3, 10, 30, 90].map(|ms| (verb, ms)))
+    {
+        let cluster = Cluster::start(Setup { rows_per_box: 20_000, ..SMALL }).await;
+        let strike = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            [15, 13].into_iter().for_each(|node| cluster.kill(node));
+            [14, 7].into_iter().for_each(|node| cluster.network.pause(NodeId(node)));
+        };
+        tokio::join!(cluster.run(verb), strike);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_cell_may_die() {
+    let cluster = Cluster::start(Setup { segments: 3, per_segment: 4, ..SMALL }).await;
+    let strike = async {
+        cluster.reach("group", Phase::Shuffle).await;
+        (4..8).for_each(|node| cluster.kill(node));
+    };
+    tokio::join!(cluster.run("group"), strike);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_turns_slow_loses_its_work_to_others() {
+    let cluster = Cluster::start(SMALL).await;
+    let strike = async {
+        cluster.reach("group", Phase::Reduce).await;
+        cluster.boxes[5].cpu.set_simulated_cost(Duration::from_secs(1000));
+    };
+    cluster.boxes[5].cpu.set_simulated_cost(Duration::from_millis(5));
+    let (stats, ()) = tokio::join!(cluster.run("group"), strike);
+    assert!(stats.timeline.iter().any(|event| event.kind == "straggler" && event.nodes == [NodeId(5)]), "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_coordinator_keeps_the_finished_work() {
+    let cluster = Cluster::start(SMALL).await;
+    tokio::select! {
+        _ = cluster.run("group") => panic!("the job ends before its output is stored"),
+        () = cluster.reach("group", Phase::Output) => cluster.kill(0),
+    }
+    let stats = cluster.run_from(9, "group", Shuffle::Coded).await;
+    assert!(stats.counts["tasks_adopted"] > stats.counts["tasks"], "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn too_many_faults_fail_the_job_and_name_boxes() {
+    let cluster = Cluster::start(Setup { s: 1, ..SMALL }).await;
+    (8..15).for_each(|node| cluster.kill(node));
+    let running =
+        timeout(Duration::from_secs(120), cluster.boxes[0].worker.coordinate(cluster.job("group", Shuffle::Coded)));
+    let Err(JobError::Unavailable { nodes, .. }) = running.await.expect("the job hangs") else {
+        panic!("the job must fail")
+    };
+    assert!(!nodes.is_empty() && nodes.iter().all(|node| (8..15).contains(&node.0)), "{nodes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_missed_the_end_frees_the_job_by_itself() {
+    let cluster = Cluster::start(SMALL).await;
+    cluster.run("group").await;
+    cluster.network.cut(NodeId(3));
+    cluster.boxes[0].worker.release(Digest::of(b"group"));
+    sleep(Duration::from_secs(1)).await;
+    let keeping = || cluster.boxes.iter().filter(|member| member.worker.counters().stages > 0).count();
+    assert_eq!(keeping(), 1);
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(keeping(), 0);
+}
