@@ -73,6 +73,7 @@ struct Fetch<'a> {
     manifest: Option<Manifest>,
     found: BTreeMap<u32, Bytes>,
     failures: BTreeMap<NodeId, Refusal>,
+    hedges: u32,
 }
 
 impl Vault {
@@ -96,7 +97,8 @@ impl Vault {
         let items = indexes.iter().map(|&index| Item::Chunk(index)).chain([Item::Manifest]);
         let searches = items.map(|item| (item, Search::default())).collect();
         let (k, (found, failures)) = (usize::from(object.placement.k.max(1)), Default::default());
-        let found = Fetch { vault: self, object, k, searches, manifest: None, found, failures }.run(class).await?;
+        let found =
+            Fetch { vault: self, object, k, searches, manifest: None, found, failures, hedges: 0 }.run(class).await?;
         Ok(indexes.iter().map(|index| found[index].clone()).collect())
     }
 }
@@ -105,23 +107,26 @@ impl Fetch<'_> {
     async fn run(mut self, class: Class) -> Result<BTreeMap<u32, Bytes>, VaultError> {
         let inner = &self.vault.0;
         let mut answers = FuturesUnordered::new();
-        let (started, mut progressed) = (Instant::now(), Instant::now());
+        let (mut progressed, mut latency_max) = (Instant::now(), Duration::ZERO);
         let (mut must_ask, mut awaited_bytes_max) = (true, 0);
         while !self.searches.is_empty() {
             for (node, (items, bytes)) in if must_ask { self.next_asks() } else { BTreeMap::new() } {
                 let ask = Ask { id: self.object.id, items: items.clone() };
                 let answer = inner.asker.clone().ask(node, class, ask, bytes);
-                answers.push(async move { (node, items, answer.await) });
                 progressed = Instant::now();
+                answers.push(async move { (node, items, answer.await, progressed.elapsed()) });
             }
             must_ask = match timeout(HEALTH_INTERVAL, answers.next()).await {
-                Ok(Some((node, items, answer))) => {
+                Ok(Some((node, items, answer, latency))) => {
                     progressed = Instant::now();
+                    if answer.is_some() {
+                        latency_max = latency_max.max(latency);
+                    }
                     self.record(node, items, answer) | self.settle().await
                 }
                 Err(_) if progressed.elapsed() < LAST_RESORT_WAIT => {
                     awaited_bytes_max = inner.asker.awaited_bytes().max(awaited_bytes_max);
-                    let patience = HEDGE_WAIT_MIN + self.transfer_time(awaited_bytes_max).max(progressed - started);
+                    let patience = HEDGE_WAIT_MIN + self.transfer_time(awaited_bytes_max).max(latency_max);
                     self.give_up_on(|node| !inner.link.is_up(node) || progressed.elapsed() > patience)
                 }
                 Ok(None) | Err(_) => return Err(self.failure()),
@@ -156,11 +161,14 @@ impl Fetch<'_> {
             if lacking == 0 {
                 continue;
             }
+            // One laggard is bad luck. After two, ask for twice the need rather than meet them one by one.
+            lacking *= if self.hedges > 1 { 2 } else { 1 };
             let chunk = if let Item::Chunk(chunk) = item { Some(chunk) } else { None };
             let whole_on = chunk.map(|chunk| holding.whole_on(chunk));
             let is_whole = |node| whole_on.as_ref().is_none_or(|whole_on| whole_on(node));
             let unasked = sources.iter().filter(|(node, ..)| !search.asked.contains(node));
-            for &(node, ..) in unasked.sorted_by_key(|&&(node, doubt, _)| (doubt, !is_whole(node))) {
+            let is_new_call = |node| chunk.is_none() && node != me && !asks.contains_key(&node);
+            for &(node, ..) in unasked.sorted_by_key(|&&(node, doubt, _)| (doubt, !is_whole(node), is_new_call(node))) {
                 let worth = if is_whole(node) { k } else { 1 };
                 search.asked.insert(node);
                 search.expected.insert(node, worth);
@@ -207,6 +215,7 @@ impl Fetch<'_> {
             self.vault.0.peers.hindered(node);
             self.failures.entry(node).or_insert(Refusal::Silent);
         }
+        self.hedges += u32::from(!late.is_empty());
         !late.is_empty()
     }
 
@@ -233,6 +242,9 @@ impl Fetch<'_> {
         if ready.is_empty() {
             return false;
         }
+        let rebuilt = ready.iter().map(|(.., search)| search).filter(|search| search.whole.is_none());
+        let outrun_holders = rebuilt.flat_map(|search| &search.expected).filter(|&(_, &worth)| worth == k);
+        outrun_holders.for_each(|(&node, _)| self.vault.0.peers.hindered(node));
         let work = move || {
             let (mut found, mut unsettled, mut failures) = (Vec::new(), Vec::new(), BTreeMap::new());
             for (chunk, info, mut search) in ready {

@@ -48,8 +48,8 @@ pub type Kept = Result<u8, Refusal>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Item {
-    Manifest,
     Chunk(u32),
+    Manifest,
 }
 
 /// A read request is a list of these, and its reply has an `Answer` for each.

@@ -1,0 +1,7 @@
+//! The vault on the in-memory network and disk.
+
+mod cluster;
+mod fetch;
+mod put;
+mod survival;
+mod upkeep;
