@@ -1,0 +1,139 @@
+//! The stored format: a check on the schema, and one frame.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use xorcast_model::engine::{EngineError, Result, Sink};
+
+use crate::arrays::{Rows, project};
+use crate::cut::cut;
+use crate::frame::{self, Header};
+use crate::lane::{Kind, Lane};
+use crate::runs::{RUN_ROWS_MAX, Runs, mask};
+use crate::{Damaged, ensure};
+
+/// Rows are sorted this many bytes at a time. A series that spans two sorts pays for its run twice.
+pub(crate) const SORT_BYTES_MAX: usize = 64 << 20;
+/// What a chunk has on average, unless its rows are wide.
+const CHUNK_ROWS: usize = 4_000;
+const CHUNK_BYTES: usize = 32 << 10;
+/// No chunk has more, whatever the lengths of its runs.
+const CHUNK_ROWS_MAX: usize = 2 * CHUNK_ROWS;
+const CHUNK_BYTES_MAX: usize = 2 * CHUNK_BYTES;
+/// Batches are taken in slices, so that a large one does not overrun [`SORT_BYTES_MAX`] by much.
+pub(crate) const SLICE_ROWS: usize = 8_192;
+
+/// Turns batches into chunks, each a fair sample of the series near it. The same batches give the same bytes.
+pub struct ChunkWriter {
+    schema: SchemaRef,
+    rows: Rows,
+}
+
+impl ChunkWriter {
+    pub fn new(schema: SchemaRef) -> Self {
+        Self { rows: Rows::new(schema.fields().len()), schema }
+    }
+
+    pub fn push(&mut self, batch: &RecordBatch, chunks: Sink<'_>) -> Result<()> {
+        for slice in slices(batch) {
+            self.rows.append(&self.schema, &slice)?;
+            if self.rows.memory_bytes() >= SORT_BYTES_MAX {
+                self.flush(chunks)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, chunks: Sink<'_>) -> Result<()> {
+        self.flush(chunks)
+    }
+
+    fn flush(&mut self, chunks: Sink<'_>) -> Result<()> {
+        let (rows, kinds) = (self.rows.len, Kind::all(&self.schema));
+        if rows == 0 {
+            return Ok(());
+        }
+        let runs = cut(self.rows.take(), &kinds, None).runs;
+        let bytes = runs.bodies.len() + runs.heads.iter().map(|head| head.bytes.len() + 2 * head.len()).sum::<usize>();
+        let hands = rows.div_ceil(CHUNK_ROWS).max(bytes.div_ceil(CHUNK_BYTES)).min(runs.len());
+        for hand in 0..hands {
+            // Flat rows keep their order, which is all that they have to compress by.
+            let dealt: Vec<usize> = match runs.layout.is_flat {
+                true => (hand * rows / hands..(hand + 1) * rows / hands).collect(),
+                false => (hand..runs.len()).step_by(hands).collect(),
+            };
+            let mut rest = dealt.as_slice();
+            while !rest.is_empty() {
+                let (own, later) = rest.split_at(fitting(&runs, rest)?);
+                chunks(write_chunk(&kinds, &runs, own))?;
+                rest = later;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let rows = batch.num_rows();
+    (0..rows).step_by(SLICE_ROWS).map(move |start| batch.slice(start, SLICE_ROWS.min(rows - start)))
+}
+
+/// How many of `dealt` one chunk can take: at least one.
+fn fitting(runs: &Runs, dealt: &[usize]) -> Result<usize> {
+    let texts: Vec<&Lane> = runs.heads.iter().filter(|head| !head.bytes.is_empty()).collect();
+    let (mut rows, mut bytes) = (0, 0);
+    for (taken, &run) in dealt.iter().enumerate() {
+        if rows + RUN_ROWS_MAX > CHUNK_ROWS_MAX || bytes >= CHUNK_BYTES_MAX {
+            return Ok(taken);
+        }
+        rows += runs.rows(run)?;
+        bytes += runs.body(run).len() + texts.iter().map(|head| head.bytes_at(run).len()).sum::<usize>();
+    }
+    Ok(dealt.len())
+}
+
+fn schema_check(kinds: &[Kind]) -> [u8; 2] {
+    let codes = kinds.iter().map(|kind| match kind {
+        Kind::Integer => 0,
+        Kind::Float32 => 1,
+        Kind::Float64 => 2,
+        Kind::Wide => 3,
+        Kind::Bytes => 4,
+        Kind::Time { units_per_second } => 5 + units_per_second.ilog10() as u8,
+    });
+    (xxhash_rust::xxh3::xxh3_64(&codes.collect::<Vec<u8>>()) as u16).to_le_bytes()
+}
+
+fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize]) -> Bytes {
+    let mut heads = Lane::many(kinds.len());
+    for (index, column) in runs.layout.heads() {
+        heads[index].gather(column.stored_kind(), &runs.heads[index], own.iter().copied());
+    }
+    let mut chunk = schema_check(kinds).to_vec();
+    frame::write(0, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), &mut chunk);
+    chunk.shrink_to_fit();
+    chunk.into()
+}
+
+pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes) -> Result<Runs> {
+    let (check, frame) = chunk.split_first_chunk().ok_or(Damaged)?;
+    let header = Header::read(frame, frame.len())?;
+    if *check != schema_check(kinds) {
+        return Err(EngineError::Local("a chunk was written with other columns".into()));
+    }
+    ensure(header.payload.end == frame.len())?;
+    let runs = header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds)?;
+    let rows = (0..runs.len()).map(|run| runs.rows(run)).sum::<std::result::Result<usize, _>>()?;
+    ensure(rows <= CHUNK_ROWS_MAX)?;
+    Ok(runs)
+}
+
+/// The listed columns of a chunk that was written with this schema.
+pub fn read_chunk(schema: &SchemaRef, chunk: &[u8], projection: &[usize]) -> Result<RecordBatch> {
+    project(schema, projection)?;
+    let kinds = Kind::all(schema);
+    let mut rows = Rows::new(kinds.len());
+    let runs = read_runs(&kinds, &Bytes::copy_from_slice(chunk))?;
+    runs.decode_all(&mask(kinds.len(), projection.iter().copied()), &mut rows)?;
+    rows.to_batch(schema, projection)
+}

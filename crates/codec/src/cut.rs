@@ -1,0 +1,205 @@
+//! Chooses a layout for some rows, cuts them into runs and codes the bodies.
+
+use bytes::Bytes;
+use xorcast_model::engine::Token;
+
+use crate::arrays::Rows;
+use crate::block::BlockWriter;
+use crate::groups::Groups;
+use crate::lane::{Kind, Lane};
+use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role, TICKS};
+use crate::runs::{RUN_ROWS_MAX, Runs};
+use crate::series::Sample;
+use crate::templates::Templates;
+
+/// Runs that are shorter on average cost more than flat rows.
+const RUN_ROWS_MEAN_MIN: usize = 3;
+/// A longer period is not worth having once runs are this long on average.
+const RUN_ROWS_MEAN_AMPLE: usize = 16;
+/// A run ends at the row that takes its text past this.
+const RUN_TEXT_BYTES_MAX: usize = 8 << 10;
+
+pub struct Cut {
+    pub runs: Runs,
+    /// The first row of each run, in the order in which rows were given.
+    pub first_rows: Vec<u32>,
+}
+
+/// Cuts rows, of which there must be some, in the way that suits them. Rows with different tokens never share a run.
+pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
+    let mut cutter = Cutter::new(rows, kinds);
+    let time = kinds.iter().position(|kind| matches!(kind, Kind::Time { .. }));
+    let stored: Vec<Kind> = cutter.columns.iter().map(Column::stored_kind).collect();
+    let is_name: Vec<bool> = kinds.iter().map(|&kind| kind == Kind::Bytes).collect();
+    let sample = Sample { lanes: &cutter.lanes, kinds: &stored, is_name: &is_name, len: cutter.len, time };
+    let series = sample.series_columns();
+    if series.is_empty() && time.is_none() {
+        return cutter.flat();
+    }
+    cutter.split_by_columns(&series);
+    if let Some(tokens) = tokens {
+        let tokens = Lane { values: tokens.iter().map(|&token| token.into()).collect(), ..Lane::default() };
+        cutter.groups.split_by(Kind::Integer, &tokens);
+    }
+    let is_too_fine = |cutter: &Cutter| cutter.groups.len() * RUN_ROWS_MEAN_MIN > cutter.len;
+    if let Some(time) = time.filter(|_| !is_too_fine(&cutter)) {
+        cutter.split_by_time(time, &PERIODS_SECONDS);
+    }
+    if is_too_fine(&cutter) { cutter.flat() } else { cutter.into_runs(&series) }
+}
+
+/// Cuts rows so that `constant` is in the head, and each run is in one minute of `time`.
+pub fn cut_by(rows: Rows, kinds: &[Kind], constant: &[usize], time: Option<usize>) -> Runs {
+    let mut cutter = Cutter::new(rows, kinds);
+    cutter.split_by_columns(constant);
+    if let Some(time) = time.filter(|time| !constant.contains(time)) {
+        cutter.split_by_time(time, &PERIODS_SECONDS[..1]);
+    }
+    cutter.into_runs(constant).runs
+}
+
+struct Cutter {
+    columns: Vec<Column>,
+    /// Text with templates is numbers here.
+    lanes: Vec<Lane>,
+    len: usize,
+    groups: Groups,
+    /// The time column, with each row's period.
+    periods: Option<(usize, Lane)>,
+}
+
+impl Cutter {
+    fn new(Rows { mut lanes, len }: Rows, kinds: &[Kind]) -> Self {
+        let columns = lanes.iter_mut().zip(kinds).map(|(lane, &kind)| {
+            let fitted = if kind == Kind::Bytes { Templates::fit(lane) } else { None };
+            let templates = fitted.map(|(templates, numbers)| {
+                *lane = numbers;
+                templates
+            });
+            Column { kind, role: Role::Body, templates }
+        });
+        Self { columns: columns.collect(), lanes, len, groups: Groups::whole(len), periods: None }
+    }
+
+    fn flat(mut self) -> Cut {
+        self.columns.iter_mut().for_each(|column| column.role = Role::Head);
+        let layout = Layout { columns: self.columns, is_flat: true };
+        let runs = Runs { layout, heads: self.lanes, bodies: Bytes::new(), ends: vec![0; self.len] };
+        Cut { runs, first_rows: (0..self.len as u32).collect() }
+    }
+
+    fn split_by_columns(&mut self, columns: &[usize]) {
+        for &column in columns {
+            self.columns[column].role = Role::Head;
+            self.groups.split_by(self.columns[column].stored_kind(), &self.lanes[column]);
+        }
+    }
+
+    /// Takes the shortest period that leaves runs long, or hardly more of them than there are series.
+    fn split_by_time(&mut self, time: usize, periods_seconds: &[i64]) {
+        let Kind::Time { units_per_second } = self.columns[time].kind else { unreachable!("a timestamp column") };
+        let times = &self.lanes[time];
+        let runs_max = (self.len / RUN_ROWS_MEAN_AMPLE).max(self.groups.len() * 5 / 2);
+        let tick = common_tick(&times.values, units_per_second);
+        for &period_seconds in periods_seconds {
+            let period = period_seconds * units_per_second;
+            let periods =
+                Lane { values: periods_of(&times.values, period), nulls: times.nulls.clone(), ..Lane::default() };
+            let mut groups = self.groups.clone();
+            groups.split_by(Kind::Integer, &periods);
+            if groups.len() <= runs_max || Some(&period_seconds) == periods_seconds.last() {
+                self.columns[time].role = Role::Clock(Clock { period_seconds, period, tick });
+                (self.groups, self.periods) = (groups, Some((time, periods)));
+                return;
+            }
+        }
+    }
+
+    /// Runs come in order of period and then of `series`, last column first, so that their heads compress.
+    fn into_runs(self, series: &[usize]) -> Cut {
+        let Self { columns, mut lanes, groups, periods, .. } = self;
+        let layout = Layout { columns, is_flat: false };
+        let ordered = series.iter().rev().filter(|&&column| layout.columns[column].stored_kind() != Kind::Bytes);
+        let ordered: Vec<&Lane> =
+            periods.iter().map(|(_, lane)| lane).chain(ordered.map(|&column| &lanes[column])).collect();
+        let mut order: Vec<usize> = (0..groups.len()).collect();
+        for lane in ordered.iter().rev() {
+            order.sort_by_cached_key(|&group| lane.values[groups.firsts[group] as usize]);
+        }
+        if let Some((time, periods)) = &periods
+            && let Role::Clock(clock) = layout.columns[*time].role
+        {
+            turn_to_ticks(&mut lanes[*time].values, &periods.values, clock);
+        }
+
+        let (mut rows, group_ends) = groups.into_rows();
+        let texts: Vec<&Lane> =
+            layout.bodies().filter(|(_, c)| c.stored_kind() == Kind::Bytes).map(|(at, _)| &lanes[at]).collect();
+        let (mut writer, mut run) = (BlockWriter::default(), Lane::default());
+        let (mut first_rows, mut ends) = (Vec::new(), Vec::new());
+        let mut by_time = Vec::new();
+        for group in order {
+            let start = group.checked_sub(1).map_or(0, |previous| group_ends[previous]);
+            let mut rest = &mut rows[start as usize..group_ends[group] as usize];
+            if let Some((time, _)) = periods {
+                sort_by_value(rest, &lanes[time].values, &mut by_time);
+            }
+            while !rest.is_empty() {
+                let (own, later) = rest.split_at_mut(run_len(rest, &texts));
+                writer.out.count(own.len() - 1);
+                for (index, column) in layout.bodies() {
+                    run.clear();
+                    run.gather(column.stored_kind(), &lanes[index], own.iter().map(|&row| row as usize));
+                    writer.write(column.stored_kind(), &run, 0..own.len());
+                }
+                first_rows.push(own[0]);
+                ends.push(writer.out.align());
+                rest = later;
+            }
+        }
+
+        let mut heads = Lane::many(lanes.len());
+        for (index, column) in layout.heads() {
+            let source = periods.as_ref().filter(|(time, _)| *time == index).map_or(&lanes[index], |(_, lane)| lane);
+            heads[index].gather(column.stored_kind(), source, first_rows.iter().map(|&row| row as usize));
+        }
+        Cut { runs: Runs { layout, heads, bodies: writer.out.finish().into(), ends }, first_rows }
+    }
+}
+
+/// How many of a group's remaining rows the next run takes.
+fn run_len(rows: &[u32], texts: &[&Lane]) -> usize {
+    let len = rows.len().min(RUN_ROWS_MAX);
+    if texts.is_empty() {
+        return len;
+    }
+    let mut bytes = 0;
+    let overflows = |&row: &u32| {
+        bytes += texts.iter().map(|lane| lane.bytes_at(row as usize).len()).sum::<usize>();
+        bytes > RUN_TEXT_BYTES_MAX
+    };
+    rows[..len].iter().position(overflows).map_or(len, |last| last + 1)
+}
+
+/// A stable sort of ascending `rows`, whose `values` are not negative.
+fn sort_by_value(rows: &mut [u32], values: &[i64], keys: &mut Vec<(i64, u32)>) {
+    keys.clear();
+    keys.extend(rows.iter().map(|&row| (values[row as usize], row)));
+    keys.sort_by_key(|&(value, _)| value);
+    rows.iter_mut().zip(keys).for_each(|(row, key)| *row = key.1);
+}
+
+fn common_tick(times: &[i64], units_per_second: i64) -> i64 {
+    let mut ticks = TICKS.into_iter().rev().filter(|&tick| tick <= units_per_second);
+    ticks.find(|&tick| tick == 1 || times.iter().all(|time| time % tick == 0)).unwrap_or(1)
+}
+
+fn periods_of(times: &[i64], period: i64) -> Vec<i64> {
+    times.iter().map(|time| time.div_euclid(period)).collect()
+}
+
+fn turn_to_ticks(times: &mut [i64], periods: &[i64], clock: Clock) {
+    for (time, period) in times.iter_mut().zip(periods) {
+        *time = time.wrapping_sub(period.wrapping_mul(clock.period)) / clock.tick;
+    }
+}

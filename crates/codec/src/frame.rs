@@ -1,0 +1,124 @@
+//! A frame is some runs of one layout. A chunk holds one frame, and a stream is any number of them, end to end.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use xorcast_model::engine::{EngineError, Result};
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::bits::{BitReader, BitWriter};
+use crate::block::{self, BlockWriter};
+use crate::lane::{Kind, Lane};
+use crate::layout::Layout;
+use crate::runs::Runs;
+use crate::{Damaged, Decoded, ensure};
+
+const VERSION: u64 = 1;
+const VERSION_BITS: u32 = 3;
+pub const FRAME_RUNS_MAX: usize = 8_192;
+pub const HEADER_BYTES_MAX: usize = 24;
+/// Shorter text is not worth zstd's own header, and longer text is not compressed, which bounds what a frame inflates to.
+const ZSTD_BYTES: std::ops::RangeInclusive<usize> = 96..=16 << 20;
+const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(ZSTD_LEVEL).expect("a valid level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// `heads` has a row for each of `bodies`.
+pub fn write<'a>(
+    input: usize,
+    layout: &Layout,
+    heads: &[Lane],
+    bodies: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+    out: &mut Vec<u8>,
+) {
+    assert!((1..=FRAME_RUNS_MAX).contains(&bodies.len()));
+    let mut writer = BlockWriter::default();
+    layout.write(&mut writer.out);
+    writer.out.count(bodies.len() - 1);
+    for (index, column) in layout.heads() {
+        writer.write_lane(column.stored_kind(), &heads[index]);
+    }
+    let lengths = Lane { values: bodies.clone().map(|body| body.len() as i64).collect(), ..Lane::default() };
+    if !layout.is_flat {
+        writer.write_lane(Kind::Integer, &lengths);
+    }
+    let front = writer.out.finish();
+    let len = front.len() + lengths.values.iter().sum::<i64>() as usize;
+
+    let start = out.len();
+    write_header(input, false, len, out);
+    out.reserve(len);
+    out.extend_from_slice(&front);
+    bodies.for_each(|body| out.extend_from_slice(body));
+    if ZSTD_BYTES.contains(&len) && layout.columns.iter().any(|column| column.stored_kind() == Kind::Bytes) {
+        let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&out[out.len() - len..]));
+        let compressed = compressed.expect("compressing in memory cannot fail");
+        if compressed.len() < len - len / 32 {
+            out.truncate(start);
+            write_header(input, true, compressed.len(), out);
+            out.extend_from_slice(&compressed);
+        }
+    }
+}
+
+fn write_header(input: usize, is_compressed: bool, len: usize, out: &mut Vec<u8>) {
+    let mut header = BitWriter::default();
+    header.put(VERSION, VERSION_BITS);
+    header.count(input);
+    header.flag(is_compressed);
+    header.number(len as u64);
+    out.extend(header.finish());
+}
+
+pub struct Header {
+    pub input: usize,
+    is_compressed: bool,
+    /// Where the rest of the frame lies, from the header's start.
+    pub payload: std::ops::Range<usize>,
+}
+
+impl Header {
+    /// `bytes` need only be the first [`HEADER_BYTES_MAX`] of the `available`.
+    pub fn read(bytes: &[u8], available: usize) -> Result<Self> {
+        let mut bits = BitReader::new(bytes);
+        let version = bits.take(VERSION_BITS);
+        if version != VERSION {
+            return Err(EngineError::Local(format!("rows are in format {version}; this program reads {VERSION}")));
+        }
+        let (input, is_compressed, len) = (bits.count(usize::MAX)?, bits.flag(), bits.number());
+        let start = bits.align()?;
+        ensure(len <= (available - start) as u64)?;
+        Ok(Self { input, is_compressed, payload: start..start + len as usize })
+    }
+
+    pub fn read_runs(&self, payload: Bytes, kinds: &[Kind]) -> Decoded<Runs> {
+        let payload = if self.is_compressed { inflate(&payload)? } else { payload };
+        let mut bits = BitReader::new(&payload);
+        let layout = Layout::read(&mut bits, kinds)?;
+        let count = bits.count(FRAME_RUNS_MAX - 1)? + 1;
+        let mut heads = Lane::many(kinds.len());
+        for (index, column) in layout.heads() {
+            heads[index] = block::read_lane(&mut bits, column.stored_kind(), count)?;
+        }
+        let mut ends = vec![0; count];
+        if !layout.is_flat {
+            let mut total = 0_usize;
+            for (end, length) in ends.iter_mut().zip(block::read_lane(&mut bits, Kind::Integer, count)?.values) {
+                total = total.checked_add(length as usize).ok_or(Damaged)?;
+                *end = total;
+            }
+        }
+        let bodies = payload.slice(bits.align()?..);
+        ensure(ends[count - 1] == bodies.len())?;
+        Ok(Runs { layout, heads, bodies, ends })
+    }
+}
+
+fn inflate(compressed: &[u8]) -> Decoded<Bytes> {
+    let len = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten().ok_or(Damaged)? as usize;
+    ensure(ZSTD_BYTES.contains(&len))?;
+    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).map(Bytes::from).map_err(|_| Damaged)
+}

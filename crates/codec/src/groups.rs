@@ -1,0 +1,70 @@
+//! Sorts rows into groups that agree on more and more columns.
+
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+
+use crate::lane::{Kind, Lane};
+
+/// Groups are numbered as they are found, so the result does not depend on the hash function.
+#[derive(Clone)]
+pub struct Groups {
+    of_row: Vec<u32>,
+    /// The first row of each group.
+    pub firsts: Vec<u32>,
+}
+
+impl Groups {
+    /// `rows` must not be 0.
+    pub fn whole(rows: usize) -> Self {
+        Self { of_row: vec![0; rows], firsts: vec![0] }
+    }
+
+    pub fn len(&self) -> usize {
+        self.firsts.len()
+    }
+
+    pub fn split_by(&mut self, kind: Kind, lane: &Lane) {
+        if kind == Kind::Integer && lane.nulls.is_empty() {
+            self.split(|row| lane.values[row] as u64, |a, b| lane.values[a] == lane.values[b]);
+        } else {
+            self.split(|row| lane.fingerprint(kind, row), |a, b| lane.same(kind, a, b));
+        }
+    }
+
+    /// Rows that are not the same as their group's first row move to new groups.
+    fn split(&mut self, fingerprint: impl Fn(usize) -> u64, same: impl Fn(usize, usize) -> bool) {
+        let mut moved: FxHashMap<(u32, u64), u32> = FxHashMap::default();
+        for (row, group) in self.of_row.iter_mut().enumerate() {
+            if same(self.firsts[*group as usize] as usize, row) {
+                continue;
+            }
+            let mut probe = fingerprint(row);
+            *group = loop {
+                match moved.entry((*group, probe)) {
+                    Entry::Occupied(found) if same(self.firsts[*found.get() as usize] as usize, row) => {
+                        break *found.get();
+                    }
+                    Entry::Occupied(_) => probe = probe.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(1),
+                    Entry::Vacant(vacant) => {
+                        self.firsts.push(row as u32);
+                        break *vacant.insert(self.firsts.len() as u32 - 1);
+                    }
+                }
+            };
+        }
+    }
+
+    /// All rows, group by group and otherwise in order, and where each group ends.
+    pub fn into_rows(self) -> (Vec<u32>, Vec<u32>) {
+        let mut next = vec![0_u32; self.len()];
+        self.of_row.iter().for_each(|&group| next[group as usize] += 1);
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut rows = vec![0; self.of_row.len()];
+        for (row, &group) in self.of_row.iter().enumerate() {
+            rows[next[group as usize] as usize] = row as u32;
+            next[group as usize] += 1;
+        }
+        (rows, next)
+    }
+}

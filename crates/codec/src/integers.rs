@@ -1,0 +1,208 @@
+//! Codes a short block of integers, whose length the reader knows, in the cheapest of a few ways.
+
+use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, unzigzag, width, zigzag};
+use crate::{Decoded, smooth};
+
+pub const BLOCK_LEN_MAX: usize = 256;
+
+/// One delta with a few exceptions: constants, regular times, a switch.
+const STEPS: u64 = 0;
+/// See [`smooth`].
+const SMOOTH: u64 = 1;
+/// Fixed-width distances from the least value, with or without a bit for "the same again".
+const PACKED: u64 = 2;
+/// A power of ten, and then one of the others.
+const SCALED: u64 = 3;
+
+const EXPONENT_MAX: u32 = 18;
+
+/// Working space, kept between blocks.
+#[derive(Default)]
+pub struct IntegerWriter {
+    deltas: Vec<i64>,
+    exceptions: Vec<usize>,
+}
+
+impl IntegerWriter {
+    #[inline]
+    pub fn write(&mut self, out: &mut BitWriter, values: &[i64]) {
+        match *values {
+            [] => {}
+            [only] => out.signed(only),
+            [first, second] => {
+                out.signed(first);
+                out.signed(second.wrapping_sub(first));
+            }
+            _ => match common_exponent(values) {
+                0 => self.write_unscaled(out, values),
+                exponent => {
+                    out.put(SCALED, 2);
+                    out.count(exponent as usize - 1);
+                    let scaled: Vec<i64> = values.iter().map(|value| value / 10_i64.pow(exponent)).collect();
+                    self.write_unscaled(out, &scaled);
+                }
+            },
+        }
+    }
+
+    fn write_unscaled(&mut self, out: &mut BitWriter, values: &[i64]) {
+        self.deltas.clear();
+        self.deltas.extend(values.iter().zip(&values[1..]).map(|(a, b)| b.wrapping_sub(*a)));
+        let deltas = &self.deltas;
+        let len = deltas.len();
+        let mut samples = [deltas[0], deltas[len / 2], deltas[len - 1]];
+        samples.sort_unstable();
+        let step = samples[1];
+        let exceptions = deltas.iter().filter(|&&delta| delta != step).count();
+        if exceptions * 16 <= len {
+            return self.write_steps(out, values[0], step);
+        }
+
+        let (mut least, mut most, mut changes, mut widths) = (values[0], values[0], 0, 0);
+        for (&value, &delta) in values[1..].iter().zip(deltas) {
+            (least, most) = (least.min(value), most.max(value));
+            changes += usize::from(delta != 0);
+            widths += width(zigzag(delta)) as usize;
+        }
+        let span_bits = width(most.wrapping_sub(least) as u64);
+        let packed_bits = values.len() * span_bits as usize;
+        let repeats_bits = len + (changes + 1) * span_bits as usize;
+        let rough_shift = (widths / len).saturating_sub(1) as u32;
+        // A Rice code takes about a bit more than its number's width, and many more for a change among repeats.
+        let smooth_bits = widths + len + if changes * 2 < len { changes * 8 } else { 0 };
+        let step = if changes < exceptions { 0 } else { step };
+        let best_bits = smooth_bits.min(packed_bits).min(repeats_bits);
+        if changes.min(exceptions) * 4 <= len * 3 && steps_bits(deltas, step) <= best_bits {
+            self.write_steps(out, values[0], step);
+        } else if smooth_bits == best_bits && rough_shift <= smooth::SHIFT_MAX {
+            out.put(SMOOTH, 2);
+            out.signed(values[0]);
+            smooth::write(out, deltas, rough_shift);
+        } else {
+            write_packed(out, values, least, span_bits, repeats_bits < packed_bits);
+        }
+    }
+
+    fn write_steps(&mut self, out: &mut BitWriter, first: i64, step: i64) {
+        out.put(STEPS, 2);
+        out.signed(first);
+        out.signed(step);
+        self.exceptions.clear();
+        self.exceptions.extend((0..self.deltas.len()).filter(|&at| self.deltas[at] != step));
+        out.positions(self.exceptions.iter().copied(), self.deltas.len());
+        for &at in &self.exceptions {
+            // This way round, one missing reading costs one bit.
+            out.number(zigzag(step.wrapping_sub(self.deltas[at])) - 1);
+        }
+    }
+}
+
+fn common_exponent(values: &[i64]) -> u32 {
+    let mut exponent = EXPONENT_MAX + 1;
+    if values[0] % 10 != 0 || values.iter().all(|&value| value == 0) {
+        return 0;
+    }
+    for &value in values.iter().filter(|&&value| value != 0) {
+        if value % 10 != 0 {
+            return 0;
+        }
+        while exponent > EXPONENT_MAX || value % 10_i64.pow(exponent) != 0 {
+            exponent -= 1;
+        }
+    }
+    exponent
+}
+
+fn steps_bits(deltas: &[i64], step: i64) -> usize {
+    let exceptions = deltas.iter().filter(|&&delta| delta != step);
+    let (count, widths) = exceptions
+        .fold((0, 0), |(count, widths), delta| (count + 1, widths + width(zigzag(step.wrapping_sub(*delta)) - 1)));
+    (widths + count * (5 + width(deltas.len() as u64) - width(count.into()))) as usize
+}
+
+fn write_packed(out: &mut BitWriter, values: &[i64], least: i64, bits: u32, repeats: bool) {
+    out.put(PACKED, 2);
+    out.signed(least);
+    out.put(u64::from(bits - 1), 6);
+    let distances = values.iter().map(|value| value.wrapping_sub(least) as u64);
+    if out.flag(repeats) {
+        let mut last = 0;
+        for distance in distances {
+            if out.flag(distance != last) {
+                out.put(distance, bits);
+            }
+            last = distance;
+        }
+    } else if bits <= STEP_BITS_MAX {
+        out.put_each(distances.map(|distance| (distance, bits)));
+    } else {
+        distances.for_each(|distance| out.put(distance, bits));
+    }
+}
+
+/// Fills `values`, of which there are at most [`BLOCK_LEN_MAX`].
+#[inline]
+pub fn read(bits: &mut BitReader<'_>, values: &mut [i64]) -> Decoded<()> {
+    match values {
+        [] => {}
+        [only] => *only = bits.signed(),
+        [first, second] => {
+            *first = bits.signed();
+            *second = first.wrapping_add(bits.signed());
+        }
+        _ => match bits.take(2) {
+            SCALED => {
+                let scale = 10_i64.pow(bits.count(EXPONENT_MAX as usize - 1)? as u32 + 1);
+                let mode = bits.take(2);
+                read_unscaled(bits, mode, values)?;
+                values.iter_mut().for_each(|value| *value = value.wrapping_mul(scale));
+            }
+            mode => read_unscaled(bits, mode, values)?,
+        },
+    }
+    Ok(())
+}
+
+fn read_unscaled(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
+    let base = bits.signed();
+    values[0] = base;
+    match mode {
+        STEPS => read_steps(bits, base, &mut values[1..]),
+        SMOOTH => smooth::read(bits, base, &mut values[1..]),
+        PACKED => {
+            let (span_bits, repeats) = (bits.take(6) as u32 + 1, bits.flag());
+            let mut distance = 0;
+            for value in values {
+                if !repeats || bits.flag() {
+                    distance = bits.take(span_bits);
+                }
+                *value = base.wrapping_add(distance as i64);
+            }
+            Ok(())
+        }
+        _ => Err(crate::Damaged),
+    }
+}
+
+fn read_steps(bits: &mut BitReader<'_>, mut value: i64, values: &mut [i64]) -> Decoded<()> {
+    let step = bits.signed();
+    let (mut exceptions, mut count) = ([0_u8; BLOCK_LEN_MAX], 0);
+    bits.positions(values.len(), |at| {
+        exceptions[count] = at as u8;
+        count += 1;
+    })?;
+    let (mut start, len) = (0, values.len());
+    let mut climb = |value: &mut i64, end: usize| {
+        for slot in &mut values[start..end] {
+            *value = value.wrapping_add(step);
+            *slot = *value;
+        }
+        start = end;
+    };
+    for &at in &exceptions[..count] {
+        climb(&mut value, at.into());
+        value = value.wrapping_sub(unzigzag(bits.number().wrapping_add(1)));
+    }
+    climb(&mut value, len);
+    Ok(())
+}

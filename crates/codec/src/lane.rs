@@ -1,0 +1,167 @@
+//! A column in memory, in the one form that the codec works on.
+
+use std::ops::Range;
+
+use arrow::datatypes::{DataType, Schema, TimeUnit};
+
+/// How a [`Lane`] holds a type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Integer,
+    Time {
+        units_per_second: i64,
+    },
+    Float32,
+    Float64,
+    /// 128 bits.
+    Wide,
+    /// Text, binary, and any other type in Arrow's row format.
+    Bytes,
+}
+
+impl Kind {
+    pub fn of(data_type: &DataType) -> Self {
+        use DataType::*;
+        match data_type {
+            Timestamp(unit, _) => Self::Time {
+                units_per_second: match unit {
+                    TimeUnit::Second => 1,
+                    TimeUnit::Millisecond => 1_000,
+                    TimeUnit::Microsecond => 1_000_000,
+                    TimeUnit::Nanosecond => 1_000_000_000,
+                },
+            },
+            Boolean | Date32 | Date64 | Time32(_) | Time64(_) | Duration(_) => Self::Integer,
+            Decimal32(..) | Decimal64(..) | Decimal128(..=18, _) => Self::Integer,
+            integer if integer.is_integer() => Self::Integer,
+            Float32 => Self::Float32,
+            Float64 => Self::Float64,
+            Decimal128(..) => Self::Wide,
+            _ => Self::Bytes,
+        }
+    }
+
+    pub fn all(schema: &Schema) -> Vec<Self> {
+        schema.fields().iter().map(|field| Self::of(field.data_type())).collect()
+    }
+}
+
+/// Some rows of one column.
+#[derive(Clone, Debug, Default)]
+pub struct Lane {
+    /// One for each row: the integer, unscaled decimal or float's bits, and 0 for NULL. For types that are none of
+    /// these, use [`Lane::to_array`].
+    pub values: Vec<i64>,
+    /// The rows that are NULL, in ascending order.
+    pub nulls: Vec<u32>,
+    /// For [`Kind::Wide`], a number is its value plus this times 2^64.
+    pub(crate) high: Vec<i64>,
+    /// For [`Kind::Bytes`], where each value says where its row ends in here.
+    pub(crate) bytes: Vec<u8>,
+}
+
+impl Lane {
+    /// Whether [`Lane::values`] are this type's values, in its order. `UInt64` is not: its upper half is negative.
+    pub fn is_integer(data_type: &DataType) -> bool {
+        matches!(Kind::of(data_type), Kind::Integer | Kind::Time { .. }) && *data_type != DataType::UInt64
+    }
+
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.values.clear();
+        self.nulls.clear();
+        self.high.clear();
+        self.bytes.clear();
+    }
+
+    pub(crate) fn many(count: usize) -> Vec<Self> {
+        vec![Self::default(); count]
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        8 * (self.values.len() + self.high.len()) + 4 * self.nulls.len() + self.bytes.len()
+    }
+
+    #[inline]
+    pub(crate) fn is_null(&self, row: usize) -> bool {
+        !self.nulls.is_empty() && self.nulls.binary_search(&(row as u32)).is_ok()
+    }
+
+    pub(crate) fn nulls_in(&self, rows: &Range<usize>) -> &[u32] {
+        let before = |row: usize| self.nulls.partition_point(|&null| (null as usize) < row);
+        &self.nulls[before(rows.start)..before(rows.end)]
+    }
+
+    #[inline]
+    pub(crate) fn start_of(&self, row: usize) -> usize {
+        row.checked_sub(1).map_or(0, |previous| self.values[previous] as usize)
+    }
+
+    #[inline]
+    pub(crate) fn bytes_at(&self, row: usize) -> &[u8] {
+        &self.bytes[self.start_of(row)..self.values[row] as usize]
+    }
+
+    #[inline]
+    pub(crate) fn push_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+        self.values.push(self.bytes.len() as i64);
+    }
+
+    pub(crate) fn push_null(&mut self, kind: Kind) {
+        self.nulls.push(self.len() as u32);
+        self.values.push(self.bytes.len() as i64);
+        if kind == Kind::Wide {
+            self.high.push(0);
+        }
+    }
+
+    /// Appends these rows of `source`.
+    #[inline]
+    pub(crate) fn gather(&mut self, kind: Kind, source: &Self, rows: impl Iterator<Item = usize> + Clone) {
+        let start = self.len();
+        match kind {
+            Kind::Bytes => rows.clone().for_each(|row| self.push_bytes(source.bytes_at(row))),
+            _ => self.values.extend(rows.clone().map(|row| source.values[row])),
+        }
+        if kind == Kind::Wide {
+            self.high.extend(rows.clone().map(|row| source.high[row]));
+        }
+        if !source.nulls.is_empty() {
+            for (at, row) in (start..).zip(rows) {
+                let is_blank = self.values[at] == if kind == Kind::Bytes { self.start_of(at) as i64 } else { 0 };
+                if is_blank && source.is_null(row) {
+                    self.nulls.push(at as u32);
+                }
+            }
+        }
+    }
+
+    /// Whether two rows are the same, bit for bit.
+    #[inline]
+    pub(crate) fn same(&self, kind: Kind, a: usize, b: usize) -> bool {
+        let same_value = match kind {
+            Kind::Bytes => self.bytes_at(a) == self.bytes_at(b),
+            Kind::Wide => self.values[a] == self.values[b] && self.high[a] == self.high[b],
+            _ => self.values[a] == self.values[b],
+        };
+        same_value && self.is_null(a) == self.is_null(b)
+    }
+
+    /// Equal for rows that are the same.
+    #[inline]
+    pub(crate) fn fingerprint(&self, kind: Kind, row: usize) -> u64 {
+        match kind {
+            Kind::Bytes => xxhash_rust::xxh3::xxh3_64(self.bytes_at(row)),
+            Kind::Wide => (self.values[row] ^ self.high[row].rotate_left(32)) as u64,
+            _ => self.values[row] as u64,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What is in a run's head and what is in its body. It is chosen from the data, so each frame states its own.
+
+use crate::bits::{BitReader, BitWriter};
+use crate::lane::Kind;
+use crate::templates::Templates;
+use crate::{Damaged, Decoded};
+
+/// The stretches of time that a run may be confined to.
+pub const PERIODS_SECONDS: [i64; 5] = [60, 900, 3_600, 86_400, 1_024 * 86_400];
+/// The steps, in a column's own unit, in which times may be counted.
+pub const TICKS: [i64; 4] = [1, 1_000, 1_000_000, 1_000_000_000];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// The same in all of a run's rows.
+    Head,
+    Body,
+    /// The head has the number of the period since 1970, and the body the ticks into it, in ascending order.
+    Clock(Clock),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Clock {
+    pub period_seconds: i64,
+    /// In the column's unit, as is `tick`.
+    pub period: i64,
+    pub tick: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub kind: Kind,
+    pub role: Role,
+    pub templates: Option<Templates>,
+}
+
+impl Column {
+    pub fn stored_kind(&self) -> Kind {
+        if self.templates.is_some() { Kind::Integer } else { self.kind }
+    }
+
+    pub fn in_head(&self) -> bool {
+        self.role != Role::Body
+    }
+
+    pub fn in_body(&self) -> bool {
+        self.role != Role::Head
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub columns: Vec<Column>,
+    /// Each run is one row, all head, with an empty body. This is for rows that form no series.
+    pub is_flat: bool,
+}
+
+impl Layout {
+    pub fn heads(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| column.in_head())
+    }
+
+    pub fn bodies(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| column.in_body())
+    }
+
+    pub fn write(&self, out: &mut BitWriter) {
+        let index =
+            |choices: &[i64], value| choices.iter().position(|&choice| choice == value).expect("a listed value");
+        out.flag(self.is_flat);
+        for column in &self.columns {
+            if !self.is_flat && out.flag(column.in_body()) && matches!(column.kind, Kind::Time { .. }) {
+                out.flag(column.in_head());
+            }
+            if let Role::Clock(clock) = column.role {
+                out.count(index(&PERIODS_SECONDS, clock.period_seconds));
+                out.put(index(&TICKS, clock.tick) as u64, 2);
+            }
+            if column.kind == Kind::Bytes {
+                out.flag(column.templates.is_some());
+                column.templates.iter().for_each(|templates| templates.write(out));
+            }
+        }
+    }
+
+    pub fn read(bits: &mut BitReader<'_>, kinds: &[Kind]) -> Decoded<Self> {
+        let is_flat = bits.flag();
+        let columns = kinds.iter().map(|&kind| {
+            let role = match kind {
+                _ if is_flat || !bits.flag() => Role::Head,
+                Kind::Time { units_per_second } if bits.flag() => {
+                    let period_seconds = PERIODS_SECONDS[bits.count(PERIODS_SECONDS.len() - 1)?];
+                    let tick = TICKS[bits.take(2) as usize];
+                    Role::Clock(Clock { period_seconds, period: period_seconds * units_per_second, tick })
+                }
+                _ => Role::Body,
+            };
+            let templates = (kind == Kind::Bytes && bits.flag()).then(|| Templates::read(bits)).transpose()?;
+            Ok(Column { kind, role, templates })
+        });
+        Ok(Self { columns: columns.collect::<Result<_, Damaged>>()?, is_flat })
+    }
+}

@@ -1,0 +1,56 @@
+//! The column codec: how rows are stored, mapped and sent. `docs/formats.md` gives the bytes.
+//!
+//! Rows are cut into *runs*, typically one series for one minute. A run's *head* has the values that all its rows
+//! share, and its *body* has the rest. A body depends on nothing outside it, so it is compressed once, at ingest, and
+//! then copied undecoded all the way to the reducer.
+//!
+//! ```text
+//! batches --ChunkWriter--> chunks --MapOutput--> runs by token --write_stream--> streams --StreamReader--> batches
+//!                                                                                        `--RunSet-------> lanes
+//! ```
+//!
+//! The schema is not stored, and the order of rows is not kept.
+
+mod arrays;
+mod bits;
+mod block;
+mod chunk;
+mod cut;
+mod frame;
+mod groups;
+mod integers;
+mod lane;
+mod layout;
+mod map;
+mod reader;
+mod record;
+mod run_set;
+mod runs;
+mod series;
+mod smooth;
+mod stream;
+mod templates;
+
+pub use chunk::{ChunkWriter, read_chunk};
+pub use lane::Lane;
+pub use map::{Key, MapOutput, TimeGrain};
+pub use reader::StreamReader;
+pub use run_set::RunSet;
+pub use stream::write_stream;
+use xorcast_model::engine::EngineError;
+
+/// The bytes are not what any writer gives for this schema.
+#[derive(Debug)]
+struct Damaged;
+
+type Decoded<T> = Result<T, Damaged>;
+
+impl From<Damaged> for EngineError {
+    fn from(Damaged: Damaged) -> Self {
+        Self::Local("a chunk or stream is damaged".into())
+    }
+}
+
+fn ensure(holds: bool) -> Decoded<()> {
+    if holds { Ok(()) } else { Err(Damaged) }
+}

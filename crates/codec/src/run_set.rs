@@ -1,0 +1,138 @@
+//! The reducer's fast path: runs by their heads, to be put in order first and decoded afterwards.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use xorcast_model::Blob;
+use xorcast_model::engine::{EngineError, Result};
+
+use crate::arrays::{Rows, batch_of, project};
+use crate::chunk::{SORT_BYTES_MAX, read_runs};
+use crate::cut::cut_by;
+use crate::lane::{Kind, Lane};
+use crate::layout::{Layout, Role};
+use crate::reader::Frames;
+use crate::runs::{Runs, mask};
+
+const RECUT_BYTES_MAX: usize = SORT_BYTES_MAX / 4;
+
+/// Runs of 1 to 256 rows, in no order, held in memory but still compressed.
+///
+/// In each run the `constant` columns are constant, and `time` ascends within one minute or is NULL throughout. Frames
+/// that were cut in another way are cut anew. One series may have several runs for a minute.
+pub struct RunSet {
+    frames: Vec<Runs>,
+    places: Vec<Place>,
+    heads: RecordBatch,
+    varying: Vec<bool>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    frame: u32,
+    run: u32,
+    rows: u16,
+}
+
+impl RunSet {
+    /// The runs of one input's streams. `time` must be a timestamp column.
+    pub fn read(
+        input: usize,
+        schema: &SchemaRef,
+        blobs: &[Blob],
+        constant: &[usize],
+        time: Option<usize>,
+    ) -> Result<Self> {
+        let mut frames = Frames::new(input, Kind::all(schema), blobs.to_vec());
+        Self::collect(schema, std::iter::from_fn(|| frames.next().transpose()), constant, time)
+    }
+
+    pub fn from_chunks(schema: &SchemaRef, chunks: &[Bytes], constant: &[usize], time: Option<usize>) -> Result<Self> {
+        let kinds = Kind::all(schema);
+        Self::collect(schema, chunks.iter().map(|chunk| read_runs(&kinds, chunk)), constant, time)
+    }
+
+    fn collect(
+        schema: &SchemaRef,
+        source: impl Iterator<Item = Result<Runs>>,
+        constant: &[usize],
+        time: Option<usize>,
+    ) -> Result<Self> {
+        let head_columns: Vec<usize> = constant.iter().copied().chain(time).collect();
+        let head_schema = project(schema, &head_columns)?;
+        let kinds = Kind::all(schema);
+        let minute = match time.map(|time| kinds[time]) {
+            None => None,
+            Some(Kind::Time { units_per_second }) => Some(60 * units_per_second),
+            Some(_) => return Err(EngineError::Query("runs can be ordered only by a timestamp".into())),
+        };
+        let varying: Vec<bool> = mask(kinds.len(), constant.iter().copied()).iter().map(|is| !is).collect();
+        let (mut frames, mut places, mut heads) = (Vec::new(), Vec::new(), Lane::many(head_columns.len()));
+        let mut admit = |mut runs: Runs| -> Result<()> {
+            for (lane, &column) in heads.iter_mut().zip(&head_columns) {
+                (0..runs.len()).try_for_each(|run| runs.decode_head(column, run, 1, lane))?;
+            }
+            for run in 0..runs.len() {
+                places.push(Place { frame: frames.len() as u32, run: run as u32, rows: runs.rows(run)? as u16 });
+            }
+            constant.iter().for_each(|&column| runs.heads[column] = Lane::default());
+            frames.push(runs);
+            Ok(())
+        };
+
+        let (mut odd_rows, all) = (Rows::new(kinds.len()), vec![true; kinds.len()]);
+        for runs in source {
+            let runs = runs?;
+            if suits(&runs.layout, constant, time) {
+                admit(runs)?;
+                continue;
+            }
+            for run in 0..runs.len() {
+                odd_rows.len += runs.decode(run, &all, &mut odd_rows.lanes)?;
+                if odd_rows.memory_bytes() >= RECUT_BYTES_MAX {
+                    admit(cut_by(odd_rows.take(), &kinds, constant, time))?;
+                }
+            }
+        }
+        if odd_rows.len > 0 {
+            admit(cut_by(odd_rows, &kinds, constant, time))?;
+        }
+        if let Some((minute, times)) = minute.zip(heads.last_mut()) {
+            times.values.iter_mut().for_each(|time| *time = time.div_euclid(minute).saturating_mul(minute));
+        }
+        Ok(Self { heads: batch_of(head_schema, heads.iter(), places.len())?, frames, places, varying })
+    }
+
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn rows(&self, run: usize) -> usize {
+        self.places[run].rows.into()
+    }
+
+    /// A row for each run: the `constant` columns in their order and then, with `time`, the start of the run's minute.
+    pub fn heads(&self) -> &RecordBatch {
+        &self.heads
+    }
+
+    /// Appends a run to `lanes`, one for each column of the schema, but for the `constant` ones. Returns its length.
+    pub fn decode(&self, run: usize, lanes: &mut [Lane]) -> Result<usize> {
+        assert_eq!(lanes.len(), self.varying.len(), "one lane for each column");
+        let place = self.places[run];
+        Ok(self.frames[place.frame as usize].decode(place.run as usize, &self.varying, lanes)?)
+    }
+}
+
+fn suits(layout: &Layout, constant: &[usize], time: Option<usize>) -> bool {
+    let is_by_minute = |time: usize| match layout.columns[time].role {
+        Role::Head => true,
+        Role::Body => false,
+        Role::Clock(clock) => clock.period_seconds == 60,
+    };
+    constant.iter().all(|&column| layout.columns[column].role == Role::Head) && time.is_none_or(is_by_minute)
+}

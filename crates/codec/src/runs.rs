@@ -1,0 +1,146 @@
+//! Runs of one layout in memory: heads decoded, bodies not.
+
+use std::iter::repeat_n;
+
+use bytes::Bytes;
+
+use crate::arrays::Rows;
+use crate::bits::BitReader;
+use crate::block::{self, BlockWriter};
+use crate::integers::BLOCK_LEN_MAX;
+use crate::lane::{Kind, Lane};
+use crate::layout::{Layout, Role};
+use crate::{Decoded, ensure};
+
+pub const RUN_ROWS_MAX: usize = BLOCK_LEN_MAX;
+
+pub struct Runs {
+    pub layout: Layout,
+    /// For each column, a row for each run, or none if the column is not in the head.
+    pub heads: Vec<Lane>,
+    pub bodies: Bytes,
+    /// Where each run's body ends.
+    pub ends: Vec<usize>,
+}
+
+impl Runs {
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    fn start_of(&self, run: usize) -> usize {
+        run.checked_sub(1).map_or(0, |previous| self.ends[previous])
+    }
+
+    pub fn body(&self, run: usize) -> &[u8] {
+        &self.bodies[self.start_of(run)..self.ends[run]]
+    }
+
+    /// A run's number of rows, and a reader of what follows that in its body.
+    #[inline]
+    fn open(&self, run: usize) -> Decoded<(usize, BitReader<'_>)> {
+        // With the later bodies behind it, the reader seldom meets its end, where it is slow.
+        let mut bits = BitReader::new(&self.bodies[self.start_of(run)..]);
+        let rows = if self.layout.is_flat { 1 } else { bits.count(RUN_ROWS_MAX - 1)? + 1 };
+        Ok((rows, bits))
+    }
+
+    pub fn rows(&self, run: usize) -> Decoded<usize> {
+        Ok(self.open(run)?.0)
+    }
+
+    /// Appends a head's value `times` over. For a clock, that is the start of the period.
+    #[inline]
+    pub fn decode_head(&self, column: usize, run: usize, times: usize, lane: &mut Lane) -> Decoded<()> {
+        let (head, column) = (&self.heads[column], &self.layout.columns[column]);
+        match (&column.templates, column.role) {
+            (Some(templates), _) => return templates.render(head, run, times, lane),
+            (_, Role::Clock(clock)) if !head.is_null(run) => {
+                lane.values.extend(repeat_n(head.values[run].saturating_mul(clock.period), times));
+            }
+            _ => lane.gather(column.kind, head, repeat_n(run, times)),
+        }
+        Ok(())
+    }
+
+    /// Appends a run's rows to the lanes that are `wanted`, and returns how many there are.
+    pub fn decode(&self, run: usize, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
+        let (rows, mut bits) = self.open(run)?;
+        let mut stored = Lane::default();
+        for (index, (column, lane)) in self.layout.columns.iter().zip(lanes).enumerate() {
+            let start = lane.len();
+            if !column.in_body() {
+                if wanted[index] {
+                    self.decode_head(index, run, rows, lane)?;
+                }
+            } else if !wanted[index] || column.templates.is_some() {
+                stored.clear();
+                block::read(&mut bits, column.stored_kind(), rows, &mut stored)?;
+                if let Some(templates) = column.templates.as_ref().filter(|_| wanted[index]) {
+                    (0..rows).try_for_each(|row| templates.render(&stored, row, 1, lane))?;
+                }
+            } else {
+                block::read(&mut bits, column.kind, rows, lane)?;
+                if let Role::Clock(clock) = column.role {
+                    // NULL times have runs of their own, in period 0.
+                    let base = self.heads[index].values[run].wrapping_mul(clock.period);
+                    lane.values[start..].iter_mut().for_each(|at| *at = base.wrapping_add(at.wrapping_mul(clock.tick)));
+                }
+            }
+        }
+        ensure(bits.align()? == self.body(run).len()).map(|()| rows)
+    }
+
+    pub fn decode_all(&self, wanted: &[bool], rows: &mut Rows) -> Decoded<()> {
+        for run in 0..self.len() {
+            rows.len += self.decode(run, wanted, &mut rows.lanes)?;
+        }
+        Ok(())
+    }
+
+    /// The same runs with only these columns. Bodies are read to find their columns, but numbers are not coded anew.
+    pub fn project(self, columns: &[usize]) -> Decoded<Self> {
+        if columns.iter().copied().eq(0..self.heads.len()) {
+            return Ok(self);
+        }
+        let layout = Layout {
+            columns: columns.iter().map(|&column| self.layout.columns[column].clone()).collect(),
+            is_flat: self.layout.is_flat,
+        };
+        let heads = columns.iter().map(|&column| self.heads[column].clone()).collect();
+        let kept: Vec<usize> = layout.bodies().map(|(index, _)| columns[index]).collect();
+        if kept.iter().copied().eq(self.layout.bodies().map(|(index, _)| index)) {
+            return Ok(Self { layout, heads, ..self });
+        }
+        let needed = kept.iter().max().map_or(0, |last| last + 1);
+        let (mut writer, mut ends) = (BlockWriter::default(), Vec::with_capacity(self.len()));
+        let (mut lanes, mut spans) = (Lane::many(needed), vec![[BitReader::new(&[]); 2]; needed]);
+        for run in 0..self.len() {
+            let (rows, mut bits) = self.open(run)?;
+            for (index, column) in self.layout.bodies().take_while(|&(index, _)| index < needed) {
+                lanes[index].clear();
+                spans[index][0] = bits;
+                block::read(&mut bits, column.stored_kind(), rows, &mut lanes[index])?;
+                spans[index][1] = bits;
+            }
+            ensure(bits.align()? <= self.body(run).len())?;
+            writer.out.count(rows - 1);
+            for &index in &kept {
+                match self.layout.columns[index].stored_kind() {
+                    // Text starts on a whole byte, so it cannot be shifted.
+                    Kind::Bytes => writer.write_lane(Kind::Bytes, &lanes[index]),
+                    _ => writer.out.copy(spans[index][0], &spans[index][1]),
+                }
+            }
+            ends.push(writer.out.align());
+        }
+        Ok(Self { layout, heads, bodies: writer.out.finish().into(), ends })
+    }
+}
+
+/// Marks the listed columns out of `count`.
+pub fn mask(count: usize, columns: impl IntoIterator<Item = usize>) -> Vec<bool> {
+    let mut mask = vec![false; count];
+    columns.into_iter().for_each(|column| mask[column] = true);
+    mask
+}
