@@ -40,6 +40,7 @@ const KEEP_PACK: Service = Service(33);
 const READ: Service = Service(34);
 const SLOTS: Service = Service(35);
 const AUDIT: Service = Service(36);
+const RESTORE: Service = Service(37);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -101,7 +102,9 @@ impl Vault {
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
         let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
-        Ok(Self(Arc::new(Inner { config, link, cpu, shelf, peers: peers::Peers::default(), asker, rng })))
+        let vault = Self(Arc::new(Inner { config, link, cpu, shelf, peers: peers::Peers::default(), asker, rng }));
+        upkeep::serve(&vault);
+        Ok(vault)
     }
 
     /// Where boxes of `segment` place input or a stage's result. `None` if the segment has no boxes.

@@ -6,20 +6,22 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use xorcast_model::{NodeId, Object, ObjectId, wire};
 use xorcast_net::Class;
 
-use crate::keeper::{Refusal, reply};
+use crate::keeper::{Refusal, reply, serve_typed};
 use crate::pack::Manifest;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
-use crate::{AUDIT, PackInfo, Vault, VaultError, margin};
+use crate::{AUDIT, PackInfo, RESTORE, Vault, VaultError, margin};
 
 const AUDIT_WAIT_MAX: Duration = Duration::from_secs(20);
+const RESTORE_WAIT_MAX: Duration = Duration::from_secs(150);
 const AUDIT_CALLS_MAX: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protection {
     /// For input and intermediate results.
     Shards,
@@ -33,6 +35,14 @@ pub struct Audit {
     pub lost: BTreeSet<(ObjectId, NodeId)>,
     /// Keepers that did not answer. Nothing is known of their packs.
     pub silent: BTreeSet<NodeId>,
+}
+
+pub fn serve(vault: &Vault) {
+    let inner = Arc::downgrade(&vault.0);
+    serve_typed(&vault.0.link, RESTORE, move |(object, protection, lost): (Object, Protection, BTreeSet<NodeId>)| {
+        let vault = inner.upgrade().map(Vault);
+        async move { Some(vault?.restore(&object, protection, |node| lost.contains(&node)).await) }
+    });
 }
 
 impl Vault {
@@ -109,6 +119,27 @@ impl Vault {
                 self.place(&content, cell, object.placement.first_slot, failures).await
             }
         }
+    }
+
+    /// `restore`, done by one of the object's keepers, so that its bytes stay on their segment.
+    pub async fn restore_by_keeper(
+        &self,
+        object: &Object,
+        protection: Protection,
+        lost: &BTreeSet<NodeId>,
+    ) -> Result<Object, VaultError> {
+        let (link, placement) = (&self.0.link, &object.placement);
+        let keepers = placement.keepers.iter().map(|keeper| keeper.node);
+        let rank =
+            |node: &NodeId| (self.0.peers.is_doubtful(*node), !placement.cell.members.contains(node), self.random());
+        if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
+            let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, lost)));
+            match timeout(RESTORE_WAIT_MAX, call).await.ok().and_then(|restored| reply(restored).ok()).flatten() {
+                Some(restored) => return restored,
+                None => self.0.peers.hindered(node),
+            }
+        }
+        self.restore(object, protection, |node| lost.contains(&node)).await
     }
 
     /// Reads one of this box's packs and checks every byte. A damaged pack stops counting in `has` and `audit`.

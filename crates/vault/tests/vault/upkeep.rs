@@ -45,7 +45,13 @@ async fn lost_boxes_are_made_up_for_elsewhere_or_by_a_lower_k() {
         cluster.kill(0..6);
         settle().await;
         let is_lost = |node: NodeId| node.0 < 6;
-        let restored = cluster.vaults[24].restore(&object, Protection::Shards, is_lost).await.unwrap();
+        let restored = cluster
+            .vaults
+            .last()
+            .unwrap()
+            .restore_by_keeper(&object, Protection::Shards, &(0..6).map(id).collect())
+            .await
+            .unwrap();
         assert_eq!((restored.digest, restored.id == object.id), (object.digest, segments == 2));
         assert_eq!(restored.placement.first_slot, object.placement.first_slot);
         assert!(margin(&restored, is_lost) >= 12);
