@@ -126,19 +126,14 @@ impl Fetch<'_> {
                 }
                 Err(_) if progressed.elapsed() < LAST_RESORT_WAIT => {
                     awaited_bytes_max = inner.asker.awaited_bytes().max(awaited_bytes_max);
-                    let patience = HEDGE_WAIT_MIN + self.transfer_time(awaited_bytes_max).max(latency_max);
+                    let patience =
+                        HEDGE_WAIT_MIN + latency_max.max(self.vault.airtime(awaited_bytes_max) * SEGMENT_FRACTION);
                     self.give_up_on(|node| !inner.link.is_up(node) || progressed.elapsed() > patience)
                 }
                 Ok(None) | Err(_) => return Err(self.failure()),
             };
         }
         Ok(self.found)
-    }
-
-    fn transfer_time(&self, bytes: u64) -> Duration {
-        let link = &self.vault.0.link;
-        let rate = link.grid().segment_of(link.id()).and_then(|segment| link.share_bits_per_second(segment));
-        Duration::from_micros((bytes * 8_000_000).checked_div(rate.unwrap_or(0)).unwrap_or(0)) * SEGMENT_FRACTION
     }
 
     /// For each box, what to ask it for so that every search expects enough, and about how many bytes that is.

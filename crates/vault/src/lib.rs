@@ -18,8 +18,11 @@ mod upkeep;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -91,6 +94,8 @@ struct Inner {
     shelf: Arc<shelf::Shelf>,
     peers: peers::Peers,
     asker: Arc<asker::Asker>,
+    /// The size of the objects that this box is placing now.
+    sending_bytes: AtomicU64,
     rng: Mutex<SmallRng>,
 }
 
@@ -102,7 +107,8 @@ impl Vault {
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
         let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
-        let vault = Self(Arc::new(Inner { config, link, cpu, shelf, peers: peers::Peers::default(), asker, rng }));
+        let (peers, sending_bytes) = Default::default();
+        let vault = Self(Arc::new(Inner { config, link, cpu, shelf, peers, asker, sending_bytes, rng }));
         upkeep::serve(&vault);
         Ok(vault)
     }
@@ -137,8 +143,14 @@ impl Vault {
         self.0.rng.lock().random()
     }
 
+    /// How long `bytes` would take with this box's segment to themselves.
+    fn airtime(&self, bytes: u64) -> Duration {
+        let link = &self.0.link;
+        let rate = link.grid().segment_of(link.id()).and_then(|segment| link.share_bits_per_second(segment));
+        Duration::from_micros((bytes * 8_000_000).checked_div(rate.unwrap_or(0)).unwrap_or(0))
+    }
+
     fn unavailable(&self, what: String, boxes: impl IntoIterator<Item = (NodeId, keeper::Refusal)>) -> VaultError {
-        use itertools::Itertools;
         let grid = self.0.link.grid();
         let boxes: Vec<_> = boxes.into_iter().sorted_by_key(|&(node, refusal)| (refusal, node)).dedup().collect();
         let causes = boxes

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
@@ -15,7 +16,7 @@ use crate::put::{Content, Failures};
 use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, pack};
 
 // A busy segment delays all boxes alike, so a box is judged against its peers: each wait counts from the latest
-// answer, and grows with the time that the answers have taken.
+// answer, and grows with the time that the first answer took.
 
 /// For members that are not needed for safety. Each that is left out costs the job coding gain.
 const GRACE_MIN: Duration = Duration::from_millis(300);
@@ -24,8 +25,8 @@ const GRACE_MAX: Duration = Duration::from_secs(1);
 const TOP_UP_WAIT_MIN: Duration = Duration::from_millis(400);
 /// Before the whole object is sent again with a lower `k`.
 const REPLACE_WAIT_MIN: Duration = Duration::from_secs(2);
-/// The same two while no box has answered the multicast, which may still be queueing.
-const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// The same two while no box has answered, beyond the time that the request may spend queueing.
+const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// For boxes that show signs of life, and without which the object cannot be safe.
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
 /// How often a wait looks at which boxes are down.
@@ -41,18 +42,42 @@ pub struct Spread<'a> {
     pending: BTreeSet<NodeId>,
     /// Pending boxes that are no longer counted on. Their answers are still welcome.
     lagging: BTreeSet<NodeId>,
-    /// The receivers of a multicast that none of them has answered.
+    /// The receivers of the first request, or of its multicast if it has one, until one of them answers.
     unheard: Vec<NodeId>,
     top_ups: usize,
+    /// The most that this box has had to send at once, since the attempt began.
+    backlog_bytes: u64,
+    first_answer_time: Duration,
     started: Instant,
     progressed: Instant,
 }
 
+impl Drop for Spread<'_> {
+    fn drop(&mut self) {
+        self.vault.0.sending_bytes.fetch_sub(self.object.bytes, Relaxed);
+    }
+}
+
 impl<'a> Spread<'a> {
     pub fn new(vault: &'a Vault, content: &'a Arc<Content>, object: Object, failures: Failures) -> Self {
-        let (answers, pending, lagging, unheard) = Default::default();
+        let (answers, pending, lagging, unheard, first_answer_time) = Default::default();
         let (started, progressed) = (Instant::now(), Instant::now());
-        Self { vault, content, object, failures, answers, pending, lagging, unheard, top_ups: 0, started, progressed }
+        let (top_ups, backlog_bytes) = (0, vault.0.sending_bytes.fetch_add(object.bytes, Relaxed));
+        Self {
+            vault,
+            content,
+            object,
+            failures,
+            answers,
+            pending,
+            lagging,
+            unheard,
+            top_ups,
+            backlog_bytes,
+            first_answer_time,
+            started,
+            progressed,
+        }
     }
 
     /// Fails, with at least one more box among the failures or down, if this `k` cannot be made safe.
@@ -62,18 +87,18 @@ impl<'a> Spread<'a> {
             let is_hopeful = self.is_safe(&self.with(self.pending.difference(&self.lagging)));
             let top_up = self.top_up();
             if is_hopeful {
-                if !self.wait(self.patience(TOP_UP_WAIT_MIN), |_| true).await {
+                if !self.wait(|spread| spread.patience(TOP_UP_WAIT_MIN), |_| true).await {
                     self.lagging.clone_from(&self.pending);
                 }
             } else if let Some(targets) = top_up {
                 self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
                 self.top_ups += 1;
                 self.send(&targets);
-            } else if !self.is_safe(&self.with(&self.pending)) || !self.wait(self.last_patience(), |_| true).await {
+            } else if !self.is_safe(&self.with(&self.pending)) || !self.wait(Self::last_patience, |_| true).await {
                 self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
                 self.failures.extend(self.lagging.iter().map(|&node| (node, Refusal::Silent)));
                 if self.content.protection == Protection::Shards || !self.is_safe(&self.object) {
-                    return Err(self.failures);
+                    return Err(std::mem::take(&mut self.failures));
                 }
             }
         }
@@ -81,22 +106,33 @@ impl<'a> Spread<'a> {
             self.wait_for_members().await;
         }
         self.object.placement.keepers.sort();
-        Ok(self.object)
+        Ok(self.object.clone())
     }
 
     async fn wait_for_members(&mut self) {
         let (peers, members) = (&self.vault.0.peers, self.object.placement.cell.members.clone());
         let grace = (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX);
         let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
-        while self.pending.difference(&self.lagging).any(|&node| is_awaited(node)) && self.wait(grace, is_awaited).await
-        {
-        }
+        while self.pending.difference(&self.lagging).any(|&node| is_awaited(node))
+            && self.wait(|_| grace, is_awaited).await
+        {}
         self.pending.iter().for_each(|&node| peers.missed(node));
     }
 
     fn patience(&self, least: Duration) -> Duration {
         let is_queueing = self.unheard.iter().any(|node| self.pending.contains(node) && !self.lagging.contains(node));
-        if is_queueing { FIRST_ANSWER_WAIT } else { least.max(self.progressed - self.started) }
+        if is_queueing {
+            FIRST_ANSWER_WAIT + self.queueing_time_max()
+        } else {
+            least.max(self.first_answer_time * 2).max(self.vault.airtime(self.object.bytes) * 4)
+        }
+    }
+
+    /// Twice the time for this box's backlog, if all boxes of its segment are as busy.
+    fn queueing_time_max(&self) -> Duration {
+        let is_near = self.vault.is_near();
+        let senders = self.vault.0.link.grid().nodes().filter(|&node| is_near(node)).count();
+        self.vault.airtime(self.backlog_bytes) * 2 * senders as u32
     }
 
     /// How long to wait for lagging boxes that no others can stand in for.
@@ -104,13 +140,14 @@ impl<'a> Spread<'a> {
         let others =
             self.object.placement.keepers.len() + self.pending.len() - self.lagging.len() + self.unasked().len();
         let can_do_without = others >= self.vault.boxes_needed(self.content.protection);
-        if can_do_without { self.patience(REPLACE_WAIT_MIN) } else { LAST_RESORT_WAIT }
+        if can_do_without { self.patience(REPLACE_WAIT_MIN) } else { LAST_RESORT_WAIT + self.queueing_time_max() }
     }
 
     /// Waits until a box answers or an awaited one goes down. False if `patience` since the latest answer ends first.
-    async fn wait(&mut self, patience: Duration, is_awaited: impl Fn(NodeId) -> bool) -> bool {
-        let deadline = self.progressed + patience;
+    async fn wait(&mut self, patience: impl Fn(&Self) -> Duration, is_awaited: impl Fn(NodeId) -> bool) -> bool {
         loop {
+            self.backlog_bytes = self.backlog_bytes.max(self.vault.0.sending_bytes.load(Relaxed));
+            let deadline = self.progressed + patience(self);
             match timeout_at(deadline.min(Instant::now() + HEALTH_INTERVAL), self.answers.next()).await {
                 Ok(Some((node, kept))) => {
                     self.record(node, kept);
@@ -143,6 +180,7 @@ impl<'a> Spread<'a> {
                 self.progressed = Instant::now();
                 if self.unheard.contains(&node) {
                     self.unheard.clear();
+                    self.first_answer_time = self.started.elapsed();
                 }
                 if !was_lagging {
                     self.vault.0.peers.kept_in_time(node);
@@ -216,11 +254,14 @@ impl<'a> Spread<'a> {
         if !is_multicast_cheaper(&asked, &heard) {
             direct.append(&mut heard);
         }
+        if self.top_ups == 0 {
+            let first = if heard.is_empty() { &direct } else { &heard };
+            self.unheard = first.iter().map(|keeper| keeper.node).filter(|&node| node != link.id()).collect();
+        }
         asked.placement.keepers = heard;
         let asked = Arc::new(asked);
         if !asked.placement.keepers.is_empty() {
             let nodes: Vec<_> = asked.placement.keepers.iter().map(|keeper| keeper.node).collect();
-            self.unheard.clone_from(&nodes);
             let (link, cpu, content, asked) = (link.clone(), cpu.clone(), content.clone(), asked.clone());
             let call = async move {
                 let Content { job, class, .. } = *content;
