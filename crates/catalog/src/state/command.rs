@@ -3,7 +3,7 @@
 //! These types are a stored format: add variants at the end, and never reorder fields.
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::{JobError, JobStats, NodeId, Object, Output, Window};
+use xorcast_model::{JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
 use super::{File, Gaps, Job, Owner, RefusedFile, Schedule, Submission};
 
@@ -28,7 +28,8 @@ pub enum Command {
         name: String,
         by: Stamp,
     },
-    /// The same box, name and content again is [`Applied::Unchanged`], and its objects are not listed.
+    /// The same box, name and content again is [`Applied::Unchanged`]. So is a retry, whose objects are listed:
+    /// only `State::unlisted` says what may be deleted.
     AddFile {
         table: String,
         window: Window,
@@ -123,6 +124,11 @@ pub enum Command {
         what: String,
         by: Stamp,
     },
+    /// Bars those of these objects that nothing lists from ever being listed, so that their keepers may delete them.
+    /// A box that was paused between storing an object and listing it then has to store it again.
+    Condemn {
+        ids: Vec<ObjectId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,13 +138,14 @@ pub enum Applied {
     Unchanged,
     /// The job after a `Submit`, `Commit`, `Fail` or `Cancel`.
     Job(Box<Job>),
+    Condemned(Vec<ObjectId>),
 }
 
 impl Applied {
     pub fn into_job(self) -> Option<Job> {
         match self {
             Self::Job(job) => Some(*job),
-            Self::Changed | Self::Unchanged => None,
+            _ => None,
         }
     }
 }
@@ -178,4 +185,6 @@ pub enum Refusal {
     SettingChanged { name: String, version: u64 },
     #[error("{0}")]
     Invalid(String),
+    #[error("it was stored too long ago and has been swept: store it again")]
+    Swept,
 }

@@ -21,6 +21,10 @@ impl State {
         self.jobs.get(id).map(|job| Job::clone(job))
     }
 
+    pub fn is_running(&self, id: &str) -> bool {
+        self.jobs.get(id).is_some_and(|job| job.is_running())
+    }
+
     /// Newest first. For the next page, pass the last job's `pin.position`.
     pub fn jobs(&self, filter: &JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> {
         let older = self.job_ids.range(..before.unwrap_or(Position::MAX)).rev().map(|(_, id)| &*self.jobs[id]);

@@ -65,6 +65,7 @@ pub struct State {
     position: Position,
     tables: BTreeMap<String, tables::TableData>,
     objects: objects::ObjectIndex,
+    condemned: objects::Condemned,
     jobs: BTreeMap<String, Arc<Job>>,
     /// By the position of their pins, as is `running`.
     job_ids: BTreeMap<Position, String>,
@@ -108,11 +109,23 @@ impl State {
         match command {
             Command::CreateTable { name, definition, is_lookup, .. } => self.create_table(name, definition, is_lookup),
             Command::DropTable { name, .. } => self.drop_table(name),
-            Command::AddFile { table, window, file, unix_ms } => self.add_file(&table, window, file, unix_ms),
-            Command::LoadLookup { table, files, by } => self.load_lookup(&table, files, by),
-            Command::ReplaceObject { owner, old, new } => self.replace_object(owner, old, new),
+            Command::AddFile { table, window, file, unix_ms } => {
+                self.condemned.check(&file.objects)?;
+                self.add_file(&table, window, file, unix_ms)
+            }
+            Command::LoadLookup { table, files, by } => {
+                self.condemned.check(files.iter().flat_map(|file| &file.objects))?;
+                self.load_lookup(&table, files, by)
+            }
+            Command::ReplaceObject { owner, old, new } => {
+                self.condemned.check([&new])?;
+                self.replace_object(owner, old, new)
+            }
             Command::Submit(submission) => self.submit(submission),
             Command::Commit { job, attempt, output, stats, unix_ms } => {
+                if self.is_running(&job) {
+                    self.condemned.check(output.parts.iter().map(|part| &part.object))?;
+                }
                 self.end_job(&job, Some(attempt), JobState::Committed(Committed { output, stats, unix_ms }))
             }
             Command::Fail { job, attempt, error, unix_ms } => {
@@ -132,6 +145,7 @@ impl State {
             Command::Expire { now_unix_ms, default_retention_s } => self.expire(now_unix_ms, default_retention_s),
             Command::SetSetting { name, replaces_version, value, .. } => self.set(name, replaces_version, value),
             Command::Note { .. } => Ok(Applied::Changed),
+            Command::Condemn { ids } => Ok(self.condemn(&ids)),
         }
     }
 

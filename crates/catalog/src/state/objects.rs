@@ -1,6 +1,6 @@
 //! Every stored object that the catalog lists: what repair looks after, and what a sweep must leave alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,32 @@ impl ObjectIndex {
     }
 }
 
+/// The latest objects that were swept without ever being listed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Condemned {
+    ids: BTreeSet<ObjectId>,
+    order: VecDeque<ObjectId>,
+}
+
+impl Condemned {
+    const IDS_MAX: usize = 65_536;
+
+    pub fn check<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> Result<(), Refusal> {
+        if objects.into_iter().any(|object| self.ids.contains(&object.id)) { Err(Refusal::Swept) } else { Ok(()) }
+    }
+
+    fn add(&mut self, id: ObjectId) {
+        if self.ids.insert(id) {
+            self.order.push_back(id);
+        }
+        if self.order.len() > Self::IDS_MAX
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.ids.remove(&oldest);
+        }
+    }
+}
+
 impl State {
     /// Those of `ids` that no file or output uses.
     pub fn unlisted(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
@@ -63,6 +89,12 @@ impl State {
             lookups.chain(windows)
         });
         outputs.chain(inputs)
+    }
+
+    pub(super) fn condemn(&mut self, ids: &[ObjectId]) -> Applied {
+        let unlisted = self.unlisted(ids);
+        unlisted.iter().for_each(|&id| self.condemned.add(id));
+        Applied::Condemned(unlisted)
     }
 
     pub(super) fn replace_object(&mut self, owner: Owner, old: Object, new: Object) -> Verdict {

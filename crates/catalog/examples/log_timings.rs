@@ -1,0 +1,81 @@
+//! Measures the replicated log on the simulated network: failover, a burst of proposals, and idle airtime.
+
+#[path = "../tests/cluster/harness.rs"]
+#[expect(dead_code)]
+mod harness;
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use harness::*;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Config, Role};
+use xorcast_net::sim::Conditions;
+
+const SEEDS: u64 = 100;
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn main() {
+    for loss in [0.0, 0.1] {
+        for gone in [1, 12] {
+            let mut times = Vec::new();
+            for seed in 0..SEEDS {
+                times.push(failover(seed, loss, gone).await);
+            }
+            times.sort();
+            let at = |percent: usize| times[(times.len() - 1) * percent / 100];
+            println!("loss {loss}, {gone} voters gone: median {:?}, 90% {:?}, worst {:?}", at(50), at(90), at(100));
+        }
+        full_grid(loss).await;
+    }
+}
+
+fn conditions(loss: f64) -> Conditions {
+    Conditions { loss, delay: Duration::from_millis(1), jitter: Duration::from_millis(2), ..Conditions::default() }
+}
+
+/// From the leader's crash, pause or isolation to the next commit.
+async fn failover(seed: u64, loss: f64, gone: usize) -> Duration {
+    let mut cluster = Cluster::up(2, 15, Config::new(12, seed)).await;
+    cluster.network.set_conditions(conditions(loss));
+    sleep(Duration::from_millis(seed * 7)).await;
+    let mut lost = cluster.with_role(Role::Follower)[..gone - 1].to_vec();
+    lost.push(cluster.leader());
+    let struck = Instant::now();
+    match seed % 3 {
+        0 => cluster.crash(&lost),
+        1 => lost.iter().for_each(|&node| cluster.network.pause(node)),
+        _ => cluster.network.partition(&lost),
+    }
+    cluster.write("second").await.unwrap();
+    let elapsed = struck.elapsed();
+    cluster.crash(&cluster.nodes());
+    elapsed
+}
+
+async fn full_grid(loss: f64) {
+    let began = Instant::now();
+    let mut cluster = Cluster::up(16, 25, Config::new(12, 1)).await;
+    println!("loss {loss}, 400 boxes: first commit after {:?}", began.elapsed() - Duration::from_secs(1));
+    cluster.network.set_conditions(conditions(loss));
+    let leadership = cluster.running[&cluster.leader()].lead().await;
+    let began = Instant::now();
+    let burst =
+        cluster.running.iter().map(|(node, it)| it.propose(create_table(&format!("{node:?}{:200}", "")), within(10)));
+    assert!(join_all(burst).await.iter().all(Result::is_ok));
+    println!("loss {loss}, 400 boxes: 400 proposals at once took {:?}", began.elapsed());
+
+    let segments = cluster.network.grid().segments();
+    let airtime = || segments.iter().map(|&segment| cluster.network.traffic(segment).bytes).collect::<Vec<_>>();
+    let before = airtime();
+    wait(60).await;
+    let mut rates: Vec<_> = airtime().iter().zip(before).map(|(after, before)| (after - before) / 60).collect();
+    rates.sort();
+    let is_kept = leadership.lost().now_or_never().is_none();
+    println!(
+        "loss {loss}, 400 boxes: idle bytes a second, {} to {} a segment; leader kept: {is_kept}",
+        rates[0], rates[15]
+    );
+    cluster.crash(&cluster.nodes());
+}

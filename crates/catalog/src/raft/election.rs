@@ -1,0 +1,92 @@
+//! Decides when a candidate has enough votes. Openraft is shown no grant until then.
+//!
+//! A majority of proven voters is enough, as in plain Raft. Without one, as after a power cut, three quarters of the
+//! voters must grant. Each grants only if the candidate's log is at least as new as its own, and any three quarters
+//! share more than a quarter with the majority that committed an entry. So that many disks may be old.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::NodeId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Support {
+    Proven {
+        run: u64,
+    },
+    Unproven {
+        run: u64,
+    },
+    /// It has no log, and does not vote.
+    Blank,
+}
+
+impl Support {
+    pub fn run(self) -> Option<u64> {
+        match self {
+            Self::Proven { run } | Self::Unproven { run } => Some(run),
+            Self::Blank => None,
+        }
+    }
+}
+
+pub type Supporters = BTreeMap<NodeId, Support>;
+
+pub fn three_quarters(count: usize) -> usize {
+    (3 * count).div_ceil(4)
+}
+
+/// One campaign, in two rounds. A voter may grant, forget it and help another leader, all while the candidate is
+/// still collecting. So once there are enough grants, those voters are asked whether they have restarted since.
+#[derive(Debug)]
+pub struct Tally {
+    /// Two while the voters are changing.
+    configurations: Vec<BTreeSet<NodeId>>,
+    is_forced: bool,
+    granted: Supporters,
+    confirmed: Supporters,
+}
+
+impl Tally {
+    pub fn new(configurations: Vec<BTreeSet<NodeId>>, is_forced: bool, candidate: NodeId, own: Support) -> Self {
+        let own = Supporters::from([(candidate, own)]);
+        Self { configurations, is_forced, granted: own.clone(), confirmed: own }
+    }
+
+    pub fn grant(&mut self, voter: NodeId, support: Support) {
+        if !self.is_granted() {
+            self.granted.insert(voter, support);
+        }
+    }
+
+    pub fn confirm(&mut self, voter: NodeId) {
+        self.confirmed.extend(self.granted.get(&voter).map(|&support| (voter, support)));
+    }
+
+    pub fn is_granted(&self) -> bool {
+        self.suffices(&self.granted)
+    }
+
+    pub fn is_won(&self) -> bool {
+        self.suffices(&self.confirmed)
+    }
+
+    /// Whether this very run of `voter` was among those that won the election.
+    pub fn was_won_with(&self, voter: NodeId, run: u64) -> bool {
+        self.is_won() && self.granted.get(&voter).is_some_and(|support| support.run() == Some(run))
+    }
+
+    fn suffices(&self, supporters: &Supporters) -> bool {
+        let suffices = |voters: &BTreeSet<NodeId>| {
+            let support = || voters.iter().filter_map(|voter| supporters.get(voter));
+            let proven = support().filter(|support| matches!(support, Support::Proven { .. })).count();
+            let granting = support().filter(|support| **support != Support::Blank).count();
+            // When every other voter is known to be blank, waiting would turn up no better log.
+            let is_final = support().count() == voters.len() || self.is_forced;
+            2 * proven > voters.len()
+                || granting >= three_quarters(voters.len())
+                || is_final && 2 * granting > voters.len()
+        };
+        !self.configurations.is_empty() && self.configurations.iter().all(suffices)
+    }
+}

@@ -1,0 +1,194 @@
+//! Applies committed entries to the [`State`], and keeps its snapshot.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::type_config::alias::StoredMembershipOf;
+use openraft::{EntryPayload, OptionalSend, StoredMembership};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use tokio_util::sync::CancellationToken;
+use xorcast_model::{Cpu, wire};
+use xorcast_store::Disk;
+
+use super::{LogId, Proposal, Snapshot, SnapshotMeta, Types, record};
+use crate::state::Verdict;
+use crate::{Applied, Command, State};
+
+const FILE: &str = "catalog/snapshot";
+const RETRY: Duration = Duration::from_millis(500);
+/// Retries come within seconds. The commands that come by the thousand are not counted: they are idempotent anyway.
+const REMEMBERED_PROPOSALS_MAX: usize = 4_096;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Replica {
+    pub meta: SnapshotMeta,
+    pub state: State,
+    verdicts: BTreeMap<u64, Verdict>,
+    verdict_order: VecDeque<u64>,
+}
+
+impl Replica {
+    /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
+    fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
+        let job = match &command {
+            Command::AddFile { .. }
+            | Command::Mark { .. }
+            | Command::ReplaceObject { .. }
+            | Command::Condemn { .. } => {
+                return self.state.apply(command);
+            }
+            Command::Submit(submission) => Some(submission.id.clone()),
+            Command::Commit { job, .. } | Command::Fail { job, .. } | Command::Cancel { job, .. } => Some(job.clone()),
+            _ => None,
+        };
+        if !self.verdicts.contains_key(&id) {
+            let verdict = self.state.apply(command);
+            self.verdicts.insert(id, verdict.map(|it| if job.is_some() { Applied::Changed } else { it }));
+            self.verdict_order.push_back(id);
+        }
+        let verdict = self.verdicts[&id].clone();
+        if self.verdict_order.len() > REMEMBERED_PROPOSALS_MAX {
+            self.verdict_order.pop_front().and_then(|oldest| self.verdicts.remove(&oldest));
+        }
+        verdict.map(|it| job.and_then(|id| self.state.job(&id)).map_or(it, |job| Applied::Job(Box::new(job))))
+    }
+}
+
+#[derive(Clone)]
+pub struct Machine {
+    pub replica: watch::Sender<Replica>,
+    disk: Arc<dyn Disk>,
+    cpu: Cpu,
+    stop: CancellationToken,
+    /// What the snapshot file covers. The lock is held while the file is read or replaced.
+    saved: Arc<Mutex<Option<SnapshotMeta>>>,
+    /// The bytes of commands still to be applied before another snapshot is worth the wear on the flash.
+    bytes_until_snapshot: Arc<AtomicU64>,
+}
+
+impl Machine {
+    pub async fn load(disk: Arc<dyn Disk>, cpu: Cpu, stop: CancellationToken) -> io::Result<Self> {
+        let content = record::take(&mut record::read_or_empty(&*disk, FILE).await?)?;
+        let replica: Replica = match content {
+            Some(content) => cpu.brief(move || record::decode(&content)).await?,
+            None => Replica::default(),
+        };
+        let saved = Arc::new(Mutex::new(replica.meta.last_log_id.map(|_| replica.meta.clone())));
+        Ok(Self { replica: watch::Sender::new(replica), disk, cpu, stop, saved, bytes_until_snapshot: Arc::default() })
+    }
+
+    pub fn applied(&self) -> Option<LogId> {
+        self.replica.borrow().meta.last_log_id
+    }
+
+    /// Waits out a full disk, because an error would stop Raft.
+    async fn save(&self, meta: &SnapshotMeta, content: &[u8]) -> io::Result<()> {
+        let mut file = Vec::new();
+        record::push(content, &mut file);
+        let file = Bytes::from(file);
+        let mut saved = self.saved.lock().await;
+        if saved.as_ref().is_some_and(|saved| saved.last_log_id > meta.last_log_id) {
+            return Ok(());
+        }
+        let put = async {
+            while let Err(error) = self.disk.put(FILE, file.clone()).await {
+                tracing::warn!(%error, "cannot write the catalog's snapshot");
+                tokio::time::sleep(RETRY).await;
+            }
+        };
+        self.stop.run_until_cancelled(put).await.ok_or_else(|| io::Error::other("the catalog is shut down"))?;
+        *saved = Some(meta.clone());
+        self.bytes_until_snapshot.store(file.len() as u64 / 2, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn apply_proposal(&self, replica: &mut Replica, proposal: &Proposal) -> io::Result<Verdict> {
+        let left = self.bytes_until_snapshot.load(Ordering::Relaxed);
+        self.bytes_until_snapshot.store(left.saturating_sub(proposal.command.len() as u64), Ordering::Relaxed);
+        Ok(replica.apply_once(proposal.id, record::decode(&proposal.command)?))
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let meta = self.replica.borrow().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + OptionalSend,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut verdict = Ok(Ok(Applied::Unchanged));
+            self.replica.send_modify(|replica| {
+                match entry.payload {
+                    EntryPayload::Blank => {}
+                    EntryPayload::Normal(proposal) => verdict = self.apply_proposal(replica, &proposal),
+                    EntryPayload::Membership(membership) => {
+                        replica.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                    }
+                }
+                if verdict.is_ok() {
+                    replica.meta.last_log_id = Some(entry.log_id);
+                }
+            });
+            let verdict = verdict?;
+            if let Some(responder) = responder {
+                responder.send(verdict);
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        (force || self.bytes_until_snapshot.load(Ordering::Relaxed) == 0).then(|| self.clone())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, content: Bytes) -> io::Result<()> {
+        let encoded = content.clone();
+        let replica = self.cpu.brief(move || record::decode(&encoded)).await?;
+        self.save(meta, &content).await?;
+        self.replica.send_replace(replica);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        let saved = self.saved.lock().await;
+        let Some(meta) = saved.clone() else { return Ok(None) };
+        match record::take(&mut record::read_or_empty(&*self.disk, FILE).await?)? {
+            Some(snapshot) => Ok(Some(Snapshot { meta, snapshot })),
+            None => {
+                tracing::warn!("the catalog's snapshot is damaged, and is being made again");
+                drop(saved);
+                self.build_snapshot().await.map(Some)
+            }
+        }
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let replica = self.replica.borrow().clone();
+        let meta = replica.meta.clone();
+        let snapshot = self.cpu.heavy(move || wire::encode(&replica)).await;
+        self.save(&meta, &snapshot).await?;
+        Ok(Snapshot { meta, snapshot })
+    }
+}

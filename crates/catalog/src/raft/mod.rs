@@ -1,0 +1,84 @@
+//! What openraft needs from us: a log, a state machine and a network.
+
+pub mod election;
+pub mod log;
+pub mod machine;
+pub mod peer;
+mod record;
+pub mod standing;
+
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::rt::deterministic_rng::DeterministicRng;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, NodeId, wire};
+
+use crate::Command;
+use crate::state::Verdict;
+
+pub const FOLDER: &str = "catalog";
+
+pub type Runtime = DeterministicRng<openraft::impls::TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub Types: D = Proposal, R = Verdict, NodeId = NodeId, Node = openraft::EmptyNode, AsyncRuntime = Runtime
+);
+
+pub type Raft = openraft::Raft<Types, machine::Machine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Metrics = openraft::RaftMetrics<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
+
+/// A command, encoded once by its proposer. Its retries have the same `id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub id: u64,
+    pub command: Bytes,
+}
+
+impl Proposal {
+    pub fn new(command: &Command, nonce: u64) -> Self {
+        let command = wire::encode(command);
+        // Mixing in the content keeps two commands apart even if two boxes were given one seed.
+        let id = nonce ^ u128::from_le_bytes(Digest::of(&command).0) as u64;
+        Self { id, command }
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "proposal {:016x}", self.id)
+    }
+}
+
+/// A follower campaigns after `ELECTION_MS_MAX` of silence, which is its leader's lease, plus a random election
+/// timeout: 1.0 to 1.35 s in all, or at least seven lost heartbeats.
+pub const HEARTBEAT_MS: u64 = 125;
+const ELECTION_MS_MIN: u64 = 325;
+const ELECTION_MS_MAX: u64 = 675;
+
+pub fn config(compaction_entries: u64) -> openraft::Config {
+    let config = openraft::Config {
+        cluster_name: "xorcast".into(),
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: ELECTION_MS_MIN,
+        election_timeout_max: ELECTION_MS_MAX,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // This only lets a leader start again with a follower whose log shrank. `standing` is what makes it safe.
+        allow_log_reversion: Some(true),
+        snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(compaction_entries),
+        max_in_snapshot_log_to_keep: compaction_entries,
+        max_payload_entries: 1_000,
+        api_channel_size: Some(4_096),
+        notification_channel_size: Some(4_096),
+        backoff: Some("100ms 200ms ...500ms".into()),
+        ..Default::default()
+    };
+    config.validate().expect("the timings above are consistent")
+}

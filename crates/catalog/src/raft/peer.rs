@@ -1,0 +1,181 @@
+//! Openraft's calls to one other voter.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::type_config::alias::WatchReceiverOf;
+use openraft::{EmptyNode, OptionalSend};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use xorcast_model::NodeId;
+use xorcast_net::Class;
+
+use super::election::{Support, Tally};
+use super::{Metrics, Snapshot, Types, Vote};
+use crate::message::{Appended, Ballot, NoAnswer, Request, SnapshotPart};
+use crate::shared::Shared;
+
+/// The link notices a dead box by itself. These are for a box that is alive but stuck.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const SNAPSHOT_PART_TIMEOUT: Duration = Duration::from_secs(60);
+const SNAPSHOT_PART_BYTES: usize = 4 << 20;
+
+#[derive(Clone)]
+pub struct Peers {
+    shared: Arc<Shared>,
+    pub metrics: Arc<OnceLock<WatchReceiverOf<Types, Metrics>>>,
+    /// The latest pre-vote and the latest vote.
+    campaigns: Arc<Mutex<[Option<Campaign>; 2]>>,
+}
+
+struct Campaign {
+    vote: Vote,
+    asked: Vec<NodeId>,
+    tally: watch::Sender<Tally>,
+}
+
+impl Peers {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, metrics: Arc::default(), campaigns: Arc::default() }
+    }
+
+    pub fn was_elected_with(&self, leader: &Vote, voter: NodeId, run: u64) -> bool {
+        let [_, latest] = &*self.campaigns.lock();
+        latest
+            .as_ref()
+            .is_some_and(|it| it.vote.leader_id == leader.leader_id && it.tally.borrow().was_won_with(voter, run))
+    }
+
+    /// Openraft asks each voter separately. A second call for one voter starts the next campaign.
+    fn tally(&self, vote: Vote, is_binding: bool, voter: NodeId) -> watch::Sender<Tally> {
+        let latest = &mut self.campaigns.lock()[usize::from(is_binding)];
+        latest.take_if(|campaign| campaign.vote != vote || campaign.asked.contains(&voter));
+        let campaign = latest.get_or_insert_with(|| {
+            let membership = self.metrics.get().map(|metrics| metrics.borrow_watched().membership_config.clone());
+            let configurations = membership.map(|it| it.membership().get_joint_config().clone()).unwrap_or_default();
+            let is_forced = self.shared.standing.lock().is_forced();
+            let tally = Tally::new(configurations, is_forced, self.shared.link.id(), self.shared.support());
+            Campaign { vote, asked: Vec::new(), tally: watch::Sender::new(tally) }
+        });
+        campaign.asked.push(voter);
+        campaign.tally.clone()
+    }
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, node: NodeId, _: &EmptyNode) -> Peer {
+        Peer { peers: self.clone(), node }
+    }
+}
+
+pub struct Peer {
+    peers: Peers,
+    node: NodeId,
+}
+
+impl Peer {
+    async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, NoAnswer> {
+        self.peers.shared.call_within(CALL_TIMEOUT, self.node, Class::Control, &request).await
+    }
+
+    async fn canvass(&self, request: VoteRequest<Types>, is_binding: bool) -> Result<VoteResponse<Types>, NoAnswer> {
+        let shared = &self.peers.shared;
+        let tally = self.peers.tally(request.vote, is_binding, self.node);
+        let wait_until = async |is_reached: fn(&Tally) -> bool| {
+            let mut tally = tally.subscribe();
+            let reached = shared.stop.run_until_cancelled(timeout(CALL_TIMEOUT, tally.wait_for(is_reached))).await;
+            reached.and_then(Result::ok).map(drop).ok_or(NoAnswer::TooFewVoters)
+        };
+        // Blank boxes vote only to found the cluster, or on an operator's word.
+        let wakes_blank = request.last_log_id.is_none_or(|last| last.index == 0) || shared.standing.lock().is_forced();
+        let Ballot { response, support } = self.call(Request::Vote { request, is_binding, wakes_blank }).await?;
+        if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
+            return Ok(refusal.clone());
+        }
+        tally.send_modify(|tally| tally.grant(self.node, support));
+        wait_until(Tally::is_granted).await?;
+        if is_binding {
+            if self.call::<Support>(Request::Support).await?.run() == support.run() || support == Support::Blank {
+                tally.send_modify(|tally| tally.confirm(self.node));
+            }
+            wait_until(Tally::is_won).await?;
+        }
+        response.ok_or(NoAnswer::NotVoting)
+    }
+}
+
+fn unreachable(cause: NoAnswer) -> RPCError<Types> {
+    RPCError::Unreachable(Unreachable::new(&cause))
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.call::<Appended>(Request::Append(request)).await.map(Into::into).map_err(unreachable)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.canvass(request, true).await.map_err(unreachable)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.canvass(request, false).await.map_err(unreachable)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + OptionalSend + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let send = async {
+            let mut response = None;
+            for offset in (0..snapshot.len()).step_by(SNAPSHOT_PART_BYTES) {
+                let end = snapshot.len().min(offset + SNAPSHOT_PART_BYTES);
+                let (bytes, is_last) = (snapshot.slice(offset..end), end == snapshot.len());
+                let part = Request::Snapshot(SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last });
+                response =
+                    self.peers.shared.call_within(SNAPSHOT_PART_TIMEOUT, self.node, Class::Repair, &part).await?;
+            }
+            response.ok_or(NoAnswer::Malformed)
+        };
+        tokio::select! { biased;
+            closed = cancel => Err(closed.into()),
+            response = send => response.map_err(|cause| unreachable(cause).into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        self.call(Request::TransferLeader(request)).await.map_err(unreachable)
+    }
+}

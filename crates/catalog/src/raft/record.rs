@@ -1,0 +1,49 @@
+//! How the log and the snapshot are framed on disk: length (4 bytes), digest (16), format version (1), content.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use serde::de::DeserializeOwned;
+use xorcast_model::{Digest, wire};
+
+const VERSION: u8 = 1;
+
+pub fn push(content: &[u8], out: &mut Vec<u8>) {
+    out.put_u32_le(u32::try_from(content.len() + 1).expect("a record fits in a box's memory"));
+    let digest_at = out.len();
+    out.put_bytes(0, 16);
+    out.put_u8(VERSION);
+    out.put_slice(content);
+    let digest = Digest::of(&out[digest_at + 16..]);
+    out[digest_at..][..16].copy_from_slice(&digest.0);
+}
+
+/// Takes one record's content from the front of `bytes`, or gives `None` if it is torn or damaged. A sound record of
+/// another version is an error, so that an older program never throws away what a newer one wrote.
+pub fn take(bytes: &mut Bytes) -> io::Result<Option<Bytes>> {
+    let Some(body) = sound_body(bytes) else { return Ok(None) };
+    if body[0] != VERSION {
+        let message = format!("the catalog's files have format version {}, and this program reads {VERSION}", body[0]);
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let length = body.len();
+    Ok(Some(bytes.split_to(20 + length).slice(21..)))
+}
+
+fn sound_body(bytes: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = bytes.split_first_chunk::<4>()?;
+    let (digest, rest) = rest.split_first_chunk::<16>()?;
+    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    (!body.is_empty() && Digest::of(body).0 == *digest).then_some(body)
+}
+
+pub fn decode<T: DeserializeOwned>(content: &[u8]) -> io::Result<T> {
+    wire::decode(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+pub async fn read_or_empty(disk: &dyn xorcast_store::Disk, name: &str) -> io::Result<Bytes> {
+    match disk.read(name).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+        read => read,
+    }
+}

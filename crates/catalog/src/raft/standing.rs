@@ -1,0 +1,70 @@
+//! How far this box can be trusted to remember what it promised.
+//!
+//! Raft assumes that a voter never forgets a vote or an entry. A box that starts up cannot tell whether its disk is
+//! the one that it last wrote, an old image or a new one. So every run starts *unproven*:
+//!
+//! 1. It takes entries from a leader only after that leader has *admitted* it. The leader first shows that it still
+//!    leads, without this box's help, and names its last entry.
+//! 2. It is proven once its log has reached that entry, and so holds all that it may have acknowledged before.
+//! 3. Until then its vote counts only towards the larger quorum of [`super::election`].
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{LogId, Vote};
+
+/// An operator's word holds for one recovery, not for whatever happens next.
+const FORCED_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub leader: Vote,
+    pub last: Option<LogId>,
+}
+
+#[derive(Debug)]
+pub struct Standing {
+    /// Tells this run of the voter from all others.
+    pub run: u64,
+    admission: Option<Admission>,
+    is_proven: bool,
+    forced_until: Option<Instant>,
+}
+
+impl Standing {
+    pub fn new(run: u64) -> Self {
+        Self { run, admission: None, is_proven: false, forced_until: None }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.is_proven
+    }
+
+    pub fn may_follow(&self, leader: &Vote) -> bool {
+        self.is_proven || self.admission.is_some_and(|admission| *leader >= admission.leader)
+    }
+
+    pub fn admit(&mut self, admission: Admission) {
+        self.admission.get_or_insert(admission);
+    }
+
+    pub fn log_reached(&mut self, last: Option<LogId>) {
+        self.is_proven |= self.admission.is_some_and(|admission| last >= admission.last);
+    }
+
+    /// The winner of an election has every committed entry.
+    pub fn won_election(&mut self) {
+        self.is_proven = true;
+        self.forced_until = None;
+    }
+
+    pub fn force(&mut self) {
+        self.forced_until = Some(Instant::now() + FORCED_FOR);
+    }
+
+    pub fn is_forced(&self) -> bool {
+        self.forced_until.is_some_and(|until| Instant::now() < until)
+    }
+}

@@ -1,0 +1,62 @@
+//! The reads of [`State`] that any box may make through the leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use xorcast_model::{NodeId, ObjectId, Window, wire};
+
+use crate::*;
+
+/// Gives each read a variant on the wire, its answer on the leader, and a method of [`Catalog`].
+macro_rules! reads {
+    ($(fn $name:ident($($argument:ident: $type:ty),*) -> $answer:ty = |$state:ident| $body:expr;)*) => {
+        #[expect(non_camel_case_types)]
+        #[derive(Serialize, Deserialize)]
+        pub enum Read {
+            $($name { $($argument: $type),* }),*
+        }
+
+        impl Read {
+            pub fn answer(self, state: &State) -> Bytes {
+                match self {
+                    $(Self::$name { $($argument),* } => {
+                        let $state = state;
+                        wire::encode_compressed::<$answer>(&$body)
+                    })*
+                }
+            }
+        }
+
+        impl Catalog {$(
+            #[doc = concat!("[`State::", stringify!($name), "`], reflecting all that was committed before the call.")]
+            pub async fn $name(&self, $($argument: $type,)* deadline: Instant) -> Result<$answer> {
+                self.read(Read::$name { $($argument),* }, deadline).await
+            }
+        )*}
+    };
+}
+
+// The order is part of the wire format: add at the end.
+reads! {
+    fn table(name: String) -> Option<Table> = |state| state.table(&name);
+    fn tables() -> Vec<Table> = |state| state.tables();
+    fn feeds(table: String) -> BTreeMap<NodeId, Feed> = |state| state.feeds(&table);
+    fn lookup_versions(table: String) -> BTreeMap<Position, LookupVersion> = |state| state.lookup_versions(&table);
+    fn windows(table: String, before: Option<Window>, limit: usize) -> Vec<WindowSummary> =
+        |state| state.windows(&table, before, limit);
+    fn file(table: String, window: Window, node: NodeId, name: String) -> Option<File> =
+        |state| state.file(&table, window, node, &name);
+    fn files(table: String, window: Window, after: Option<(NodeId, String)>, limit: usize) -> Vec<File> =
+        |state| state.files(&table, window, after, limit);
+    fn job(id: String) -> Option<Job> = |state| state.job(&id);
+    fn jobs(filter: JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> =
+        |state| state.jobs(&filter, before, limit);
+    fn gaps(tables: BTreeSet<String>, windows: BTreeSet<Window>) -> Gaps = |state| state.gaps(&tables, &windows);
+    fn pinned_input(job: String) -> Result<PinnedInput, Refusal> = |state| state.pinned_input(&job);
+    fn schedules() -> BTreeMap<String, Schedule> = |state| state.schedules();
+    fn setting(name: String) -> Option<Setting> = |state| state.setting(&name);
+    fn audit(before: Option<Position>, limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
+    fn unlisted(ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
+}

@@ -1,0 +1,91 @@
+//! The leader's care of the voters: it replaces those that stay away, and follows changes of the grid.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use openraft::{ChangeMembers, EmptyNode, Instant as _};
+use tokio::time::{Instant, sleep};
+use xorcast_model::NodeId;
+
+use crate::message::{Report, Request};
+use crate::raft::Metrics;
+use crate::seat::Voter;
+use crate::shared::Shared;
+use crate::{Leadership, voters};
+
+const ROUND: Duration = Duration::from_millis(500);
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A box that was dropped is not chosen again for this many times `Config::replace_after`.
+const SHUNNED_FOR_TIMES: u32 = 10;
+
+/// Since when each box has been silent, or has lagged without progress.
+#[derive(Default)]
+struct Attendance {
+    away_since: BTreeMap<NodeId, Instant>,
+    matched: BTreeMap<NodeId, Option<u64>>,
+}
+
+impl Attendance {
+    fn take(&mut self, metrics: &Metrics, replace_after: Duration) {
+        let (Some(matched), Some(heard)) = (&metrics.replication, &metrics.heartbeat) else { return };
+        let matched: BTreeMap<_, _> = matched.iter().map(|(&node, last)| (node, last.map(|it| it.index))).collect();
+        for (&node, &index) in matched.iter().filter(|(node, _)| **node != metrics.id) {
+            let is_heard = heard.get(&node).copied().flatten().is_some_and(|at| at.elapsed() < SILENCE_MAX);
+            let is_moving = index == metrics.last_log_index || index > self.matched.get(&node).copied().flatten();
+            if is_heard && is_moving {
+                self.away_since.remove(&node);
+            } else {
+                self.away_since.entry(node).or_insert_with(Instant::now);
+            }
+        }
+        let shunned_for = replace_after * SHUNNED_FOR_TIMES;
+        self.away_since.retain(|node, since| matched.contains_key(node) || since.elapsed() < shunned_for);
+        self.matched = matched;
+    }
+}
+
+pub async fn tend(shared: &Shared, voter: &Voter, leadership: &Leadership) -> ! {
+    let mut attendance = Attendance::default();
+    let replace_after = shared.config.replace_after;
+    loop {
+        sleep(ROUND).await;
+        if voter.log.is_failing() {
+            leadership.step_down().await;
+        }
+        let membership = voter.metrics(|metrics| {
+            attendance.take(metrics, replace_after);
+            metrics.membership_config.membership().clone()
+        });
+        let configurations = membership.get_joint_config();
+        let current = configurations.last().cloned().unwrap_or_default();
+        let learners: BTreeSet<_> = membership.non_write_voter_ids().collect();
+        let is_fit = |node| {
+            let is_present = attendance.away_since.get(&node).is_none_or(|since| since.elapsed() < replace_after);
+            is_present && (current.contains(&node) || shared.link.is_up(node))
+        };
+        let wanted = voters::choose(&shared.link.grid(), shared.config.s, &current, is_fit);
+        let newcomers: Vec<_> = wanted.difference(&current).copied().collect();
+        let change = if configurations.len() > 1 {
+            // An earlier leader stopped half way.
+            ChangeMembers::ReplaceAllVoters(current)
+        } else if !learners.is_subset(&wanted) {
+            ChangeMembers::RemoveNodes(&learners - &wanted)
+        } else if newcomers.iter().any(|node| !learners.contains(node)) {
+            ChangeMembers::AddNodes(newcomers.iter().map(|&node| (node, EmptyNode {})).collect())
+        } else if wanted != current && !wanted.is_empty() && have_caught_up(shared, &newcomers).await {
+            tracing::info!(joining = ?newcomers, leaving = ?(&current - &wanted), "changing the voters");
+            ChangeMembers::ReplaceAllVoters(wanted)
+        } else {
+            continue;
+        };
+        if let Err(error) = voter.raft.change_membership(change, false).await {
+            tracing::warn!(%error, "could not change the voters");
+        }
+    }
+}
+
+async fn have_caught_up(shared: &Shared, learners: &[NodeId]) -> bool {
+    let reports: Vec<(_, Report)> = shared.survey(learners, &Request::Report).collect().await;
+    reports.iter().filter(|(_, report)| report.is_proven).count() == learners.len()
+}

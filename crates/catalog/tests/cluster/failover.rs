@@ -1,0 +1,92 @@
+//! Losing the leader.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Applied, Config, Error, Role};
+use xorcast_net::sim::Conditions;
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn every_box_reads_what_another_wrote() {
+    for (segments, nodes_per_segment, s, voters) in [(1, 1, 0, 1), (1, 2, 0, 1), (2, 2, 0, 3), (4, 8, 3, 7)] {
+        let cluster = Cluster::up(segments, nodes_per_segment, Config::new(s, 1)).await;
+        for (node, catalog) in &cluster.running {
+            assert_eq!(catalog.propose(create_table(&node.to_string()), within(5)).await, Ok(Applied::Changed));
+            assert!(cluster.tables().await.unwrap().contains(&node.to_string()));
+            assert_eq!((catalog.status().leader, catalog.status().voters.len()), (Some(cluster.leader()), voters));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn thirteen_voters_carry_on_without_the_leader_and_eleven_others() {
+    for seed in 0..9 {
+        let mut cluster = Cluster::up(2, 15, Config::new(12, seed)).await;
+        let mut lost = cluster.with_role(Role::Follower)[..11].to_vec();
+        lost.push(cluster.leader());
+        let struck = Instant::now();
+        match seed % 3 {
+            0 => cluster.crash(&lost),
+            1 => lost.iter().for_each(|&node| cluster.network.pause(node)),
+            _ => cluster.network.partition(&lost),
+        }
+        cluster.write("second").await.unwrap();
+        // Simulated time: this checks the timers, not the machine.
+        assert!(struck.elapsed() < Duration::from_millis(1_500), "seed {seed}: {:?}", struck.elapsed());
+        assert_eq!(cluster.tables().await.unwrap(), ["first", "second"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_leader_neither_commits_nor_answers() {
+    let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
+    let old = &cluster.running[&cluster.leader()];
+    let leadership = old.lead().await;
+    cluster.network.cut(cluster.leader());
+    cluster.write("second").await.unwrap();
+    assert!(leadership.lost().now_or_never().is_none(), "it has not noticed yet");
+    let (read, written) = tokio::join!(old.tables(within(3)), leadership.propose(create_table("stale")));
+    assert!(matches!((read, written), (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
+    assert!(cluster.running[&cluster.leader()].lead().await.term() > leadership.term());
+
+    cluster.nodes().into_iter().for_each(|node| cluster.network.heal(node));
+    assert_eq!(old.tables(within(5)).await.unwrap().len(), 2);
+    assert!(leadership.propose(create_table("stale")).await.is_err());
+    assert_eq!(cluster.tables().await.unwrap(), ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_loss_nor_a_returning_voter_causes_an_election() {
+    let cluster = Cluster::up(2, 13, Config::new(12, 1)).await;
+    let leadership = cluster.running[&cluster.leader()].lead().await;
+    let (delay, jitter) = (Duration::from_millis(1), Duration::from_millis(5));
+    cluster.network.set_conditions(Conditions { loss: 0.1, delay, jitter, ..Conditions::default() });
+    for (round, follower) in cluster.with_role(Role::Follower).into_iter().take(12).enumerate() {
+        cluster.network.cut(follower);
+        cluster.write(&round.to_string()).await.unwrap();
+        wait(5).await;
+        cluster.network.heal(follower);
+    }
+    assert!(leadership.lost().now_or_never().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_can_hand_over() {
+    let cluster = Cluster::up(1, 5, Config::new(2, 1)).await;
+    let old = cluster.leader();
+    cluster.running[&old].lead().await.step_down().await;
+    sleep(Duration::from_millis(300)).await;
+    assert_ne!(cluster.leader(), old);
+    cluster.write("second").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_majority_the_error_names_the_missing_voters() {
+    let mut cluster = Cluster::up(1, 4, Config::new(1, 1)).await;
+    cluster.crash(&cluster.nodes()[..2]);
+    let error = cluster.write("second").await.unwrap_err();
+    assert_eq!(error.to_string(), "the cluster has no leader: 2 of 3 voters are away (n000, n001)");
+}

@@ -1,0 +1,85 @@
+//! Keeping the voters healthy and the log small.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use xorcast_catalog::{Applied, Command, Config, File, Role, Stamp};
+use xorcast_model::{Digest, NodeId, SegmentId, Window};
+
+use crate::harness::*;
+
+fn add_file(node: NodeId, minute: i64) -> Command {
+    let name = format!("{minute}.csv");
+    let file = File { node, segment: SegmentId(0), name, content: Digest::default(), rows: 1, objects: Vec::new() };
+    Command::AddFile { table: "first".into(), window: Window { start_unix_s: minute * 60 }, file, unix_ms: minute }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_stay_away_are_replaced_on_their_own_segments() {
+    let mut cluster = Cluster::up(3, 4, Config { compaction_entries: 2, ..Config::new(1, 1) }).await;
+    let founders = cluster.client().status().voters;
+    assert_eq!(founders, BTreeSet::from([0, 4, 8].map(NodeId)));
+    for &node in &founders {
+        cluster.write(&node.to_string()).await.unwrap();
+        cluster.crash(&[node]);
+        wait(40).await;
+    }
+    assert_eq!(cluster.client().status().voters, BTreeSet::from([1, 5, 9].map(NodeId)));
+
+    // The founders still believe that they vote.
+    cluster.start(&Vec::from_iter(founders));
+    wait(10).await;
+    assert_eq!(cluster.running[&NodeId(0)].tables(within(5)).await.unwrap().len(), 4);
+    assert_eq!(cluster.running[&NodeId(0)].status().role, Role::Client);
+    cluster.leader();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_full_disk_hands_over_and_catches_up_later() {
+    let cluster = Cluster::up(1, 3, Config::new(1, 1)).await;
+    let full = cluster.leader();
+    cluster.disks[&full].set_capacity(Some(0));
+    cluster.write("second").await.unwrap();
+    wait(5).await;
+    assert!(cluster.running[&full].status().disk_is_failing);
+    assert_ne!(cluster.leader(), full);
+
+    cluster.disks[&full].set_capacity(None);
+    wait(5).await;
+    let other = cluster.nodes().into_iter().find(|&node| node != full).unwrap();
+    cluster.network.cut(other);
+    assert_eq!(cluster.running[&full].propose(create_table("third"), within(5)).await, Ok(Applied::Changed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_hundred_boxes_share_their_syncs() {
+    let cluster = Cluster::up(16, 25, Config::new(12, 1)).await;
+    // One sync after another would take two seconds.
+    let deadline = tokio::time::Instant::now() + std::time::Duration::from_millis(400);
+    let proposals = cluster.running.iter().map(|(&node, catalog)| catalog.propose(add_file(node, 0), deadline));
+    assert!(join_all(proposals).await.iter().all(|applied| *applied == Ok(Applied::Changed)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_stays_level_while_windows_come_and_expire() {
+    let cluster = Cluster::up(1, 4, Config { compaction_entries: 100, ..Config::new(1, 1) }).await;
+    let propose = |command| cluster.client().propose(command, within(5));
+    propose(Command::SetRetention { table: "first".into(), retention_s: Some(0), by: Stamp::default() }).await.unwrap();
+    let mut used = Vec::new();
+    for minute in 0..100 {
+        join_all((0..50).map(|node| propose(add_file(NodeId(node), minute)))).await;
+        propose(Command::Expire { now_unix_ms: minute - 3, default_retention_s: 0 }).await.unwrap();
+        used.push(cluster.disks[&NodeId(1)].used_bytes());
+    }
+    let (early, late) = (used[..20].iter().max().unwrap(), used[80..].iter().max().unwrap());
+    assert!(*late < early * 5 / 4, "{early} bytes grew to {late}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_task_outlives_its_catalog() {
+    let mut cluster = Cluster::up(1, 4, Config::new(1, 1)).await;
+    cluster.crash(&cluster.nodes());
+    drop(cluster);
+    wait(5).await;
+    assert_eq!(tokio::runtime::Handle::current().metrics().num_alive_tasks(), 0);
+}
