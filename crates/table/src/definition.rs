@@ -6,12 +6,13 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnDef, ColumnOption, CreateTableOptions, ExactNumberInfo, Ident, Statement};
-use sqlparser::dialect::GenericDialect;
+use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, Tokenizer};
 use xorcast_model::engine::{self, EngineError, TableInfo};
 
 use crate::excerpt;
-use crate::limits::{DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
+use crate::limits::{CLAUSE_TOKENS_MAX, DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
 use crate::options::Options;
 
 #[derive(Clone, Debug)]
@@ -96,7 +97,13 @@ fn statement(text: &str) -> Result<ast::CreateTable, String> {
     if text.len() > DEFINITION_BYTES_MAX {
         return Err(too_long());
     }
-    let statements = Parser::parse_sql(&GenericDialect, text.trim_start_matches('\u{feff}'));
+    // In this dialect a column may be called index or key.
+    let (dialect, text) = (PostgreSqlDialect {}, text.trim_start_matches('\u{feff}'));
+    let tokens = Tokenizer::new(&dialect, text).tokenize().map_err(|error| error.to_string())?;
+    if longest_clause(&tokens) > CLAUSE_TOKENS_MAX {
+        return Err(format!("a column or option is over the limit of {CLAUSE_TOKENS_MAX} words and symbols"));
+    }
+    let statements = Parser::parse_sql(&dialect, text);
     let Ok(Statement::CreateTable(create)) = statements.map_err(|error| error.to_string())?.into_iter().exactly_one()
     else {
         return Err("expected one CREATE TABLE statement".into());
@@ -109,6 +116,23 @@ fn statement(text: &str) -> Result<ast::CreateTable, String> {
         return Err("only columns and WITH (...) are supported: keys and other clauses would not be enforced".into());
     }
     Ok(create)
+}
+
+/// The most tokens between two commas at one depth of brackets. A long chain of operators would parse to a tree that is
+/// too deep to drop.
+fn longest_clause(tokens: &[Token]) -> usize {
+    let (mut outer, mut length, mut longest) = (Vec::new(), 0, 0);
+    for token in tokens {
+        match token {
+            Token::Whitespace(_) => {}
+            Token::Comma => length = 0,
+            Token::LParen | Token::LBracket | Token::LBrace => outer.push(std::mem::take(&mut length) + 1),
+            Token::RParen | Token::RBracket | Token::RBrace => length = outer.pop().unwrap_or(length),
+            _ => length += 1,
+        }
+        longest = longest.max(length);
+    }
+    longest
 }
 
 fn field(column: &ColumnDef) -> Result<Field, String> {

@@ -2,6 +2,8 @@
 
 /// A `CREATE TABLE` statement.
 pub const DEFINITION_BYTES_MAX: usize = 64 << 10;
+/// One column or option in it.
+pub const CLAUSE_TOKENS_MAX: usize = 64;
 pub const TABLE_COLUMNS_MAX: usize = 1_000;
 /// A file, before and after decompression.
 pub const FILE_BYTES_MAX: u64 = 64 << 30;

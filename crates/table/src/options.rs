@@ -129,6 +129,11 @@ impl Options {
         Ok(())
     }
 
+    /// Whether a marker such as -999 or NaN may look like a number.
+    pub fn has_numeric_null(&self) -> bool {
+        self.nulls.iter().any(|marker| marker.replace(',', ".").parse::<f64>().is_ok())
+    }
+
     /// The `WITH` clause in a fixed order and without defaults, or nothing.
     pub fn canonical(&self) -> String {
         let pattern = |format: &Option<TimeFormat>| format.as_ref().map(|format| format.text.clone());

@@ -7,16 +7,14 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use itertools::Itertools;
 
+use super::blocks::Text;
 use super::column::{self, BadCell, Cells, Quoting};
+use super::ending;
 use super::header::{self, Header};
 use super::rows::{self, Span};
-use super::{Fault, check_size, number};
-use crate::limits::ROW_BYTES_MAX;
+use super::{Fault, number};
 use crate::options::Options;
 use crate::{Table, excerpt};
-
-/// A block, its cells and its columns fit a small core's cache together.
-const BLOCK_BYTES: usize = 256 << 10;
 
 pub struct CsvFile {
     text: Text,
@@ -29,65 +27,12 @@ pub struct CsvFile {
     cells: Vec<Span>,
 }
 
-/// The part of the file that is in memory.
-struct Text {
-    source: Box<dyn Read + Send>,
-    bytes: Vec<u8>,
-    bytes_read: u64,
-    lines_before: u64,
-    /// The byte that lines are counted by.
-    line_end: u8,
-    is_all_read: bool,
-    /// The file's last line had no end, and `bytes` has been given one.
-    is_end_added: bool,
-}
-
-impl Text {
-    fn read_block(&mut self) -> Result<(), Fault> {
-        if self.bytes.len() > ROW_BYTES_MAX {
-            let problem = format!("a row is over the limit of {} MiB, or a quote is never closed", ROW_BYTES_MAX >> 20);
-            return Err(Fault::at(self.line_at(0), problem));
-        }
-        let wanted = BLOCK_BYTES.min(ROW_BYTES_MAX + 1 - self.bytes.len());
-        self.bytes.reserve(wanted + 1);
-        let count = self.source.by_ref().take(wanted as u64).read_to_end(&mut self.bytes)?;
-        self.bytes_read += count as u64;
-        self.is_all_read = count < wanted;
-        if self.is_all_read && self.bytes.last().is_some_and(|last| !matches!(last, b'\n' | b'\r')) {
-            self.bytes.push(b'\n');
-            self.is_end_added = true;
-        }
-        check_size(self.bytes_read)
-    }
-
-    fn lines_until(&self, offset: usize) -> u64 {
-        self.lines_before + memchr::memchr_iter(self.line_end, &self.bytes[..offset]).count() as u64
-    }
-
-    fn line_at(&self, offset: u32) -> String {
-        format!("line {}", self.lines_until(offset as usize) + 1)
-    }
-
-    fn discard(&mut self, count: usize) {
-        self.lines_before = self.lines_until(count);
-        self.bytes.drain(..count);
-    }
-}
-
 impl CsvFile {
     pub fn open(table: &Table, source: Box<dyn Read + Send>) -> Result<Self, Fault> {
-        let mut text = Text {
-            source,
-            bytes: Vec::new(),
-            bytes_read: 0,
-            lines_before: 0,
-            line_end: b'\n',
-            is_all_read: false,
-            is_end_added: false,
-        };
+        let mut text = Text::new(source);
         let header = loop {
             text.read_block()?;
-            if let Some(header) = header::find(table, &text.bytes, text.is_all_read)? {
+            if let Some(header) = header::find(table, text.ready(), text.is_all_read)? {
                 break header;
             }
         };
@@ -124,8 +69,8 @@ impl CsvFile {
             if self.options.decimal_mark.is_none() && !self.cells.is_empty() {
                 self.options.decimal_mark = self.decimal_mark_shown();
             }
-            if self.text.is_end_added && used == self.text.bytes.len() {
-                self.check_last_cell()?;
+            if self.text.is_all_read && used == self.text.bytes.len() {
+                self.check_ending()?;
             }
             let batch = self.convert()?;
             if let Some(fault) = misfit {
@@ -147,7 +92,7 @@ impl CsvFile {
 
     /// Fills `cells` with whole rows, up to the first one of the wrong width. Returns the bytes that they took.
     fn find_rows(&mut self) -> (usize, Option<Fault>) {
-        let (text, header) = (self.text.bytes.as_slice(), &self.header);
+        let (text, header) = (self.text.ready(), &self.header);
         let mut misfit = None;
         self.cells.clear();
         let used = rows::scan(text, header.delimiter, &mut self.cells, |cells, first| {
@@ -190,16 +135,21 @@ impl CsvFile {
         number::decimal_mark_shown(fractional.flat_map(|(_, &position)| self.column(position).iter()))
     }
 
-    /// A last line with no end is legal, but it is also what a cut leaves. Refuses it if its last cell looks cut.
-    fn check_last_cell(&self) -> Result<(), Fault> {
-        let last_span = self.cells.last().filter(|span| span.end as usize + 1 == self.text.bytes.len());
-        let column = self.column(self.header.keys.len() - 1).iter().collect_vec();
-        let looks_cut = last_span.is_some() && column.split_last().is_some_and(|(last, above)| looks_cut(last, above));
-        if !looks_cut && !self.options.requires_line_end {
-            return Ok(());
+    fn check_ending(&self) -> Result<(), Fault> {
+        const CUT: &str =
+            "the file stops in the middle of a line, so it looks cut short; if it is whole, end that line";
+        const TOTAL: &str = "the last row looks like a total, which would be counted twice; remove it";
+        let (text, width) = (&self.text, self.header.keys.len());
+        let last_row = &self.cells[self.cells.len().saturating_sub(width)..];
+        let stops_in_row = last_row.last().is_some_and(|span| span.end as usize + 1 == text.bytes.len());
+        let looks_cut = || stops_in_row && ending::looks_cut(&self.column(width - 1).iter().collect_vec());
+        if text.is_end_added && (self.options.requires_line_end || looks_cut()) {
+            return Err(Fault::at(text.line_at(text.bytes.len() as u32 - 1), CUT));
         }
-        let problem = "the file stops in the middle of a line, so it looks cut short; if it is whole, end that line";
-        Err(Fault::at(self.text.line_at(self.text.bytes.len() as u32 - 1), problem))
+        if ending::looks_like_total(last_row.iter().map(|span| span.of(&text.bytes)), self.column(0).iter()) {
+            return Err(Fault::at(text.line_at(last_row[0].start), TOTAL));
+        }
+        Ok(())
     }
 
     fn convert(&self) -> Result<RecordBatch, Fault> {
@@ -250,20 +200,4 @@ fn is_name(cell: &[u8], key: &str) -> bool {
         .first()
         .is_none_or(|&byte| !byte.is_ascii() || key.as_bytes().first() == Some(&byte.to_ascii_lowercase()));
     may_be && starts_alike && header::cell_key(cell) == key
-}
-
-fn looks_cut(last: &[u8], above: &[&[u8]]) -> bool {
-    /// Fewer cells than this have the same length by chance.
-    const WITNESSES_MIN: usize = 5;
-    if last.is_empty() {
-        return above.last().is_some_and(|cell| !cell.is_empty());
-    }
-    // What a program that writes fixed widths keeps constant: the places of a number, or else the whole length.
-    let is_mark = |byte: &u8| matches!(byte, b'.' | b',');
-    let has_places = above.iter().any(|cell| cell.iter().any(is_mark));
-    let width = |cell: &[u8]| {
-        if has_places { cell.iter().rposition(is_mark).map_or(0, |at| cell.len() - at) } else { cell.len() }
-    };
-    let widths = above.iter().filter(|cell| !cell.is_empty()).map(|cell| width(cell)).collect_vec();
-    !last.ends_with(b"\"") && widths.len() >= WITNESSES_MIN && widths.iter().all_equal() && width(last) < widths[0]
 }

@@ -1,7 +1,9 @@
 //! From a file to batches of a table's rows, in bounded memory.
 
+mod blocks;
 mod column;
 mod csv;
+mod ending;
 mod header;
 mod number;
 mod parquet;

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, TimestampMicrosecondArray};
-use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::compute::{cast, cast_with_options};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, TimeUnit};
 use arrow::error::ArrowError;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::util::display::{ArrayFormatter, FormatOptions, array_value_to_string};
 use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
@@ -16,9 +16,9 @@ use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReader,
 use super::column::{self, BadCell, Cells, Misfit, Quoting};
 use super::rows::Span;
 use super::{Fault, check_size, header, time};
-use crate::Table;
 use crate::definition::{match_key, type_name};
 use crate::options::Options;
+use crate::{CHECKED_CAST, Table};
 
 const BATCH_ROWS_MAX: u64 = 8192;
 const BATCH_BYTES: u64 = 1 << 20;
@@ -81,7 +81,6 @@ fn guarded<T, E: std::fmt::Display>(decode: impl FnOnce() -> Result<T, E>) -> Re
 }
 
 fn convert(array: &ArrayRef, field: &Field, options: &Options) -> Result<ArrayRef, BadCell> {
-    let exact = CastOptions { safe: false, ..CastOptions::default() };
     let converted = match (array.data_type(), field.data_type()) {
         (DataType::Timestamp(unit, zone), DataType::Timestamp(..)) => {
             timestamps(array, *unit, zone.is_some(), field, options)?
@@ -92,9 +91,9 @@ fn convert(array: &ArrayRef, field: &Field, options: &Options) -> Result<ArrayRe
         {
             through_text(array, field, options)?
         }
-        (from, to) if is_lossless(from, to) && !(from.is_numeric() && has_numeric_null(options)) => {
+        (from, to) if is_lossless(from, to) && !(from.is_numeric() && options.has_numeric_null()) => {
             // The slow way finds the row that is out of range.
-            cast_with_options(array, to, &exact).or_else(|_| through_text(array, field, options))?
+            cast_with_options(array, to, &CHECKED_CAST).or_else(|_| through_text(array, field, options))?
         }
         _ => through_text(array, field, options)?,
     };
@@ -115,23 +114,17 @@ fn is_lossless(from: &DataType, to: &DataType) -> bool {
     }
 }
 
-/// A marker such as -999 means NULL in a typed column too.
-fn has_numeric_null(options: &Options) -> bool {
-    options.nulls.iter().any(|marker| marker.parse::<f64>().is_ok())
-}
-
 fn unreadable(error: ArrowError) -> BadCell {
     BadCell { row: 0, problem: format!("this row or one soon after it cannot be read ({error})") }
 }
 
 fn texts(array: &ArrayRef, options: &Options) -> Result<ArrayRef, BadCell> {
-    let exact = CastOptions { safe: false, ..CastOptions::default() };
-    let texts = cast_with_options(array, &DataType::Utf8, &exact).map_err(unreadable)?;
+    let texts = cast_with_options(array, &DataType::Utf8, &CHECKED_CAST).map_err(unreadable)?;
     if options.nulls.is_empty() {
         return Ok(texts);
     }
     let kept = texts.as_string::<i32>().iter().map(|text| text.filter(|text| !options.nulls.contains(*text)));
-    Ok(Arc::new(kept.collect::<arrow::array::StringArray>()))
+    Ok(Arc::new(kept.collect::<StringArray>()))
 }
 
 fn timestamps(
@@ -156,7 +149,7 @@ fn timestamps(
     let instants: TimestampMicrosecondArray =
         counts.try_unary(|count| convert(count).map_err(|misfit| (count, misfit))).map_err(|(count, misfit)| {
             let row = counts.iter().take_while(|other| *other != Some(count)).count();
-            let value = arrow::util::display::array_value_to_string(array, row).unwrap_or_default();
+            let value = array_value_to_string(array, row).unwrap_or_default();
             BadCell { row, problem: column::explain(misfit, value.as_bytes(), field, options) }
         })?;
     Ok(Arc::new(instants.with_data_type(field.data_type().clone())))

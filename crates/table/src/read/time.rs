@@ -1,7 +1,7 @@
 //! Reads dates and times: ISO 8601, or a declared pattern. The order of day and month is never guessed.
 
 use chrono::format::{Parsed, parse};
-use chrono::{DateTime, LocalResult, NaiveDate, NaiveTime, TimeZone, Timelike};
+use chrono::{DateTime, Datelike, LocalResult, NaiveDate, NaiveTime, TimeZone, Timelike};
 
 use super::column::Misfit;
 use crate::options::{Options, RepeatedHour, TimeFormat};
@@ -27,7 +27,7 @@ impl<'a> Times<'a> {
         Self { options, last_minute: None }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn timestamp(&mut self, cell: &[u8]) -> Result<i64, Misfit> {
         let reading = match (&self.options.timestamp_format, self.last_minute, cell.split_first_chunk()) {
             (None, Some((minute, minute_us)), Some((head, [b':', tens, ones, zone @ ..])))
@@ -44,6 +44,7 @@ impl<'a> Times<'a> {
         }
     }
 
+    #[inline(never)]
     fn any_timestamp(&mut self, cell: &[u8]) -> Result<Reading, Misfit> {
         let reading = read(cell, &self.options.timestamp_format, patterned_timestamp, iso_timestamp)?;
         if let Some((head, [b':', ..])) = cell.split_first_chunk::<16>()
@@ -176,6 +177,19 @@ impl Scanner<'_> {
     }
 
     fn date(&mut self) -> Result<NaiveDate, Misfit> {
+        let start = self.0;
+        self.year_first_date().or_else(|misfit| {
+            // A month's name leaves no doubt either.
+            let text = str::from_utf8(start).map_err(|_| misfit)?;
+            let patterns = ["%d %B %Y", "%d-%B-%Y", "%B %d, %Y"].into_iter();
+            let mut readings = patterns.filter_map(|pattern| NaiveDate::parse_and_remainder(text, pattern).ok());
+            let (date, rest) = readings.find(|(date, _)| date.year() >= 1000).ok_or(misfit)?;
+            self.0 = rest.as_bytes();
+            Ok(date)
+        })
+    }
+
+    fn year_first_date(&mut self) -> Result<NaiveDate, Misfit> {
         let year = self.number(4, 4, 9999)?;
         let separator = self.expect(b"-/.")?;
         let month = self.number(1, 2, 12)?;

@@ -1,12 +1,13 @@
 //! Writes CSV: commas, LF, and quotes only where they are needed. Rows written apart can be joined end to end.
 
 use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::cast;
+use arrow::compute::cast_with_options;
 use arrow::datatypes::{DataType, Schema};
 use itertools::Itertools;
 use xorcast_model::engine::Result;
 
 use super::{plain_type, text, unwritable};
+use crate::CHECKED_CAST;
 
 pub fn csv_header(schema: &Schema) -> Vec<u8> {
     let mut out = Vec::new();
@@ -21,7 +22,8 @@ pub fn csv_header(schema: &Schema) -> Vec<u8> {
 }
 
 pub fn write_csv_rows(batch: &RecordBatch, out: &mut Vec<u8>) -> Result<()> {
-    let arrays = batch.columns().iter().map(|array| cast(array, &plain_type(array.data_type())));
+    let arrays =
+        batch.columns().iter().map(|array| cast_with_options(array, &plain_type(array.data_type()), &CHECKED_CAST));
     let arrays: Vec<_> = arrays.try_collect().map_err(unwritable)?;
     let columns = arrays.iter().map(|array| {
         let may_need_quotes = match array.data_type() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, StringBuilder};
-use arrow::compute::{CastOptions, cast_with_options, concat_batches};
+use arrow::compute::{cast_with_options, concat_batches};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -12,6 +12,7 @@ use parquet::file::properties::WriterProperties;
 use xorcast_model::engine::Result;
 
 use super::{plain_type, text, unwritable};
+use crate::CHECKED_CAST;
 
 /// The encoder cuts pages where its input is cut, so it always gets this many rows at once.
 const STEP_ROWS: usize = 1024;
@@ -83,10 +84,9 @@ fn stored_type(data_type: &DataType) -> DataType {
 }
 
 fn stored(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
-    let exact = CastOptions { safe: false, ..CastOptions::default() };
-    let array = cast_with_options(array, &plain_type(array.data_type()), &exact).map_err(unwritable)?;
+    let array = cast_with_options(array, &plain_type(array.data_type()), &CHECKED_CAST).map_err(unwritable)?;
     if *field.data_type() != DataType::Utf8 || *array.data_type() == DataType::Utf8 {
-        return cast_with_options(&array, field.data_type(), &exact).map_err(unwritable);
+        return cast_with_options(&array, field.data_type(), &CHECKED_CAST).map_err(unwritable);
     }
     let (mut print, mut texts) = (text::printer(&array)?, StringBuilder::new());
     for row in 0..array.len() {

@@ -108,14 +108,22 @@ pub fn printer(array: &ArrayRef) -> Result<Printer<'_>> {
 }
 
 fn decimal(units: i128, scale: usize, out: &mut Vec<u8>) {
-    let mut buffer = itoa::Buffer::new();
-    let digits = match u64::try_from(units.unsigned_abs()) {
-        Ok(small) => buffer.format(small),
-        Err(_) => buffer.format(units.unsigned_abs()),
-    };
     if units < 0 {
         out.push(b'-');
     }
+    if let (Ok(mut rest), 1..8) = (u32::try_from(units.unsigned_abs()), scale) {
+        // Most values are this small. Their digits go straight to their places.
+        let (start, digit_count) = (out.len(), (rest.max(1).ilog10() as usize).max(scale) + 1);
+        out.extend_from_slice(&[b'.'; 16]);
+        out.truncate(start + digit_count + 1);
+        for place in 0..digit_count {
+            out[start + digit_count - place - usize::from(place >= scale)] = b'0' + (rest % 10) as u8;
+            rest /= 10;
+        }
+        return;
+    }
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(units.unsigned_abs());
     let (whole, fraction) = digits.as_bytes().split_at(digits.len().saturating_sub(scale));
     out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
     if scale > 0 {
@@ -173,7 +181,8 @@ impl Calendar {
 }
 
 fn clock(seconds: i64, nanoseconds: i64, out: &mut Vec<u8>) {
-    let pair = |value: i64| [b'0' + (value / 10) as u8, b'0' + (value % 10) as u8];
+    let pair = |value: u32| [b'0' + (value / 10) as u8, b'0' + (value % 10) as u8];
+    let seconds = seconds as u32;
     let (hour, minute, second) = (pair(seconds / 3600), pair(seconds / 60 % 60), pair(seconds % 60));
     out.extend_from_slice(&[hour[0], hour[1], b':', minute[0], minute[1], b':', second[0], second[1]]);
     if nanoseconds != 0 {

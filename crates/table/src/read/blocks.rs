@@ -1,0 +1,73 @@
+//! Holds a text file one block at a time, and counts its lines.
+
+use std::io::Read;
+
+use super::{Fault, check_size};
+use crate::limits::ROW_BYTES_MAX;
+
+/// A block, its cells and its columns fit a small core's cache together.
+const BLOCK_BYTES: usize = 256 << 10;
+/// Held back until more follows, so that a file's last row is always judged beside the rows before it.
+const TAIL_BYTES: usize = 4 << 10;
+
+/// The part of the file that is in memory.
+pub struct Text {
+    source: Box<dyn Read + Send>,
+    pub bytes: Vec<u8>,
+    bytes_read: u64,
+    lines_before: u64,
+    /// The byte that lines are counted by.
+    pub line_end: u8,
+    pub is_all_read: bool,
+    /// The file's last line had no end, and `bytes` has been given one.
+    pub is_end_added: bool,
+}
+
+impl Text {
+    pub fn new(source: Box<dyn Read + Send>) -> Self {
+        Self {
+            source,
+            bytes: Vec::new(),
+            bytes_read: 0,
+            lines_before: 0,
+            line_end: b'\n',
+            is_all_read: false,
+            is_end_added: false,
+        }
+    }
+
+    /// What may be parsed now.
+    pub fn ready(&self) -> &[u8] {
+        &self.bytes[..self.bytes.len().saturating_sub(if self.is_all_read { 0 } else { TAIL_BYTES })]
+    }
+
+    pub fn read_block(&mut self) -> Result<(), Fault> {
+        if self.ready().len() > ROW_BYTES_MAX {
+            let problem = format!("a row is over the limit of {} MiB, or a quote is never closed", ROW_BYTES_MAX >> 20);
+            return Err(Fault::at(self.line_at(0), problem));
+        }
+        let wanted = BLOCK_BYTES.min(ROW_BYTES_MAX + TAIL_BYTES + 1 - self.bytes.len());
+        self.bytes.reserve(wanted + 1);
+        let count = self.source.by_ref().take(wanted as u64).read_to_end(&mut self.bytes)?;
+        self.bytes_read += count as u64;
+        self.is_all_read = count < wanted;
+        if self.is_all_read && self.bytes.last().is_some_and(|last| !matches!(last, b'\n' | b'\r')) {
+            self.bytes.push(b'\n');
+            self.is_end_added = true;
+        }
+        check_size(self.bytes_read)
+    }
+
+    fn lines_until(&self, offset: usize) -> u64 {
+        self.lines_before + memchr::memchr_iter(self.line_end, &self.bytes[..offset]).count() as u64
+    }
+
+    pub fn line_at(&self, offset: u32) -> String {
+        format!("line {}", self.lines_until(offset as usize) + 1)
+    }
+
+    pub fn discard(&mut self, count: usize) {
+        self.lines_before = self.lines_until(count);
+        self.bytes.drain(..count);
+    }
+}

@@ -1,0 +1,38 @@
+//! Two endings that are well-formed CSV, but that would give a wrong answer.
+
+use itertools::Itertools;
+
+use super::rows::content;
+
+/// Fewer cells than this have the same width by chance.
+const WITNESSES_MIN: usize = 5;
+
+/// A last line with no end is legal, but it is also what a cut leaves. Judges its last cell by those above it.
+pub fn looks_cut(last_column: &[&[u8]]) -> bool {
+    let Some((last, above)) = last_column.split_last() else { return false };
+    if last.is_empty() {
+        return above.last().is_some_and(|cell| !cell.is_empty());
+    }
+    // What a program that writes fixed widths keeps constant: the places of a number, or else the whole length.
+    let is_mark = |byte: &u8| matches!(byte, b'.' | b',');
+    let has_places = above.iter().any(|cell| cell.iter().any(is_mark));
+    let width = |cell: &[u8]| match has_places {
+        true => cell.iter().rposition(is_mark).map_or(0, |at| cell.len() - at),
+        false => cell.len(),
+    };
+    let widths = above.iter().filter(|cell| !cell.is_empty()).map(|cell| width(cell)).collect_vec();
+    !last.ends_with(b"\"") && widths.len() >= WITNESSES_MIN && widths.iter().all_equal() && width(last) < widths[0]
+}
+
+/// A spreadsheet's sum: the only row that starts with the word, and with gaps where nothing could be summed.
+pub fn looks_like_total<'a>(
+    mut last_row: impl Iterator<Item = &'a [u8]>,
+    first_column: impl Iterator<Item = &'a [u8]>,
+) -> bool {
+    let is_word = |cell: &[u8]| {
+        ["total", "totals", "grand total", "sum"].iter().any(|word| word.as_bytes().eq_ignore_ascii_case(content(cell)))
+    };
+    last_row.next().is_some_and(is_word)
+        && last_row.any(|cell| content(cell).is_empty())
+        && first_column.filter(|cell| is_word(cell)).count() == 1
+}
