@@ -66,24 +66,21 @@ pub fn convert(cells: Cells, field: &Field, options: &Options) -> Result<ArrayRe
     let column = Column { cells, field, options };
     let (numbers, mut times) = (Numbers::new(options), Times::new(options));
     match *field.data_type() {
-        DataType::Int8 => column.integers::<Int8Type>(numbers),
-        DataType::Int16 => column.integers::<Int16Type>(numbers),
-        DataType::Int32 => column.integers::<Int32Type>(numbers),
-        DataType::Int64 => column.integers::<Int64Type>(numbers),
-        DataType::Float32 => column.primitive::<Float32Type>(|_| None, |cell| numbers.float(cell)),
-        DataType::Float64 => column.primitive::<Float64Type>(|_| None, |cell| numbers.float(cell)),
+        DataType::Int8 => column.primitive::<Int8Type>(|cell| numbers.integer(cell)),
+        DataType::Int16 => column.primitive::<Int16Type>(|cell| numbers.integer(cell)),
+        DataType::Int32 => column.primitive::<Int32Type>(|cell| numbers.integer(cell)),
+        DataType::Int64 => column.primitive::<Int64Type>(|cell| numbers.integer(cell)),
+        DataType::Float32 => column.primitive::<Float32Type>(|cell| numbers.float(cell)),
+        DataType::Float64 => column.primitive::<Float64Type>(|cell| numbers.float(cell)),
         DataType::Decimal128(precision, scale) => {
             let limit = 10u128.pow(precision.into());
-            column.primitive::<Decimal128Type>(
-                |span| numbers.tiny_decimal(cells.text, span, scale as usize, limit),
-                |cell| numbers.decimal(cell, scale as usize, limit),
-            )
+            column.primitive::<Decimal128Type>(|cell| numbers.decimal(cell, scale as usize, limit))
         }
-        DataType::Date32 => column.primitive::<Date32Type>(|_| None, |cell| times.date(cell)),
-        DataType::Time64(_) => column.primitive::<Time64MicrosecondType>(|_| None, |cell| times.time(cell)),
-        DataType::Timestamp(..) => column.primitive::<TimestampMicrosecondType>(|_| None, |cell| times.timestamp(cell)),
+        DataType::Date32 => column.primitive::<Date32Type>(|cell| times.date(cell)),
+        DataType::Time64(_) => column.primitive::<Time64MicrosecondType>(|cell| times.time(cell)),
+        DataType::Timestamp(..) => column.primitive::<TimestampMicrosecondType>(|cell| times.timestamp(cell)),
         DataType::Boolean => {
-            let (values, nulls) = column.values(|_| None, boolean)?;
+            let (values, nulls) = column.values(boolean)?;
             Ok(Arc::new(BooleanArray::new(values.into(), nulls)))
         }
         _ => column.text(),
@@ -97,35 +94,22 @@ struct Column<'a> {
 }
 
 impl Column<'_> {
-    fn integers<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(&self, numbers: Numbers) -> Result<ArrayRef, BadCell> {
-        self.primitive::<T>(|span| numbers.tiny_integer(self.cells.text, span), |cell| numbers.integer(cell))
-    }
-
     fn primitive<T: ArrowPrimitiveType>(
         &self,
-        shortcut: impl Fn(Span) -> Option<T::Native>,
         parse: impl FnMut(&[u8]) -> Result<T::Native, Misfit>,
     ) -> Result<ArrayRef, BadCell> {
-        let (values, nulls) = self.values(shortcut, parse)?;
+        let (values, nulls) = self.values(parse)?;
         Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.field.data_type().clone())))
     }
 
-    /// `shortcut` gives the same value as `parse`, or none.
     #[inline(never)]
     fn values<T: Default>(
         &self,
-        shortcut: impl Fn(Span) -> Option<T>,
         mut parse: impl FnMut(&[u8]) -> Result<T, Misfit>,
     ) -> Result<(Vec<T>, Option<NullBuffer>), BadCell> {
         let mut values = Vec::with_capacity(self.cells.iter().len());
         let mut null_rows = Vec::new();
-        let is_null_numeric = self.options.has_numeric_null();
-        for (row, span) in self.cells.spans().enumerate() {
-            if !is_null_numeric && let Some(value) = shortcut(span) {
-                values.push(value);
-                continue;
-            }
-            let cell = span.of(self.cells.text);
+        for (row, cell) in self.cells.iter().enumerate() {
             let is_bare = |byte: &u8| (b'#'..=b'z').contains(byte);
             let is_bare = cell.first().is_some_and(is_bare) && cell.last().is_some_and(is_bare);
             let cell = if is_bare { cell } else { rows::content(cell) };

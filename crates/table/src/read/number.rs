@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use super::column::Misfit;
-use super::rows::{self, Span};
+use super::rows;
 use crate::options::Options;
 
 const POWERS_OF_TEN: [i64; 19] = {
@@ -39,41 +39,6 @@ impl Numbers {
             None => self.any_decimal(cell, scale)?,
         };
         if units.unsigned_abs() < limit { Ok(units) } else { Err(Misfit::OutOfRange) }
-    }
-
-    /// The same for the commonest cells, with no branch on their length or sign: up to eight digits and marks, which
-    /// are read from `text` as one word. Gives `None` for all others.
-    #[inline(always)]
-    pub fn tiny_decimal(self, text: &[u8], span: Span, scale: usize, limit: u128) -> Option<i128> {
-        const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
-        let word = u64::from_le_bytes(*text.get(..span.end as usize)?.last_chunk()?);
-        let is_negative = *span.of(text).first()? == b'-';
-        let length = span.end - span.start - u32::from(is_negative);
-        if !(1..=8).contains(&length) {
-            return None;
-        }
-        let mut digits = (word ^ (EACH_BYTE * u64::from(b'0'))) & (u64::MAX << (64 - 8 * length));
-        let others = (digits.wrapping_add(EACH_BYTE * (0x80 - 10)) | digits) & (EACH_BYTE * 0x80);
-        let mut places = 0;
-        if others != 0 {
-            let shift = others.trailing_zeros() - 7;
-            places = 7 - shift as usize / 8;
-            if !others.is_power_of_two() || (word >> shift) as u8 != self.decimal_mark || places == 0 {
-                return None;
-            }
-            digits = (digits & (!0xff << shift)) | ((digits & !(u64::MAX << shift)) << 8);
-        }
-        // Joins neighbouring digits into pairs, then fours, then all eight.
-        let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
-        let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
-        let eight = (fours.wrapping_mul(10_000) + (fours >> 32)) as u32;
-        let units = i64::from(eight).checked_mul(*POWERS_OF_TEN.get(scale.checked_sub(places)?)?)?;
-        ((units as u128) < limit).then_some(i128::from(if is_negative { -units } else { units }))
-    }
-
-    #[inline]
-    pub fn tiny_integer<T: TryFrom<i128>>(self, text: &[u8], span: Span) -> Option<T> {
-        self.tiny_decimal(text, span, 0, u128::MAX)?.try_into().ok()
     }
 
     #[inline]
