@@ -1,0 +1,166 @@
+//! CSV as people save it gives the same rows as a clean file, or a refusal that says where and why.
+
+mod common;
+
+use std::io::Write;
+
+use common::{assert_refused, read};
+use proptest::prelude::*;
+use xorcast_table::Table;
+use xorcast_table::limits::{FILE_BYTES_MAX, ROW_BYTES_MAX};
+
+const TABLE: &str = "(meter_id VARCHAR NOT NULL, kw DECIMAL(9, 3))";
+const CLEAN: &str = "meter_id,kw\nA,1.5\nCafé,\n";
+const ROWS: &str = "A,1.500\nCafé,\n";
+
+fn gzip(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn many_rows(count: usize) -> String {
+    (0..count).map(|row| format!("M{row:06},{}.125\n", row % 1000)).collect()
+}
+
+#[test]
+fn other_spellings_give_the_same_rows() {
+    for text in [
+        CLEAN,
+        "\u{feff}meter_id,kw\r\nA,1.5\r\nCafé,\r\n\r\n",
+        "meter_id,kw\rA,1.5\rCafé,\r",
+        "meter_id;kw\nA;1.5\nCafé;\n",
+        "sep=;\nmeter_id;kw\nA;1,5\nCafé;\n",
+        "meter_id\tkw\nA\t1.5\nCafé\t\n",
+        "kw|meter_id\n1.5|A\n|Café",
+        "KW,note,Meter ID\n1.5,\"x,\ny\",A\n,5\" pipe,Café\n",
+        ",meter_id,kw\n0,A,1.5\n1,Café,\n",
+        "\"meter_id\",\"kw\"\n\"A\",\"1.5\"\n\"Café\",\"\"\n",
+        "meter_id, kw\n A , 1.5\n \"Café\", \n",
+        "\"Load, north\nMeridian,\n\nmeter_id,kw\n\nA,1.5\n,\n  \nCafé,\n,,,\n",
+        "meter_id,kw,\nA,1.5\nCafé,\n",
+        "meter_id,kw\nA,1.5,\nCafé,,\n",
+        "meter_id,kw\nA,1.5\n\u{feff}meter_id,kw\nCafé,\n",
+    ] {
+        assert_eq!(read(TABLE, text).as_deref(), Ok(ROWS), "{text:?}");
+    }
+    assert_eq!(read(TABLE, "meter_id,kw").as_deref(), Ok(""));
+    assert_eq!(read(TABLE, "meter_id,kw\r\n").as_deref(), Ok(""));
+}
+
+#[test]
+fn compression_and_encodings_give_the_same_rows() {
+    let (head, tail) = CLEAN.split_at(15);
+    let zstd = |text: &str| zstd::encode_all(text.as_bytes(), 1).unwrap();
+    let utf16 = format!("\u{feff}{CLEAN}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [gzip(CLEAN), [gzip(head), gzip(tail)].concat(), [zstd(head), zstd(tail)].concat(), utf16] {
+        assert_eq!(read(TABLE, bytes).as_deref(), Ok(ROWS));
+    }
+    let latin = b"meter_id,kw\nA,1.5\nCaf\xe9,\n";
+    assert_refused(TABLE, latin, "in, line 3, column \"meter_id\": \"Caf\u{fffd}\" is not UTF-8; declare");
+    assert_eq!(read(&format!("{TABLE} WITH (encoding = 'windows-1252')"), latin).as_deref(), Ok(ROWS));
+}
+
+#[test]
+fn a_refusal_names_the_first_bad_line_and_its_column() {
+    let message = r#"in, line 5, column "kw": "1.2345" has more decimal places than DECIMAL(9, 3) holds; declare a DECIMAL with more, or DOUBLE"#;
+    assert_eq!(read(TABLE, "Title\nmeter_id,kw\n\"two\nlines\",1\nA,1.2345\n,1\nB\n").unwrap_err(), message);
+    for end in ["\n", "\r\n", "\r"] {
+        let text = format!("meter_id,kw\n{},1\n", many_rows(50_000)).replace('\n', end);
+        assert_refused(TABLE, text, "in, line 50002, column \"meter_id\": the value is missing");
+    }
+}
+
+#[test]
+fn what_is_not_this_table_is_refused() {
+    for (text, words) in [
+        ("", "it is empty"),
+        ("\n\n", "it is empty"),
+        ("A,1.5\nB,2\n", "it is not a table with a header"),
+        ("<html>\n<body>502</body>\n", "it is not a table with a header"),
+        ("\u{7f}ELF\0\0\0", "it is not a table in CSV"),
+        ("PK\u{3}\u{4}", "spreadsheet or a zip"),
+        ("meter_id,kwh\n", "line 1: no column is named \"kw\""),
+        ("meter_id,kw,KW\n", "two columns are named \"kw\""),
+        ("A,1\nmeter_id,kw\nB,2\n", "line 1: a row of data stands above the header"),
+        ("meter_id,kw\nA,1\nB,1,5\n", "line 3: the header has 2 cells and this row 3"),
+        ("meter_id,kw\nA,1\n7,5,\n", "line 3: the header has 2 cells and this row 3"),
+        ("meter_id,kw\n\"A\"B,1\n", "stray quote"),
+        ("meter_id,kw\nA\0\0,1\n", "zero byte"),
+    ] {
+        assert_refused(TABLE, text, words);
+    }
+}
+
+#[test]
+fn a_spreadsheets_total_is_refused_but_a_channel_called_total_is_not() {
+    assert_refused(TABLE, "meter_id,site,kw\nA,x,1\nB,y,2\nTotal,,3\n", "line 4: the last row looks like a total");
+    assert!(read(TABLE, "meter_id,site,kw\nTotal,,1\nB,y,2\nTotal,,3\n").is_ok());
+}
+
+#[test]
+fn a_file_cut_anywhere_inside_a_line_is_refused() {
+    let text = format!("meter_id,kw\n{}", many_rows(40_000));
+    // The second range lies around the end of the reader's first block.
+    for cut in (200..240).chain((256 << 10) - 20..(256 << 10) + 20) {
+        let is_between_lines = text[cut - 1..=cut].contains('\n');
+        match read(TABLE, &text[..cut]) {
+            Ok(_) => assert!(is_between_lines, "{cut}"),
+            Err(message) => assert!(!is_between_lines && message.contains("cut short"), "{cut}: {message}"),
+        }
+    }
+    assert_refused(TABLE, "meter_id,kw\nA,1\n\"B,2\n", "line 3: a quote is never closed");
+    assert_refused(&format!("{TABLE} WITH (require_line_end = true)"), "meter_id,kw\nA,1", "cut short");
+}
+
+#[test]
+fn a_compressed_file_cut_anywhere_is_refused() {
+    for bytes in [gzip(CLEAN), zstd::encode_all(CLEAN.as_bytes(), 1).unwrap()] {
+        (4..bytes.len()).for_each(|cut| assert_refused(TABLE, &bytes[..cut], "cut short or damaged"));
+    }
+}
+
+#[test]
+fn limits_hold_exactly() {
+    let with_row = |bytes: usize| format!("meter_id,kw\nA,1\n{},1\n{}", "x".repeat(bytes - 2), many_rows(1000));
+    assert_eq!(read(TABLE, with_row(ROW_BYTES_MAX)).unwrap().lines().count(), 1002);
+    assert_refused(TABLE, with_row(ROW_BYTES_MAX + 1), "line 3: a row is over the limit of 1 MiB");
+    assert_refused(TABLE, gzip(&"x".repeat(8 << 20)), "over the limit of 1 MiB");
+    assert!(read(TABLE, "title\n".repeat(99) + CLEAN).is_ok());
+    assert_refused(TABLE, "title\n".repeat(100) + CLEAN, "not a table with a header");
+
+    let sparse = tempfile::NamedTempFile::new().unwrap();
+    sparse.as_file().set_len(FILE_BYTES_MAX + 1).unwrap();
+    let error = Table::parse("CREATE TABLE t (a INT)").unwrap().read(sparse.path(), "in").err().unwrap();
+    assert!(error.to_string().contains("limit of 64 GiB"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn any_text_that_the_csv_crate_writes_reads_back(
+        rows in prop::collection::vec(("[ -~é\r\n\t]{0,40}x", "[\",;\n ab]{0,20}"), 1..40),
+        delimiter in prop::sample::select(b",;\t|".to_vec()),
+        quotes_all: bool,
+        copies in prop::sample::select(vec![1, 500]),
+    ) {
+        let write = |builder: &mut csv::WriterBuilder| {
+            let mut writer = builder.from_writer(Vec::new());
+            rows.iter().try_for_each(|(a, b)| writer.write_record([a, b])).unwrap();
+            String::from_utf8(writer.into_inner().unwrap()).unwrap().repeat(copies)
+        };
+        let style = if quotes_all { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
+        let text = write(csv::WriterBuilder::new().delimiter(delimiter).quote_style(style));
+        let rows = read("(a VARCHAR, b VARCHAR)", format!("a{}b\n{text}", char::from(delimiter)));
+        prop_assert!(rows == Ok(write(&mut csv::WriterBuilder::new())));
+    }
+
+    #[test]
+    fn no_bytes_cause_a_panic(cells in prop::collection::vec("[-0-9.,:eTZ \"\r\n\0é]{0,24}", 0..12)) {
+        for kind in ["VARCHAR", "DECIMAL(38, 20)", "TINYINT", "REAL", "TIMESTAMP", "DATE", "TIME", "BOOLEAN"] {
+            let outcome = read(&format!("(a {kind})"), format!("a\n{}", cells.join("\n")));
+            prop_assert!(outcome.err().is_none_or(|message| message.starts_with("in")));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Parquet in, Parquet out, and the parts that a file is split into.
+
+mod common;
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BooleanArray, Decimal128Array, DurationSecondArray, Float64Array, Int64Array, RecordBatch, StringArray,
+    TimestampMillisecondArray, TimestampNanosecondArray,
+};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+use common::{assert_refused, read};
+use xorcast_table::{ParquetWriter, Table, write_csv_rows};
+
+fn file(batches: impl IntoIterator<Item = RecordBatch>) -> Vec<u8> {
+    let mut batches = batches.into_iter().peekable();
+    let mut writer = ParquetWriter::new(&batches.peek().unwrap().schema()).unwrap();
+    let written: Vec<u8> = batches.flat_map(|batch| writer.write(&batch).unwrap()).collect();
+    [written, writer.finish().unwrap()].concat()
+}
+
+fn one_column(array: impl arrow::array::Array + 'static) -> Vec<u8> {
+    file([RecordBatch::try_from_iter([("V", Arc::new(array) as ArrayRef)]).unwrap()])
+}
+
+/// Built afresh for each range, so that a range without NULLs has no bitmap.
+fn rows(range: std::ops::Range<i64>, text_type: &DataType) -> RecordBatch {
+    let values = || range.clone().map(|row| (row % 5003 != 7).then_some(row.wrapping_mul(0x1e37_79b9_7f4a_7c15) >> 1));
+    let texts: StringArray = values().map(|value| value.map(|value| format!("{value:x} {}", value / 7))).collect();
+    let decimals: Decimal128Array = values().map(|value| value.map(|value| i128::from(value % 1000))).collect();
+    let columns: [(_, ArrayRef); 4] = [
+        ("n", Arc::new(values().collect::<Int64Array>())),
+        ("t", cast(&texts, text_type).unwrap()),
+        ("d", Arc::new(decimals.with_precision_and_scale(9, 3).unwrap())),
+        ("b", Arc::new(values().map(|value| value.map(|value| value % 3 == 0)).collect::<BooleanArray>())),
+    ];
+    RecordBatch::try_from_iter(columns).unwrap()
+}
+
+#[test]
+fn output_does_not_depend_on_batches_or_layout_and_reads_back() {
+    const COUNT: i64 = 700_000;
+    let whole = rows(0..COUNT, &DataType::Utf8);
+    let bytes = file([whole.clone()]);
+    assert!(bytes.len() > 17 << 20, "it has several row groups");
+    let dictionary = DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into());
+    for (step, text_type) in [(37, DataType::Utf8), (1024, DataType::Utf8View), (50_001, dictionary)] {
+        let batches = (0..COUNT).step_by(step).map(|start| rows(start..COUNT.min(start + step as i64), &text_type));
+        assert!(file(batches) == bytes, "batches of {step}");
+    }
+    let mut csv = Vec::new();
+    write_csv_rows(&whole, &mut csv).unwrap();
+    assert!(read("(n BIGINT, t VARCHAR, d DECIMAL(9, 3), b BOOLEAN)", bytes).unwrap().as_bytes() == csv);
+}
+
+#[test]
+fn columns_are_matched_by_name() {
+    let bytes = file([rows(0..1, &DataType::Utf8)]);
+    assert_eq!(read("(B BOOLEAN, n INT)", &bytes).as_deref(), Ok("True,0\n"));
+    assert_refused("(x INT)", &bytes, "no column is named \"x\"");
+    assert_eq!(read("(n INT)", file([rows(0..0, &DataType::Utf8)])).as_deref(), Ok(""));
+    assert_eq!(read("(v VARCHAR)", one_column(DurationSecondArray::from(vec![8]))).as_deref(), Ok("0:00:08\n"));
+}
+
+#[test]
+fn another_type_is_converted_only_if_no_value_changes() {
+    let floats = one_column(Float64Array::from(vec![Some(0.1), Some(240.25), None]));
+    assert_eq!(read("(v DECIMAL(5, 2)) WITH (decimal_mark = ',')", &floats).as_deref(), Ok("0.10\n240.25\n\"\"\n"));
+    assert_refused("(v DECIMAL(5, 1))", &floats, "in, row 2, column \"v\": \"240.25\" has more decimal places");
+    assert_refused("(v DOUBLE NOT NULL)", &floats, "row 3, column \"v\": the value is missing");
+
+    let integers = one_column(Int64Array::from(vec![-999, 70_000]));
+    assert_eq!(read("(v INT) WITH (null = '-999')", &integers).as_deref(), Ok("\"\"\n70000\n"));
+    assert_refused("(v SMALLINT)", &integers, "row 2, column \"v\": \"70000\" is out of range");
+    assert_refused("(v TIMESTAMP)", &integers, "timestamp_format");
+
+    let decimals = one_column(Decimal128Array::from(vec![1500, 1005]).with_precision_and_scale(9, 3).unwrap());
+    assert_eq!(read("(v DECIMAL(5, 4))", &decimals).as_deref(), Ok("1.5000\n1.0050\n"));
+    assert_refused("(v DECIMAL(9, 2))", &decimals, "row 2");
+
+    let texts = one_column(StringArray::from(vec!["1/2/2024"]));
+    assert_eq!(read("(v DATE) WITH (date_format = '%d/%m/%Y')", texts).as_deref(), Ok("2024-02-01\n"));
+}
+
+#[test]
+fn only_timestamps_that_are_not_marked_as_instants_are_local() {
+    let table = "(v TIMESTAMP) WITH (time_zone = 'Europe/Paris')";
+    let noon = TimestampMillisecondArray::from(vec![43_200_000]);
+    assert_eq!(read(table, one_column(noon.clone())).as_deref(), Ok("1970-01-01T11:00:00Z\n"));
+    assert_eq!(read(table, one_column(noon.with_timezone("+09:00"))).as_deref(), Ok("1970-01-01T12:00:00Z\n"));
+    assert_refused(table, one_column(TimestampNanosecondArray::from(vec![1000, 1001])), "row 2");
+}
+
+#[test]
+fn a_cut_file_is_refused_and_a_damaged_one_causes_no_panic() {
+    let table = "(n BIGINT, t VARCHAR, d DECIMAL(9, 3), b BOOLEAN)";
+    let bytes = file([rows(0..20, &DataType::Utf8)]);
+    (4..bytes.len()).step_by(7).for_each(|cut| assert_refused(table, &bytes[..cut], "cut short"));
+    for at in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[at] ^= 0x55;
+        assert!(read(table, damaged).map_or(true, |rows| rows.lines().count() >= 20), "byte {at} lost rows silently");
+    }
+}
+
+fn split(table: &str, text: &str) -> Result<Vec<(String, u32, String)>, String> {
+    let source = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&source, text).unwrap();
+    let mut parts = Vec::new();
+    let outcome = Table::parse(&format!("CREATE TABLE t {table}")).unwrap().split_by_window(
+        source.path(),
+        "in",
+        900,
+        &mut |window, part, bytes| {
+            parts.push((window.to_string(), part, read(table, bytes).unwrap()));
+            Ok(())
+        },
+    );
+    outcome.map(|_| parts).map_err(|error| error.to_string())
+}
+
+#[test]
+fn rows_go_to_the_windows_of_their_times() {
+    let table = "(ts TIMESTAMP, n INT) WITH (time_zone = 'Europe/Paris')";
+    let parts = split(table, "ts,n\n2027-01-05 11:29:59,1\n2027-01-05 11:30,2\n2027-01-05 11:15,3\n").unwrap();
+    let part = |window: &str, rows: &str| (window.to_owned(), 0, rows.to_owned());
+    let first = part("2027-01-05T10:15Z", "2027-01-05T10:29:59Z,1\n2027-01-05T10:15:00Z,3\n");
+    assert_eq!(parts, [first, part("2027-01-05T10:30Z", "2027-01-05T10:30:00Z,2\n")]);
+    assert_eq!(split(table, "ts,n\n,1\n").unwrap_err(), "in: row 1 has no time, so no window");
+    assert!(split("(n INT)", "n\n1\n").unwrap_err().contains("time_column"));
+}
+
+#[test]
+fn a_large_window_comes_in_numbered_parts() {
+    let rows: String = (0..700_000).map(|row| format!("2027-01-05T10:15:00Z,{row}\n")).collect();
+    let parts = split("(ts TIMESTAMP, n INT)", &format!("ts,n\n{rows}")).unwrap();
+    assert_eq!(parts.iter().map(|(_, part, _)| *part).collect::<Vec<_>>(), [0, 1]);
+    assert!(parts.into_iter().map(|(_, _, rows)| rows).collect::<String>() == rows);
+}

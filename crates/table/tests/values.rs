@@ -1,0 +1,132 @@
+//! A value is read exactly, or refused with the option that would resolve it.
+
+mod common;
+
+use common::{assert_refused, read};
+use proptest::prelude::*;
+
+/// Each case is a cell and its output or, after `!`, words of its refusal.
+#[track_caller]
+fn check(kind: &str, options: &str, cases: &[(&str, &str)]) {
+    let with = if options.is_empty() { String::new() } else { format!("WITH ({options})") };
+    let table = format!("(n INT, v {kind}) {with}");
+    for (cell, expected) in cases {
+        let text = format!("n;v\n1;{cell}\n");
+        match expected.strip_prefix('!') {
+            Some(words) => assert_refused(&table, text, words),
+            None => assert_eq!(read(&table, text), Ok(format!("1,{expected}\n")), "{cell}"),
+        }
+    }
+}
+
+#[test]
+fn decimals_and_integers_are_never_rounded() {
+    let cases =
+        [("1", "1.00"), ("-.5", "-0.50"), ("+7.", "7.00"), ("-0.00", "0.00"), ("1.2300000000000000000", "1.23")];
+    check("DECIMAL(6, 2)", "", &cases);
+    check("DECIMAL(6, 2)", "", &[("1.25E+2", "125.00"), ("50e-3", "0.05"), ("\u{2212}3", "-3.00"), ("0e99", "0.00")]);
+    check("DECIMAL(6, 2)", "", &[("9999.99", "9999.99"), ("10000", "!out of range"), ("1e99999", "!out of range")]);
+    check("DECIMAL(6, 2)", "", &[("1.005", "!more decimal places"), ("1.2.3", "!not a valid"), ("1e", "!not a valid")]);
+    check("DECIMAL(38, 0)", "", &[(&"9".repeat(38), &"9".repeat(38)), (&"9".repeat(39), "!out of range")]);
+    check("TINYINT", "", &[("-128", "-128"), ("128", "!out of range"), ("5.0", "5"), ("5.5", "!decimal places")]);
+    check("BIGINT", "", &[("-9223372036854775808", "-9223372036854775808"), ("9223372036854775808", "!out of range")]);
+}
+
+#[test]
+fn floats_are_the_nearest_one() {
+    check(
+        "DOUBLE",
+        "",
+        &[("-1.6653345369377348e-16", "-1.6653345369377348e-16"), ("NaN", "nan"), ("-Infinity", "-inf")],
+    );
+    check("DOUBLE", "", &[("1e999", "!out of range"), ("1e-999", "!out of range"), ("-0e5", "-0.0")]);
+    check("REAL", "", &[("0.1", "0.1"), ("1e39", "!out of range")]);
+}
+
+#[test]
+fn a_comma_is_a_decimal_mark_only_when_declared_or_beyond_doubt() {
+    check("DOUBLE", "", &[("1,5", "1.5"), ("0,125", "0.125"), ("1 234,5", "1234.5"), ("1,234", "!decimal_mark")]);
+    check("DOUBLE", "decimal_mark = ','", &[("1,234", "1.234"), ("1.234", "!thousands_mark")]);
+    check("DOUBLE", "decimal_mark = ',', thousands_mark = '.'", &[("1.234", "1234.0"), ("-1.234,5", "-1234.5")]);
+    check("DOUBLE", "thousands_mark = ','", &[("1,234,567.5", "1234567.5"), ("1,5", "!valid"), ("0,125", "!valid")]);
+    assert_refused("(v DOUBLE)", "n;v\n1;1,5\n2;1.234\n", "decimal_mark");
+    assert_refused("(v DOUBLE, n INT)", "n;v\n15.000;1,5\n", "thousands_mark");
+}
+
+#[test]
+fn missing_values_are_empty_or_declared() {
+    check("INT", "", &[("", ""), (" ", ""), ("?", "!declare null = '?'")]);
+    check("INT", "null = ('?', '-999')", &[("?", ""), ("\"?\"", ""), ("-999", ""), ("", ""), ("-99", "-99")]);
+    check("VARCHAR", "null = 'NA'", &[("NA", ""), ("NAN", "NAN"), (" 007 ", " 007 "), ("=1+1", "=1+1")]);
+    check("BOOLEAN", "", &[("TRUE", "True"), ("n", "False"), ("1", "True"), ("2", "!not a valid BOOLEAN")]);
+}
+
+#[test]
+fn iso_times_need_no_declaring() {
+    for cell in [
+        "2027-01-05T10:15:00Z",
+        "2027-01-05 10:15",
+        "2027/1/5 10:15:00.000000000 UTC",
+        "2027-01-05T11:15:00+01:00",
+        "2027-01-05 04:45:00 -0530",
+        "05-JAN-2027 10:15 AM",
+    ] {
+        check("TIMESTAMP", "", &[(cell, "2027-01-05T10:15:00Z")]);
+    }
+    check("TIMESTAMP", "", &[("1969-12-31 23:59:59.5", "1969-12-31T23:59:59.500000Z")]);
+    check("TIMESTAMP", "", &[("2027-01-05 24:00", "2027-01-06T00:00:00Z"), ("2027-01-05 24:01", "!not a valid")]);
+    check("TIMESTAMP", "", &[("2027-01-05 10:15:00.0000001", "!more precise"), ("2027-02-29", "!not a valid")]);
+    check("TIMESTAMP", "", &[("2027-01-05 10:15 CET", "!not a valid"), ("2016-12-31 23:59:60", "!not a valid")]);
+    check("DATE", "", &[("2027-01-05 00:00:00", "2027-01-05"), ("2027-01-05 10:00", "!more precise")]);
+    check("TIME", "", &[("7:05", "07:05:00"), ("12:30:01.25 AM", "00:30:01.250000"), ("24:00", "!not a valid")]);
+}
+
+#[test]
+fn day_and_month_are_never_guessed() {
+    check("TIMESTAMP", "", &[("16/12/2006 17:24", "!declare timestamp_format"), ("1381323977", "!timestamp_format")]);
+    check("DATE", "", &[("01/02/2024", "!declare date_format")]);
+    check("DATE", "date_format = '%d/%m/%Y'", &[("1/2/2024", "2024-02-01"), ("2024-02-01", "2024-02-01")]);
+    check("DATE", "date_format = '%d/%m/%Y'", &[("1/2/24", "!in date_format"), ("12/16/2024", "!in date_format")]);
+    check("DATE", "date_format = '%Y-%d-%m'", &[("2024-01-02", "2024-02-01"), ("2024-01-13", "!in date_format")]);
+    let fraction = [("01/02/2024 10:15:00.5", "2024-01-02T10:15:00.500000Z")];
+    check("TIMESTAMP", "timestamp_format = '%m/%d/%Y %H:%M:%S.%f'", &fraction);
+    check("TIMESTAMP", "timestamp_format = '%s', time_zone = 'Asia/Tokyo'", &[("1381323977", "2013-10-09T13:06:17Z")]);
+    check("TIMESTAMP", "timestamp_format = '%s'", &[("1381323977000", "!out of range")]);
+    check("TIMESTAMP", "timestamp_format = 'unix_ms'", &[("1381323977250", "2013-10-09T13:06:17.250000Z")]);
+}
+
+#[test]
+fn local_times_that_the_clocks_skip_or_repeat_are_refused() {
+    let paris = "time_zone = 'Europe/Paris'";
+    check(
+        "TIMESTAMP",
+        paris,
+        &[("2027-01-05 11:15", "2027-01-05T10:15:00Z"), ("2027-07-05 12:15", "2027-07-05T10:15:00Z")],
+    );
+    check("TIMESTAMP", paris, &[("2020-03-29 02:30", "!never happened"), ("2020-10-25 02:30", "!repeated_hour")]);
+    check("TIMESTAMP", paris, &[("2020-10-25 02:30+01:00", "2020-10-25T01:30:00Z")]);
+    for (choice, instant) in [("earlier", "2020-10-25T00:30:00Z"), ("later", "2020-10-25T01:30:00Z")] {
+        check("TIMESTAMP", &format!("{paris}, repeated_hour = '{choice}'"), &[("2020-10-25 02:30", instant)]);
+    }
+}
+
+#[test]
+fn a_time_does_not_depend_on_the_row_above() {
+    let table = "(t TIMESTAMP) WITH (time_zone = 'Europe/Paris')";
+    let cells = ["11:15:01+05:00", "11:15:02", "11:15:03Z", "11:15:04 PM", "11:15:05", "11:15:06.5", "11:16:07"];
+    let lines = cells.map(|time| format!("2027-01-05 {time}\n"));
+    let alone: String = lines.iter().map(|line| read(table, format!("t\n{line}")).unwrap()).collect();
+    assert_eq!(read(table, format!("t\n{}", lines.concat())), Ok(alone));
+}
+
+proptest! {
+    #[test]
+    fn a_decimal_reads_as_the_digits_it_was_made_from(bits: i128, shift in 2..127u32, scale in 1..20usize) {
+        let units = bits >> shift;
+        let digits = format!("{:0width$}", units.unsigned_abs(), width = scale + 1);
+        let (sign, (whole, fraction)) = (if units < 0 { "-" } else { "" }, digits.split_at(digits.len() - scale));
+        let text = format!("{sign}{whole}.{fraction}");
+        let spellings = [text.as_str(), text.trim_end_matches('0'), &format!("{units}e-{scale}")];
+        check(&format!("DECIMAL(38, {scale})"), "", &spellings.map(|cell| (cell, text.as_str())));
+    }
+}
