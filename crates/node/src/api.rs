@@ -1,0 +1,160 @@
+//! Requests and answers, as clients see them in JSON. Boxes go by name here, and windows by their start.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+pub use xorcast_job::Phase;
+use xorcast_model::Shuffle;
+use xorcast_model::engine::OutputFormat;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTable {
+    pub statement: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub name: String,
+    pub definition: String,
+    pub is_lookup: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WindowTotals {
+    pub window: String,
+    pub input: Totals,
+    pub missing_boxes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Totals {
+    pub files: u64,
+    pub rows: u64,
+    /// Compressed, and counted once.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ingest {
+    pub table: String,
+    /// A lookup table needs none.
+    pub window: Option<String>,
+    pub files: Vec<Upload>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upload {
+    pub name: String,
+    /// What the file is called in the box's inbox.
+    pub key: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acknowledged {
+    pub name: String,
+    pub rows: u64,
+    /// False if the cluster had it already.
+    pub is_new: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Submit {
+    pub job_id: String,
+    pub sql: String,
+    #[serde(default)]
+    pub windows: Vec<String>,
+    #[serde(default)]
+    pub format: OutputFormat,
+    /// The faulty boxes to survive. By default the cluster's limit.
+    pub s: Option<u16>,
+    #[serde(default)]
+    pub shuffle: Shuffle,
+    /// How long the job may wait for boxes that are away.
+    pub deadline_s: Option<f64>,
+    #[serde(default)]
+    pub provisional: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    Running,
+    Committed,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub job_id: String,
+    pub state: JobState,
+    /// How far a running job has come, if its coordinator could be asked.
+    pub phase: Option<Phase>,
+    /// Why it failed, or who cancelled it.
+    pub reason: Option<String>,
+    pub sql: String,
+    pub windows: Vec<String>,
+    pub format: OutputFormat,
+    pub s: u16,
+    pub shuffle: Shuffle,
+    pub attempt: u32,
+    pub submitted_by: String,
+    pub submitted_unix_ms: i64,
+    pub ended_unix_ms: Option<i64>,
+    /// By table.
+    pub input: BTreeMap<String, Totals>,
+    pub provisional: bool,
+    pub missing_boxes: Vec<String>,
+    pub output_bytes: Option<u64>,
+    /// The boxes that hold the output or, if it has several parts, any of them.
+    pub output_copies: Vec<String>,
+    /// By phase.
+    pub seconds: BTreeMap<String, f64>,
+    pub bytes: BTreeMap<String, u64>,
+    pub counts: BTreeMap<String, u64>,
+    pub timeline: Vec<Event>,
+    /// Give this as `before` to list older jobs.
+    pub position: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub at_s: f64,
+    pub kind: String,
+    pub boxes: Vec<String>,
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Explain {
+    pub sql: String,
+    #[serde(default)]
+    pub windows: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explanation {
+    pub text: String,
+}
+
+/// The grid as one box sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub leader: Option<String>,
+    pub faults_max: u8,
+    pub boxes: Vec<BoxStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BoxStatus {
+    pub name: String,
+    pub segment: u16,
+    pub is_up: bool,
+    pub is_voter: bool,
+}

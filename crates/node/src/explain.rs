@@ -1,0 +1,88 @@
+//! Says how a query would run, and what coding would save.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_catalog::PAGE_ITEMS_MAX;
+use xorcast_coding::Layout;
+use xorcast_model::engine::{OutputFormat, Step};
+use xorcast_model::{Design, SegmentId, Window};
+use xorcast_vault::Purpose;
+
+use crate::jobs::parse_windows;
+use crate::{Node, Result, api};
+
+impl Node {
+    pub async fn explain(&self, request: api::Explain) -> Result<api::Explanation> {
+        let windows = parse_windows(&request.windows)?;
+        let mut query = self.query(&request.sql, OutputFormat::Csv).await?;
+        let read = self.plan(query.clone()).await?.tables();
+        query.tables.retain(|table| read.contains(&table.name));
+        let mut by_segment = BTreeMap::new();
+        for table in &mut query.tables {
+            table.bytes = self.weigh(&table.name, &windows, &mut by_segment).await?;
+        }
+        let plan = self.plan(query).await?;
+        let mut lines = vec![plan.explain()];
+        let window = windows.first().copied().unwrap_or(Window { start_unix_s: 0 });
+        let cells = self.link.grid().segments().into_iter();
+        lines
+            .extend(cells.filter_map(|segment| self.describe_cell(segment, window, by_segment.get(&segment).copied())));
+        lines.push(
+            match plan.next_step(&[])? {
+                Step::Finish(_) => "Coding will not help: nothing is shuffled.",
+                Step::Run(stage) if stage.combines => "Coding will not help: rows are combined before the shuffle.",
+                Step::Run(_) => {
+                    "Coding helps rows whose keys are reduced on their own segment. A row that crosses segments is sent \
+                     once, uncoded. The bytes above assume that every row and column is shuffled, and none crosses."
+                }
+            }
+            .to_owned(),
+        );
+        Ok(api::Explanation { text: lines.join("\n") })
+    }
+
+    /// The bytes that a job would pin now. Those of windows are also added to the segments that took them in.
+    async fn weigh(
+        &self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        by_segment: &mut BTreeMap<SegmentId, u64>,
+    ) -> Result<u64> {
+        let bytes_of = |file: &xorcast_catalog::File| file.objects.iter().map(|object| object.bytes).sum::<u64>();
+        let current = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.into_values().next_back();
+        let mut total = current.iter().flat_map(|version| &version.files).map(bytes_of).sum();
+        for &window in windows {
+            let mut after = None;
+            loop {
+                let page = self.catalog.files(table.to_owned(), window, after, PAGE_ITEMS_MAX, self.deadline()).await?;
+                for file in &page {
+                    *by_segment.entry(file.segment).or_default() += bytes_of(file);
+                    total += bytes_of(file);
+                }
+                let Some(last) = page.last() else { break };
+                after = Some((last.node, last.name.clone()));
+            }
+        }
+        Ok(total)
+    }
+
+    fn describe_cell(&self, segment: SegmentId, window: Window, bytes: Option<u64>) -> Option<String> {
+        let cell = self.vault.cell(segment, Purpose::Input { window })?;
+        let (layout, members) = (Layout::of(&cell)?, cell.members.len());
+        let design = match cell.design {
+            Design::Subsets { .. } => "subsets",
+            Design::Resolvable { .. } => "resolvable",
+        };
+        let (r, batches, gain) = (layout.r(), layout.batches(), layout.gain());
+        let mut line = format!(
+            "segment {}: a cell of {members} boxes, {design}, r={r}, {batches} batches, gain {gain}",
+            segment.0
+        );
+        if let Some(input_mb) = bytes.map(|bytes| bytes as f64 / 1e6) {
+            let plain_mb = input_mb * (1.0 - f64::from(r) / members as f64);
+            let coded_mb = plain_mb / f64::from(gain);
+            line += &format!("; input {input_mb:.2} MB, shuffle {coded_mb:.2} MB coded or {plain_mb:.2} MB plain");
+        }
+        Some(line)
+    }
+}

@@ -1,0 +1,69 @@
+//! Bearer tokens. A box knows only their digests, so its disk gives none away.
+
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+
+use super::Api;
+use crate::{Error, ErrorKind, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Read,
+    Admin,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenDigest {
+    /// Stands for the token's holder in the audit trail.
+    pub name: String,
+    pub role: Role,
+    #[serde(with = "hex")]
+    pub sha256: Vec<u8>,
+}
+
+impl TokenDigest {
+    pub fn new(name: &str, role: Role, token: &str) -> Self {
+        Self { name: name.to_owned(), role, sha256: sha256(token) }
+    }
+}
+
+/// The name of the token that a request came with.
+#[derive(Clone)]
+pub(super) struct Caller(pub String);
+
+pub(super) async fn require(
+    State((api, role)): State<(Api, Role)>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let bearer = header.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
+    // The time that digests take to compare says nothing about a token.
+    let digest = bearer.map(|(_, token)| sha256(token.trim()));
+    let Some(token) = api.tokens.iter().find(|known| Some(&known.sha256) == digest.as_ref()) else {
+        return Err(Error::new(ErrorKind::Unauthorized, "this needs a valid token, as `Authorization: Bearer TOKEN`"));
+    };
+    if token.role < role {
+        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token"));
+    }
+    request.extensions_mut().insert(Caller(token.name.clone()));
+    Ok(next.run(request).await)
+}
+
+fn sha256(token: &str) -> Vec<u8> {
+    ring::digest::digest(&ring::digest::SHA256, token.as_bytes()).as_ref().to_vec()
+}

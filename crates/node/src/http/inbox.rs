@@ -1,0 +1,74 @@
+//! Where files wait to be ingested.
+//!
+//! A remote client uploads a file. A client on the same machine only puts a symbolic link here, so the right to write
+//! to this folder, and no token, is what lets anyone name a path.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use axum::body::Body;
+use futures::TryStreamExt;
+use tokio::io::AsyncWriteExt;
+
+use crate::{Error, Result};
+
+pub const INBOX_FOLDER: &str = "inbox";
+const KEY_BYTES_MAX: usize = 64;
+/// What no ingest has claimed by then is removed.
+const AGE_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Clone)]
+pub(super) struct Inbox(PathBuf);
+
+/// Removes the file or link when dropped.
+pub(super) struct Claimed(pub PathBuf);
+
+impl Inbox {
+    pub fn open(data_dir: &Path) -> io::Result<Self> {
+        let inbox = Self(data_dir.join(INBOX_FOLDER));
+        std::fs::create_dir_all(&inbox.0)?;
+        inbox.remove_older_than(Duration::ZERO)?;
+        Ok(inbox)
+    }
+
+    pub fn claim(&self, key: &str) -> Result<Claimed> {
+        self.path_of(key).map(Claimed)
+    }
+
+    fn path_of(&self, key: &str) -> Result<PathBuf> {
+        if !(1..=KEY_BYTES_MAX).contains(&key.len()) || !key.bytes().all(|c| c.is_ascii_alphanumeric() || c == b'-') {
+            return Err(Error::invalid(format!("an upload's key is 1 to {KEY_BYTES_MAX} letters, digits and hyphens")));
+        }
+        Ok(self.0.join(key))
+    }
+
+    /// The file gets its key only once all of it has arrived.
+    pub async fn receive(&self, key: &str, body: Body) -> Result<()> {
+        self.remove_older_than(AGE_MAX)?;
+        let path = self.path_of(key)?;
+        let (file, draft) = tempfile::NamedTempFile::new_in(&self.0)?.into_parts();
+        let mut file = tokio::fs::File::from_std(file);
+        let mut pieces = body.into_data_stream();
+        while let Some(piece) = pieces.try_next().await.map_err(Error::invalid)? {
+            file.write_all(&piece).await?;
+        }
+        file.flush().await?;
+        draft.persist(path).map_err(Error::unavailable)
+    }
+
+    fn remove_older_than(&self, age: Duration) -> io::Result<()> {
+        for entry in std::fs::read_dir(&self.0)?.flatten() {
+            if entry.metadata().and_then(|it| it.modified()).is_ok_and(|at| at.elapsed().unwrap_or_default() >= age) {
+                drop(Claimed(entry.path()));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Claimed {
+    fn drop(&mut self) {
+        _ = std::fs::remove_file(&self.0);
+    }
+}

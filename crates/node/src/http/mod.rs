@@ -1,0 +1,211 @@
+//! The HTTP API. Users' text, such as a job's ID, travels in JSON or the query string, never in a path.
+
+mod auth;
+mod inbox;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum::{Extension, Json, Router};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use xorcast_model::engine::OutputFormat;
+
+use self::auth::Caller;
+pub use self::auth::{Role, TokenDigest};
+pub use self::inbox::INBOX_FOLDER;
+use self::inbox::Inbox;
+use crate::{Delivery, Error, ErrorKind, Node, Result, api};
+
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const DEFAULT_PAGE_ITEMS: usize = 50;
+
+#[derive(Clone)]
+struct Api {
+    node: Node,
+    tokens: Arc<[TokenDigest]>,
+    inbox: Inbox,
+}
+
+pub fn router(node: Node, tokens: &[TokenDigest], data_dir: &Path) -> io::Result<Router> {
+    let api = Api { node, tokens: tokens.into(), inbox: Inbox::open(data_dir)? };
+    let open = Router::new().route("/health", get(async || "up\n")).route("/ready", get(ready));
+    let read = Router::new()
+        .route("/v1/status", get(status))
+        .route("/v1/tables", get(tables))
+        .route("/v1/windows", get(windows))
+        .route("/v1/jobs", get(jobs))
+        .route("/v1/job", get(job))
+        .route("/v1/job/output", get(output))
+        .route("/v1/explain", post(explain))
+        .route_layer(from_fn_with_state((api.clone(), Role::Read), auth::require));
+    let admin = Router::new()
+        .route("/v1/tables", post(create_table))
+        .route("/v1/upload", put(upload))
+        .route("/v1/ingest", post(ingest))
+        .route("/v1/jobs", post(submit))
+        .route("/v1/job/cancel", post(cancel))
+        .route_layer(from_fn_with_state((api.clone(), Role::Admin), auth::require));
+    Ok(open.merge(read).merge(admin).with_state(api))
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self.kind {
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorKind::Forbidden => StatusCode::FORBIDDEN,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::IdTaken | ErrorKind::NotNow => StatusCode::CONFLICT,
+            ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(self)).into_response()
+    }
+}
+
+/// A JSON body, refused in the API's own form of error.
+struct Payload<T>(T);
+
+impl<T: DeserializeOwned> FromRequest<Api> for Payload<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, api: &Api) -> Result<Self> {
+        let body = Bytes::from_request(request, api).await.map_err(Error::invalid)?;
+        serde_json::from_slice(&body).map(Self).map_err(Error::invalid)
+    }
+}
+
+/// A query string, likewise.
+struct Params<T>(T);
+
+impl<T: DeserializeOwned> FromRequestParts<Api> for Params<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self> {
+        axum::extract::Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(Error::invalid)
+    }
+}
+
+#[derive(Deserialize)]
+struct JobParams {
+    id: String,
+    #[serde(default)]
+    wait_ms: u64,
+    #[serde(default)]
+    offset: u64,
+}
+
+#[derive(Deserialize)]
+struct JobsParams {
+    before: Option<u64>,
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct WindowsParams {
+    table: String,
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct UploadParams {
+    key: String,
+}
+
+async fn ready(State(api): State<Api>) -> Result<&'static str> {
+    api.node.ready().await.map(|()| "ready\n")
+}
+
+async fn status(State(api): State<Api>) -> Json<api::Status> {
+    Json(api.node.status())
+}
+
+async fn tables(State(api): State<Api>) -> Result<Json<Vec<api::Table>>> {
+    api.node.tables().await.map(Json)
+}
+
+async fn create_table(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::CreateTable>,
+) -> Result<Json<api::Table>> {
+    api.node.create_table(&caller.0, request.statement).await.map(Json)
+}
+
+async fn windows(
+    State(api): State<Api>,
+    Params(params): Params<WindowsParams>,
+) -> Result<Json<Vec<api::WindowTotals>>> {
+    api.node.windows(&params.table, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
+}
+
+async fn upload(State(api): State<Api>, Params(params): Params<UploadParams>, body: Body) -> Result<Json<()>> {
+    api.inbox.receive(&params.key, body).await.map(Json)
+}
+
+async fn ingest(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::Ingest>,
+) -> Result<Json<Vec<api::Acknowledged>>> {
+    let claimed = request.files.iter().map(|file| api.inbox.claim(&file.key)).collect::<Result<Vec<_>>>()?;
+    let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
+    let deliveries = request.files.into_iter().zip(&claimed);
+    let deliveries =
+        deliveries.map(|(file, claimed)| Delivery { name: file.name, path: claimed.0.clone(), content: None });
+    api.node.ingest(&caller.0, &request.table, window, deliveries.collect()).await.map(Json)
+}
+
+async fn submit(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::Submit>,
+) -> Result<Json<api::Job>> {
+    api.node.submit(&caller.0, request).await.map(Json)
+}
+
+async fn explain(State(api): State<Api>, Payload(request): Payload<api::Explain>) -> Result<Json<api::Explanation>> {
+    api.node.explain(request).await.map(Json)
+}
+
+async fn jobs(State(api): State<Api>, Params(params): Params<JobsParams>) -> Result<Json<Vec<api::Job>>> {
+    api.node.jobs(params.before, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
+}
+
+async fn job(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Job>> {
+    api.node.job(&params.id, Duration::from_millis(params.wait_ms).min(WAIT_MAX)).await.map(Json)
+}
+
+async fn cancel(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Params(params): Params<JobParams>,
+) -> Result<Json<api::Job>> {
+    api.node.cancel(&caller.0, &params.id).await.map(Json)
+}
+
+/// A failure after the first piece breaks the connection short of `Content-Length`, so no client takes it for whole.
+async fn output(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Response> {
+    let mut file = api.node.output(&params.id, params.offset).await?;
+    let first = file.pieces.try_next().await?;
+    let content_type = match file.format {
+        OutputFormat::Csv => "text/csv; charset=utf-8",
+        OutputFormat::Parquet => "application/vnd.apache.parquet",
+    };
+    let headers = [
+        (header::CONTENT_TYPE, content_type.to_owned()),
+        (header::CONTENT_LENGTH, file.bytes.to_string()),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff".to_owned()),
+    ];
+    Ok((headers, Body::from_stream(stream::iter(first.map(Ok)).chain(file.pieces))).into_response())
+}

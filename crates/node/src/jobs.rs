@@ -1,0 +1,148 @@
+//! Submitting jobs and asking after them, through any box.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xorcast_catalog::{Applied, Command, Job, JobFilter, JobOptions, JobState, Position, Refusal, Submission};
+use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable};
+use xorcast_model::{JobStats, Window};
+
+use crate::{Error, Node, Result, api, runner};
+
+/// A third of a slot, which leaves time to mend something and submit again.
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(300);
+
+pub(crate) fn parse_windows(windows: &[String]) -> Result<BTreeSet<Window>> {
+    windows.iter().map(|window| window.parse().map_err(Error::invalid)).collect()
+}
+
+impl Node {
+    /// Pins the job's input and returns at once. A refusal leaves the ID unused.
+    pub async fn submit(&self, who: &str, request: api::Submit) -> Result<api::Job> {
+        let api::Submit { job_id: id, sql, format, shuffle, provisional, .. } = request;
+        let windows = parse_windows(&request.windows)?;
+        let deadline = request.deadline_s.map_or(Ok(DEFAULT_DEADLINE), Duration::try_from_secs_f64);
+        let deadline_ms = deadline.map_err(|_| Error::invalid("a deadline cannot be negative"))?.as_millis();
+        let known = self.catalog.job(id.clone(), self.deadline()).await?;
+        if known.as_ref().is_some_and(|job| (&job.sql, &job.windows, job.format) != (&sql, &windows, format)) {
+            return Err(Refusal::JobIdTaken(id).into());
+        }
+        let (s, limit) = (request.s.unwrap_or(self.policy.faults_max.into()), self.policy.faults_max);
+        if s > limit.into() && known.as_ref().is_none_or(|job| job.output().is_none()) {
+            return Err(Error::invalid(format!("s = {s} is more than this cluster's limit of {limit}")));
+        }
+        let tables = match known {
+            Some(job) if job.output().is_some() && (provisional || !job.is_provisional()) => return Ok(self.view(job)),
+            Some(job) => job.pin.tables.into_keys().collect(),
+            None => self.plan(self.query(&sql, format).await?).await?.tables().into_iter().collect(),
+        };
+        let options = JobOptions { s, shuffle, deadline_ms: deadline_ms.min(u32::MAX.into()) as u64 };
+        let by = self.stamp(who);
+        let submission =
+            Submission { id, sql, windows, tables, format, options, provisional, by, ..Default::default() };
+        self.view_applied(self.propose(Command::Submit(submission)).await?)
+    }
+
+    /// The job once it has ended, or as it is after `wait`.
+    pub async fn job(&self, id: &str, wait: Duration) -> Result<api::Job> {
+        if !wait.is_zero()
+            && let Ok(job) = self.catalog.wait_for_job(id.to_owned(), Instant::now() + wait).await
+        {
+            return Ok(self.view(job));
+        }
+        let job = self.find_job(id).await?;
+        let phase = if job.is_running() { runner::phase_of(self, &job).await } else { None };
+        Ok(api::Job { phase, ..self.view(job) })
+    }
+
+    /// Newest first.
+    pub async fn jobs(&self, before: Option<Position>, limit: usize) -> Result<Vec<api::Job>> {
+        let jobs = self.catalog.jobs(JobFilter::default(), before, limit, self.deadline()).await?;
+        Ok(jobs.into_iter().map(|job| self.view(job)).collect())
+    }
+
+    /// A job that has already ended stays as it is.
+    pub async fn cancel(&self, who: &str, id: &str) -> Result<api::Job> {
+        self.view_applied(self.propose(Command::Cancel { job: id.to_owned(), by: self.stamp(who) }).await?)
+    }
+
+    pub(crate) async fn find_job(&self, id: &str) -> Result<Job> {
+        let job = self.catalog.job(id.to_owned(), self.deadline()).await?;
+        job.ok_or_else(|| Refusal::NoJob(id.to_owned()).into())
+    }
+
+    /// A query over all tables, whose sizes are left at zero.
+    pub(crate) async fn query(&self, sql: &str, format: OutputFormat) -> Result<Query> {
+        let tables = self.catalog.tables(self.deadline()).await?.into_iter();
+        let tables = tables.map(|table| QueryTable { name: table.name, definition: table.definition, bytes: 0 });
+        Ok(Query { sql: sql.to_owned(), tables: tables.collect(), now_unix_ms: (self.clock)(), format })
+    }
+
+    pub(crate) async fn plan(&self, query: Query) -> Result<Arc<dyn Plan>> {
+        let engine = self.engine.clone();
+        Ok(self.cpu.brief(move || engine.plan(&query)).await?)
+    }
+
+    fn view_applied(&self, applied: Applied) -> Result<api::Job> {
+        applied.into_job().map(|job| self.view(job)).ok_or_else(|| Error::unavailable("the log did not return the job"))
+    }
+
+    fn view(&self, job: Job) -> api::Job {
+        let parts = job.output().map(|output| &output.parts);
+        let output_bytes = parts.map(|parts| parts.iter().map(|part| part.bytes).sum());
+        let keepers = parts.into_iter().flatten().flat_map(|part| &part.object.placement.keepers);
+        let output_copies = self.names(&keepers.map(|keeper| keeper.node).collect::<BTreeSet<_>>());
+        let provisional = job.is_provisional();
+        let none = JobStats::default();
+        let (state, reason, ended_unix_ms, stats) = match job.state {
+            JobState::Running(_) => (api::JobState::Running, None, None, none),
+            JobState::Committed(it) => (api::JobState::Committed, None, Some(it.unix_ms), it.stats),
+            JobState::Failed(it) => (api::JobState::Failed, Some(self.describe(&it.error)), Some(it.unix_ms), none),
+            JobState::Cancelled(it) => {
+                (api::JobState::Cancelled, Some(format!("cancelled by {}", it.by.who)), Some(it.by.unix_ms), none)
+            }
+        };
+        let timeline = stats.timeline.into_iter().map(|event| api::Event {
+            at_s: event.at_s,
+            boxes: self.names(&event.nodes),
+            kind: event.kind,
+            detail: event.detail,
+        });
+        api::Job {
+            job_id: job.id,
+            state,
+            phase: None,
+            reason,
+            sql: job.sql,
+            windows: job.windows.iter().map(Window::to_string).collect(),
+            format: job.format,
+            s: job.options.s,
+            shuffle: job.options.shuffle,
+            attempt: job.attempt,
+            submitted_by: job.submitted.who,
+            submitted_unix_ms: job.submitted.unix_ms,
+            ended_unix_ms,
+            input: job.pin.tables.into_iter().map(|(table, totals)| (table, totals.into())).collect(),
+            provisional,
+            missing_boxes: self.names(&job.pin.gaps.missing_boxes),
+            output_bytes,
+            output_copies,
+            seconds: stats.seconds,
+            bytes: stats.bytes,
+            counts: stats.counts,
+            timeline: timeline.collect(),
+            position: job.pin.position,
+        }
+    }
+
+    fn describe(&self, error: &xorcast_model::JobError) -> String {
+        match error {
+            xorcast_model::JobError::Unavailable { reason, nodes } if !nodes.is_empty() => {
+                format!("{reason} (boxes: {})", self.names(nodes).join(", "))
+            }
+            error => error.to_string(),
+        }
+    }
+}

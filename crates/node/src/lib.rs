@@ -1,0 +1,20 @@
+//! One box. [`Node`] has the operations and runs under simulation; [`http`] puts them on the network.
+
+pub mod api;
+mod error;
+mod explain;
+pub mod http;
+mod ingest;
+mod jobs;
+mod node;
+mod output;
+mod policy;
+mod runner;
+mod status;
+mod tables;
+
+pub use error::{Error, ErrorKind, Result};
+pub use ingest::Delivery;
+pub use node::{Clock, Node, Parts};
+pub use output::OutputFile;
+pub use policy::{DesignKind, Policy};

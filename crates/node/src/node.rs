@@ -1,0 +1,99 @@
+//! Puts a box together from its parts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use xorcast_catalog::{Applied, Catalog, Command, Stamp};
+use xorcast_job::{Env, Worker};
+use xorcast_model::engine::{Engine, Resources};
+use xorcast_model::{Cpu, NodeId, Scratch};
+use xorcast_net::Link;
+use xorcast_store::Disk;
+use xorcast_vault::{Vault, VaultConfig};
+
+use crate::{Policy, Result, ingest, runner};
+
+/// Long enough for an election or two. After it, a box says that it cannot reach the log.
+const LOG_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Gives Unix milliseconds. They date records and are `now()` in SQL, and no timeout depends on them.
+pub type Clock = Arc<dyn Fn() -> i64 + Send + Sync>;
+
+/// All that a box takes from its surroundings, real or simulated.
+pub struct Parts {
+    pub link: Link,
+    pub disk: Arc<dyn Disk>,
+    pub cpu: Cpu,
+    pub engine: Arc<dyn Engine>,
+    pub resources: Resources,
+    pub policy: Policy,
+    pub clock: Clock,
+    /// Must differ from one start of a box to the next.
+    pub seed: u64,
+}
+
+/// Runs until [`Node::shut_down`].
+#[derive(Clone)]
+pub struct Node {
+    pub link: Link,
+    pub vault: Vault,
+    pub catalog: Catalog,
+    pub worker: Worker,
+    pub(crate) cpu: Cpu,
+    pub(crate) engine: Arc<dyn Engine>,
+    pub(crate) scratch: Scratch,
+    pub(crate) policy: Policy,
+    pub(crate) clock: Clock,
+    pub(crate) ingesting: Arc<Semaphore>,
+    stop: CancellationToken,
+}
+
+impl Node {
+    /// Does not wait for other boxes.
+    pub async fn start(Parts { link, disk, cpu, engine, resources, policy, clock, seed }: Parts) -> Result<Self> {
+        let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed };
+        let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
+        let config = xorcast_catalog::Config::new(policy.faults_max.into(), seed);
+        let catalog = Catalog::start(link.clone(), disk, cpu.clone(), config);
+        let scratch = resources.scratch.clone();
+        let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
+        let (worker, stop) = (Worker::start(env), CancellationToken::new());
+        let ingesting = Arc::new(Semaphore::new(ingest::FILES_AT_ONCE_MAX));
+        let node = Self { link, vault, catalog, worker, cpu, engine, scratch, policy, clock, ingesting, stop };
+        runner::serve_phases(&node);
+        node.spawn(runner::run(node.clone()));
+        Ok(node)
+    }
+
+    /// Stops every task of this box at once, as a crash would.
+    pub fn shut_down(&self) {
+        self.stop.cancel();
+        self.link.shut_down();
+        self.worker.shut_down();
+        self.catalog.shut_down();
+    }
+
+    pub(crate) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    pub(crate) fn deadline(&self) -> Instant {
+        Instant::now() + LOG_WAIT_MAX
+    }
+
+    pub(crate) async fn propose(&self, command: Command) -> Result<Applied> {
+        Ok(self.catalog.propose(command, self.deadline()).await?)
+    }
+
+    pub(crate) fn stamp(&self, who: &str) -> Stamp {
+        Stamp { who: who.to_owned(), unix_ms: (self.clock)() }
+    }
+
+    pub(crate) fn names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> Vec<String> {
+        let grid = self.link.grid();
+        nodes.into_iter().map(|&node| grid.name(node)).collect()
+    }
+}

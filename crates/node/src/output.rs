@@ -1,0 +1,56 @@
+//! Streams a committed job's output from the boxes that hold it.
+
+use bytes::{Buf, Bytes};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use xorcast_model::OutputPart;
+use xorcast_model::engine::OutputFormat;
+use xorcast_net::Class;
+
+use crate::{Error, ErrorKind, Node, Result};
+
+/// A part is a few megabytes compressed.
+const PARTS_AT_ONCE_MAX: usize = 4;
+
+pub struct OutputFile {
+    pub format: OutputFormat,
+    /// What `pieces` add up to.
+    pub bytes: u64,
+    /// Each was checked against the digest in the log.
+    pub pieces: BoxStream<'static, Result<Bytes>>,
+}
+
+impl Node {
+    /// The output from `offset` on.
+    pub async fn output(&self, id: &str, offset: u64) -> Result<OutputFile> {
+        let job = self.find_job(id).await?;
+        let output =
+            job.output().ok_or_else(|| Error::new(ErrorKind::NotNow, format!("job {id:?} has not committed")))?;
+        let length: u64 = output.parts.iter().map(|part| part.bytes).sum();
+        let bytes =
+            length.checked_sub(offset).ok_or_else(|| Error::invalid(format!("the output has {length} bytes")))?;
+        let (mut parts, mut skip) = (output.parts.as_slice(), offset);
+        while let [first, rest @ ..] = parts
+            && first.bytes <= skip
+        {
+            (parts, skip) = (rest, skip - first.bytes);
+        }
+        let (vault, cpu) = (self.vault.clone(), self.cpu.clone());
+        let fetch = move |part: OutputPart| {
+            let vault = vault.clone();
+            async move { Ok::<_, Error>(stream::iter(vault.fetch_all(Class::Output, &part.object).await?).map(Ok)) }
+        };
+        let inflate = move |frame: Bytes| {
+            let cpu = cpu.clone();
+            async move { Ok(Bytes::from(cpu.brief(move || zstd::decode_all(frame.reader())).await?)) }
+        };
+        let frames = stream::iter(parts.to_vec()).map(fetch).buffered(PARTS_AT_ONCE_MAX).try_flatten();
+        let pieces = frames.and_then(inflate).try_filter_map(move |mut piece| {
+            let skipped = skip.min(piece.len() as u64);
+            piece.advance(skipped as usize);
+            skip -= skipped;
+            future::ok((!piece.is_empty()).then_some(piece))
+        });
+        Ok(OutputFile { format: job.format, bytes, pieces: pieces.boxed() })
+    }
+}

@@ -1,0 +1,68 @@
+//! How much redundancy a cluster keeps.
+
+use serde::{Deserialize, Serialize};
+use xorcast_coding::{CELL_MEMBERS_MAX, Layout};
+use xorcast_model::{Design, Grid};
+
+use crate::{Error, Result};
+
+const DEFAULT_FAULTS_MAX: usize = 12;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Policy {
+    /// The most faulty boxes that a job may ask to survive. Every acknowledged file survives this many.
+    pub faults_max: u8,
+    /// The boxes that hold each chunk whole. Without it, each cell takes the design that gains most.
+    pub r: Option<u8>,
+    pub design: Option<DesignKind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DesignKind {
+    Subsets,
+    Resolvable,
+}
+
+impl Policy {
+    pub fn default_faults_max(grid: &Grid) -> u8 {
+        faults_allowed(grid).min(DEFAULT_FAULTS_MAX) as u8
+    }
+
+    pub fn validate(&self, grid: &Grid) -> Result<()> {
+        let (s, boxes, allowed) = (usize::from(self.faults_max), grid.members.len(), faults_allowed(grid));
+        if boxes < 2 {
+            return Err(Error::invalid("a cluster needs at least 2 boxes, because every result is kept on two"));
+        }
+        if s > allowed {
+            let needed = 2 * s + 1;
+            return Err(Error::invalid(format!("s = {s} needs {needed} boxes: with {boxes}, the limit is {allowed}")));
+        }
+        if self.r == Some(0) || (self.design.is_some() && self.r.is_none()) {
+            return Err(Error::invalid("r must be at least 1, and a design needs an r"));
+        }
+        let Some(design) = self.fixed_design() else { return Ok(()) };
+        let cells = grid.segments().into_iter().map(|segment| grid.nodes_on(segment).count().min(CELL_MEMBERS_MAX));
+        match cells.into_iter().find(|&members| Layout::new(design, members).is_none()) {
+            Some(members) => Err(Error::invalid(format!(
+                "this design and r do not fit a cell of {members} boxes: `subsets` needs at least r boxes and at most \
+                 200,000 sets of r, and `resolvable` needs r of at least 2 and 2r boxes"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn fixed_design(&self) -> Option<Design> {
+        let r = self.r?;
+        Some(match self.design? {
+            DesignKind::Subsets => Design::Subsets { r },
+            DesignKind::Resolvable => Design::Resolvable { r },
+        })
+    }
+}
+
+/// The log needs a majority of its voters after `s` faults.
+fn faults_allowed(grid: &Grid) -> usize {
+    grid.members.len().saturating_sub(1) / 2
+}

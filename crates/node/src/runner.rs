@@ -1,0 +1,131 @@
+//! Runs the log's unfinished jobs, for as long as this box leads.
+//!
+//! A commit goes in this order: the output is fsynced on max(2, s + 1) boxes, the log records it, the boxes free the
+//! job's scratch space, and any box may answer. A leader that is lost before the second step leaves a running job, which
+//! the next leader takes up on the same pinned input. A deposed leader's proposal is refused by its term.
+
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::{Command, Job, Leadership};
+use xorcast_job::{JobSpec, Phase};
+use xorcast_model::{Digest, JobError, JobStats, Output, wire};
+use xorcast_net::{Class, Service};
+
+use crate::Node;
+
+/// Jobs share the boxes' memory and the segments' airtime, so more at once would only make each slower. Scheduled jobs
+/// have this many places of their own.
+const JOBS_AT_ONCE_MAX: usize = 2;
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
+const PHASE: Service = Service(64);
+const PHASE_WAIT_MAX: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run(node: Node) {
+    loop {
+        let lead = node.catalog.lead().await;
+        tracing::info!(term = lead.term(), "leading");
+        tokio::select! { biased;
+            () = lead.lost() => tracing::info!("no longer leading"),
+            () = run_jobs(&node, lead.clone()) => {}
+        }
+    }
+}
+
+async fn run_jobs(node: &Node, mut lead: Leadership) {
+    let mut running = BTreeMap::<Digest, (String, AbortOnDropHandle<()>)>::new();
+    loop {
+        let waiting = lead.state(|state| {
+            running.retain(|&key, (id, _)| {
+                let is_wanted = state.job(id).is_some_and(|job| job.is_running() && key_of(&job) == key);
+                if !is_wanted {
+                    node.worker.release(key);
+                }
+                is_wanted
+            });
+            let next = |is_scheduled: bool| {
+                let alike = || state.running_jobs().filter(move |job| job.schedule.is_some() == is_scheduled);
+                let is_started = |job: &&Job| running.values().any(|(id, _)| *id == job.id);
+                let places = JOBS_AT_ONCE_MAX.saturating_sub(alike().filter(is_started).count());
+                alike().filter(|job| !is_started(job)).take(places).cloned().collect::<Vec<_>>()
+            };
+            [next(true), next(false)].concat()
+        });
+        for job in waiting {
+            let (key, id) = (key_of(&job), job.id.clone());
+            running.insert(key, (id, AbortOnDropHandle::new(tokio::spawn(run_job(node.clone(), lead.clone(), job)))));
+        }
+        lead.changed().await;
+    }
+}
+
+/// The same under every leader, so that the boxes' finished work is found again.
+fn key_of(job: &Job) -> Digest {
+    Digest::of(&wire::encode(&(&job.id, job.pin.position, job.submitted.unix_ms, job.attempt)))
+}
+
+/// Dropped once the job has ended, or the lead is lost.
+async fn run_job(node: Node, lead: Leadership, job: Job) {
+    loop {
+        tracing::info!(job = ?job.id, attempt = job.attempt, "running");
+        let outcome = AssertUnwindSafe(compute(&node, &lead, &job)).catch_unwind().await;
+        let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
+        let (attempt, unix_ms) = (job.attempt, (node.clock)());
+        let command = match outcome {
+            Ok((output, stats)) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
+            Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },
+        };
+        let refusal = loop {
+            match lead.propose(command.clone()).await {
+                Ok(_) => return,
+                Err(xorcast_catalog::Error::Unavailable(_)) => sleep(RETRY_DELAY_MIN).await,
+                Err(xorcast_catalog::Error::Refused(refusal)) => break refusal,
+            }
+        };
+        // The sweep took the output while this box was paused. The boxes must forget it, and make it anew.
+        tracing::warn!(job = ?job.id, %refusal, "the commit was refused");
+        node.worker.release(key_of(&job));
+        sleep(RETRY_DELAY_MAX).await;
+    }
+}
+
+/// Tries until the job's deadline. Each try reads the placements anew, because repair may have moved objects.
+async fn compute(node: &Node, lead: &Leadership, job: &Job) -> Result<(Output, JobStats), JobError> {
+    let deadline = Instant::now() + Duration::from_millis(job.options.deadline_ms);
+    let mut delay = RETRY_DELAY_MIN;
+    loop {
+        let input = lead.state(|state| state.pinned_input(&job.id));
+        let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
+        let objects = |(table, files): (String, Vec<xorcast_catalog::File>)| {
+            (table, files.into_iter().flat_map(|file| file.objects).collect())
+        };
+        let tables = input.files.into_iter().map(objects).collect();
+        let spec = JobSpec { key: key_of(job), query: input.query, tables, shuffle: job.options.shuffle };
+        match node.worker.coordinate(spec).await {
+            Err(error @ JobError::Unavailable { .. }) if Instant::now() < deadline => {
+                tracing::warn!(job = ?job.id, %error, "will try again");
+                sleep(delay.min(deadline - Instant::now())).await;
+                delay = (delay * 2).min(RETRY_DELAY_MAX);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+pub(crate) fn serve_phases(node: &Node) {
+    let worker = node.worker.clone();
+    node.link.serve(PHASE, move |_, request| {
+        std::future::ready(wire::encode(&wire::decode(&request).ok().and_then(|key| worker.phase(key))))
+    });
+}
+
+pub(crate) async fn phase_of(node: &Node, job: &Job) -> Option<Phase> {
+    let leader = (*node.catalog.leader().borrow())?;
+    let call = node.link.call(leader, PHASE, Class::Control, wire::encode(&key_of(job)));
+    wire::decode(&timeout(PHASE_WAIT_MAX, call).await.ok()?.ok()?).ok()?
+}

@@ -1,0 +1,26 @@
+//! The grid as this box sees it.
+
+use crate::{Node, Result, api};
+
+impl Node {
+    /// Succeeds if this box can reach a leader that has a majority.
+    pub async fn ready(&self) -> Result<()> {
+        self.tables().await.map(drop)
+    }
+
+    pub fn status(&self) -> api::Status {
+        let (grid, log) = (self.link.grid(), self.catalog.status());
+        let boxes = grid.members.iter().map(|(node, member)| api::BoxStatus {
+            name: member.name.clone(),
+            segment: member.segment.0,
+            is_up: self.link.is_up(*node),
+            is_voter: log.voters.contains(node),
+        });
+        api::Status {
+            name: grid.name(self.link.id()),
+            leader: self.catalog.leader().borrow().map(|leader| grid.name(leader)),
+            faults_max: self.policy.faults_max,
+            boxes: boxes.collect(),
+        }
+    }
+}
