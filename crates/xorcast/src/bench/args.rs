@@ -1,0 +1,170 @@
+//! The options of `xorcast bench`, and the presets that stand for some of them.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use clap::{Parser, ValueEnum};
+use serde::Serialize;
+use xorcast_workload::Shape;
+
+use crate::cluster::{Fault, GridArgs};
+use crate::commands::ShuffleArg;
+use crate::generate::{Workload, count};
+
+const FULL_GRID: &str = "--segments 16 --nodes-per-segment 25";
+const TWELVE_FAULTS: &str = "--faults 12 --repeats 10";
+
+#[derive(Clone, Debug, Parser)]
+#[command(name = "xorcast bench", args_override_self = true)]
+pub struct Args {
+    /// Stands for other options, which those on the command line override
+    #[arg(long)]
+    pub preset: Option<Preset>,
+    /// A folder with input/, schema.sql, job.sql and, if it is known, expected.csv [default: make the input]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Another query than the workload's own
+    #[arg(long, value_name = "FILE")]
+    pub sql: Option<PathBuf>,
+    /// The right answer's digest [default: that of expected.csv, or else of a reference run]
+    #[arg(long, value_name = "HEX")]
+    pub expect_sha256: Option<String>,
+    #[arg(long, value_enum, default_value_t)]
+    pub workload: Workload,
+    /// Rows to make [default: 5.05e6 for each box]
+    #[arg(long, value_parser = count)]
+    pub rows: Option<u64>,
+    /// metro, local or scattered
+    #[arg(long, default_value_t)]
+    pub shape: Shape,
+    /// For the input and the faults
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, value_enum, default_value_t)]
+    pub clock: Clock,
+    /// Timed runs of each shuffle
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    pub repeats: u16,
+    /// One or both
+    #[arg(long, value_delimiter = ',', default_value = "coded", action = clap::ArgAction::Set)]
+    pub shuffle: Vec<ShuffleArg>,
+    /// Boxes to strike in each run, after the last acknowledgement. They stay faulty until the commit
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub faults: usize,
+    /// Dealt in turn
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', default_value = "kill,pause,slow,cut", value_parser = harm)]
+    pub fault_kinds: Vec<Fault>,
+    /// Faults fall within this time [default: that of an extra run without faults]
+    #[arg(long, value_name = "SECONDS")]
+    pub fault_span: Option<f64>,
+    /// Strike only boxes of the segment with the most input
+    #[arg(long)]
+    pub busiest: bool,
+    /// Where to write every figure
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Where to keep the boxes' logs
+    #[arg(long, value_name = "DIR")]
+    pub logs: Option<PathBuf>,
+    /// A folder from `cluster init --hosts`, whose configuration to use. The boxes' data goes under TMPDIR all the same
+    #[arg(long, value_name = "D", requires = "only_segment")]
+    pub cluster: Option<PathBuf>,
+    /// This machine's segments. The same command must run on the other machines, with theirs
+    #[arg(long, value_name = "I", value_delimiter = ',', requires = "cluster")]
+    pub only_segment: Vec<u16>,
+    #[command(flatten)]
+    pub grid: GridArgs,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Clock {
+    /// From when each box is handed its last file, the others being acknowledged
+    #[default]
+    Warm,
+    /// From when all files are handed over, on a new cluster each time
+    Cold,
+    /// From the submission, all files being acknowledged
+    Placed,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum Preset {
+    /// The main job on 16 x 25 boxes, 12 of them faulty. Add --segments 4 for a quarter of the grid
+    Main,
+    /// As main, with the cold clock
+    Cold,
+    /// As main, with no locality
+    Scattered,
+    /// As main, with -r 1
+    Uncoded,
+    /// One segment at r=3, coded and plain
+    CodingGain,
+    /// As main, without faults
+    NoFaults,
+    /// As main, without faults, with 1% frame loss
+    Lossy,
+    /// 4 x 4 boxes of one core, 8e7 rows, s=2, cold
+    SmallCold,
+    /// 1.2 GB on one 100 Mbit/s segment of 16 boxes. Add -r
+    Terasort,
+    /// One segment with ten times its data
+    Tenfold,
+    /// 1,000 boxes and an almost empty job
+    Thousand,
+    /// As main, with every fault on the busiest segment
+    Busiest,
+}
+
+impl Preset {
+    fn options(self) -> &'static [&'static str] {
+        match self {
+            Self::Main => &[FULL_GRID, TWELVE_FAULTS],
+            Self::Cold => &[FULL_GRID, TWELVE_FAULTS, "--clock cold"],
+            Self::Scattered => &[FULL_GRID, TWELVE_FAULTS, "--shape scattered"],
+            Self::Uncoded => &[FULL_GRID, TWELVE_FAULTS, "-r 1"],
+            Self::CodingGain => &["--segments 1 --nodes-per-segment 25 -r 3 --clock placed --shuffle coded,plain"],
+            Self::NoFaults => &[FULL_GRID, "--repeats 10"],
+            Self::Lossy => &[FULL_GRID, "--repeats 10 --loss 0.01"],
+            Self::SmallCold => &["--segments 4 --nodes-per-segment 4 --rows 8e7 -s 2 --threads 1 --clock cold"],
+            Self::Terasort => {
+                &["--workload terasort --rows 12e6 --segments 1 --nodes-per-segment 16 --mbps 100 -s 0 --clock placed"]
+            }
+            Self::Tenfold => &["--segments 1 --nodes-per-segment 25 --rows 1.2625e9"],
+            Self::Thousand => &["--segments 40 --nodes-per-segment 25 --rows 1e6 --clock placed"],
+            Self::Busiest => &[FULL_GRID, TWELVE_FAULTS, "--busiest"],
+        }
+    }
+}
+
+impl Args {
+    /// Reads the command line again, after the preset's options.
+    pub fn with_preset(self) -> Self {
+        let Some(preset) = self.preset else { return self };
+        let preset = preset.options().iter().flat_map(|options| options.split(' '));
+        let before = ["xorcast bench"].into_iter().chain(preset).map(OsString::from);
+        Self::parse_from(before.chain(std::env::args_os().skip(2)))
+    }
+}
+
+fn harm(text: &str) -> Result<Fault, &'static str> {
+    match Fault::from_str(text, false) {
+        Ok(fault @ (Fault::Kill | Fault::Pause | Fault::Slow | Fault::Cut | Fault::Wipe)) => Ok(fault),
+        _ => Err("choose from kill, pause, slow, cut and wipe"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_preset_parses_and_yields_to_the_command_line() {
+        for preset in Preset::value_variants() {
+            let options = preset.options().iter().flat_map(|options| options.split(' '));
+            let args =
+                Args::parse_from(["bench"].into_iter().chain(options).chain(["--segments", "3", "--shuffle", "plain"]));
+            assert_eq!((args.grid.segments, args.shuffle.len()), (Some(3), 1));
+        }
+    }
+}

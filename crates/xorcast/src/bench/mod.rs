@@ -1,0 +1,121 @@
+//! `xorcast bench`: times jobs on a cluster of its own, and checks every answer.
+
+mod args;
+mod faults;
+mod figures;
+mod meeting;
+mod session;
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use xorcast_model::Shuffle;
+use xorcast_model::engine::OutputFormat;
+
+pub use self::args::Args;
+use self::args::Clock;
+use self::figures::{Run, Summary, airtime_table};
+use self::session::Session;
+use crate::config::{CONFIG_FILE, Config};
+use crate::exit::{bad_input, print};
+use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
+use crate::generate::Recipe;
+use crate::input::boxes_needed;
+use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
+
+/// 120 GB of CSV over 400 boxes.
+const ROWS_PER_BOX: u64 = 5_050_000;
+
+pub async fn bench(args: Args) -> Result<()> {
+    let mut args = args.with_preset();
+    args.json.iter().try_for_each(|path| WholeFile::check(path))?;
+    if args.fault_span.is_some_and(|span| !(0.0..=1e6).contains(&span)) {
+        return Err(bad_input("--fault-span must be from 0 to 1,000,000 seconds"));
+    }
+    let folder = temporary_folder()?;
+    let output = folder.path().join("output.csv");
+    let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;
+
+    let shuffles: Vec<Shuffle> = args.shuffle.iter().map(|&shuffle| shuffle.into()).collect();
+    let mut session = Session::start(&args, &task).await?;
+    let (mut fault_span_s, mut without_faults, mut runs) = (args.fault_span, None, Vec::<Run>::new());
+    while runs.len() < shuffles.len() * usize::from(args.repeats) {
+        if args.clock == Clock::Cold && (without_faults.is_some() || !runs.is_empty()) {
+            session.stop().await;
+            session = Session::start(&args, &task).await?;
+        }
+        let (repeat, shuffle) = (runs.len() / shuffles.len(), shuffles[runs.len() % shuffles.len()]);
+        let seed = args.seed.wrapping_mul(1 << 16).wrapping_add(repeat as u64);
+        let strikes = fault_span_s.map(|span_s| session.draw_faults(span_s, seed)).unwrap_or_default();
+        let run = session.run(shuffle, strikes, &output).await?;
+        let sha256 = run.output_sha256.as_deref().unwrap_or_default();
+        ensure!(sha256.eq_ignore_ascii_case(&expected_sha256), "WRONG ANSWER: SHA-256 {sha256}, not {expected_sha256}");
+        let (seconds, job_s, faults) = (run.seconds, run.job_s(), run.faults());
+        print(format_args!("{shuffle:?}, {faults} faults: {seconds:.2} s, of which {job_s:.2} s from the submission"))?;
+        if args.faults > 0 && fault_span_s.is_none() {
+            (fault_span_s, without_faults) = (Some(job_s), Some(run));
+        } else {
+            runs.push(run);
+        }
+    }
+
+    let config = &session.cluster().config;
+    let bits_per_second = config.network.segments[0].share_bits_per_second;
+    let summaries: Vec<_> = shuffles.iter().map(|&shuffle| Summary::of(&runs, shuffle, bits_per_second)).collect();
+    summaries.iter().try_for_each(|summary| print(summary.table()))?;
+    runs.iter()
+        .max_by(|a, b| a.seconds.total_cmp(&b.seconds))
+        .into_iter()
+        .try_for_each(|run| print(airtime_table(run)))?;
+    let figures = json!({
+        "version": 1,
+        "command": std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect::<Vec<_>>(),
+        "cores": std::thread::available_parallelism()?.get(),
+        "boxes": config.network.boxes.len(),
+        "bits_per_second": bits_per_second,
+        "policy": config.policy,
+        "clock": args.clock,
+        "output_sha256": expected_sha256,
+        "input": session.inputs(),
+        "summary": summaries,
+        "without_faults": without_faults,
+        "runs": runs,
+    });
+    args.json.iter().try_for_each(|path| write_json(path, &figures))?;
+    session.stop().await;
+    Ok(())
+}
+
+/// Settles the grid's size, makes the input if there is none, and finds the right answer's digest.
+async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task, String)> {
+    let expected =
+        args.data.as_ref().map(|dir| dir.join("expected.csv")).filter(|it| args.sql.is_none() && it.exists());
+    let known_sha256 = args.expect_sha256.clone().map(Ok).or(expected.map(|path| sha256_of(&path))).transpose()?;
+    if let Some(dir) = &args.cluster {
+        let network = Config::load(&dir.join(CONFIG_FILE))?.network;
+        args.grid.segments.get_or_insert(network.segments.len() as u16);
+        args.grid.nodes_per_segment.get_or_insert((network.boxes.len() / network.segments.len()) as u16);
+        if known_sha256.is_none() {
+            return Err(bad_input("no machine has all the input, so give expected.csv in --data, or --expect-sha256"));
+        }
+    }
+    if args.data.is_none() {
+        let (size, boxes) = (args.grid.size(), args.grid.grid()?.members.len());
+        let first_box = |segment: &u16| usize::from(*segment) * usize::from(size.1);
+        let (first, last) =
+            (args.only_segment.iter().map(first_box).min(), args.only_segment.iter().map(first_box).max());
+        let rows = args.rows.unwrap_or(ROWS_PER_BOX * boxes as u64);
+        let boxes = first.zip(last).map(|(first, last)| first..last + usize::from(size.1));
+        Recipe { workload: args.workload, size, rows, shape: args.shape, seed: args.seed, boxes }.write(folder).await?;
+    }
+    let mut files = TaskArgs::of_folder(args.data.as_deref().unwrap_or(folder));
+    files.sql = args.sql.clone().unwrap_or(files.sql);
+    let task = Task::read(&files, OutputFormat::Csv)?;
+    args.grid = args.grid.fit(boxes_needed(task.files()));
+    let sha256 = match known_sha256 {
+        Some(sha256) => sha256,
+        None => task.reference(output, REFERENCE_MEMORY_MIB).await.and_then(|()| sha256_of(output))?,
+    };
+    Ok((task, sha256))
+}

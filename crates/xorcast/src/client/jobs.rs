@@ -1,0 +1,82 @@
+//! Follows a job to its end and fetches its output, whatever happens to the boxes that are asked.
+
+use std::io::Write;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use reqwest::Method;
+use serde::Serialize;
+use tokio::time::timeout;
+use xorcast_node::api::{Job, JobState, Submit};
+use xorcast_node::{Error, ErrorKind};
+
+use super::{Client, PATIENCE, json, send};
+use crate::files::WholeFile;
+
+/// Several hedges fall inside one wait, so several boxes are always watching the job.
+const WAIT_MS: &str = "1000";
+/// Long enough to sit out a restart of the whole cluster.
+const WAITING_PATIENCE: Duration = Duration::from_secs(120);
+/// A download that stalls for this long goes on through another box.
+const STALL_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub output_sha256: String,
+    #[serde(flatten)]
+    pub job: Job,
+}
+
+impl Client {
+    /// Returns the job once it has committed.
+    pub async fn run_job(&self, request: &Submit) -> Result<Job> {
+        self.wait(self.post("/v1/jobs", request).await?).await
+    }
+
+    pub async fn wait(&self, mut job: Job) -> Result<Job> {
+        while job.state == JobState::Running {
+            let query = [("id", job.job_id.as_str()), ("wait_ms", WAIT_MS)];
+            let ask = async |node: &_| json(self.request(node, Method::GET, "/v1/job").query(&query)).await;
+            let answer = self.any_box(WAITING_PATIENCE, ask).await;
+            job = answer.context("lost sight of the job, which may still commit")?;
+        }
+        match &job.reason {
+            Some(reason) => Err(Error::new(ErrorKind::NotNow, format!("job {:?} failed: {reason}", job.job_id)).into()),
+            None => Ok(job),
+        }
+    }
+
+    pub async fn cancel(&self, id: &str) -> Result<Job, Error> {
+        let ask = async |node: &_| json(self.request(node, Method::POST, "/v1/job/cancel").query(&[("id", id)])).await;
+        self.any_box(PATIENCE, ask).await
+    }
+
+    /// Writes a committed job's output to `path`, whole or not at all.
+    pub async fn fetch(&self, job: Job, path: &Path) -> Result<Report> {
+        let length = job.output_bytes.context("the job has not committed")?;
+        let mut file = WholeFile::create(path)?;
+        let mut sha256 = ring::digest::Context::new(&ring::digest::SHA256);
+        let mut offset = 0;
+        while offset < length {
+            let query = [("id", job.job_id.clone()), ("offset", offset.to_string())];
+            let ask = async |node: &_| {
+                let mut response = send(self.request(node, Method::GET, "/v1/job/output").query(&query)).await?;
+                Ok((response.chunk().await?, response))
+            };
+            let (Some(mut piece), mut response) = self.any_box(PATIENCE, ask).await? else { break };
+            loop {
+                file.draft.write_all(&piece).with_context(|| format!("cannot write {}", path.display()))?;
+                sha256.update(&piece);
+                offset += piece.len() as u64;
+                let Ok(Ok(Some(next))) = timeout(STALL_MAX, response.chunk()).await else { break };
+                piece = next;
+            }
+        }
+        if offset != length {
+            bail!("the output of job {:?} has {length} bytes, but {offset} arrived", job.job_id);
+        }
+        file.finish()?;
+        Ok(Report { output_sha256: hex::encode(sha256.finish()), job })
+    }
+}

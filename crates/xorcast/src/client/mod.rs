@@ -1,0 +1,170 @@
+//! Talks to a cluster through whichever of its boxes answers first.
+
+mod ingest;
+mod jobs;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep_until, timeout};
+use xorcast_node::http::Role;
+use xorcast_node::{Error, ErrorKind};
+
+pub use self::jobs::Report;
+use crate::cluster::{NodeState, State};
+use crate::config::token_path;
+use crate::exit::bad_file;
+
+/// Names a token file to use in place of those in the cluster's folder.
+const TOKEN_FILE_VARIABLE: &str = "XORCAST_TOKEN_FILE";
+/// After this much silence a second box is asked too, then a third. Every request is safe to repeat.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+const ASKED_AT_ONCE_MAX: usize = 16;
+/// Longer than a box takes to find that it cannot reach the log.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
+/// How long to go on when no box can answer.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Client {
+    http: reqwest::Client,
+    token: String,
+    /// The last to answer comes first.
+    nodes: Mutex<Vec<NodeState>>,
+}
+
+/// Why one box gave no useful answer.
+enum Miss {
+    /// Nothing listens there, so the request had no effect.
+    Refused,
+    Silent(String),
+    Said(Error),
+}
+
+impl Client {
+    pub fn open(dir: &Path) -> Result<Self> {
+        let mut nodes = State::load(dir)?.nodes;
+        nodes.shuffle(&mut rand::rng());
+        let admin = Some(token_path(dir, Role::Admin)).filter(|path| path.exists());
+        let path = std::env::var_os(TOKEN_FILE_VARIABLE).map(Into::into).or(admin);
+        let path = path.unwrap_or_else(|| token_path(dir, Role::Read));
+        let token = fs::read_to_string(&path).map_err(bad_file(&path))?.trim().to_owned();
+        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build()?;
+        Ok(Self { http, token, nodes: Mutex::new(nodes) })
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
+        self.any_box(PATIENCE, async |node| json(self.request(node, Method::GET, path).query(query)).await).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        self.any_box(PATIENCE, async |node| json(self.request(node, Method::POST, path).json(body)).await).await
+    }
+
+    /// Asks one box, without a token.
+    pub async fn probe(&self, node: &NodeState, path: &str) -> Result<(), Error> {
+        let request = self.http.get(format!("{}{path}", node.api)).timeout(ANSWER_WAIT_MAX);
+        send(request).await.map(drop).map_err(|miss| miss.into_error(node))
+    }
+
+    fn request(&self, node: &NodeState, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", node.api)).bearer_auth(&self.token)
+    }
+
+    /// The first answer that any box would have given, or why there was none within `patience`.
+    async fn any_box<T>(
+        &self,
+        patience: Duration,
+        ask: impl AsyncFn(&NodeState) -> Result<T, Miss>,
+    ) -> Result<T, Error> {
+        let nodes = self.nodes.lock().clone();
+        let give_up = Instant::now() + patience;
+        let (mut asked, mut is_asked) = (FuturesUnordered::new(), vec![false; nodes.len()]);
+        let (mut turns, mut next_turn) = ((0..nodes.len()).cycle(), Instant::now());
+        let (mut refusals_in_a_row, mut reason) = (0, None);
+        loop {
+            tokio::select! {
+                () = sleep_until(give_up) => break,
+                () = sleep_until(next_turn), if asked.len() < ASKED_AT_ONCE_MAX.min(nodes.len()) => {
+                    let turn = turns.find(|&turn| !is_asked[turn]).expect("fewer are being asked than there are");
+                    let answer = timeout(ANSWER_WAIT_MAX, ask(&nodes[turn]));
+                    asked.push(async move { (turn, answer.await.unwrap_or_else(|_| Err(Miss::Silent("timed out".into())))) });
+                    is_asked[turn] = true;
+                    next_turn = Instant::now() + HEDGE_DELAY;
+                }
+                Some((turn, answer)) = asked.next() => {
+                    is_asked[turn] = false;
+                    match answer {
+                        Ok(answer) => {
+                            self.prefer(&nodes[turn].name);
+                            return Ok(answer);
+                        }
+                        Err(Miss::Said(error)) if error.kind != ErrorKind::Unavailable => return Err(error),
+                        Err(Miss::Refused) => {
+                            refusals_in_a_row += 1;
+                            if refusals_in_a_row < nodes.len() {
+                                next_turn = Instant::now();
+                            } else if asked.is_empty() && reason.is_none() && patience <= PATIENCE {
+                                return Err(Error::unavailable("no box is running: is the cluster up?"));
+                            }
+                        }
+                        Err(miss) => {
+                            refusals_in_a_row = 0;
+                            if matches!(miss, Miss::Said(_)) || reason.is_none() {
+                                reason = Some(miss.into_error(&nodes[turn]));
+                            }
+                        }
+                    }
+                }
+            }
+        }
+        let reason = reason.map_or(String::new(), |reason| format!(": {reason}"));
+        Err(Error::unavailable(format!("no box could answer within {} s{reason}", patience.as_secs())))
+    }
+
+    fn prefer(&self, name: &str) {
+        let mut nodes = self.nodes.lock();
+        let position = nodes.iter().position(|node| node.name == name).unwrap_or(0);
+        nodes.rotate_left(position);
+    }
+}
+
+async fn send(request: RequestBuilder) -> Result<Response, Miss> {
+    let response = request.send().await?;
+    if response.status().is_success() { Ok(response) } else { Err(Miss::Said(response.json().await?)) }
+}
+
+async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Miss> {
+    Ok(send(request).await?.json().await?)
+}
+
+impl From<reqwest::Error> for Miss {
+    fn from(error: reqwest::Error) -> Self {
+        let error = anyhow::Error::from(error);
+        match error.root_cause().downcast_ref::<std::io::Error>().map(std::io::Error::kind) {
+            Some(std::io::ErrorKind::ConnectionRefused) => Self::Refused,
+            _ => Self::Silent(error.root_cause().to_string()),
+        }
+    }
+}
+
+impl Miss {
+    fn into_error(self, node: &NodeState) -> Error {
+        match self {
+            Self::Refused => Error::unavailable(format!("{} is not running", node.name)),
+            Self::Silent(cause) => Error::unavailable(format!("{} did not answer: {cause}", node.name)),
+            Self::Said(error) if error.kind == ErrorKind::Unavailable => {
+                Error::unavailable(format!("{}: {error}", node.name))
+            }
+            Self::Said(error) => error,
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! A cluster of processes on this machine: one for each box, and an emulator for each segment.
+//!
+//! No daemon watches over them. All that a later command needs is in the cluster's folder.
+
+mod fault;
+pub mod inventory;
+pub mod process;
+mod shape;
+mod state;
+mod temporary;
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use xorcast_model::SegmentId;
+use xorcast_net::{Airtime, EmulatorControl, SegmentTraffic};
+
+pub use self::fault::Fault;
+use self::process::{Lifetime, Process};
+pub use self::shape::GridArgs;
+use self::state::EmulatorState;
+pub use self::state::{NodeState, State};
+pub use self::temporary::TemporaryCluster;
+use crate::client::Client;
+use crate::config::{CONFIG_FILE, Config};
+use crate::exit::{bad_file, bad_input};
+
+const LOGS_FOLDER: &str = "logs";
+const START_WAIT_MAX: Duration = Duration::from_secs(120);
+const START_POLL: Duration = Duration::from_millis(20);
+const PROBES_AT_ONCE: usize = 32;
+
+/// While one exists, other commands that would change the cluster's processes wait.
+pub struct Cluster {
+    dir: PathBuf,
+    pub config: Config,
+    pub state: State,
+    lifetime: Lifetime,
+    _lock: File,
+}
+
+/// Makes the folder if need be, and takes its lock.
+pub fn lock(dir: &Path) -> Result<(PathBuf, File)> {
+    let dir = fs::create_dir_all(dir).and_then(|()| fs::canonicalize(dir)).map_err(bad_file(dir))?;
+    let lock = File::open(&dir).map_err(bad_file(&dir))?;
+    lock.lock().map_err(bad_file(&dir))?;
+    Ok((dir, lock))
+}
+
+impl Cluster {
+    pub fn open(dir: &Path) -> Result<Self> {
+        State::load(dir)?;
+        let (dir, _lock) = lock(dir)?;
+        let (config, state) = (Config::load(&dir.join(CONFIG_FILE))?, State::load(&dir)?);
+        Ok(Self { dir, config, state, lifetime: Lifetime::Detached, _lock })
+    }
+
+    /// Starts or restarts the cluster in `dir`, and returns once it can take jobs. With `only_segments`, other
+    /// machines run the rest.
+    pub async fn up(dir: &Path, grid: &GridArgs, only_segments: &[u16], lifetime: Lifetime) -> Result<Self> {
+        let (dir, _lock) = lock(dir)?;
+        let mut config = match dir.join(CONFIG_FILE) {
+            path if path.exists() => Config::load(&path)?,
+            _ if only_segments.is_empty() => grid.create_emulated(&dir, &[])?,
+            _ => return Err(bad_input("--only-segment needs a folder made by `xorcast cluster init --hosts`")),
+        };
+        if !config.is_emulated() {
+            return Err(bad_input("this is a grid of real boxes: run `xorcast node` on each of them"));
+        }
+        for &segment in only_segments {
+            config.network.segment(SegmentId(segment)).map_err(bad_input)?;
+        }
+        grid.amend(&mut config)?;
+        let state = if State::exists(&dir) { State::load(&dir)? } else { State::new(Vec::new()) };
+        let mut cluster = Self { dir, config, state, lifetime, _lock };
+        cluster.down()?;
+        match cluster.start(only_segments).await {
+            Ok(()) => Ok(cluster),
+            Err(error) => cluster.down().and(Err(error)),
+        }
+    }
+
+    /// Boxes have no clean way to stop: all that they acknowledged is on disk, so a kill is the tested path.
+    pub fn down(&mut self) -> Result<()> {
+        process::kill_all(self.state.processes())?;
+        self.state.emulators.clear();
+        for node in &mut self.state.nodes {
+            node.set_process(None);
+            node.throttle = None;
+        }
+        self.state.save(&self.dir)
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        Client::open(&self.dir)
+    }
+
+    /// The counters of the emulators that run on this machine.
+    pub async fn traffic(&self) -> Result<Vec<(SegmentId, SegmentTraffic)>> {
+        if self.state.emulators.is_empty() {
+            bail!("no emulator of this cluster runs on this machine");
+        }
+        let control = &EmulatorControl::new(&self.config.network);
+        let read = async |&EmulatorState { segment, .. }| {
+            let traffic = control.traffic(segment).await;
+            Ok((segment, traffic.with_context(|| format!("the emulator of segment {} is silent", segment.0))?))
+        };
+        futures::future::try_join_all(self.state.emulators.iter().map(read)).await
+    }
+
+    /// What each of those emulators has carried, by class.
+    pub async fn airtime(&self) -> Result<Vec<Airtime>> {
+        Ok(self.traffic().await?.into_iter().map(|(_, traffic)| traffic.by_class).collect())
+    }
+
+    async fn start(&mut self, only_segments: &[u16]) -> Result<()> {
+        let is_here = |segment: SegmentId| only_segments.is_empty() || only_segments.contains(&segment.0);
+        let earlier = std::mem::take(&mut self.state.nodes);
+        for config in self.config.network.boxes.iter().filter(|config| is_here(config.segment)) {
+            let api = earlier.iter().find(|node| node.name == config.name).map(|node| node.api.clone());
+            let data_dir = self.config.data_dir(&config.name);
+            self.state.nodes.push(NodeState::new(
+                config.name.clone(),
+                config.segment,
+                api.unwrap_or_default(),
+                data_dir,
+            ));
+        }
+        fs::create_dir_all(self.dir.join(LOGS_FOLDER))?;
+        for segment in self.config.network.segments.iter().map(|segment| segment.id).filter(|&id| is_here(id)) {
+            let configure = |command: &mut std::process::Command| {
+                command.args(["emulator", "--segment", &segment.0.to_string(), "--config"]).arg(self.config.path());
+            };
+            let process = Process::spawn(configure, &self.log_path(&emulator_name(segment)), self.lifetime)?;
+            self.state.emulators.push(EmulatorState { segment, process });
+        }
+        self.start_nodes(&(0..self.state.nodes.len()).collect::<Vec<_>>())?;
+        self.wait_until_ready().await
+    }
+
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        self.wait_for(&(0..self.state.nodes.len()).collect::<Vec<_>>(), "/ready").await
+    }
+
+    fn start_nodes(&mut self, positions: &[usize]) -> Result<()> {
+        let started = positions.iter().try_for_each(|&position| self.start_node(position));
+        self.state.save(&self.dir).and(started)
+    }
+
+    /// The box gets its API's socket already bound, so that its address is known and no one else can take it.
+    fn start_node(&mut self, position: usize) -> Result<()> {
+        let node = &self.state.nodes[position];
+        let earlier = node.api.trim_start_matches("http://").parse::<SocketAddr>();
+        let addresses: Vec<_> = earlier.into_iter().chain([self.config.api_address(&node.name)]).collect();
+        let listener = TcpListener::bind(&addresses[..]).context("cannot listen on loopback")?;
+        let api = format!("http://{}", listener.local_addr()?);
+        let threads = self.config.node.threads.unwrap_or_else(|| threads_for_each_of(self.state.nodes.len()));
+        let configure = |command: &mut std::process::Command| {
+            command.args(["node", "--name", &node.name, "--config"]).arg(self.config.path());
+            command.args(["--threads", &threads.to_string(), "--api-on-stdin"]).stdin(OwnedFd::from(listener));
+        };
+        let process = Process::spawn(configure, &self.log_path(&node.name), self.lifetime)?;
+        let node = &mut self.state.nodes[position];
+        node.api = api;
+        node.set_process(Some(process));
+        Ok(())
+    }
+
+    /// Waits until each of these boxes answers `probe` with success.
+    async fn wait_for(&self, positions: &[usize], probe: &str) -> Result<()> {
+        let (client, deadline) = (&self.client()?, Instant::now() + START_WAIT_MAX);
+        let wait = async |node: &NodeState| loop {
+            let Err(error) = client.probe(node, probe).await else { return Ok(()) };
+            let emulators = self.state.emulators.iter().map(|it| (emulator_name(it.segment), Some(&it.process)));
+            for (name, process) in emulators.chain([(node.name.clone(), node.process())]) {
+                if !process.is_some_and(Process::is_alive) {
+                    let log = fs::read_to_string(self.log_path(&name)).unwrap_or_default();
+                    bail!("{name} stopped while starting: {}", log.lines().last().unwrap_or("its log is empty"));
+                }
+            }
+            if Instant::now() > deadline {
+                bail!("the cluster is not ready after {START_WAIT_MAX:?}: {error}");
+            }
+            sleep(START_POLL).await;
+        };
+        let waits = stream::iter(positions).map(|&position| wait(&self.state.nodes[position]));
+        waits.buffer_unordered(PROBES_AT_ONCE).try_collect().await
+    }
+
+    fn log_path(&self, name: &str) -> PathBuf {
+        self.dir.join(LOGS_FOLDER).join(format!("{name}.log"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if self.lifetime == Lifetime::WithParent {
+            // What is left, the kernel kills when this process ends.
+            _ = self.down();
+        }
+    }
+}
+
+fn emulator_name(segment: SegmentId) -> String {
+    format!("emulator-{}", segment.0)
+}
+
+/// Boxes are uneven, so each may use more than its share of the machine.
+fn threads_for_each_of(boxes: usize) -> usize {
+    (4 * std::thread::available_parallelism().map_or(1, usize::from)).div_ceil(boxes).clamp(1, 4)
+}

@@ -1,0 +1,135 @@
+//! `xorcast cluster` and `xorcast status`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use serde_json::json;
+use xorcast_node::api::{BoxStatus, Status};
+
+use super::ClusterArg;
+use crate::cluster::process::Lifetime;
+use crate::cluster::{self, Cluster, Fault, GridArgs, NodeState, State, inventory};
+use crate::config::CONFIG_FILE;
+use crate::exit::{bad_input, print};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster on this machine, or restart the one in D. Returns once it can take jobs
+    Up {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// Start only these segments, because other machines run the rest
+        #[arg(long, value_name = "I", value_delimiter = ',')]
+        only_segment: Vec<u16>,
+        #[command(flatten)]
+        grid: GridArgs,
+    },
+    /// Stop all of the cluster's processes on this machine, and keep its data
+    Down(ClusterArg),
+    /// Print the emulators' own counters, as JSON
+    Traffic(ClusterArg),
+    /// Break or mend boxes
+    Fault {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        action: Fault,
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
+    },
+    /// Write the configuration and credentials of a grid that spans machines, and start nothing
+    Init(InitArgs),
+}
+
+#[derive(Args)]
+pub struct InitArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The machines that run the emulated segments, in turn: HOST or HOST:FIRST_PORT
+    #[arg(long, value_name = "HOST", value_delimiter = ',', required_unless_present = "inventory")]
+    hosts: Vec<String>,
+    /// Real boxes, as CSV with the columns name, address, segment and mbps
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hosts", "segments", "nodes_per_segment", "loss"])]
+    inventory: Option<PathBuf>,
+    #[command(flatten)]
+    grid: GridArgs,
+}
+
+#[derive(Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn execute(command: Command) -> Result<()> {
+    match command {
+        Command::Up { cluster, only_segment, grid } => {
+            let up = Cluster::up(&cluster.dir, &grid, &only_segment, Lifetime::Detached).await?;
+            let (boxes, s) = (up.state.nodes.len(), up.config.policy.faults_max);
+            print(format_args!("{boxes} boxes are up, with s = {s}. The first answers at {}", up.state.nodes[0].api))
+        }
+        Command::Down(cluster) => Cluster::open(&cluster.dir)?.down(),
+        Command::Traffic(cluster) => {
+            let mut segments = Vec::new();
+            for (segment, traffic) in Cluster::open(&cluster.dir)?.traffic().await? {
+                let mut counters = serde_json::to_value(traffic)?;
+                counters["segment"] = segment.0.into();
+                segments.push(counters);
+            }
+            print(format_args!("{:#}", json!({ "segments": segments })))
+        }
+        Command::Fault { cluster, action, nodes } => Cluster::open(&cluster.dir)?.fault(action, &nodes).await,
+        Command::Init(args) => init(args),
+    }
+}
+
+fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
+    let (dir, _lock) = cluster::lock(&cluster.dir)?;
+    if dir.join(CONFIG_FILE).exists() {
+        return Err(bad_input(format!("{} already holds a cluster", dir.display())));
+    }
+    let Some(inventory) = inventory else {
+        let segments = grid.segments.or(u16::try_from(hosts.len()).ok());
+        let config = GridArgs { segments, ..grid }.create_emulated(&dir, &hosts)?;
+        let segments = config.network.segments.len();
+        return print(format_args!(
+            "Copy {} to each machine, and start its share of the {segments} segments there with `xorcast cluster up --only-segment`.",
+            dir.display()
+        ));
+    };
+    let share = grid.mbps.map(|_| grid.bits_per_second()).transpose()?;
+    let config = grid.create(&dir, inventory::read(&inventory, share)?)?;
+    let nodes = config.network.boxes.iter().map(|it| {
+        let api = format!("http://{}", config.api_address(&it.name));
+        NodeState::new(it.name.clone(), it.segment, api, config.data_dir(&it.name))
+    });
+    State::new(nodes.collect()).save(&dir)?;
+    print(format_args!("Each box runs `xorcast node --config {} --name NAME`.", config.path().display()))
+}
+
+pub async fn status(args: StatusArgs) -> Result<()> {
+    let status: Status = args.cluster.client()?.get("/v1/status", &()).await?;
+    if args.json {
+        return print(serde_json::to_string_pretty(&status)?);
+    }
+    let voters = || status.boxes.iter().filter(|it| it.is_voter);
+    print(format_args!(
+        "As {} sees it: the leader is {}, {} of {} voters are up, and jobs may ask for s up to {}.",
+        status.name,
+        status.leader.as_deref().unwrap_or("unknown"),
+        voters().filter(|it| it.is_up).count(),
+        voters().count(),
+        status.faults_max
+    ))?;
+    let mut segments = BTreeMap::<u16, Vec<&BoxStatus>>::new();
+    status.boxes.iter().for_each(|it| segments.entry(it.segment).or_default().push(it));
+    for (segment, boxes) in segments {
+        let down: Vec<_> = boxes.iter().filter(|it| !it.is_up).map(|it| it.name.as_str()).collect();
+        let named = if down.is_empty() { String::new() } else { format!("; down: {}", down.join(" ")) };
+        print(format_args!("segment {segment}: {} of {} boxes up{named}", boxes.len() - down.len(), boxes.len()))?;
+    }
+    Ok(())
+}

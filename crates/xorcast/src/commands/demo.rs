@@ -1,0 +1,132 @@
+//! `xorcast demo`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use xorcast_model::Shuffle;
+use xorcast_model::engine::OutputFormat;
+use xorcast_net::Airtime;
+use xorcast_node::api::{Job, JobState, Phase};
+
+use super::run::sum;
+use crate::client::Client;
+use crate::cluster::{Cluster, Fault, GridArgs, TemporaryCluster};
+use crate::exit::print;
+use crate::files::{sha256_of, temporary_folder};
+use crate::generate::{Recipe, Workload, count};
+use crate::progress::{Step, bytes};
+use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs, WINDOW};
+
+const PHASE_POLL: Duration = Duration::from_millis(5);
+const LINES_SHOWN: usize = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = "The demo's grid is small and slow: 2 segments of 12 boxes at 20 Mbit/s, with -r 3 and -s 3.")]
+pub struct Args {
+    /// Meter readings to make
+    #[arg(long, default_value = "4e6", value_parser = count)]
+    rows: u64,
+    #[command(flatten)]
+    grid: GridArgs,
+}
+
+struct Outcome {
+    label: String,
+    seconds: f64,
+    airtime: Airtime,
+}
+
+struct Stage<'a> {
+    cluster: &'a mut Cluster,
+    client: Client,
+    task: &'a Task,
+    output: &'a Path,
+    expected_sha256: String,
+}
+
+pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
+    let size = (grid.segments.unwrap_or(2), grid.nodes_per_segment.unwrap_or(12));
+    let mut grid = GridArgs { segments: Some(size.0), nodes_per_segment: Some(size.1), ..grid };
+    let boxes = grid.grid()?.members.len();
+    let mbps = *grid.mbps.get_or_insert(20.0);
+    let r = *grid.r.get_or_insert(3);
+    let s = *grid.s.get_or_insert(((boxes - 1) / 2).min(3) as u8);
+    if s == 0 {
+        return Err(crate::exit::bad_input("the demo kills a box, so it needs three boxes and -s 1 at least"));
+    }
+    let folder = temporary_folder()?;
+    let step = Step::begin(format_args!("Starting {boxes} boxes"));
+    let mut cluster = step.during(TemporaryCluster::up(&grid)).await?;
+    step.end();
+    Recipe { workload: Workload::Meters, size, rows, shape: Default::default(), seed: 1, boxes: None }
+        .write(folder.path())
+        .await?;
+    let task = Task::read(&TaskArgs::of_folder(folder.path()), OutputFormat::Csv)?;
+    let output = folder.path().join("output.csv");
+    task.reference(&output, REFERENCE_MEMORY_MIB).await?;
+
+    let client = cluster.client()?;
+    task.create_tables(&client).await?;
+    let step = Step::begin(format_args!("Ingesting {} files", task.files().count()));
+    let rows = task.ingest(&client, boxes, &step).await?;
+    step.end();
+    let ingest_bytes = sum(cluster.airtime().await?).ingest;
+
+    let expected_sha256 = sha256_of(&output)?;
+    let mut stage = Stage { cluster: &mut cluster, client, task: &task, output: &output, expected_sha256 };
+    let plain = stage.run("plain shuffle", Shuffle::Plain, false).await?;
+    let coded = stage.run("coded shuffle", Shuffle::Coded, false).await?;
+    let wounded = stage.run("coded shuffle, a box killed", Shuffle::Coded, true).await?;
+
+    let csv_bytes = bytes(task.files().map(|file| file.bytes).sum());
+    let mut lines = vec![
+        format!(
+            "\n{rows} readings ({csv_bytes} of CSV) on {} x {} boxes at {mbps} Mbit/s, r={r}, s={s}.",
+            size.0, size.1
+        ),
+        format!("Ingest broadcast each file once, which took {} of airtime.\n", bytes(ingest_bytes)),
+        format!("  {:<36}{:>8}{:>18}{:>14}", "", "seconds", "shuffle airtime", "all airtime"),
+    ];
+    let shuffled = |airtime: &Airtime| airtime.coded + airtime.plain;
+    for Outcome { label, seconds, airtime } in [&plain, &coded, &wounded] {
+        let (shuffle, all) = (bytes(shuffled(airtime)), bytes(airtime.total()));
+        lines.push(format!("  {label:<36}{seconds:>8.2}{shuffle:>18}{all:>14}"));
+    }
+    let gain = shuffled(&plain.airtime) as f64 / shuffled(&coded.airtime).max(1) as f64;
+    lines.push(format!(
+        "\nThe plain shuffle took {gain:.1} times the airtime of the coded one, counting rows that cross segments."
+    ));
+    let text = std::fs::read_to_string(&output)?;
+    lines
+        .push(format!("All three results are byte-identical to the reference run's {} lines:\n", text.lines().count()));
+    lines.extend(text.lines().take(LINES_SHOWN).map(|line| format!("  {line}")));
+    print(lines.join("\n"))
+}
+
+impl Stage<'_> {
+    async fn run(&mut self, label: &str, shuffle: Shuffle, kills: bool) -> Result<Outcome> {
+        let before = sum(self.cluster.airtime().await?);
+        let step = Step::begin(format_args!("Running the job with a {label}"));
+        let mut job: Job = self.client.post("/v1/jobs", &self.task.submission(label, WINDOW, shuffle)).await?;
+        let mut label = label.to_owned();
+        if kills {
+            while job.state == JobState::Running && job.phase < Some(Phase::Shuffle) {
+                tokio::time::sleep(PHASE_POLL).await;
+                job = self.client.get("/v1/job", &[("id", &job.job_id)]).await?;
+            }
+            let victim = self.cluster.state.nodes.last().expect("a cluster has boxes").name.clone();
+            self.cluster.fault(Fault::Kill, std::slice::from_ref(&victim)).await?;
+            label = format!(
+                "coded, {victim} killed {}",
+                job.phase.map_or("at the end".into(), |it| format!("in {}", it.name()))
+            );
+        }
+        let job = step.during(self.client.wait(job)).await?;
+        let seconds = step.end();
+        let airtime = sum(self.cluster.airtime().await?).since(&before);
+        let report = self.client.fetch(job, self.output).await?;
+        ensure!(report.output_sha256 == self.expected_sha256, "the result ({label}) differs from the reference run");
+        Ok(Outcome { label, seconds, airtime })
+    }
+}

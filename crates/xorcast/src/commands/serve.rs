@@ -1,0 +1,112 @@
+//! The processes that stay up: `xorcast node` and `xorcast emulator`.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::serve::ListenerExt;
+use clap::Args;
+use tracing_subscriber::EnvFilter;
+use xorcast_model::engine::Resources;
+use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId};
+use xorcast_net::Link;
+use xorcast_node::{Node, Parts};
+use xorcast_store::RealDisk;
+
+use super::now_unix_ms;
+use crate::config::Config;
+use crate::exit::{bad_file, bad_input};
+
+const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
+const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
+const DEFAULT_THREADS_MAX: usize = 4;
+
+#[derive(Args)]
+pub struct NodeArgs {
+    /// The grid's configuration, with keys.toml beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[arg(long)]
+    name: String,
+    /// Overrides the configuration
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Overrides the configuration
+    #[arg(long, value_name = "T", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    /// Standard input is a listening socket, on which to serve the API
+    #[arg(long)]
+    api_on_stdin: bool,
+}
+
+#[derive(Args)]
+pub struct EmulatorArgs {
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[arg(long, value_name = "I")]
+    segment: u16,
+}
+
+pub async fn node(args: NodeArgs) -> Result<()> {
+    start_logging();
+    let config = Config::load(&args.config)?;
+    let id = config.network.grid().find(&args.name);
+    let id = id.ok_or_else(|| bad_input(format!("{} has no box {:?}", args.config.display(), args.name)))?;
+    let data_dir = args.data_dir.unwrap_or_else(|| config.data_dir(&args.name));
+    let _lock = lock(&data_dir)?;
+    let listener = if args.api_on_stdin {
+        TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?)
+    } else {
+        let address = config.api_address(&args.name);
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?
+    };
+    listener.set_nonblocking(true)?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
+    let node = Node::start(Parts {
+        link: Link::open(&config.network, &config.keys()?, id).await.context("cannot join the network")?,
+        disk: Arc::new(RealDisk::open(&data_dir).map_err(bad_file(&data_dir))?),
+        cpu: Cpu::with_threads(threads),
+        engine: xorcast_query::engine(),
+        resources: resources(config.node.memory_mib << 20, &data_dir)?,
+        policy: config.policy,
+        clock: Arc::new(now_unix_ms),
+        seed: rand::random(),
+    })
+    .await?;
+    tracing::info!(name = args.name, api = %listener.local_addr()?, "started");
+    let router = xorcast_node::http::router(node, &config.api.tokens, &data_dir)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| _ = stream.set_nodelay(true));
+    Ok(axum::serve(listener, router).await?)
+}
+
+pub async fn emulator(args: EmulatorArgs) -> Result<()> {
+    start_logging();
+    Ok(xorcast_net::run_emulator(Config::load(&args.config)?.network, SegmentId(args.segment)).await?)
+}
+
+/// Two boxes on one folder would ruin its log.
+fn lock(data_dir: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(data_dir).and_then(|()| File::open(data_dir)).map_err(bad_file(data_dir))?;
+    lock.try_lock().map_err(|_| bad_file(data_dir)("another box is running on this folder"))?;
+    Ok(lock)
+}
+
+/// Of 512 MiB, 200 go to what a job keeps and 128 to a reduce. The rest is for the program, the log and the link.
+fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
+    let dir = data_dir.join("scratch");
+    if dir.exists() {
+        fs::remove_dir_all(&dir).map_err(bad_file(&dir))?;
+    }
+    fs::create_dir(&dir).map_err(bad_file(&dir))?;
+    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 64 * 25), dir);
+    Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
+    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+}

@@ -1,0 +1,81 @@
+//! `xorcast submit`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use xorcast_model::Window;
+use xorcast_node::api::Submit;
+
+use super::{ClusterArg, OutputArgs, ReportArg, ShuffleArg};
+use crate::client::Report;
+use crate::exit::{TimedOut, print};
+use crate::files::read_text;
+use crate::progress::bytes;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The same ID and SQL again returns the stored result
+    #[arg(long, value_name = "ID", allow_hyphen_values = true)]
+    job_id: String,
+    /// A window's start, such as 2027-01-05T10:15Z. Repeat it to read several
+    #[arg(long, value_name = "W")]
+    window: Vec<Window>,
+    #[arg(long, value_name = "FILE")]
+    sql: PathBuf,
+    #[command(flatten)]
+    output: OutputArgs,
+    #[command(flatten)]
+    report: ReportArg,
+    /// The faulty boxes to survive [default: the cluster's limit]
+    #[arg(short, value_name = "S")]
+    s: Option<u16>,
+    #[arg(long, value_enum, default_value_t)]
+    shuffle: ShuffleArg,
+    /// Stop waiting after this long. The job may still commit
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    timeout: Option<Duration>,
+    /// Fail the job if too many boxes are still away after this long [default: 300]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    deadline: Option<Duration>,
+    /// Accept a window that some boxes have not finished delivering
+    #[arg(long)]
+    provisional: bool,
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+pub async fn submit(args: Args) -> Result<()> {
+    let request = Submit {
+        job_id: args.job_id,
+        sql: read_text(&args.sql)?,
+        windows: args.window.iter().map(Window::to_string).collect(),
+        format: args.output.format(),
+        s: args.s,
+        shuffle: args.shuffle.into(),
+        deadline_s: args.deadline.map(|deadline| deadline.as_secs_f64()),
+        provisional: args.provisional,
+    };
+    args.report.check_with(&args.output.output)?;
+    let client = args.cluster.client()?;
+    let work = async { client.fetch(client.run_job(&request).await?, &args.output.output).await };
+    let timeout = args.timeout.unwrap_or(Duration::MAX);
+    let report = tokio::time::timeout(timeout, work).await.map_err(|_| {
+        TimedOut(format!("job {:?} has no result after {timeout:?}, and may still commit", request.job_id))
+    })??;
+    args.report.write(&report)?;
+    announce(&report)
+}
+
+pub fn announce(Report { job, output_sha256 }: &Report) -> Result<()> {
+    let (size, copies) = (bytes(job.output_bytes.unwrap_or(0)), job.output_copies.len());
+    print(format_args!("job {:?} is committed: {size} on {copies} boxes, SHA-256 {output_sha256}", job.job_id))?;
+    if job.provisional {
+        print(format_args!("The result is PROVISIONAL. Missing boxes: {}", job.missing_boxes.join(" ")))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! The one file that describes a whole grid, and the credentials that stand beside it.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use ring::rand::{SecureRandom, SystemRandom};
+use serde::{Deserialize, Serialize};
+use xorcast_net::{KeyRing, Medium, NetworkConfig};
+use xorcast_node::Policy;
+use xorcast_node::http::{Role, TokenDigest};
+
+use crate::exit::{bad_file, bad_input};
+use crate::files::{WholeFile, name_of};
+
+pub const CONFIG_FILE: &str = "grid.toml";
+pub const DATA_ROOT: &str = "data";
+const KEYS_FILE: &str = "keys.toml";
+const VERSION: u32 = 1;
+const MEMORY_MIB_MIN: usize = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    version: u32,
+    pub policy: Policy,
+    pub node: NodeConfig,
+    pub api: ApiConfig,
+    pub network: NetworkConfig,
+    /// The folder of the file, from which relative paths start.
+    #[serde(skip)]
+    dir: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// A box keeps its data in the folder of its own name under this one.
+    pub data_root: PathBuf,
+    pub memory_mib: usize,
+    /// For parsing, mapping and reducing. By default one for each core, up to four.
+    pub threads: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiConfig {
+    /// On a box's own address. A box of an emulated segment has none, and takes a free port on loopback.
+    pub port: u16,
+    pub tokens: Vec<TokenDigest>,
+}
+
+impl Config {
+    /// Writes a new grid's configuration and credentials into `dir`.
+    pub fn create(dir: &Path, policy: Policy, node: NodeConfig, network: NetworkConfig, api_port: u16) -> Result<Self> {
+        let api = ApiConfig { port: api_port, tokens: Vec::new() };
+        let mut config = Self { version: VERSION, policy, node, api, network, dir: dir.to_owned() };
+        config.validate()?;
+        for role in [Role::Admin, Role::Read] {
+            let mut secret = [0; 32];
+            SystemRandom::new().fill(&mut secret).ok().context("the system has no source of randomness")?;
+            let token = hex::encode(secret);
+            WholeFile::create_secret(&token_path(dir, role))?.finish_with(format!("{token}\n").as_bytes())?;
+            config.api.tokens.push(TokenDigest::new(role.name(), role, &token));
+        }
+        let keys = toml::to_string(&KeyRing::generate())?;
+        WholeFile::create_secret(&dir.join(KEYS_FILE))?.finish_with(keys.as_bytes())?;
+        config.save()?;
+        Ok(config)
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).map_err(bad_file(path))?;
+        let mut config: Self = toml::from_str(&text).map_err(bad_file(path))?;
+        config.dir = std::path::absolute(path)?.with_file_name("");
+        config.validate().map_err(bad_file(path))?;
+        Ok(config)
+    }
+
+    /// Copies a grid's configuration and credentials, for boxes that keep their data under `to`.
+    pub fn copy(from: &Path, to: &Path) -> Result<()> {
+        let mut config = Self { dir: to.to_owned(), ..Self::load(&from.join(CONFIG_FILE))? };
+        config.node.data_root = DATA_ROOT.into();
+        for path in [from.join(KEYS_FILE), token_path(from, Role::Admin)] {
+            let secret = fs::read(&path).map_err(bad_file(&path))?;
+            WholeFile::create_secret(&to.join(name_of(&path)))?.finish_with(&secret)?;
+        }
+        config.save()
+    }
+
+    pub fn save(&self) -> Result<()> {
+        self.validate()?;
+        WholeFile::create(&self.path())?.finish_with(toml::to_string(self)?.as_bytes())
+    }
+
+    fn validate(&self) -> Result<()> {
+        if self.version != VERSION {
+            return Err(bad_input(format!("version {} is unknown: this program reads {VERSION}", self.version)));
+        }
+        if self.node.memory_mib < MEMORY_MIB_MIN || self.node.threads == Some(0) {
+            return Err(bad_input(format!("a box needs at least {MEMORY_MIB_MIN} MiB and one thread")));
+        }
+        let is_plain = |name: &str| {
+            name.starts_with(|c: char| c.is_ascii_alphanumeric())
+                && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+        };
+        if let Some(odd) = self.network.boxes.iter().find(|config| !is_plain(&config.name)) {
+            return Err(bad_input(format!("{:?} cannot name a box: use letters, digits, '-', '_' and '.'", odd.name)));
+        }
+        self.network.validate().map_err(bad_input)?;
+        Ok(self.policy.validate(&self.network.grid())?)
+    }
+
+    pub fn path(&self) -> PathBuf {
+        self.dir.join(CONFIG_FILE)
+    }
+
+    pub fn keys(&self) -> Result<KeyRing> {
+        let path = self.dir.join(KEYS_FILE);
+        let text = fs::read_to_string(&path).map_err(bad_file(&path))?;
+        // The parser's own message would quote the keys.
+        toml::from_str(&text).map_err(|_| bad_file(&path)("not a key file"))
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.dir.join(&self.node.data_root).join(name)
+    }
+
+    pub fn api_address(&self, name: &str) -> SocketAddr {
+        match self.network.boxes.iter().find(|config| config.name == name).and_then(|config| config.address) {
+            Some(address) => (*address.ip(), self.api.port).into(),
+            None => (Ipv4Addr::LOCALHOST, 0).into(),
+        }
+    }
+
+    pub fn is_emulated(&self) -> bool {
+        self.network.segments.iter().all(|segment| matches!(segment.medium, Medium::Emulated { .. }))
+    }
+}
+
+pub fn token_path(dir: &Path, role: Role) -> PathBuf {
+    dir.join(format!("{}.token", role.name()))
+}

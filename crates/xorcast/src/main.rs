@@ -1,0 +1,102 @@
+//! The `xorcast` program: a box, a segment's emulator, and the commands that drive them.
+
+mod bench;
+mod client;
+mod cluster;
+mod commands;
+mod config;
+mod exit;
+mod files;
+mod generate;
+mod input;
+mod progress;
+mod task;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use commands::{cluster as cluster_command, demo, job, reference, run, serve, submit, table};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A batch SQL engine for edge boxes on slow broadcast segments, with a coded shuffle.
+#[derive(Parser)]
+#[command(version, after_help = exit::CODES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run the main job on made-up readings, kill a box on the way, and show what coding saved
+    Demo(demo::Args),
+    /// Start a local cluster, ingest, run one job, and stop the cluster again
+    Run(run::Args),
+    /// Run a job in this one process, without a network
+    Reference(reference::Args),
+    /// Start, stop, watch and break a cluster that stays up
+    #[command(subcommand)]
+    Cluster(cluster_command::Command),
+    /// Create and list tables
+    #[command(subcommand)]
+    Table(table::Command),
+    /// Hand files to a box, and wait until they are acknowledged
+    Ingest(table::IngestArgs),
+    /// Run a job, wait for its commit, and write its output
+    Submit(submit::Args),
+    /// Show how a query would run
+    Explain(job::ExplainArgs),
+    /// List, show, fetch and cancel jobs
+    #[command(subcommand)]
+    Job(job::Command),
+    /// Show the leader, and which boxes are up
+    Status(cluster_command::StatusArgs),
+    /// Time jobs on a cluster of their own, with faults, and check every answer
+    Bench(Box<bench::Args>),
+    /// Run one box
+    Node(serve::NodeArgs),
+    /// Run the emulator of one segment
+    Emulator(serve::EmulatorArgs),
+    /// Keep a process slow, for `cluster fault slow`
+    #[command(hide = true)]
+    Throttle { process: String },
+}
+
+fn main() -> ExitCode {
+    match execute(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit::report(&error),
+    }
+}
+
+fn execute(command: Command) -> Result<()> {
+    cluster::process::bind_to_parent()?;
+    // One socket for each of a thousand boxes is more than the usual soft limit. If it cannot rise, small grids work.
+    let files = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Demo(args) => exit::interruptible(demo::demo(args)).await,
+            Command::Bench(args) => exit::interruptible(bench::bench(*args)).await,
+            Command::Run(args) => exit::interruptible(run::run(args)).await,
+            Command::Reference(args) => exit::interruptible(reference::reference(args)).await,
+            Command::Cluster(command) => cluster_command::execute(command).await,
+            Command::Table(command) => table::execute(command).await,
+            Command::Ingest(args) => table::ingest(args).await,
+            Command::Submit(args) => exit::interruptible(submit::submit(args)).await,
+            Command::Explain(args) => job::explain(args).await,
+            Command::Job(command) => exit::interruptible(job::execute(command)).await,
+            Command::Status(args) => cluster_command::status(args).await,
+            Command::Node(args) => serve::node(args).await,
+            Command::Emulator(args) => serve::emulator(args).await,
+            Command::Throttle { process } => serde_json::from_str::<cluster::process::Process>(&process)?.throttle(),
+        }
+    });
+    runtime.shutdown_background();
+    outcome
+}

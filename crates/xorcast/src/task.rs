@@ -1,0 +1,129 @@
+//! A query with its tables and their files: what `run`, `reference`, `demo` and `bench` all start from.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use xorcast_model::Window;
+use xorcast_model::engine::{OutputFormat, Query, QueryTable, TableInfo};
+use xorcast_node::api::{CreateTable, Submit, Table};
+use xorcast_query::{Reference, TableFiles};
+
+use crate::client::Client;
+use crate::commands::now_unix_ms;
+use crate::exit::{bad_file, bad_input};
+use crate::files::{WholeFile, read_text, temporary_folder};
+use crate::input::{self, InputFile};
+use crate::progress::Step;
+
+/// All rows go under one window whatever their times, so any will do.
+pub const WINDOW: Window = Window { start_unix_s: 0 };
+pub const REFERENCE_MEMORY_MIB: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct TaskArgs {
+    /// A folder, in which n007/ holds the files of box n007, or one file. Give one for each --schema, in the same order
+    #[arg(long, value_name = "DIR", required = true)]
+    pub input: Vec<PathBuf>,
+    /// One CREATE TABLE statement. Repeat it, with --input, for each table of a join
+    #[arg(long, value_name = "FILE", required = true)]
+    pub schema: Vec<PathBuf>,
+    #[arg(long, value_name = "FILE")]
+    pub sql: PathBuf,
+}
+
+impl TaskArgs {
+    /// A workload's folder.
+    pub fn of_folder(dir: &Path) -> Self {
+        Self { input: vec![dir.join("input")], schema: vec![dir.join("schema.sql")], sql: dir.join("job.sql") }
+    }
+}
+
+pub struct Task {
+    pub tables: Vec<(TableInfo, Vec<InputFile>)>,
+    pub sql: String,
+    pub format: OutputFormat,
+}
+
+impl Task {
+    /// Also plans the query, so that bad SQL is refused before any work.
+    pub fn read(args: &TaskArgs, format: OutputFormat) -> Result<Self> {
+        if args.input.len() != args.schema.len() {
+            return Err(bad_input("give one --input for each --schema, in the same order"));
+        }
+        let engine = xorcast_query::engine();
+        let mut tables: Vec<(TableInfo, _)> = Vec::new();
+        for (schema, input) in args.schema.iter().zip(&args.input) {
+            let table = engine.parse_table(&read_text(schema)?).map_err(bad_file(schema))?;
+            if tables.iter().any(|(earlier, _)| earlier.name == table.name) {
+                return Err(bad_file(schema)(format!("table {:?} is defined twice", table.name)));
+            }
+            tables.push((table, input::scan(input)?));
+        }
+        let task = Self { tables, sql: read_text(&args.sql)?, format };
+        let tables = task.tables.iter().map(|(table, _)| QueryTable {
+            name: table.name.clone(),
+            definition: table.definition.clone(),
+            bytes: 0,
+        });
+        let query = Query { sql: task.sql.clone(), tables: tables.collect(), now_unix_ms: now_unix_ms(), format };
+        engine.plan(&query).map_err(bad_file(&args.sql))?;
+        Ok(task)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &InputFile> {
+        self.tables.iter().flat_map(|(_, files)| files)
+    }
+
+    /// Runs the query in this process.
+    pub async fn reference(&self, output: &Path, memory_mib: usize) -> Result<()> {
+        let file = WholeFile::create(output)?;
+        let scratch = temporary_folder()?;
+        let tables = self.tables.iter().map(|(table, files)| TableFiles {
+            definition: table.definition.clone(),
+            files: files.iter().map(|file| file.path.clone()).collect(),
+        });
+        let reference = Reference {
+            tables: tables.collect(),
+            sql: self.sql.clone(),
+            now_unix_ms: now_unix_ms(),
+            format: self.format,
+            scratch_dir: scratch.path().to_owned(),
+            memory_bytes_max: memory_mib.saturating_mul(1 << 20),
+        };
+        let mut draft = file.draft.as_file().try_clone()?;
+        let work = tokio::task::spawn_blocking(move || {
+            let step = Step::begin("Reference run");
+            let progress =
+                |progress: xorcast_query::Progress| step.show_share(progress.bytes_read, progress.bytes_total);
+            xorcast_query::reference(&reference, &progress, &mut |piece| Ok(draft.write_all(&piece)?))?;
+            anyhow::Ok(step.end())
+        });
+        work.await.context("the reference run crashed")??;
+        file.finish()
+    }
+
+    pub async fn create_tables(&self, client: &Client) -> Result<()> {
+        for (table, _) in &self.tables {
+            client.post::<Table>("/v1/tables", &CreateTable { statement: table.definition.clone() }).await?;
+        }
+        Ok(())
+    }
+
+    /// Hands every file to its box, and returns the number of rows.
+    pub async fn ingest(&self, client: &Client, boxes: usize, step: &Step) -> Result<u64> {
+        let mut rows = 0;
+        for (table, files) in &self.tables {
+            // One box takes all of a lookup table's files, because together they are one version.
+            let dealt = if table.is_lookup { vec![files.clone()] } else { input::deal(files, boxes)? };
+            rows +=
+                client.ingest_dealt(&table.name, WINDOW, &dealt, |done, total| step.show_share(done, total)).await?;
+        }
+        Ok(rows)
+    }
+
+    pub fn submission(&self, job_id: &str, window: Window, shuffle: xorcast_model::Shuffle) -> Submit {
+        let (sql, windows) = (self.sql.clone(), vec![window.to_string()]);
+        Submit { job_id: job_id.to_owned(), sql, windows, format: self.format, shuffle, ..Submit::default() }
+    }
+}
