@@ -12,6 +12,7 @@ mod policy;
 mod runner;
 mod status;
 mod tables;
+mod upkeep;
 
 pub use error::{Error, ErrorKind, Result};
 pub use ingest::Delivery;

@@ -65,6 +65,7 @@ impl Node {
         let node = Self { link, vault, catalog, worker, cpu, engine, scratch, policy, clock, ingesting, stop };
         runner::serve_phases(&node);
         node.spawn(runner::run(node.clone()));
+        crate::upkeep::start(&node);
         Ok(node)
     }
 

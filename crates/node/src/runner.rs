@@ -65,7 +65,7 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
 }
 
 /// The same under every leader, so that the boxes' finished work is found again.
-fn key_of(job: &Job) -> Digest {
+pub(crate) fn key_of(job: &Job) -> Digest {
     Digest::of(&wire::encode(&(&job.id, job.pin.position, job.submitted.unix_ms, job.attempt)))
 }
 

@@ -1,0 +1,37 @@
+//! Background care of stored data. The leader repairs, and every box sweeps and scrubs its own disk.
+
+mod repair;
+mod sweep;
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::Node;
+
+const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
+
+pub(crate) fn start(node: &Node) {
+    node.spawn(repair::run(node.clone()));
+    node.spawn(sweep::free_ended_jobs(node.clone()));
+    node.spawn(sweep::remove_orphans(node.clone()));
+    node.spawn(scrub(node.clone()));
+}
+
+/// Only reads, so it does not wear the flash. The next audit reports what it finds.
+async fn scrub(node: Node) {
+    sleep(SCRUB_DELAY).await;
+    loop {
+        let next_round = sleep(SCRUB_INTERVAL);
+        let packs = node.vault.packs();
+        // A box that restarts often should not always begin with the same packs.
+        let (later, first) = packs.split_at((node.clock)().unsigned_abs() as usize % packs.len().max(1));
+        for pack in first.iter().chain(later) {
+            node.vault.scrub(pack.id).await;
+            sleep(Duration::from_secs_f64(pack.bytes as f64 / SCRUB_BYTES_PER_SECOND)).await;
+        }
+        next_round.await;
+    }
+}

@@ -1,0 +1,104 @@
+//! Frees this box's packs that nothing needs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use xorcast_catalog::{Applied, Command, JobFilter, PAGE_ITEMS_MAX};
+use xorcast_model::{Digest, ObjectId};
+use xorcast_vault::PackInfo;
+
+use crate::runner::key_of;
+use crate::{Node, Result};
+
+const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// A pack goes at the second sweep that finds it unlisted, so readers of a moved object have at least this long.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
+const IDS_PER_READ_MAX: usize = 8192;
+const IDS_PER_COMMAND_MAX: usize = 1024;
+
+/// For a box that was away when a job's end was announced.
+pub(super) async fn free_ended_jobs(node: Node) {
+    loop {
+        sleep(JOB_CHECK_INTERVAL).await;
+        // The packs are listed first: a job that starts after the log is read has none among them.
+        let jobs: BTreeSet<_> = node.vault.packs().into_iter().filter_map(|pack| pack.job).collect();
+        if !jobs.is_empty()
+            && let Ok(running) = running_jobs(&node).await
+        {
+            for &job in jobs.difference(&running) {
+                node.vault.release_job(job).await;
+            }
+        }
+    }
+}
+
+async fn running_jobs(node: &Node) -> Result<BTreeSet<Digest>> {
+    let (mut running, mut before) = (BTreeSet::new(), None);
+    loop {
+        let filter = JobFilter { only_running: true, ..JobFilter::default() };
+        let page = node.catalog.jobs(filter, before, PAGE_ITEMS_MAX, node.deadline()).await?;
+        running.extend(page.iter().map(key_of));
+        if page.len() < PAGE_ITEMS_MAX {
+            return Ok(running);
+        }
+        before = page.last().map(|job| job.pin.position);
+    }
+}
+
+#[derive(Default)]
+struct Sweeper {
+    /// Packs that the log has listed at some time. Once it drops them, no put can still be on its way there.
+    once_listed: BTreeSet<ObjectId>,
+    running_last_time: BTreeSet<Digest>,
+}
+
+pub(super) async fn remove_orphans(node: Node) {
+    let mut sweeper = Sweeper::default();
+    // Boxes that start together ask the leader at different times.
+    sleep(SWEEP_INTERVAL * u32::from(node.link.id().0.reverse_bits()) / (1 << u16::BITS)).await;
+    loop {
+        if let Err(error) = sweeper.sweep(&node).await {
+            tracing::debug!(%error, "skipped a sweep");
+        }
+        sleep(SWEEP_INTERVAL).await;
+    }
+}
+
+impl Sweeper {
+    async fn sweep(&mut self, node: &Node) -> Result<()> {
+        let ids: Vec<_> =
+            node.vault.packs().into_iter().filter(|pack| pack.job.is_none()).map(|pack| pack.id).collect();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let mut unlisted = BTreeSet::new();
+        for ids in ids.chunks(IDS_PER_READ_MAX) {
+            unlisted.extend(node.catalog.unlisted(ids.to_vec(), node.deadline()).await?);
+        }
+        let is_or_was_listed = |id: &ObjectId| !unlisted.contains(id) || self.once_listed.contains(id);
+        self.once_listed = ids.into_iter().filter(is_or_was_listed).collect();
+        let running = running_jobs(node).await?;
+        // A long job may have output that it has yet to commit, and may read an object that has moved since it began.
+        let has_long_job = !running.is_disjoint(&self.running_last_time);
+        self.running_last_time = running;
+        let condemn = async |packs: Vec<PackInfo>| {
+            if has_long_job {
+                return Vec::new();
+            }
+            let (mut condemned, never_listed): (Vec<_>, Vec<_>) =
+                packs.iter().map(|pack| pack.id).partition(|id| self.once_listed.contains(id));
+            for ids in never_listed.chunks(IDS_PER_COMMAND_MAX) {
+                if let Ok(Applied::Condemned(ids)) = node.propose(Command::Condemn { ids: ids.to_vec() }).await {
+                    condemned.extend(ids);
+                }
+            }
+            condemned
+        };
+        let freed_bytes = node.vault.sweep(|pack| !unlisted.contains(&pack.id), SWEEP_INTERVAL, condemn).await;
+        if freed_bytes > 0 {
+            tracing::info!(freed_bytes, "swept packs that the log does not list");
+        }
+        Ok(())
+    }
+}
