@@ -39,12 +39,23 @@ pub struct Voter {
     pub log: Log,
     pub machine: Machine,
     pub peers: Peers,
+    /// The highest vote that it may have granted.
+    highest_asked: Mutex<Option<Vote>>,
     pub arriving_snapshot: Mutex<Option<(SnapshotName, Vec<u8>)>>,
 }
 
 impl Voter {
     pub fn metrics<T>(&self, read: impl FnOnce(&Metrics) -> T) -> T {
         read(&self.raft.metrics().borrow_watched())
+    }
+
+    pub fn was_asked_before(&self, vote: Vote) -> bool {
+        let mut highest = self.highest_asked.lock();
+        if Some(vote) > *highest {
+            *highest = Some(vote);
+            return false;
+        }
+        *highest == Some(vote)
     }
 
     /// Raft's vote while this box leads, and `None` while it does not. Waits until that differs from `vote`.
@@ -83,15 +94,11 @@ pub async fn keep(shared: Arc<Shared>) {
             tracing::error!(%error, "this box is not keeping the catalog's log");
         }
         open_log.inspect(Log::close);
-        vacate(&shared).await;
+        if let Seat::Taken(voter) = shared.seat.send_replace(Seat::Loading) {
+            _ = voter.raft.shutdown().await;
+        }
         *shared.standing.lock() = Standing::new(shared.random());
         shared.stop.run_until_cancelled(sleep(RETRY)).await;
-    }
-}
-
-async fn vacate(shared: &Shared) {
-    if let Seat::Taken(voter) = shared.seat.send_replace(Seat::Loading) {
-        _ = voter.raft.shutdown().await;
     }
 }
 
@@ -116,7 +123,7 @@ async fn run(shared: &Arc<Shared>, open_log: &mut Option<Log>) -> io::Result<()>
             // An openraft leader never steps down by itself, and its heartbeats would keep the voters that still hear
             // it from electing anyone. A new instance on the same log starts as a follower.
             tracing::warn!("stepping down: most voters are silent");
-            vacate(shared).await;
+            _ = voter.raft.shutdown().await;
             log.synced().await?;
         }
     };
@@ -132,7 +139,14 @@ async fn start(shared: &Arc<Shared>, log: &Log, machine: &Machine) -> io::Result
     let raft = Raft::new(shared.link.id(), config, peers.clone(), log.clone(), machine.clone());
     let raft = Runtime::scope(shared.random(), raft).await.map_err(io::Error::other)?;
     _ = peers.metrics.set(raft.metrics());
-    Ok(Arc::new(Voter { raft, log: log.clone(), machine: machine.clone(), peers, arriving_snapshot: Mutex::default() }))
+    Ok(Arc::new(Voter {
+        raft,
+        log: log.clone(),
+        machine: machine.clone(),
+        peers,
+        highest_asked: Mutex::new(log.vote()),
+        arriving_snapshot: Mutex::default(),
+    }))
 }
 
 /// Returns when this box leads without a quorum, and fails when Raft has stopped.

@@ -157,7 +157,7 @@ async fn vote(shared: &Shared, request: VoteRequest<Types>, is_binding: bool, wa
     let support = shared.support();
     let response = if !is_binding {
         voter.raft.pre_vote(request).await
-    } else if voter.log.vote() == Some(request.vote) {
+    } else if voter.was_asked_before(request.vote) {
         // The candidate has forgotten that it stood in this term. If it won twice, two entries could share an ID.
         return Err(NoAnswer::NotVoting);
     } else {
