@@ -1,5 +1,6 @@
 //! Turns one column of cells into an Arrow array.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, NullBufferBuilder, PrimitiveArray, StringArray};
@@ -8,6 +9,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int8Type, Int16Type,
     Int32Type, Int64Type, Time64MicrosecondType, TimestampMicrosecondType,
 };
+use rustc_hash::FxBuildHasher;
 
 use super::number::Numbers;
 use super::rows::{self, Span};
@@ -76,8 +78,11 @@ pub fn convert(cells: Cells, field: &Field, options: &Options) -> Result<ArrayRe
             let limit = 10u128.pow(precision.into());
             column.primitive::<Decimal128Type>(|cell| numbers.decimal(cell, scale as usize, limit))
         }
-        DataType::Date32 => column.primitive::<Date32Type>(|cell| times.date(cell)),
+        DataType::Date32 => column.primitive::<Date32Type>(remembered(|cell| times.date(cell))),
         DataType::Time64(_) => column.primitive::<Time64MicrosecondType>(|cell| times.time(cell)),
+        DataType::Timestamp(..) if options.timestamp_format.is_some() || options.time_zone.is_some() => {
+            column.primitive::<TimestampMicrosecondType>(remembered(|cell| times.timestamp(cell)))
+        }
         DataType::Timestamp(..) => column.primitive::<TimestampMicrosecondType>(|cell| times.timestamp(cell)),
         DataType::Boolean => {
             let (values, nulls) = column.values(boolean)?;
@@ -93,10 +98,10 @@ struct Column<'a> {
     options: &'a Options,
 }
 
-impl Column<'_> {
+impl<'a> Column<'a> {
     fn primitive<T: ArrowPrimitiveType>(
         &self,
-        parse: impl FnMut(&[u8]) -> Result<T::Native, Misfit>,
+        parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
     ) -> Result<ArrayRef, BadCell> {
         let (values, nulls) = self.values(parse)?;
         Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.field.data_type().clone())))
@@ -105,7 +110,7 @@ impl Column<'_> {
     #[inline(never)]
     fn values<T: Default>(
         &self,
-        mut parse: impl FnMut(&[u8]) -> Result<T, Misfit>,
+        mut parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
     ) -> Result<(Vec<T>, Option<NullBuffer>), BadCell> {
         let mut values = Vec::with_capacity(self.cells.iter().len());
         let mut null_rows = Vec::new();
@@ -190,6 +195,20 @@ impl Column<'_> {
         nulls.append_n_non_nulls(row_count);
         null_rows.iter().for_each(|&row| nulls.set_bit(row, false));
         Ok(nulls.finish())
+    }
+}
+
+/// Patterns and zones are slow to apply, but neighbouring rows share a few times, so recent results are kept.
+fn remembered<'a, T: Copy>(
+    mut parse: impl FnMut(&[u8]) -> Result<T, Misfit>,
+) -> impl FnMut(&'a [u8]) -> Result<T, Misfit> {
+    let mut recent: [Option<(&[u8], T)>; 64] = [None; 64];
+    move |cell| {
+        let slot = FxBuildHasher.hash_one(cell) as usize % recent.len();
+        match recent[slot] {
+            Some((known, value)) if known == cell => Ok(value),
+            _ => Ok(recent[slot].insert((cell, parse(cell)?)).1),
+        }
     }
 }
 

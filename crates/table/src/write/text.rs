@@ -49,11 +49,11 @@ pub fn printer(array: &ArrayRef) -> Result<Printer<'_>> {
         }
         DataType::Float32 => {
             let values = array.as_primitive::<Float32Type>();
-            infallible(move |row, out| float(ryu::Buffer::new().format(values.value(row)), out))
+            infallible(move |row, out| float(values.value(row), out))
         }
         DataType::Float64 => {
             let values = array.as_primitive::<Float64Type>();
-            infallible(move |row, out| float(ryu::Buffer::new().format(values.value(row)), out))
+            infallible(move |row, out| float(values.value(row), out))
         }
         DataType::Date32 => {
             let (days, mut calendar) = (counts()?, Calendar::default());
@@ -134,7 +134,12 @@ fn decimal(units: i128, scale: usize, out: &mut Vec<u8>) {
 }
 
 /// Lays out the shortest digits as Python does: plainly from 0.0001 to below 1e+16, and else as 1.5e-05.
-fn float(shortest: &str, out: &mut Vec<u8>) {
+fn float(value: impl ryu::Float + Into<f64>, out: &mut Vec<u8>) {
+    let mut buffer = ryu::Buffer::new();
+    let shortest = buffer.format(value);
+    if (1e-3..1e12).contains(&value.into().abs()) {
+        return out.extend_from_slice(shortest.as_bytes());
+    }
     let unsigned = shortest.trim_start_matches('-');
     if !unsigned.contains('e') && !unsigned.starts_with("0.0000") {
         return out.extend_from_slice(if unsigned == "NaN" { b"nan" } else { shortest.as_bytes() });
