@@ -18,6 +18,7 @@ const RUN_BITS: usize = 64;
 const SAVING_BITS_MIN: usize = 3;
 /// Each candidate costs a pass over the rows.
 const CANDIDATES_MAX: usize = 32;
+const STARTS_MAX: usize = 4;
 
 /// Two rows, the earlier first.
 type Pair = (usize, usize);
@@ -31,46 +32,93 @@ pub struct Sample<'a> {
     pub time: Option<usize>,
 }
 
+/// The rows that a trial looks at, each with a hash of the columns chosen so far. At first, that is all of them.
+type Scope = Option<Vec<(usize, u64)>>;
+
+/// What came of following a few values of some columns.
 struct Trial {
-    column: usize,
-    pairs: Vec<Pair>,
+    columns: Vec<usize>,
+    pivots: Pivots,
+    /// Neighbours in a series.
+    near: Vec<Pair>,
+    /// Rows of one series that lie far apart. In a sorted file, neighbours are alike whatever column pairs them.
+    far: Vec<Pair>,
     /// For each 16 rows.
-    bits: usize,
+    near_bits: usize,
+    far_bits: usize,
+}
+
+impl Trial {
+    fn bits(&self) -> usize {
+        (3 * self.near_bits + self.far_bits) / 4
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Pivot {
+    row: usize,
+    seen: usize,
+    last_seen: usize,
+}
+
+struct Pivots {
+    by_key: FxHashMap<u64, Pivot>,
+    by_top_bits: Box<[bool; 4096]>,
+}
+
+impl Pivots {
+    fn new(rows: impl Iterator<Item = (usize, u64)>) -> Self {
+        let by_key: FxHashMap<_, _> = rows.map(|(row, key)| (key, Pivot { row, seen: 0, last_seen: 0 })).collect();
+        let mut by_top_bits = Box::new([false; 4096]);
+        by_key.keys().for_each(|key| by_top_bits[(key >> 52) as usize] = true);
+        Self { by_key, by_top_bits }
+    }
+
+    #[inline]
+    fn find(&mut self, key: u64) -> Option<&mut Pivot> {
+        if self.by_top_bits[(key >> 52) as usize] { self.by_key.get_mut(&key) } else { None }
+    }
 }
 
 impl Sample<'_> {
     /// The columns that are constant in a series, led by those that tell series apart.
     pub fn series_columns(&self) -> Vec<usize> {
-        let mut columns = Vec::new();
-        let mut pairs: Vec<Pair> = self.spread(PAIRS_MAX).filter(|&row| row > 0).map(|row| (row - 1, row)).collect();
-        let mut keys = None;
-        let mut is_series = false;
-        while let Some(trial) = self.best_trial(&columns, keys.as_deref()) {
-            let baseline = if is_series { self.bits(pairs.iter().copied()) } else { self.baseline_bits(&trial.pairs) };
-            if trial.bits + 16 * SAVING_BITS_MIN > baseline {
-                break;
+        let starts = self.trials(&[], &None);
+        // A measurement can pass for a name, if the true name is in two columns. Text is seldom a measurement.
+        let tried = if starts.first().is_some_and(|best| self.is_name[best.columns[0]]) { 1 } else { STARTS_MAX };
+        let chosen = starts.into_iter().take(tried).map(|start| self.extend(start)).min_by_key(Trial::bits);
+        let chosen = chosen.filter(|best| best.near_bits + 16 * SAVING_BITS_MIN <= self.baseline_bits(&best.near));
+        let mut columns = chosen.as_ref().map_or(Vec::new(), |trial| trial.columns.clone());
+        let follows = |&column: &usize| {
+            let same = |a, b| self.lanes[column].same(self.kinds[column], a, b);
+            let mostly_same = |pairs: &[Pair]| 10 * pairs.iter().filter(|(a, b)| !same(*a, *b)).count() <= pairs.len();
+            match &chosen {
+                Some(trial) => mostly_same(&trial.near) && mostly_same(&trial.far),
+                None => spread(self.len, PAIRS_MAX).all(|row| same(0, row)),
             }
-            (pairs, is_series) = (trial.pairs, true);
-            columns.push(trial.column);
-            // A series has one row at a time. If not, it takes more columns to name one: a site and a channel, say.
-            if self.time.is_some_and(|time| 4 * self.agreeing(time, &pairs) < pairs.len()) {
-                break;
-            }
-            keys = Some((0..self.len).map(|row| self.key(trial.column, keys.as_deref(), row)).collect::<Vec<_>>());
-        }
-        let follows = |column: &usize| match is_series {
-            true => 20 * self.agreeing(*column, &pairs) >= 19 * pairs.len(),
-            false => self.spread(PAIRS_MAX).all(|row| self.lanes[*column].same(self.kinds[*column], 0, row)),
         };
-        let followers: Vec<usize> =
-            self.candidates().filter(|column| !columns.contains(column)).filter(follows).collect();
+        let followers: Vec<_> = self.candidates().filter(|column| !columns.contains(column)).filter(follows).collect();
         columns.extend(followers);
-        columns.retain(|&column| !self.is_mostly_zero(column));
         columns
     }
 
+    /// Adds columns while that saves bits. It may take several to name a series: a site and a channel, say.
+    fn extend(&self, mut trial: Trial) -> Trial {
+        let mut scope = None;
+        loop {
+            let column = trial.columns[trial.columns.len() - 1];
+            let keyed = (0..self.scope_len(&scope)).map(|at| self.keyed_row(column, &scope, at));
+            scope = Some(keyed.filter(|&(_, key)| trial.pivots.find(key).is_some()).collect());
+            match self.trials(&trial.columns, &scope).into_iter().next() {
+                Some(finer) if finer.bits() + 16 * SAVING_BITS_MIN <= trial.bits() => trial = finer,
+                _ => return trial,
+            }
+        }
+    }
+
     fn candidates(&self) -> impl Iterator<Item = usize> {
-        (0..self.kinds.len()).filter(|&column| matches!(self.kinds[column], Kind::Integer | Kind::Bytes))
+        let can_name = |&column: &usize| matches!(self.kinds[column], Kind::Integer | Kind::Bytes);
+        (0..self.kinds.len()).filter(can_name).filter(|&column| !self.is_mostly_zero(column))
     }
 
     /// Zeros cost a body next to nothing. A flag that is seldom set would otherwise be in some files' heads and not in
@@ -78,63 +126,63 @@ impl Sample<'_> {
     fn is_mostly_zero(&self, column: usize) -> bool {
         let lane = &self.lanes[column];
         let is_number = !self.is_name[column];
-        is_number && self.spread(PAIRS_MAX).filter(|&row| lane.values[row] != 0).count() * 10 < PAIRS_MAX.min(self.len)
+        is_number
+            && spread(self.len, PAIRS_MAX).filter(|&row| lane.values[row] != 0).count() * 10 < PAIRS_MAX.min(self.len)
     }
 
-    /// Rows from all over, at uneven steps so as not to fall in with a cycle in the data.
-    fn spread(&self, count: usize) -> impl Iterator<Item = usize> {
-        let count = count.min(self.len);
-        let step = self.len / count.max(1);
-        (0..count).map(move |index| index * self.len / count + scramble(index as u64) as usize % step)
+    fn scope_len(&self, scope: &Scope) -> usize {
+        scope.as_ref().map_or(self.len, Vec::len)
     }
 
     #[inline]
-    fn key(&self, column: usize, keys: Option<&[u64]>, row: usize) -> u64 {
+    fn keyed_row(&self, column: usize, scope: &Scope, at: usize) -> (usize, u64) {
+        let (row, key) = scope.as_ref().map_or((at, 0), |scope| scope[at]);
         let own = self.lanes[column].fingerprint(self.kinds[column], row);
-        (own ^ keys.map_or(0, |keys| keys[row].rotate_left(29))).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        (row, (own ^ key.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
-    fn best_trial(&self, chosen: &[usize], keys: Option<&[u64]>) -> Option<Trial> {
+    /// Each way to add one column, best first.
+    fn trials(&self, chosen: &[usize], scope: &Scope) -> Vec<Trial> {
         let candidates = self.candidates().filter(|column| !chosen.contains(column)).take(CANDIDATES_MAX);
-        candidates.filter_map(|column| self.trial(column, keys)).min_by_key(|trial| trial.bits)
+        let mut trials: Vec<Trial> = candidates.filter_map(|column| self.trial(chosen, column, scope)).collect();
+        trials.sort_by_key(Trial::bits);
+        trials
     }
 
-    fn trial(&self, column: usize, keys: Option<&[u64]>) -> Option<Trial> {
-        let mut pivots: FxHashMap<u64, (usize, usize)> = FxHashMap::default();
-        let mut maybe_pivot = [false; 4096];
-        for key in self.spread(PIVOTS).map(|row| self.key(column, keys, row)) {
-            pivots.insert(key, (0, 0));
-            maybe_pivot[(key >> 52) as usize] = true;
-        }
-        let pairs_max = PAIRS_MAX.min(pivots.len() * PAIRS_PER_PIVOT_MAX);
-        let mut pairs = Vec::new();
-        for row in 0..self.len {
-            let key = self.key(column, keys, row);
-            if maybe_pivot[(key >> 52) as usize]
-                && let Some((last, seen)) = pivots.get_mut(&key)
-            {
-                if (1..=PAIRS_PER_PIVOT_MAX).contains(seen) {
-                    pairs.push((*last, row));
-                    if pairs.len() == pairs_max {
-                        break;
-                    }
+    fn trial(&self, chosen: &[usize], column: usize, scope: &Scope) -> Option<Trial> {
+        let len = self.scope_len(scope);
+        let mut pivots = Pivots::new(spread(len, PIVOTS).map(|at| self.keyed_row(column, scope, at)));
+        let series = pivots.by_key.len();
+        let pairs_max = PAIRS_MAX.min(series * PAIRS_PER_PIVOT_MAX);
+        let (mut near, mut far, mut scanned, mut matched) = (Vec::new(), Vec::new(), 0, 0);
+        while scanned < len && near.len() < pairs_max {
+            let (row, key) = self.keyed_row(column, scope, scanned);
+            if let Some(pivot) = pivots.find(key) {
+                if pivot.seen == 0 {
+                    far.push((row, pivot.row));
+                } else if pivot.seen <= PAIRS_PER_PIVOT_MAX {
+                    near.push((pivot.last_seen, row));
                 }
-                (*last, *seen) = (row, *seen + 1);
+                (pivot.last_seen, pivot.seen) = (row, pivot.seen + 1);
+                matched += 1;
             }
+            scanned += 1;
         }
-        let run_bits =
-            if pairs.len() < pairs_max { 16 * RUN_BITS * pivots.len() / (pairs.len() + pivots.len()) } else { 0 };
-        (pairs.len() >= 2 * pivots.len()).then(|| Trial {
-            column,
-            bits: self.bits(pairs.iter().copied()) + run_bits,
-            pairs,
-        })
+        if near.len() < 2 * series {
+            return None;
+        }
+        let run_bits = 16 * RUN_BITS * series / (matched * len / scanned);
+        let [near_bits, far_bits] = [&near, &far].map(|pairs| self.bits(pairs.iter().copied()) + run_bits);
+        Some(Trial { columns: [chosen, &[column]].concat(), pivots, near, far, near_bits, far_bits })
     }
 
     /// The cost of these pairs' later rows with no series, when rows are sorted by time alone.
     fn baseline_bits(&self, pairs: &[Pair]) -> usize {
-        let times: Vec<i64> =
-            self.time.iter().flat_map(|&time| self.spread(64).map(move |row| self.lanes[time].values[row])).collect();
+        let times: Vec<i64> = self
+            .time
+            .iter()
+            .flat_map(|&time| spread(self.len, 64).map(move |row| self.lanes[time].values[row]))
+            .collect();
         let falls = times.windows(2).filter(|pair| pair[0] > pair[1]).count();
         if 8 * falls.min(times.len().saturating_sub(falls + 1)) <= times.len() / 4 {
             self.bits(pairs.iter().map(|&(_, row)| (row - 1, row)))
@@ -142,10 +190,6 @@ impl Sample<'_> {
             // Rows are in some other order, so a neighbour in time could be any row.
             self.bits(pairs.iter().map(|&(_, row)| (scramble(row as u64) as usize % self.len, row)))
         }
-    }
-
-    fn agreeing(&self, column: usize, pairs: &[Pair]) -> usize {
-        pairs.iter().filter(|&&(a, b)| self.lanes[column].same(self.kinds[column], a, b)).count()
     }
 
     /// Roughly what 16 rows cost, each given the other row of its pair.
@@ -167,6 +211,12 @@ impl Sample<'_> {
             |pair| self.lanes.iter().zip(self.kinds).map(|(lane, &kind)| column_bits(lane, kind, pair)).sum::<u32>();
         16 * pairs.map(|pair| row_bits(pair) as usize).sum::<usize>() / count
     }
+}
+
+/// Rows from all over, at uneven steps so as not to fall in with a cycle in the data.
+fn spread(len: usize, count: usize) -> impl Iterator<Item = usize> {
+    let count = count.min(len);
+    (0..count).map(move |index| index * len / count + scramble(index as u64) as usize % (len / count))
 }
 
 fn scramble(number: u64) -> u64 {

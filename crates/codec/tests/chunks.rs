@@ -1,0 +1,172 @@
+//! The stored format: rows come back exactly, and take few bytes.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::compute::{SortColumn, lexsort_to_indices, take_record_batch};
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use bytes::Bytes;
+use common::*;
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use xorcast_codec::{ChunkWriter, read_chunk};
+
+fn read_all(rows: &RecordBatch, chunks: &[Bytes], projection: &[usize]) -> Vec<RecordBatch> {
+    chunks.iter().map(|chunk| read_chunk(&rows.schema(), chunk, projection).unwrap()).collect()
+}
+
+/// Also checks that the rows come back.
+#[track_caller]
+fn assert_bytes_per_row(rows: &RecordBatch, limit: f64) -> Vec<Bytes> {
+    let chunks = chunks_of(rows);
+    assert_same_rows(&read_all(rows, &chunks, &Vec::from_iter(0..rows.num_columns())), rows);
+    let bytes_per_row = chunks.iter().map(Bytes::len).sum::<usize>() as f64 / rows.num_rows() as f64;
+    assert!(bytes_per_row <= limit, "{bytes_per_row} bytes a row");
+    chunks
+}
+
+fn replace(rows: &RecordBatch, column: usize, arrays: Vec<ArrayRef>) -> RecordBatch {
+    let mut columns = rows.columns().to_vec();
+    columns.splice(column..=column, arrays);
+    batch(columns)
+}
+
+fn meter_numbers(rows: &RecordBatch) -> impl Iterator<Item = i64> {
+    rows.column(1).as_string::<i32>().iter().map(|name| name.unwrap()[1..].parse().unwrap())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1_500))]
+
+    #[test]
+    fn any_rows_come_back_in_any_projection(seed: u64, picks in prop::collection::vec(0..99_usize, 0..5)) {
+        let rows = any_table(seed);
+        let chunks = chunks_of(&rows);
+        assert_same_rows(&read_all(&rows, &chunks, &Vec::from_iter(0..rows.num_columns())), &rows);
+        let projection: Vec<usize> = picks.iter().map(|pick| pick % rows.num_columns()).collect();
+        assert_same_rows(&read_all(&rows, &chunks, &projection), &rows.project(&projection).unwrap());
+    }
+}
+
+// The readings' two values hold 7 bits of noise. With a series missed, a row takes over 4 bytes.
+const READING_BYTES_MAX: f64 = 1.4;
+
+#[test]
+fn series_are_found_in_arrival_order_and_in_series_order() {
+    let rows = readings(500, 120, SECOND, 1);
+    assert_bytes_per_row(&rows, READING_BYTES_MAX);
+    let keys = [1, 0].map(|column| SortColumn { values: rows.column(column).clone(), options: None });
+    let sorted = take_record_batch(&rows, &lexsort_to_indices(&keys, None).unwrap()).unwrap();
+    assert_bytes_per_row(&sorted, READING_BYTES_MAX);
+}
+
+#[test]
+fn series_are_found_at_any_step() {
+    for step in [8 * SECOND, MINUTE, 15 * MINUTE] {
+        assert_bytes_per_row(&readings(200, 300, step, 2), READING_BYTES_MAX);
+        assert_bytes_per_row(&readings(1, 20_000, step, 3), READING_BYTES_MAX);
+    }
+}
+
+#[test]
+fn series_are_found_under_any_names() {
+    let rows = readings(500, 120, SECOND, 4);
+    let numbers = || meter_numbers(&rows);
+    let integers = Int64Array::from_iter_values(numbers());
+    assert_bytes_per_row(&replace(&rows, 1, vec![Arc::new(integers)]), READING_BYTES_MAX);
+    let mixed = StringArray::from_iter_values(numbers().map(|n| format!("{}{n:09}", ["M", "PT-"][n as usize % 2])));
+    assert_bytes_per_row(&replace(&rows, 1, vec![Arc::new(mixed)]), READING_BYTES_MAX);
+    let free = StringArray::from_iter_values(numbers().map(|n| format!("{n:x}.grid")));
+    assert_bytes_per_row(&replace(&rows, 1, vec![Arc::new(free)]), READING_BYTES_MAX + 0.05);
+
+    let distinct = Vec::from_iter(BTreeSet::from_iter(numbers()));
+    let ranks = || numbers().map(|number| distinct.binary_search(&number).unwrap() as i32);
+    let sites = Int32Array::from_iter_values(ranks().map(|rank| rank / 20));
+    let channels = Int32Array::from_iter_values(ranks().map(|rank| rank % 20));
+    let two_part = replace(&rows.project(&[0, 1, 3, 4, 5]).unwrap(), 1, vec![Arc::new(sites), Arc::new(channels)]);
+    assert_bytes_per_row(&two_part, READING_BYTES_MAX);
+}
+
+#[test]
+fn floats_read_from_text_cost_what_decimals_do() {
+    let rows = readings(200, 120, SECOND, 5);
+    for float in [DataType::Float32, DataType::Float64] {
+        let floats = arrow::compute::cast(rows.column(4), &float).unwrap();
+        assert_bytes_per_row(&replace(&rows, 4, vec![floats]), READING_BYTES_MAX + 0.05);
+    }
+}
+
+#[test]
+fn each_chunk_has_whole_runs_from_every_minute() {
+    let rows = readings(300, 240, SECOND, 6);
+    let mut runs = BTreeSet::new();
+    for chunk in read_all(&rows, &chunks_of(&rows), &[0, 1]) {
+        assert!((3_000..=4_500).contains(&chunk.num_rows()));
+        let minutes = || chunk.column(0).as_primitive::<TimestampMicrosecondType>().values().iter().map(|t| t / MINUTE);
+        assert_eq!(BTreeSet::from_iter(minutes()).len(), 4);
+        for run in BTreeSet::from_iter(meter_numbers(&chunk).zip(minutes())) {
+            assert!(runs.insert(run), "a run is in two chunks");
+        }
+    }
+}
+
+#[test]
+fn noise_does_not_grow_and_its_chunks_stay_small() {
+    let mut rng = StdRng::seed_from_u64(7);
+    let mut noise = |len| -> ArrayRef {
+        let values = (0..5_000).map(|_| (0..len).map(|_| rng.random()).collect::<Vec<u8>>());
+        Arc::new(BinaryArray::from_iter_values(values))
+    };
+    let chunks = assert_bytes_per_row(&batch(vec![noise(10), noise(90)]), 100.1);
+    assert!(chunks.iter().all(|chunk| chunk.len() < 40_000));
+}
+
+#[test]
+fn free_text_is_compressed() {
+    let notes = (0..10_000).map(|row| format!("breaker {} opened on overcurrent, crew notified", row * 7 % 1_000));
+    assert_bytes_per_row(&batch(vec![Arc::new(StringArray::from_iter_values(notes))]), 5.0);
+}
+
+#[test]
+fn rows_with_no_columns_are_counted() {
+    assert_bytes_per_row(&readings(100, 100, SECOND, 8).project(&[]).unwrap(), 0.01);
+}
+
+#[test]
+fn a_huge_value_comes_back() {
+    let values = [vec![1; 20 << 20], vec![], vec![2; 100_000]];
+    assert_bytes_per_row(&batch(vec![Arc::new(BinaryArray::from_iter_values(values))]), f64::MAX);
+}
+
+#[test]
+fn chunks_leave_the_writer_before_it_is_finished() {
+    let rows = readings(1_000, 100, SECOND, 9);
+    let (mut writer, mut read) = (ChunkWriter::new(rows.schema()), 0);
+    let mut count = |chunk: Bytes| {
+        read += read_chunk(&rows.schema(), &chunk, &[])?.num_rows();
+        Ok(())
+    };
+    (0..20).for_each(|_| writer.push(&rows, &mut count).unwrap());
+    assert!(read > 5 * rows.num_rows());
+}
+
+#[test]
+fn other_columns_and_other_versions_are_named() {
+    let rows = readings(3, 60, SECOND, 10);
+    let (mut chunk, other) = (chunks_of(&rows)[0].to_vec(), rows.project(&[1, 0]).unwrap());
+    assert!(read_chunk(&other.schema(), &chunk, &[0]).unwrap_err().to_string().contains("other columns"));
+    assert!(ChunkWriter::new(rows.schema()).push(&other, &mut |_| Ok(())).is_err());
+    chunk[2] += 1;
+    assert!(read_chunk(&rows.schema(), &chunk, &[0]).unwrap_err().to_string().contains("format 2"));
+}
+
+#[test]
+fn a_decimal_past_its_precision_is_refused_not_cut() {
+    let rows = batch(vec![Arc::new(Decimal128Array::from(vec![1 << 70]).with_precision_and_scale(9, 0).unwrap())]);
+    let error = ChunkWriter::new(rows.schema()).push(&rows, &mut |_| Ok(())).unwrap_err();
+    assert!(error.to_string().contains("overflows"));
+}

@@ -1,0 +1,230 @@
+//! Map output and streams give each range exactly its rows, and refuse damage without panicking.
+
+mod common;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::compute::{filter_record_batch, take};
+use arrow::datatypes::{DataType, SchemaRef, TimeUnit, TimestampMicrosecondType};
+use common::*;
+use proptest::prelude::*;
+use xorcast_codec::{Key, Lane, MapOutput, RunSet, StreamReader, TimeGrain, read_chunk, write_stream};
+use xorcast_model::engine::{Mapped, Token, TokenRange};
+use xorcast_model::{Blob, MemoryBudget, Scratch};
+
+const MICROSECONDS: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+fn on_disk() -> Scratch {
+    Scratch::new(MemoryBudget::new(0), std::env::temp_dir())
+}
+
+fn blobs(stream: &[u8]) -> Vec<Blob> {
+    vec![Scratch::unlimited().keep(stream.to_vec()).unwrap()]
+}
+
+fn floor_times(times: &ArrayRef, grain: i64) -> ArrayRef {
+    let floor = |time: i64| time.div_euclid(grain).saturating_mul(grain);
+    Arc::new(times.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(floor))
+}
+
+/// A hash of all columns, with the first one's times rounded down to `grain_seconds`. Some are the extreme tokens.
+fn tokens_of(keys: &RecordBatch, grain_seconds: Option<i64>) -> Vec<Token> {
+    let mut columns = keys.columns().to_vec();
+    if let Some(seconds) = grain_seconds {
+        columns[0] = floor_times(&columns[0], seconds * SECOND);
+    }
+    let keys = if columns.is_empty() { keys.clone() } else { batch(columns) };
+    let token = |row: &Vec<u8>| match xxhash_rust::xxh3::xxh3_64(row) {
+        hash if hash >> 60 == 0 => 0,
+        hash if hash >> 60 == 1 => Token::MAX,
+        hash => hash as Token,
+    };
+    row_bytes(&keys).iter().map(token).collect()
+}
+
+/// Also returns how many rows the key was given.
+fn map(
+    rows: &RecordBatch,
+    projection: &[usize],
+    columns: &[usize],
+    grain_seconds: Option<i64>,
+    scratch: &Scratch,
+) -> (MapOutput, usize) {
+    let keyed = Cell::new(0);
+    let tokens = |keys: &RecordBatch| {
+        keyed.set(keyed.get() + keys.num_rows());
+        Ok(tokens_of(keys, grain_seconds))
+    };
+    let time_grain = grain_seconds.map(|seconds| TimeGrain { column: columns[0], seconds });
+    let key = Key { columns, time_grain, tokens: &tokens };
+    (MapOutput::from_chunks(0, &rows.schema(), &chunks_of(rows), projection, &key, scratch).unwrap(), keyed.get())
+}
+
+fn map_rows(input: usize, rows: &RecordBatch, tokens: &[Token]) -> MapOutput {
+    MapOutput::from_batches(input, &rows.schema(), std::slice::from_ref(rows), tokens, &Scratch::unlimited()).unwrap()
+}
+
+fn stream(mapped: &[&dyn Mapped], ranges: &[TokenRange]) -> Vec<u8> {
+    let mut out = Vec::new();
+    write_stream(mapped, ranges, &mut out).unwrap();
+    out
+}
+
+fn whole_stream(rows: &RecordBatch) -> Vec<u8> {
+    stream(&[&map_rows(0, rows, &vec![0; rows.num_rows()])], &[TokenRange::ALL])
+}
+
+fn read(input: usize, schema: SchemaRef, blobs: Vec<Blob>) -> Vec<RecordBatch> {
+    StreamReader::new(input, schema, blobs).collect::<Result<_, _>>().unwrap()
+}
+
+/// Three tasks that share all tokens, with ranges that start at, and just after, tokens in use.
+fn tasks(tokens: &[Token]) -> [Vec<TokenRange>; 3] {
+    let mut firsts: Vec<Token> = tokens.iter().take(9).flat_map(|&token| [token, token.wrapping_add(1)]).collect();
+    firsts.extend([0, 1 << 31]);
+    firsts.sort();
+    firsts.dedup();
+    let lasts = firsts[1..].iter().map(|next| next - 1).chain([Token::MAX]);
+    let ranges: Vec<_> = firsts.iter().zip(lasts).map(|(&first, last)| TokenRange { first, last }).collect();
+    [0, 1, 2].map(|task| ranges.iter().copied().skip(task).step_by(3).collect())
+}
+
+fn assert_routed(mapped: &[&dyn Mapped], rows: &RecordBatch, tokens: &[Token]) {
+    for ranges in tasks(tokens) {
+        let is_own = |token: &Token| Some(ranges.iter().any(|range| (range.first..=range.last).contains(token)));
+        let expected = filter_record_batch(rows, &tokens.iter().map(is_own).collect()).unwrap();
+        let stream = stream(mapped, &ranges);
+        assert_eq!(stream.is_empty(), expected.num_rows() == 0);
+        assert_same_rows(&read(0, rows.schema(), blobs(&stream)), &expected);
+    }
+}
+
+fn pick(picks: &[usize], rows: &RecordBatch) -> Vec<usize> {
+    picks.iter().map(|pick| pick % rows.num_columns()).collect()
+}
+
+fn picks() -> impl Strategy<Value = Vec<usize>> {
+    prop::collection::vec(0..99_usize, 0..4)
+}
+
+/// Puts one run's rows together again, and checks its times on the way.
+fn rows_of_run(runs: &RunSet, run: usize, schema: &SchemaRef, constant: &[usize], time: Option<usize>) -> RecordBatch {
+    let mut lanes = vec![Lane::default(); schema.fields().len()];
+    assert_eq!(runs.decode(run, &mut lanes).unwrap(), runs.rows(run));
+    let head = |at| take(runs.heads().column(at), &UInt32Array::from(vec![run as u32; runs.rows(run)]), None).unwrap();
+    let column = |column: usize| match constant.iter().position(|&it| it == column) {
+        Some(at) => head(at),
+        None => lanes[column].to_array(schema.field(column).data_type()).unwrap(),
+    };
+    if let Some(time) = time {
+        assert!(lanes[time].values.is_sorted());
+        assert_eq!(&floor_times(&column(time), MINUTE), &head(constant.len()));
+    }
+    RecordBatch::try_new(schema.clone(), (0..lanes.len()).map(column).collect()).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(600))]
+
+    #[test]
+    fn chunks_are_routed_by_any_key(
+        seed: u64, projection in picks(), key in picks(), grain in prop::sample::select(&[1, 60, 90, 3_600, 86_400][..]),
+    ) {
+        let rows = any_table(seed);
+        let (projection, key) = (pick(&projection, &rows), pick(&key, &rows));
+        let has_grain = |column: &usize| *rows.column(*column).data_type() == MICROSECONDS && !key[1..].contains(column);
+        let grain = key.first().is_some_and(has_grain).then_some(grain);
+        let tokens = tokens_of(&rows.project(&key).unwrap(), grain);
+        let [in_memory, spilled] = [Scratch::unlimited(), on_disk()].map(|it| map(&rows, &projection, &key, grain, &it).0);
+        assert_routed(&[&in_memory], &rows.project(&projection).unwrap(), &tokens);
+        for ranges in tasks(&tokens) {
+            prop_assert_eq!(stream(&[&in_memory], &ranges), stream(&[&spilled], &ranges));
+        }
+    }
+
+    #[test]
+    fn batches_are_routed_and_weighed_by_their_tokens(seed: u64, key in picks()) {
+        let rows = any_table(seed);
+        let tokens = tokens_of(&rows.project(&pick(&key, &rows)).unwrap(), None);
+        let half = rows.num_rows() / 2;
+        let first = map_rows(0, &rows.slice(0, half), &tokens[..half]);
+        let second = map_rows(0, &rows.slice(half, rows.num_rows() - half), &tokens[half..]);
+        assert_routed(&[&first, &second], &rows, &tokens);
+
+        let mut weighed = Vec::new();
+        first.weigh(&mut |token, _| weighed.push(token)).unwrap();
+        prop_assert_eq!(weighed, Vec::from_iter(std::collections::BTreeSet::from_iter(tokens[..half].iter().copied())));
+    }
+
+    #[test]
+    fn a_run_set_keeps_its_promises_for_any_columns(seed: u64, constant in picks()) {
+        let rows = any_table(seed);
+        let (schema, constant) = (rows.schema(), pick(&constant, &rows));
+        let time = rows.columns().iter().rposition(|array| *array.data_type() == MICROSECONDS);
+        let from_streams = RunSet::read(0, &schema, &blobs(&whole_stream(&rows)), &constant, time).unwrap();
+        for runs in [from_streams, RunSet::from_chunks(&schema, &chunks_of(&rows), &constant, time).unwrap()] {
+            let rebuilt: Vec<_> = (0..runs.len()).map(|run| rows_of_run(&runs, run, &schema, &constant, time)).collect();
+            assert_same_rows(&rebuilt, &rows);
+        }
+    }
+
+    /// Digests catch damage. A decoder need only survive it, and notice bytes that are cut short.
+    #[test]
+    fn damage_never_panics(seed: u64, hits in prop::collection::vec((any::<usize>(), 0..12_u32, 1..=255_u8), 30)) {
+        let rows = any_table(seed);
+        let (schema, all) = (rows.schema(), Vec::from_iter(0..rows.num_columns()));
+        let (chunk, stream) = (chunks_of(&rows)[0].to_vec(), whole_stream(&rows));
+        for (at, shift, bits) in hits {
+            // Most of the structure is near the start.
+            let hit = |bytes: &[u8]| {
+                let mut bytes = bytes.to_vec();
+                let at = (at % bytes.len()) >> shift;
+                bytes[at] ^= bits;
+                bytes
+            };
+            prop_assert!(read_chunk(&schema, &chunk[..at % chunk.len()], &all).is_err());
+            prop_assert!(StreamReader::new(0, schema.clone(), blobs(&stream[..stream.len() - 1])).any(|it| it.is_err()));
+            _ = read_chunk(&schema, &hit(&chunk), &all);
+            let tokens = |keys: &RecordBatch| Ok(vec![0; keys.num_rows()]);
+            let key = Key { columns: &all[..at % 2], time_grain: None, tokens: &tokens };
+            if let Ok(mapped) = MapOutput::from_chunks(0, &schema, &[hit(&chunk).into()], &all[1..], &key, &Scratch::unlimited()) {
+                write_stream(&[&mapped], &[TokenRange::ALL], &mut Vec::new()).unwrap();
+            }
+            StreamReader::new(0, schema.clone(), blobs(&hit(&stream))).for_each(drop);
+            if let Ok(runs) = RunSet::read(0, &schema, &blobs(&hit(&stream)), &all[..at % 2], None) {
+                (0..runs.len()).for_each(|run| _ = runs.decode(run, &mut vec![Lane::default(); all.len()]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_of_series_and_minute_is_worked_out_once_a_run_and_costs_no_bytes() {
+    let rows = readings(400, 120, SECOND, 1);
+    let (mapped, keyed) = map(&rows, &[0, 1, 2, 3, 4, 5], &[0, 2], Some(60), &Scratch::unlimited());
+    assert_eq!(keyed, 400 * 2);
+    let stored: usize = chunks_of(&rows).iter().map(|chunk| chunk.len()).sum();
+    let sent = stream(&[&mapped], &[TokenRange::ALL]).len();
+    assert!(sent <= stored, "{sent} sent, {stored} stored");
+    let mut weight = 0;
+    mapped.weigh(&mut |_, bytes| weight += bytes as usize).unwrap();
+    assert!(weight.abs_diff(sent) < sent / 10, "{weight} weighed, {sent} sent");
+
+    let (narrow, _) = map(&rows, &[0, 2, 5], &[0, 2], Some(60), &Scratch::unlimited());
+    assert!(stream(&[&narrow], &[TokenRange::ALL]).len() < sent / 2);
+}
+
+#[test]
+fn inputs_lie_end_to_end_and_are_read_apart_in_bounded_batches() {
+    let (left, right) = (readings(2_000, 120, SECOND, 2), any_table(3));
+    let mapped = [(0, &left), (9, &right)].map(|(input, rows)| map_rows(input, rows, &vec![5; rows.num_rows()]));
+    let both = stream(&[&mapped[1], &mapped[0]], &[TokenRange::ALL]).repeat(2);
+    let blobs = vec![on_disk().keep(both.clone()).unwrap(), blobs(&[]).remove(0), blobs(&both).remove(0)];
+    for (input, rows) in [(0, &left), (9, &right)] {
+        let batches = read(input, rows.schema(), blobs.clone());
+        assert!(batches.iter().all(|batch| batch.num_rows() < 9_000));
+        assert_same_rows(&batches, &arrow::compute::concat_batches(&rows.schema(), [rows; 4]).unwrap());
+    }
+}
