@@ -2,7 +2,8 @@
 //!
 //! A majority of proven voters is enough, as in plain Raft. Without one, as after a power cut, three quarters of the
 //! voters must grant. Each grants only if the candidate's log is at least as new as its own, and any three quarters
-//! share more than a quarter with the majority that committed an entry. So that many disks may be old.
+//! share more than a quarter with the majority that committed an entry. So that many disks may be old. More may be,
+//! if a voter with the newest log is in reach: such a candidate waits a moment for the rest, and yields to a newer log.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +44,8 @@ pub struct Tally {
     /// Two while the voters are changing.
     configurations: Vec<BTreeSet<NodeId>>,
     is_forced: bool,
+    has_waited: bool,
+    has_seen_newer_log: bool,
     granted: Supporters,
     confirmed: Supporters,
 }
@@ -50,13 +53,29 @@ pub struct Tally {
 impl Tally {
     pub fn new(configurations: Vec<BTreeSet<NodeId>>, is_forced: bool, candidate: NodeId, own: Support) -> Self {
         let own = Supporters::from([(candidate, own)]);
-        Self { configurations, is_forced, granted: own.clone(), confirmed: own }
+        Self {
+            configurations,
+            is_forced,
+            has_waited: false,
+            has_seen_newer_log: false,
+            granted: own.clone(),
+            confirmed: own,
+        }
     }
 
     pub fn grant(&mut self, voter: NodeId, support: Support) {
         if !self.is_granted() {
             self.granted.insert(voter, support);
         }
+    }
+
+    /// The voters that are in reach have had time to answer.
+    pub fn waited(&mut self) {
+        self.has_waited = true;
+    }
+
+    pub fn saw_newer_log(&mut self) {
+        self.has_seen_newer_log |= !self.is_granted();
     }
 
     pub fn confirm(&mut self, voter: NodeId) {
@@ -81,11 +100,12 @@ impl Tally {
             let support = || voters.iter().filter_map(|voter| supporters.get(voter));
             let proven = support().filter(|support| matches!(support, Support::Proven { .. })).count();
             let granting = support().filter(|support| **support != Support::Blank).count();
+            let is_everyone = support().count() == voters.len();
             // When every other voter is known to be blank, waiting would turn up no better log.
-            let is_final = support().count() == voters.len() || self.is_forced;
+            let needed =
+                if is_everyone || self.is_forced { voters.len() / 2 + 1 } else { three_quarters(voters.len()) };
             2 * proven > voters.len()
-                || granting >= three_quarters(voters.len())
-                || is_final && 2 * granting > voters.len()
+                || granting >= needed && (is_everyone || self.has_waited) && !self.has_seen_newer_log
         };
         !self.configurations.is_empty() && self.configurations.iter().all(suffices)
     }

@@ -28,6 +28,8 @@ use crate::shared::Shared;
 /// The link notices a dead box by itself. These are for a box that is alive but stuck.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const SNAPSHOT_PART_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a candidate without a proven majority waits for voters beyond those that it needs.
+const PATIENCE: Duration = Duration::from_millis(150);
 const SNAPSHOT_PART_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
@@ -98,13 +100,20 @@ impl Peer {
             let reached = shared.stop.run_until_cancelled(timeout(CALL_TIMEOUT, tally.wait_for(is_reached))).await;
             reached.and_then(Result::ok).map(drop).ok_or(NoAnswer::TooFewVoters)
         };
+        let own_last = request.last_log_id;
         // Blank boxes vote only to found the cluster, or on an operator's word.
-        let wakes_blank = request.last_log_id.is_none_or(|last| last.index == 0) || shared.standing.lock().is_forced();
+        let wakes_blank = own_last.is_none_or(|last| last.index == 0) || shared.standing.lock().is_forced();
         let Ballot { response, support } = self.call(Request::Vote { request, is_binding, wakes_blank }).await?;
         if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
+            if refusal.last_log_id > own_last {
+                tally.send_modify(Tally::saw_newer_log);
+            }
             return Ok(refusal.clone());
         }
         tally.send_modify(|tally| tally.grant(self.node, support));
+        if timeout(PATIENCE, wait_until(Tally::is_granted)).await.is_err() {
+            tally.send_modify(Tally::waited);
+        }
         wait_until(Tally::is_granted).await?;
         if is_binding {
             if self.call::<Support>(Request::Support).await?.run() == support.run() || support == Support::Blank {

@@ -42,6 +42,13 @@ async fn after_a_power_cut_nineteen_voters_outweigh_six_old_disks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_sound_disk_in_reach_outweighs_twelve_old_ones() {
+    let (mut cluster, voters) = second_commit_on_a_bare_majority(12).await;
+    cluster.start(&voters[..24]);
+    assert_eq!(cluster.tables().await.unwrap(), ["first", "second"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_old_disk_cannot_complete_a_running_minority() {
     let mut cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
     let (leader, followers) = (cluster.leader(), cluster.with_role(Role::Follower));
