@@ -18,7 +18,8 @@ use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::logical_expr::{AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
 use xorcast_model::engine::Resources;
 
-pub(crate) use function::{Function, Kind};
+pub(crate) use function::Function;
+use function::Kind;
 use moments::Statistic;
 
 /// Register these after DataFusion's own, which they replace by name.

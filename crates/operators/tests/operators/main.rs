@@ -1,4 +1,5 @@
 //! One program for all the tests, because linking DataFusion is slow.
 
 mod aggregates;
+mod reduce;
 mod session;

@@ -1,0 +1,214 @@
+//! The rules that turn a logical plan into steps.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Result, ScalarValue, not_impl_err};
+use datafusion::execution::context::ExecutionProps;
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{self as logical, Expr, LogicalPlan, SortExpr, WindowFunctionDefinition, lit};
+use datafusion::physical_planner::create_window_expr;
+use itertools::Itertools;
+
+use super::aggregate::Aggregate;
+use super::expression::{Columns, Expression, Shape};
+use super::first_row::FirstRow;
+use super::grouper::Keys;
+use super::measure::Measure;
+use super::ordered_window::{Call, OrderedWindow};
+use super::task::{Operator, Step};
+use super::whole_window::WholeWindow;
+
+/// The steps of `plan`, for a task with this many runs whose leaf has columns of these shapes.
+pub fn compile(plan: &LogicalPlan, shapes: Vec<Shape>, runs: usize, props: &ExecutionProps) -> Result<Vec<Step>> {
+    let nodes = std::iter::successors(Some(plan), |node| node.inputs().first().copied()).collect_vec();
+    let (leaf, chain) = nodes.split_last().expect("the plan is its own first node");
+    if !matches!(leaf, LogicalPlan::TableScan(scan) if scan.filters.is_empty() && scan.fetch.is_none()) {
+        return not_impl_err!("the leaf is not a plain scan");
+    }
+    let columns = Columns { schema: leaf.schema().clone(), shapes, runs, props };
+    let mut compiler = Compiler { columns, steps: Vec::new() };
+    for (place, node) in chain.iter().enumerate().rev() {
+        if node.expressions().iter().any(has_subquery) {
+            return not_impl_err!("a subquery needs a plan of its own");
+        }
+        match node {
+            LogicalPlan::SubqueryAlias(_) => {}
+            LogicalPlan::Projection(projection) => compiler.project(compiler.columns.compile_all(&projection.expr)?),
+            LogicalPlan::Filter(filter) => compiler.filter(&filter.predicate)?,
+            LogicalPlan::Window(window) => compiler.window(window, &chain[..place])?,
+            LogicalPlan::Aggregate(aggregate) => compiler.aggregate(aggregate)?,
+            other => return not_impl_err!("there is no rule for {}", other.display()),
+        }
+        compiler.columns.schema = node.schema().clone();
+    }
+    Ok(compiler.steps)
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_)));
+    expr.exists(is_subquery).unwrap_or(true)
+}
+
+struct Compiler<'a> {
+    columns: Columns<'a>,
+    steps: Vec<Step>,
+}
+
+impl Compiler<'_> {
+    fn project(&mut self, exprs: Vec<Expression>) {
+        self.columns.shapes = exprs.iter().map(|expr| expr.shape.clone()).collect();
+        self.steps.push(Step::Project(exprs.into()));
+    }
+
+    fn filter(&mut self, predicate: &Expr) -> Result<()> {
+        let predicate = self.columns.compile(predicate)?;
+        if !predicate.is_always_true() {
+            self.steps.push(Step::Filter(Arc::new(predicate)));
+        }
+        Ok(())
+    }
+
+    fn keys(&self, exprs: &[Expr]) -> Result<Arc<Keys>> {
+        Ok(Keys::new(self.columns.compile_all(exprs)?, self.columns.runs))
+    }
+
+    fn operate(&mut self, keys: &Keys, operator: impl Operator + 'static) {
+        self.steps.push(Step::Operate(Arc::new(operator), keys.reach()));
+    }
+
+    /// Keeps each partition's first row, and makes these columns of it.
+    fn first_row(&mut self, partition: &[Expr], order: &[SortExpr], results: &[Expr]) -> Result<()> {
+        let keys = self.keys(partition)?;
+        self.operate(&keys, FirstRow { keys: keys.clone(), order: self.columns.compile_order(order)? });
+        self.project(self.columns.compile_all(results)?);
+        Ok(())
+    }
+
+    fn aggregate(&mut self, aggregate: &logical::Aggregate) -> Result<()> {
+        // These two give a row even when there is no input.
+        if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) {
+            return not_impl_err!("only a plain GROUP BY has a rule");
+        }
+        let call = |expr: &Expr| match expr.clone().unalias_nested().data {
+            Expr::AggregateFunction(call) => Ok(call),
+            other => not_impl_err!("{other} is not an aggregate"),
+        };
+        let calls: Vec<_> = aggregate.aggr_expr.iter().map(call).try_collect()?;
+        if let Ok(Some(order)) = calls.iter().map(order_of_first_value).all_equal_value() {
+            let results = aggregate.group_expr.iter().chain(calls.iter().flat_map(|call| &call.params.args));
+            return self.first_row(&aggregate.group_expr, &order, &results.cloned().collect_vec());
+        }
+        let keys = self.keys(&aggregate.group_expr)?;
+        let measure = |(call, expr): (_, &Expr)| Measure::compile(call, &expr.schema_name().to_string(), &self.columns);
+        let measures = calls.iter().zip(&aggregate.aggr_expr).map(measure).try_collect()?;
+        self.operate(&keys, Aggregate { keys: keys.clone(), measures });
+        let key_shapes = keys.all.iter().map(|key| key.shape.head().cloned().map_or(Shape::Unknown, Shape::Within));
+        self.columns.shapes = key_shapes.chain(calls.iter().map(|_| Shape::Unknown)).collect();
+        Ok(())
+    }
+
+    /// `above` has the nodes that follow, last first.
+    fn window(&mut self, window: &logical::Window, above: &[&LogicalPlan]) -> Result<()> {
+        let call = |expr: &Expr| match expr.clone().unalias_nested().data {
+            Expr::WindowFunction(call) => Ok((*call, expr.schema_name().to_string())),
+            other => not_impl_err!("{other} is not a window function"),
+        };
+        let calls: Vec<_> = window.window_expr.iter().map(call).try_collect()?;
+        if let [(call, _)] = &calls[..]
+            && is_row_number(call)
+            && only_one_passes(self.columns.shapes.len(), above)
+        {
+            let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
+            let results = columns.chain([lit(1_u64)]).collect_vec();
+            return self.first_row(&call.params.partition_by, &call.params.order_by, &results);
+        }
+        let is_alike = |a: &WindowFunction, b: &WindowFunction| {
+            (&a.params.partition_by, &a.params.order_by, over_whole_partition(a).is_some())
+                == (&b.params.partition_by, &b.params.order_by, over_whole_partition(b).is_some())
+        };
+        for alike in calls.chunk_by(|a, b| is_alike(&a.0, &b.0)) {
+            let keys = self.keys(&alike[0].0.params.partition_by)?;
+            let measure =
+                |(call, name): &(_, String)| Some(Measure::compile(&over_whole_partition(call)?, name, &self.columns));
+            if let Some(measures) = alike.iter().map(measure).collect::<Option<Result<_>>>() {
+                self.operate(&keys, WholeWindow(Aggregate { keys: keys.clone(), measures: measures? }));
+            } else {
+                let order = self.columns.compile_order(&alike[0].0.params.order_by)?;
+                let calls = alike.iter().map(|(call, name)| self.ordered_call(call, name)).try_collect()?;
+                self.operate(&keys, OrderedWindow { keys: keys.clone(), order, calls });
+            }
+        }
+        self.columns.shapes.extend(calls.iter().map(|_| Shape::Unknown));
+        Ok(())
+    }
+
+    fn ordered_call(&self, call: &WindowFunction, name: &str) -> Result<Call> {
+        if is_row_number(call) {
+            return Ok(Call::RowNumber);
+        }
+        // It is given one sorted partition, so it need not read the columns that say how to make one.
+        let mut call = call.clone();
+        call.params.partition_by.clear();
+        if matches!(call.fun.name(), "lag" | "lead" | "ntile") {
+            call.params.order_by.clear();
+        }
+        let expr = Expr::from(call).alias(name);
+        let (inputs, schema) = self.columns.inputs_of(&expr)?;
+        Ok(Call::Other(
+            inputs,
+            create_window_expr(&expr, &schema, self.columns.props, &PhysicalPlanningContext::default())?,
+        ))
+    }
+}
+
+/// Whether a filter drops every row that has more than 1 in this column, before any other operator can see it.
+fn only_one_passes(mut column: usize, above: &[&LogicalPlan]) -> bool {
+    for node in above.iter().rev() {
+        let number = Expr::Column(node.inputs()[0].schema().qualified_field(column).into());
+        match node {
+            LogicalPlan::SubqueryAlias(_) => {}
+            LogicalPlan::Projection(projection) => {
+                match projection.expr.iter().position(|expr| expr.clone().unalias_nested().data == number) {
+                    Some(place) => column = place,
+                    None => return false,
+                }
+            }
+            LogicalPlan::Filter(filter) => {
+                let bound = |value: u64| lit(ScalarValue::UInt64(Some(value)));
+                let tests = [number.clone().eq(bound(1)), number.clone().lt_eq(bound(1)), number.lt(bound(2))];
+                if split_conjunction(&filter.predicate).into_iter().any(|test| tests.contains(test)) {
+                    return true;
+                }
+            }
+            _ => return false,
+        }
+    }
+    false
+}
+
+fn is_row_number(call: &WindowFunction) -> bool {
+    call.fun.name() == "row_number"
+}
+
+/// DataFusion writes DISTINCT ON as `first_value` of every column.
+fn order_of_first_value(call: &AggregateFunction) -> Option<Vec<SortExpr>> {
+    let params = &call.params;
+    let is_plain = params.filter.is_none() && params.null_treatment.is_none() && !params.distinct;
+    let is_last = ["first_value", "last_value"].iter().position(|&name| name == call.func.name())? == 1;
+    is_plain.then(|| params.order_by.iter().map(|sort| if is_last { sort.reverse() } else { sort.clone() }).collect())
+}
+
+/// The aggregate that this window function is, if every row's frame is its whole partition, in any order.
+fn over_whole_partition(call: &WindowFunction) -> Option<AggregateFunction> {
+    let (WindowFunctionDefinition::AggregateUDF(function), params) = (&call.fun, &call.params) else { return None };
+    let is_whole = params.window_frame.start_bound.is_unbounded() && params.window_frame.end_bound.is_unbounded();
+    let ignores_order =
+        function.order_sensitivity().is_insensitive() || crate::aggregates::Function::of(function).is_some();
+    (is_whole && ignores_order).then(|| {
+        let (args, filter) = (params.args.clone(), params.filter.clone());
+        AggregateFunction::new_udf(function.clone(), args, params.distinct, filter, Vec::new(), params.null_treatment)
+    })
+}

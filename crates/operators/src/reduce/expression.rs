@@ -1,0 +1,231 @@
+//! Scalar expressions. DataFusion evaluates them all: once for each class of runs where it can, else for each row.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, float_semantics::has_float_leaf};
+use datafusion::execution::context::ExecutionProps;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use itertools::Itertools;
+
+use super::frame::{Column, Frame, truths, typed};
+use super::head::{Classes, Head};
+use super::order::Order;
+use crate::narrow::{narrow, widen};
+
+/// What is known of a column before any row is decoded.
+#[derive(Clone, Debug)]
+pub enum Shape {
+    Head(Arc<Head>),
+    /// A time, which in each run stays within the minute that the head starts.
+    Time(Arc<Head>),
+    /// Rows with equal values stem from runs of one class of the head.
+    Within(Arc<Head>),
+    Unknown,
+}
+
+impl Shape {
+    pub fn head(&self) -> Option<&Arc<Head>> {
+        match self {
+            Self::Head(head) | Self::Time(head) | Self::Within(head) => Some(head),
+            Self::Unknown => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Expression {
+    pub shape: Shape,
+    pub data_type: DataType,
+    how: How,
+}
+
+#[derive(Clone, Debug)]
+enum How {
+    Head(Arc<Head>),
+    Column(usize),
+    Computed(Inputs, Arc<dyn PhysicalExpr>),
+}
+
+impl Expression {
+    pub fn of_head(head: Arc<Head>) -> Self {
+        Self { shape: Shape::Head(head.clone()), data_type: head.values.data_type().clone(), how: How::Head(head) }
+    }
+
+    pub fn as_head(&self) -> Option<&Arc<Head>> {
+        if let How::Head(head) = &self.how { Some(head) } else { None }
+    }
+
+    pub fn is_always_true(&self) -> bool {
+        self.as_head().is_some_and(|head| truths(&head.values).count_set_bits() == head.values.len())
+    }
+
+    pub fn column(&self, frame: &Frame) -> Result<Column> {
+        Ok(match &self.how {
+            How::Head(head) => Column::Head(head.clone()),
+            How::Column(index) => frame.columns[*index].clone(),
+            How::Computed(inputs, physical) => {
+                let batch = inputs.batch(|index| frame.array(&frame.columns[index]), frame.rows())?;
+                Column::Rows(physical.evaluate(&batch)?.into_array(frame.rows())?)
+            }
+        })
+    }
+
+    /// One value for each row, perhaps narrowed.
+    pub fn array(&self, frame: &Frame) -> Result<ArrayRef> {
+        frame.array(&self.column(frame)?)
+    }
+
+    pub fn typed_array(&self, frame: &Frame) -> Result<ArrayRef> {
+        typed(self.array(frame)?, &self.data_type)
+    }
+}
+
+/// The columns that an expression reads, so that only they are widened for it.
+#[derive(Clone, Debug)]
+pub struct Inputs {
+    indices: Vec<usize>,
+    schema: SchemaRef,
+}
+
+impl Inputs {
+    pub fn batch(&self, array: impl Fn(usize) -> Result<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+        let fields = self.indices.iter().zip(self.schema.fields());
+        let arrays = fields.map(|(&index, field)| typed(array(index)?, field.data_type())).try_collect()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?)
+    }
+}
+
+/// The columns of an operator's input, in one task.
+pub struct Columns<'a> {
+    pub schema: DFSchemaRef,
+    pub shapes: Vec<Shape>,
+    pub runs: usize,
+    pub props: &'a ExecutionProps,
+}
+
+impl Columns<'_> {
+    pub fn compile(&self, expr: &Expr) -> Result<Expression> {
+        let data_type = expr.get_type(&self.schema)?;
+        match expr {
+            Expr::Alias(alias) => return self.compile(&alias.expr),
+            Expr::Column(column) => {
+                let index = self.schema.index_of_column(column)?;
+                return Ok(match &self.shapes[index] {
+                    Shape::Head(head) => Expression::of_head(head.clone()),
+                    shape => Expression { shape: shape.clone(), data_type, how: How::Column(index) },
+                });
+            }
+            _ => {}
+        }
+        let (inputs, physical) = self.lower(expr)?;
+        // An error here may come from rows that a filter drops. If it does not, it comes again from the rows.
+        if !has_float_leaf(&data_type)
+            && self.is_constant_in_runs(expr)
+            && let Ok(Some(head)) = self.evaluate_heads(&inputs, physical.as_ref())
+        {
+            return Ok(Expression::of_head(head));
+        }
+        Ok(Expression { shape: Shape::Unknown, data_type, how: How::Computed(inputs, physical) })
+    }
+
+    pub fn compile_all(&self, exprs: &[Expr]) -> Result<Vec<Expression>> {
+        exprs.iter().map(|expr| self.compile(expr)).collect()
+    }
+
+    pub fn compile_order(&self, order: &[SortExpr]) -> Result<Order> {
+        let key = |sort: &SortExpr| {
+            let options = SortOptions { descending: !sort.asc, nulls_first: sort.nulls_first };
+            Ok((self.compile(&sort.expr)?, options))
+        };
+        Order::new(order.iter().map(key).collect::<Result<_>>()?)
+    }
+
+    pub fn inputs_of(&self, expr: &Expr) -> Result<(Inputs, DFSchema)> {
+        let indices = expr.column_refs().into_iter().map(|column| self.schema.index_of_column(column));
+        let indices = indices.process_results(|indices| indices.sorted().dedup().collect_vec())?;
+        let fields = indices.iter().map(|&index| self.schema.qualified_field(index));
+        let fields = fields.map(|(table, field)| (table.cloned(), field.clone())).collect();
+        let schema = DFSchema::new_with_metadata(fields, std::collections::HashMap::new())?;
+        Ok((Inputs { indices, schema: schema.inner().clone() }, schema))
+    }
+
+    fn lower(&self, expr: &Expr) -> Result<(Inputs, Arc<dyn PhysicalExpr>)> {
+        let (inputs, schema) = self.inputs_of(expr)?;
+        Ok((inputs, create_physical_expr(expr, &schema, self.props, &PhysicalPlanningContext::default())?))
+    }
+
+    fn shape_of(&self, expr: &Expr) -> Option<&Shape> {
+        Some(&self.shapes[self.schema.maybe_index_of_column(expr.try_as_col()?)?])
+    }
+
+    fn is_constant_in_runs(&self, expr: &Expr) -> bool {
+        let visit = |expr: &Expr| {
+            Ok(match self.shape_of(expr) {
+                Some(Shape::Head(_)) => TreeNodeRecursion::Continue,
+                Some(_) => TreeNodeRecursion::Stop,
+                None if self.is_constant_in_minutes(expr).unwrap_or(false) => TreeNodeRecursion::Jump,
+                None => TreeNodeRecursion::Continue,
+            })
+        };
+        !expr.is_volatile() && expr.apply(visit).is_ok_and(|end| end != TreeNodeRecursion::Stop)
+    }
+
+    /// Whether this is a function of the time that cannot come back to a value within a minute, and has one value at
+    /// both ends of each of the task's minutes. Asking the function spares us knowing units, origins and time zones.
+    fn is_constant_in_minutes(&self, expr: &Expr) -> Result<bool> {
+        let Some(Shape::Time(minutes)) = self.stepped_time(expr, true) else { return Ok(false) };
+        let data_type = minutes.values.data_type();
+        let per_second = match data_type {
+            DataType::Timestamp(TimeUnit::Second, _) => 1,
+            DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000,
+            DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000_000,
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => 1_000_000_000,
+            _ => return Ok(false),
+        };
+        let ends = narrow(&minutes.values)?.unary::<_, Int64Type>(|start| start.saturating_add(60 * per_second - 1));
+        let (inputs, physical) = self.lower(expr)?;
+        let at = |times: ArrayRef| {
+            physical.evaluate(&inputs.batch(|_| Ok(times.clone()), times.len())?)?.into_array(times.len())
+        };
+        Ok(at(minutes.values.clone())? == at(widen(&ends, data_type)?)?)
+    }
+
+    /// The column of which this is a monotone function. A part of a date is one only for a minute at a time, so it
+    /// counts only as the outermost step.
+    fn stepped_time(&self, expr: &Expr, is_outermost: bool) -> Option<&Shape> {
+        let inner = match expr {
+            Expr::Column(_) => return self.shape_of(expr),
+            Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::Timestamp(..) | DataType::Date32) => {
+                &cast.expr
+            }
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "date_trunc" | "date_bin") || (call.name() == "date_part" && is_outermost) =>
+            {
+                let is_literal = |(place, arg): (usize, &Expr)| place == 1 || matches!(arg, Expr::Literal(..));
+                call.args.get(1).filter(|_| call.args.iter().enumerate().all(is_literal))?
+            }
+            _ => return None,
+        };
+        self.stepped_time(inner, false)
+    }
+
+    fn evaluate_heads(&self, inputs: &Inputs, physical: &dyn PhysicalExpr) -> Result<Option<Arc<Head>>> {
+        let head = |index: usize| self.shapes[index].head();
+        let Some(heads) = inputs.indices.iter().map(|&index| head(index)).collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        let classes = Classes::meet(self.runs, heads.iter().map(|head| &head.classes));
+        let examples = classes.examples();
+        let array =
+            |index| heads[inputs.indices.partition_point(|&other| other < index)].of_runs(examples.iter().copied());
+        let values = physical.evaluate(&inputs.batch(array, classes.count)?)?.into_array(classes.count)?;
+        Head::from_codes(classes.of_run.iter().map(|&class| class as usize), &values).map(Some)
+    }
+}

@@ -1,0 +1,151 @@
+//! A few thousand rows on their way through the operators.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{FilterBuilder, concat, take};
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::Result;
+use itertools::Itertools;
+
+use super::head::Head;
+use crate::narrow::widen;
+
+#[derive(Clone, Debug)]
+pub enum Column {
+    Head(Arc<Head>),
+    /// One value for each row, either in the column's own type or narrowed.
+    Rows(ArrayRef),
+}
+
+/// The rows that are left of one of the task's runs. There is at least one.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    pub id: u32,
+    pub end: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Frame {
+    pub columns: Vec<Column>,
+    pub runs: Vec<Run>,
+}
+
+impl Frame {
+    /// Rows that no longer come from runs. Only a constant can be a head of theirs, so any run will do.
+    pub fn of_arrays(arrays: Vec<ArrayRef>, rows: usize) -> Self {
+        let runs = if rows == 0 { vec![] } else { vec![Run { id: 0, end: rows as u32 }] };
+        Self { columns: arrays.into_iter().map(Column::Rows).collect(), runs }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.runs.last().map_or(0, |run| run.end as usize)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let bytes = |column: &Column| if let Column::Rows(array) = column { array.get_buffer_memory_size() } else { 0 };
+        self.columns.iter().map(bytes).sum::<usize>() + size_of_val(&self.runs[..])
+    }
+
+    pub fn run_ids(&self) -> impl Iterator<Item = u32> {
+        self.runs.iter().map(|run| run.id)
+    }
+
+    pub fn rows_of(&self, run: usize) -> Range<usize> {
+        run.checked_sub(1).map_or(0, |previous| self.runs[previous].end as usize)..self.runs[run].end as usize
+    }
+
+    /// Repeats each run's value for each of its rows.
+    pub fn spread<T: Clone>(&self, of_runs: impl Iterator<Item = T>) -> Vec<T> {
+        let mut of_rows = Vec::with_capacity(self.rows());
+        self.runs.iter().zip(of_runs).for_each(|(run, value)| of_rows.resize(run.end as usize, value));
+        of_rows
+    }
+
+    /// One value for each row, perhaps narrowed.
+    pub fn array(&self, column: &Column) -> Result<ArrayRef> {
+        let head = match column {
+            Column::Rows(array) => return Ok(array.clone()),
+            Column::Head(head) => head,
+        };
+        let classes = self.run_ids().map(|run| head.classes.of_run[run as usize]);
+        Ok(match head.values.as_primitive_opt::<Int64Type>() {
+            Some(values) if values.null_count() == 0 => {
+                Arc::new(Int64Array::from(self.spread(classes.map(|class| values.value(class as usize)))))
+            }
+            _ => take(&head.values, &UInt32Array::from(self.spread(classes)), None)?,
+        })
+    }
+
+    /// The values of these rows, which rise.
+    pub fn pick(&self, column: &Column, rows: &UInt32Array) -> Result<ArrayRef> {
+        let mut run = 0;
+        let run_of = |&row: &u32| {
+            while self.runs[run].end <= row {
+                run += 1;
+            }
+            self.runs[run].id
+        };
+        match column {
+            Column::Rows(array) => Ok(take(array, rows, None)?),
+            Column::Head(head) => head.of_runs(rows.values().iter().map(run_of)),
+        }
+    }
+
+    pub fn filter(self, keep: BooleanBuffer) -> Result<Self> {
+        if keep.count_set_bits() == self.rows() {
+            return Ok(self);
+        }
+        let mut end = 0;
+        let shorten = |index: usize| {
+            let rows = self.rows_of(index);
+            let kept = keep.inner().count_set_bits_offset(keep.offset() + rows.start, rows.len()) as u32;
+            end += kept;
+            (kept > 0).then_some(Run { id: self.runs[index].id, end })
+        };
+        let runs = (0..self.runs.len()).filter_map(shorten).collect();
+        let filter = FilterBuilder::new(&BooleanArray::new(keep, None)).optimize().build();
+        let columns = self.columns.into_iter().map(|column| match column {
+            Column::Rows(array) => filter.filter(&array).map(Column::Rows),
+            head => Ok(head),
+        });
+        Ok(Self { columns: columns.try_collect()?, runs })
+    }
+
+    pub fn concat(mut frames: Vec<Self>) -> Result<Option<Self>> {
+        if frames.len() < 2 {
+            return Ok(frames.pop());
+        }
+        let mut runs: Vec<Run> = vec![];
+        for frame in &frames {
+            let start = runs.last().map_or(0, |run| run.end);
+            runs.extend(frame.runs.iter().map(|run| Run { id: run.id, end: start + run.end }));
+        }
+        let join = |(index, column): (usize, &Column)| -> Result<Column> {
+            let Column::Rows(_) = column else { return Ok(column.clone()) };
+            let arrays: Vec<_> = frames.iter().map(|frame| frame.array(&frame.columns[index])).try_collect()?;
+            Ok(Column::Rows(concat_arrays(&arrays)?))
+        };
+        Ok(Some(Self { columns: frames[0].columns.iter().enumerate().map(join).try_collect()?, runs }))
+    }
+}
+
+pub fn concat_arrays(arrays: &[ArrayRef]) -> Result<ArrayRef> {
+    Ok(concat(&arrays.iter().map(|array| array.as_ref()).collect_vec())?)
+}
+
+/// Undoes the narrowing, if there was any.
+pub fn typed(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
+    match array.as_primitive_opt::<Int64Type>() {
+        Some(narrow) if *data_type != DataType::Int64 => widen(narrow, data_type),
+        _ => Ok(array),
+    }
+}
+
+/// A NULL counts as false.
+pub fn truths(array: &ArrayRef) -> BooleanBuffer {
+    let array = array.as_boolean();
+    array.nulls().map_or_else(|| array.values().clone(), |valid| array.values() & valid.inner())
+}

@@ -1,0 +1,94 @@
+//! Window functions that see the order of a partition: `lag`, `rank`, running sums and the rest.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, UInt32Array, UInt64Array};
+use arrow::compute::take;
+use datafusion::common::Result;
+use datafusion::physical_expr::window::WindowExpr;
+use itertools::Itertools;
+
+use super::expression::Inputs;
+use super::frame::{Column, Frame, concat_arrays};
+use super::grouper::{Grouper, Keys};
+use super::order::{Entry, Order, merge_runs};
+use super::task::{Frames, Input, Operator, single, sorted_by};
+
+/// For each row: its group, its sort entry, and its place before and after.
+const SORT_ROW_BYTES: usize = 48;
+
+#[derive(Debug)]
+pub struct OrderedWindow {
+    pub keys: Arc<Keys>,
+    pub order: Order,
+    pub calls: Vec<Call>,
+}
+
+#[derive(Debug)]
+pub enum Call {
+    RowNumber,
+    /// DataFusion evaluates it, one sorted partition at a time.
+    Other(Inputs, Arc<dyn WindowExpr>),
+}
+
+impl Operator for OrderedWindow {
+    fn run(self: Arc<Self>, input: Input) -> Result<Frames> {
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        for frame in input.frames() {
+            let frame = frame?;
+            bytes += 3 * frame.bytes() + frame.rows() * SORT_ROW_BYTES;
+            input.check_room(bytes)?;
+            frames.push(frame);
+        }
+        let Some(mut frame) = Frame::concat(frames)? else { return Ok(single(None)) };
+        let (sorted, partitions) = self.sort(&frame)?;
+        let mut places = vec![0; sorted.len()];
+        sorted.values().iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
+        let places = UInt32Array::from(places);
+        for call in &self.calls {
+            let results = call.evaluate(&frame, &sorted, &partitions)?;
+            frame.columns.push(Column::Rows(take(&results, &places, None)?));
+        }
+        Ok(single(Some(frame)))
+    }
+}
+
+impl OrderedWindow {
+    /// The rows in order, and where each partition lies in that order.
+    fn sort(&self, frame: &Frame) -> Result<(UInt32Array, Vec<Range<usize>>)> {
+        let (groups, order) = (Grouper::new(&self.keys).group(frame)?, self.order.over(frame)?);
+        let group = |row: u32| groups.of_rows[row as usize];
+        let leads = order.leads()?;
+        let rows = sorted_by(&(0..frame.rows() as u32).collect_vec(), |row| group(row) as u32, groups.count);
+        let mut entries: Vec<Entry> = rows.into_iter().map(|row| (leads[row as usize], row)).collect();
+        let (mut partitions, mut spare) = (Vec::<Range<usize>>::with_capacity(groups.count), Vec::new());
+        for partition in entries.chunk_by_mut(|a, b| group(a.1) == group(b.1)) {
+            merge_runs(partition, &mut spare);
+            for ties in partition.chunk_by_mut(|a, b| a.0 == b.0).filter(|ties| ties.len() > 1) {
+                ties.sort_by(|a, b| order.compare(a.1, b.1));
+            }
+            let start = partitions.last().map_or(0, |last| last.end);
+            partitions.push(start..start + partition.len());
+        }
+        Ok((UInt32Array::from_iter_values(entries.into_iter().map(|entry| entry.1)), partitions))
+    }
+}
+
+impl Call {
+    /// The results, in sorted order.
+    fn evaluate(&self, frame: &Frame, sorted: &UInt32Array, partitions: &[Range<usize>]) -> Result<ArrayRef> {
+        match self {
+            Self::RowNumber => {
+                let numbers = partitions.iter().flat_map(|rows| 1..rows.len() as u64 + 1);
+                Ok(Arc::new(UInt64Array::from(numbers.collect_vec())))
+            }
+            Self::Other(inputs, function) => {
+                let column = |index: usize| Ok(take(&frame.array(&frame.columns[index])?, sorted, None)?);
+                let batch = inputs.batch(column, sorted.len())?;
+                let results = partitions.iter().map(|rows| function.evaluate(&batch.slice(rows.start, rows.len())));
+                concat_arrays(&results.collect::<Result<Vec<_>>>()?)
+            }
+        }
+    }
+}
