@@ -27,23 +27,6 @@ fn main() -> Outcome {
         Ok(())
     };
     time("read", &|| Ok(table.read(data.as_ref(), data)?.try_for_each(|batch| black_box(batch).map(drop))?))?;
-    if std::env::var_os("RIVALS").is_some() {
-        time("arrow-csv", &|| {
-            let builder = arrow::csv::ReaderBuilder::new(table.schema()).with_header(true).with_batch_size(4096);
-            Ok(builder.build(std::fs::File::open(data)?)?.try_for_each(|batch| black_box(batch).map(drop))?)
-        })?;
-        time("csv, cells only", &|| {
-            let (mut reader, mut record) = (csv::Reader::from_path(data)?, csv::ByteRecord::new());
-            while reader.read_byte_record(&mut record)? {
-                black_box(&record);
-            }
-            Ok(())
-        })?;
-        time("arrow-csv write", &|| {
-            let mut writer = arrow::csv::Writer::new(std::io::sink());
-            Ok(batches.iter().try_for_each(|batch| writer.write(batch))?)
-        })?;
-    }
     time("write CSV", &|| {
         let mut out = Vec::new();
         for batch in &batches {

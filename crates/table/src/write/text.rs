@@ -134,8 +134,8 @@ fn decimal(units: i128, scale: usize, out: &mut Vec<u8>) {
 }
 
 /// Lays out the shortest digits as Python does: plainly from 0.0001 to below 1e+16, and else as 1.5e-05.
-fn float(value: impl ryu::Float + Into<f64>, out: &mut Vec<u8>) {
-    let mut buffer = ryu::Buffer::new();
+fn float(value: impl zmij::Float + Into<f64>, out: &mut Vec<u8>) {
+    let mut buffer = zmij::Buffer::new();
     let shortest = buffer.format(value);
     if (1e-3..1e12).contains(&value.into().abs()) {
         return out.extend_from_slice(shortest.as_bytes());
@@ -147,7 +147,7 @@ fn float(value: impl ryu::Float + Into<f64>, out: &mut Vec<u8>) {
     let (mantissa, exponent) = unsigned.split_once('e').unwrap_or((unsigned, "0"));
     let all_digits = mantissa.replace('.', "");
     let digits = all_digits.trim_start_matches('0');
-    let exponent = exponent.parse::<i32>().expect("ryu wrote it") - (all_digits.len() - digits.len()) as i32;
+    let exponent = exponent.parse::<i32>().expect("zmij wrote it") - (all_digits.len() - digits.len()) as i32;
     let sign = &shortest[..shortest.len() - unsigned.len()];
     let text = match (usize::try_from(exponent), digits.split_at(1)) {
         (Ok(zeros @ 0..16), _) => format!("{sign}{digits:0<width$}.0", width = zeros + 1),
