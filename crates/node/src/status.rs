@@ -1,4 +1,6 @@
-//! The grid as this box sees it.
+//! The grid as this box sees it, and the way out when it cannot mend itself.
+
+use xorcast_catalog::Command;
 
 use crate::{Node, Result, api};
 
@@ -6,6 +8,12 @@ impl Node {
     /// Succeeds if this box can reach a leader that has a majority.
     pub async fn ready(&self) -> Result<()> {
         self.tables().await.map(drop)
+    }
+
+    /// Takes an operator's word that no box that is away has a newer log. It does nothing while there is a leader.
+    pub async fn recover(&self, who: &str) -> Result<()> {
+        self.catalog.force_recovery().await?;
+        self.propose(Command::Note { what: "asked for a forced recovery".into(), by: self.stamp(who) }).await.map(drop)
     }
 
     pub fn status(&self) -> api::Status {

@@ -55,6 +55,7 @@ pub fn router(node: Node, tokens: &[TokenDigest], data_dir: &Path) -> io::Result
         .route("/v1/ingest", post(ingest))
         .route("/v1/jobs", post(submit))
         .route("/v1/job/cancel", post(cancel))
+        .route("/v1/recover", post(recover))
         .route_layer(from_fn_with_state((api.clone(), Role::Admin), auth::require));
     Ok(open.merge(read).merge(admin).with_state(api))
 }
@@ -128,6 +129,10 @@ async fn ready(State(api): State<Api>) -> Result<&'static str> {
 
 async fn status(State(api): State<Api>) -> Json<api::Status> {
     Json(api.node.status())
+}
+
+async fn recover(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Result<Json<()>> {
+    api.node.recover(&caller.0).await.map(Json)
 }
 
 async fn tables(State(api): State<Api>) -> Result<Json<Vec<api::Table>>> {

@@ -38,6 +38,14 @@ pub enum Command {
         #[arg(required = true, value_name = "NODE")]
         nodes: Vec<String>,
     },
+    /// Elect a leader from the voters that are left, when too few are back after a stop of the whole cluster
+    Recover {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// If a box that is away has a newer log, what only it acknowledged is lost
+        #[arg(long, required = true)]
+        accept_loss: bool,
+    },
     /// Write the configuration and credentials of a grid that spans machines, and start nothing
     Init(InitArgs),
 }
@@ -82,6 +90,7 @@ pub async fn execute(command: Command) -> Result<()> {
             print(format_args!("{:#}", json!({ "segments": segments })))
         }
         Command::Fault { cluster, action, nodes } => Cluster::open(&cluster.dir)?.fault(action, &nodes).await,
+        Command::Recover { cluster, .. } => Ok(cluster.client()?.post("/v1/recover", &()).await?),
         Command::Init(args) => init(args),
     }
 }
