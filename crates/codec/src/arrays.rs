@@ -40,6 +40,7 @@ fn natives<T: ArrowNativeType>(data: &ArrayData) -> impl Iterator<Item = T> {
 impl Lane {
     fn append(&mut self, array: &ArrayRef) -> Result<()> {
         match array.data_type() {
+            DataType::Utf8 if array.null_count() == 0 => self.append_text(array.as_string()),
             DataType::Utf8 => self.append_bytes(array.as_string::<i32>().iter()),
             DataType::LargeUtf8 => self.append_bytes(array.as_string::<i64>().iter()),
             DataType::Utf8View => self.append_bytes(array.as_string_view().iter()),
@@ -53,6 +54,13 @@ impl Lane {
             _ => return self.append_numbers(array),
         }
         Ok(())
+    }
+
+    fn append_text(&mut self, text: &StringArray) {
+        let offsets = text.value_offsets();
+        let moved_by = self.bytes.len() as i64 - i64::from(offsets[0]);
+        self.values.extend(offsets[1..].iter().map(|&end| i64::from(end) + moved_by));
+        self.bytes.extend_from_slice(&text.value_data()[offsets[0] as usize..offsets[text.len()] as usize]);
     }
 
     fn append_bytes(&mut self, values: impl Iterator<Item = Option<impl AsRef<[u8]>>>) {

@@ -31,6 +31,7 @@ pub struct BitWriter {
 }
 
 impl BitWriter {
+    #[inline(always)]
     fn make_room(&mut self, bytes: usize) {
         if self.bytes.len() < self.filled + bytes + 8 {
             self.grow(bytes);
@@ -44,8 +45,8 @@ impl BitWriter {
 
     /// Writes each `(value, bits)`, where `bits` is at most [`STEP_BITS_MAX`] and covers `value`.
     #[inline(always)]
-    pub fn put_each(&mut self, codes: impl ExactSizeIterator<Item = (u64, u32)>) {
-        self.make_room(codes.len() * 7);
+    pub fn put_each(&mut self, codes: impl Iterator<Item = (u64, u32)>) {
+        self.make_room(codes.size_hint().1.expect("a bounded number of codes") * 7);
         let (mut filled, mut pending, mut pending_bits) = (self.filled, self.pending, self.pending_bits);
         let bytes = self.bytes.as_mut_slice();
         for (value, bits) in codes {

@@ -123,8 +123,7 @@ pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes) -> Result<Runs> {
     }
     ensure(header.payload.end == frame.len())?;
     let runs = header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds)?;
-    let rows = (0..runs.len()).map(|run| runs.rows(run)).sum::<std::result::Result<usize, _>>()?;
-    ensure(rows <= CHUNK_ROWS_MAX)?;
+    ensure(runs.row_count()? <= CHUNK_ROWS_MAX)?;
     Ok(runs)
 }
 

@@ -7,7 +7,7 @@ use crate::arrays::Rows;
 use crate::block::BlockWriter;
 use crate::groups::Groups;
 use crate::lane::{Kind, Lane};
-use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role, TICKS};
+use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role};
 use crate::runs::{RUN_ROWS_MAX, Runs};
 use crate::series::Sample;
 use crate::templates::Templates;
@@ -21,8 +21,8 @@ const RUN_TEXT_BYTES_MAX: usize = 8 << 10;
 
 pub struct Cut {
     pub runs: Runs,
-    /// The first row of each run, in the order in which rows were given.
-    pub first_rows: Vec<u32>,
+    /// For each run, one of the given rows that has the same head and token.
+    pub members: Vec<u32>,
 }
 
 /// Cuts rows, of which there must be some, in the way that suits them. Rows with different tokens never share a run.
@@ -41,11 +41,13 @@ pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
         let tokens = Lane { values: tokens.iter().map(|&token| token.into()).collect(), ..Lane::default() };
         cutter.groups.split_by(Kind::Integer, &tokens);
     }
-    let is_too_fine = |cutter: &Cutter| cutter.groups.len() * RUN_ROWS_MEAN_MIN > cutter.len;
-    if let Some(time) = time.filter(|_| !is_too_fine(&cutter)) {
+    if cutter.groups.len() * RUN_ROWS_MEAN_MIN > cutter.len {
+        return cutter.flat();
+    }
+    if let Some(time) = time {
         cutter.split_by_time(time, &PERIODS_SECONDS);
     }
-    if is_too_fine(&cutter) { cutter.flat() } else { cutter.into_runs(&series) }
+    cutter.into_runs(&series)
 }
 
 /// Cuts rows so that `constant` is in the head, and each run is in one minute of `time`.
@@ -85,7 +87,7 @@ impl Cutter {
         self.columns.iter_mut().for_each(|column| column.role = Role::Head);
         let layout = Layout { columns: self.columns, is_flat: true };
         let runs = Runs { layout, heads: self.lanes, bodies: Bytes::new(), ends: vec![0; self.len] };
-        Cut { runs, first_rows: (0..self.len as u32).collect() }
+        Cut { runs, members: (0..self.len as u32).collect() }
     }
 
     fn split_by_columns(&mut self, columns: &[usize]) {
@@ -98,16 +100,21 @@ impl Cutter {
     /// Takes the shortest period that leaves runs long, or hardly more of them than there are series.
     fn split_by_time(&mut self, time: usize, periods_seconds: &[i64]) {
         let Kind::Time { units_per_second } = self.columns[time].kind else { unreachable!("a timestamp column") };
-        let times = &self.lanes[time];
+        let times = &mut self.lanes[time];
         let runs_max = (self.len / RUN_ROWS_MEAN_AMPLE).max(self.groups.len() * 5 / 2);
-        let tick = common_tick(&times.values, units_per_second);
+        let tick = turn_to_ticks(&mut times.values, units_per_second);
         for &period_seconds in periods_seconds {
             let period = period_seconds * units_per_second;
-            let periods =
-                Lane { values: periods_of(&times.values, period), nulls: times.nulls.clone(), ..Lane::default() };
+            let periods = Lane {
+                values: periods_of(&times.values, period / tick),
+                nulls: times.nulls.clone(),
+                ..Lane::default()
+            };
             let mut groups = self.groups.clone();
             groups.split_by(Kind::Integer, &periods);
             if groups.len() <= runs_max || Some(&period_seconds) == periods_seconds.last() {
+                let starts = periods.values.iter().map(|number| number.wrapping_mul(period / tick));
+                times.values.iter_mut().zip(starts).for_each(|(at, start)| *at = at.wrapping_sub(start));
                 self.columns[time].role = Role::Clock(Clock { period_seconds, period, tick });
                 (self.groups, self.periods) = (groups, Some((time, periods)));
                 return;
@@ -126,33 +133,35 @@ impl Cutter {
         for lane in ordered.iter().rev() {
             order.sort_by_cached_key(|&group| lane.values[groups.firsts[group] as usize]);
         }
-        if let Some((time, periods)) = &periods
-            && let Role::Clock(clock) = layout.columns[*time].role
-        {
-            turn_to_ticks(&mut lanes[*time].values, &periods.values, clock);
+        let firsts = groups.firsts.clone();
+        let (places, group_ends) = groups.into_places(&order);
+        let mut spare = Vec::new();
+        for (index, column) in layout.bodies() {
+            lanes[index].scatter(column.stored_kind(), &places, &mut spare);
         }
+        drop((places, spare));
 
-        let (mut rows, group_ends) = groups.into_rows();
-        let texts: Vec<&Lane> =
-            layout.bodies().filter(|(_, c)| c.stored_kind() == Kind::Bytes).map(|(at, _)| &lanes[at]).collect();
+        let texts = layout.bodies().filter(|(_, column)| column.stored_kind() == Kind::Bytes);
+        let texts: Vec<&Lane> = texts.map(|(index, _)| &lanes[index]).collect();
         let (mut writer, mut run) = (BlockWriter::default(), Lane::default());
-        let (mut first_rows, mut ends) = (Vec::new(), Vec::new());
-        let mut by_time = Vec::new();
+        let (mut members, mut ends, mut rows, mut start) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for group in order {
-            let start = group.checked_sub(1).map_or(0, |previous| group_ends[previous]);
-            let mut rest = &mut rows[start as usize..group_ends[group] as usize];
+            rows.clear();
+            rows.extend(start..group_ends[group]);
+            start = group_ends[group];
             if let Some((time, _)) = periods {
-                sort_by_value(rest, &lanes[time].values, &mut by_time);
+                sort_by_value(&mut rows, &lanes[time].values);
             }
+            let mut rest = rows.as_slice();
             while !rest.is_empty() {
-                let (own, later) = rest.split_at_mut(run_len(rest, &texts));
+                let (own, later) = rest.split_at(run_len(rest, &texts));
                 writer.out.count(own.len() - 1);
                 for (index, column) in layout.bodies() {
                     run.clear();
                     run.gather(column.stored_kind(), &lanes[index], own.iter().map(|&row| row as usize));
                     writer.write(column.stored_kind(), &run, 0..own.len());
                 }
-                first_rows.push(own[0]);
+                members.push(firsts[group]);
                 ends.push(writer.out.align());
                 rest = later;
             }
@@ -161,9 +170,9 @@ impl Cutter {
         let mut heads = Lane::many(lanes.len());
         for (index, column) in layout.heads() {
             let source = periods.as_ref().filter(|(time, _)| *time == index).map_or(&lanes[index], |(_, lane)| lane);
-            heads[index].gather(column.stored_kind(), source, first_rows.iter().map(|&row| row as usize));
+            heads[index].gather(column.stored_kind(), source, members.iter().map(|&row| row as usize));
         }
-        Cut { runs: Runs { layout, heads, bodies: writer.out.finish().into(), ends }, first_rows }
+        Cut { runs: Runs { layout, heads, bodies: writer.out.finish().into(), ends }, members }
     }
 }
 
@@ -181,25 +190,42 @@ fn run_len(rows: &[u32], texts: &[&Lane]) -> usize {
     rows[..len].iter().position(overflows).map_or(len, |last| last + 1)
 }
 
-/// A stable sort of ascending `rows`, whose `values` are not negative.
-fn sort_by_value(rows: &mut [u32], values: &[i64], keys: &mut Vec<(i64, u32)>) {
-    keys.clear();
-    keys.extend(rows.iter().map(|&row| (values[row as usize], row)));
-    keys.sort_by_key(|&(value, _)| value);
-    rows.iter_mut().zip(keys).for_each(|(row, key)| *row = key.1);
-}
-
-fn common_tick(times: &[i64], units_per_second: i64) -> i64 {
-    let mut ticks = TICKS.into_iter().rev().filter(|&tick| tick <= units_per_second);
-    ticks.find(|&tick| tick == 1 || times.iter().all(|time| time % tick == 0)).unwrap_or(1)
-}
-
-fn periods_of(times: &[i64], period: i64) -> Vec<i64> {
-    times.iter().map(|time| time.div_euclid(period)).collect()
-}
-
-fn turn_to_ticks(times: &mut [i64], periods: &[i64], clock: Clock) {
-    for (time, period) in times.iter_mut().zip(periods) {
-        *time = time.wrapping_sub(period.wrapping_mul(clock.period)) / clock.tick;
+/// A stable sort. Rows arrive almost in order of time, which suits an insertion sort, until it has moved too many.
+fn sort_by_value(rows: &mut [u32], values: &[i64]) {
+    let mut moves_left = 8 * rows.len();
+    for next in 1..rows.len() {
+        let (row, mut at) = (rows[next], next);
+        while at > 0 && values[rows[at - 1] as usize] > values[row as usize] {
+            rows[at] = rows[at - 1];
+            at -= 1;
+        }
+        rows[at] = row;
+        match moves_left.checked_sub(next - at) {
+            Some(left) => moves_left = left,
+            None => return rows.sort_by_key(|&row| values[row as usize]),
+        }
     }
+}
+
+/// Turns times into counts of the longest tick that they all are multiples of, and returns that tick.
+fn turn_to_ticks(times: &mut [i64], units_per_second: i64) -> i64 {
+    // Dividing by a constant is several times faster.
+    let mut tick = 1;
+    while tick < units_per_second && times.iter().all(|time| time % 1_000 == 0) {
+        times.iter_mut().for_each(|time| *time /= 1_000);
+        tick *= 1_000;
+    }
+    tick
+}
+
+fn periods_of(ticks: &[i64], period_ticks: i64) -> Vec<i64> {
+    let (mut period, mut own_ticks) = (0, 0..0);
+    let period_of = |at: &i64| {
+        if !own_ticks.contains(at) {
+            period = at.div_euclid(period_ticks);
+            own_ticks = period.saturating_mul(period_ticks)..period.saturating_add(1).saturating_mul(period_ticks);
+        }
+        period
+    };
+    ticks.iter().map(period_of).collect()
 }

@@ -55,16 +55,16 @@ impl Groups {
         }
     }
 
-    /// All rows, group by group and otherwise in order, and where each group ends.
-    pub fn into_rows(self) -> (Vec<u32>, Vec<u32>) {
+    /// Lays the groups out in `order`, each with its rows in order. Gives each row's place, and where each group ends.
+    pub fn into_places(self, order: &[usize]) -> (Vec<u32>, Vec<u32>) {
         let mut next = vec![0_u32; self.len()];
         self.of_row.iter().for_each(|&group| next[group as usize] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        let mut rows = vec![0; self.of_row.len()];
-        for (row, &group) in self.of_row.iter().enumerate() {
-            rows[next[group as usize] as usize] = row as u32;
-            next[group as usize] += 1;
+        order.iter().fold(0, |start, &group| start + std::mem::replace(&mut next[group], start));
+        let mut places = self.of_row;
+        for place in &mut places {
+            let next = &mut next[*place as usize];
+            (*place, *next) = (*next, *next + 1);
         }
-        (rows, next)
+        (places, next)
     }
 }

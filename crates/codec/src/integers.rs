@@ -77,7 +77,7 @@ impl IntegerWriter {
         } else if smooth_bits == best_bits && rough_shift <= smooth::SHIFT_MAX {
             out.put(SMOOTH, 2);
             out.signed(values[0]);
-            smooth::write(out, deltas, rough_shift);
+            smooth::write(out, values[0], &values[1..], rough_shift);
         } else {
             write_packed(out, values, least, span_bits, repeats_bits < packed_bits);
         }

@@ -123,6 +123,26 @@ impl Lane {
         }
     }
 
+    pub(crate) fn repeat_last(&mut self, kind: Kind, times: usize) {
+        let (last, len) = (self.len() - 1, self.len() + times);
+        if self.nulls.last() == Some(&(last as u32)) {
+            self.nulls.extend(last as u32 + 1..len as u32);
+        }
+        if kind == Kind::Bytes {
+            let (start, width) = (self.start_of(last), self.bytes_at(last).len());
+            self.values.extend((0..times).map(|copy| (start + (copy + 2) * width) as i64));
+            let end = start + (times + 1) * width;
+            while self.bytes.len() < end {
+                self.bytes.extend_from_within(start..self.bytes.len().min(start + end - self.bytes.len()));
+            }
+            return;
+        }
+        self.values.resize(len, self.values[last]);
+        if kind == Kind::Wide {
+            self.high.resize(len, self.high[last]);
+        }
+    }
+
     /// Appends these rows of `source`.
     #[inline]
     pub(crate) fn gather(&mut self, kind: Kind, source: &Self, rows: impl Iterator<Item = usize> + Clone) {
@@ -142,6 +162,23 @@ impl Lane {
                 }
             }
         }
+    }
+
+    /// Moves each row to its place. Series arrive interleaved, so writing far apart stays in the cache where reading
+    /// far apart would not. `spare` is working space.
+    pub(crate) fn scatter(&mut self, kind: Kind, places: &[u32], spare: &mut Vec<i64>) {
+        spare.resize(places.len(), 0);
+        if kind == Kind::Bytes {
+            (0..).zip(places).for_each(|(row, &place)| spare[place as usize] = row);
+            let source = std::mem::take(self);
+            return self.gather(kind, &source, spare.iter().map(|&row| row as usize));
+        }
+        for values in [&mut self.values, &mut self.high].into_iter().filter(|values| !values.is_empty()) {
+            values.iter().zip(places).for_each(|(&value, &place)| spare[place as usize] = value);
+            std::mem::swap(values, spare);
+        }
+        self.nulls.iter_mut().for_each(|row| *row = places[*row as usize]);
+        self.nulls.sort_unstable();
     }
 
     /// Whether two rows are the same, bit for bit.

@@ -85,7 +85,7 @@ impl MapOutput {
             let runs = read_runs(&kinds, chunk)?;
             if key.is_known_from_heads(&runs.layout) {
                 for (lane, &column) in heads.lanes.iter_mut().zip(key.columns) {
-                    (0..runs.len()).try_for_each(|run| runs.decode_head(column, run, 1, lane))?;
+                    runs.decode_heads(column, 0..runs.len(), lane)?;
                 }
                 heads.len += runs.len();
                 whole.parts.push(runs.project(projection)?);
@@ -205,7 +205,7 @@ struct Builder {
 impl Builder {
     fn add(&mut self, rows: Rows, kinds: &[Kind], tokens: &[Token]) {
         let cut = cut(rows, kinds, Some(tokens));
-        self.tokens.extend(cut.first_rows.iter().map(|&row| tokens[row as usize]));
+        self.tokens.extend(cut.members.iter().map(|&row| tokens[row as usize]));
         self.parts.push(cut.runs);
     }
 

@@ -33,7 +33,7 @@ impl Frames {
         Self { input, kinds, blobs, offset: 0, ahead: Bytes::new() }
     }
 
-    pub fn next(&mut self) -> Result<Option<Runs>> {
+    fn read(&mut self) -> Result<Option<Runs>> {
         while let Some(blob) = self.blobs.last() {
             let available = blob.len() - self.offset;
             if available == 0 {
@@ -56,6 +56,14 @@ impl Frames {
             }
         }
         Ok(None)
+    }
+}
+
+impl Iterator for Frames {
+    type Item = Result<Runs>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
     }
 }
 
@@ -82,10 +90,11 @@ impl StreamReader {
         while rows.len < BATCH_ROWS_MAX && rows.memory_bytes() < BATCH_BYTES_MAX {
             match &mut self.current {
                 Some((runs, run)) if *run < runs.len() => {
-                    rows.len += runs.decode(*run, &wanted, &mut rows.lanes)?;
-                    *run += 1;
+                    let stride = runs.stride(*run);
+                    *run = stride.end;
+                    rows.len += runs.decode_many(stride, &wanted, &mut rows.lanes)?;
                 }
-                _ => match self.frames.next()? {
+                _ => match self.frames.read()? {
                     Some(runs) => self.current = Some((runs, 0)),
                     None => break,
                 },

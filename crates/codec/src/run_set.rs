@@ -1,5 +1,7 @@
 //! The reducer's fast path: runs by their heads, to be put in order first and decoded afterwards.
 
+use std::collections::BTreeMap;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
@@ -18,24 +20,40 @@ const RECUT_BYTES_MAX: usize = SORT_BYTES_MAX / 4;
 
 /// Runs of 1 to 256 rows, in no order, held in memory but still compressed.
 ///
-/// In each run the `constant` columns are constant, and `time` ascends within one minute or is NULL throughout. Frames
-/// that were cut in another way are cut anew. One series may have several runs for a minute.
+/// In each run the [`constant`](Self::constant) columns are constant, and [`time`](Self::time) ascends within one minute
+/// or is NULL throughout. Frames that were cut in another way are cut anew. A series may have several runs a minute.
 pub struct RunSet {
     frames: Vec<Runs>,
     places: Vec<Place>,
     heads: RecordBatch,
+    constant: Vec<usize>,
+    time: Option<usize>,
     varying: Vec<bool>,
 }
 
 #[derive(Clone, Copy)]
 struct Place {
     frame: u32,
-    run: u32,
+    /// A frame's runs, of which there are several only if they are flat rows.
+    start: u32,
+    len: u16,
     rows: u16,
 }
 
 impl RunSet {
-    /// The runs of one input's streams. `time` must be a timestamp column.
+    /// One input's streams, with the constant and time columns that most of their rows already have.
+    pub fn read_as_cut(input: usize, schema: &SchemaRef, blobs: &[Blob]) -> Result<Self> {
+        Self::collect_as_cut(schema, Frames::new(input, Kind::all(schema), blobs.to_vec()).collect::<Result<_>>()?)
+    }
+
+    /// The same for chunks. Columns are then numbered as in `projection`.
+    pub fn from_chunks_as_cut(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
+        let (projected, kinds) = (project(schema, projection)?, Kind::all(schema));
+        let frames = chunks.iter().map(|chunk| Ok(read_runs(&kinds, chunk)?.project(projection)?));
+        Self::collect_as_cut(&projected, frames.collect::<Result<_>>()?)
+    }
+
+    /// One input's streams. `time` must be a timestamp column.
     pub fn read(
         input: usize,
         schema: &SchemaRef,
@@ -43,13 +61,25 @@ impl RunSet {
         constant: &[usize],
         time: Option<usize>,
     ) -> Result<Self> {
-        let mut frames = Frames::new(input, Kind::all(schema), blobs.to_vec());
-        Self::collect(schema, std::iter::from_fn(|| frames.next().transpose()), constant, time)
+        Self::collect(schema, Frames::new(input, Kind::all(schema), blobs.to_vec()), constant, time)
     }
 
     pub fn from_chunks(schema: &SchemaRef, chunks: &[Bytes], constant: &[usize], time: Option<usize>) -> Result<Self> {
         let kinds = Kind::all(schema);
         Self::collect(schema, chunks.iter().map(|chunk| read_runs(&kinds, chunk)), constant, time)
+    }
+
+    fn collect_as_cut(schema: &SchemaRef, frames: Vec<Runs>) -> Result<Self> {
+        let mut votes: BTreeMap<(Vec<usize>, Option<usize>), usize> = BTreeMap::new();
+        for runs in &frames {
+            let roles = || runs.layout.columns.iter().map(|column| column.role).enumerate();
+            let constant = roles().filter(|&(_, role)| role == Role::Head && !runs.layout.is_flat);
+            let time = roles().find(|(_, role)| matches!(role, Role::Clock(clock) if clock.period_seconds == 60));
+            let cut = (constant.map(|(column, _)| column).collect(), time.map(|(column, _)| column));
+            *votes.entry(cut).or_default() += runs.row_count()?;
+        }
+        let ((constant, time), _) = votes.into_iter().max_by_key(|&(_, rows)| rows).unwrap_or_default();
+        Self::collect(schema, frames.into_iter().map(Ok), &constant, time)
     }
 
     fn collect(
@@ -70,10 +100,14 @@ impl RunSet {
         let (mut frames, mut places, mut heads) = (Vec::new(), Vec::new(), Lane::many(head_columns.len()));
         let mut admit = |mut runs: Runs| -> Result<()> {
             for (lane, &column) in heads.iter_mut().zip(&head_columns) {
-                (0..runs.len()).try_for_each(|run| runs.decode_head(column, run, 1, lane))?;
+                runs.decode_heads(column, 0..runs.len(), lane)?;
             }
-            for run in 0..runs.len() {
-                places.push(Place { frame: frames.len() as u32, run: run as u32, rows: runs.rows(run)? as u16 });
+            let mut start = 0;
+            while start < runs.len() {
+                let len = if head_columns.is_empty() { runs.stride(start).len() } else { 1 };
+                let rows = (len * runs.rows(start)?) as u16;
+                places.push(Place { frame: frames.len() as u32, start: start as u32, len: len as u16, rows });
+                start += len;
             }
             constant.iter().for_each(|&column| runs.heads[column] = Lane::default());
             frames.push(runs);
@@ -88,7 +122,7 @@ impl RunSet {
                 continue;
             }
             for run in 0..runs.len() {
-                odd_rows.len += runs.decode(run, &all, &mut odd_rows.lanes)?;
+                odd_rows.len += runs.decode_many(run..run + 1, &all, &mut odd_rows.lanes)?;
                 if odd_rows.memory_bytes() >= RECUT_BYTES_MAX {
                     admit(cut_by(odd_rows.take(), &kinds, constant, time))?;
                 }
@@ -100,7 +134,22 @@ impl RunSet {
         if let Some((minute, times)) = minute.zip(heads.last_mut()) {
             times.values.iter_mut().for_each(|time| *time = time.div_euclid(minute).saturating_mul(minute));
         }
-        Ok(Self { heads: batch_of(head_schema, heads.iter(), places.len())?, frames, places, varying })
+        Ok(Self {
+            heads: batch_of(head_schema, heads.iter(), places.len())?,
+            frames,
+            places,
+            constant: constant.to_vec(),
+            time,
+            varying,
+        })
+    }
+
+    pub fn constant(&self) -> &[usize] {
+        &self.constant
+    }
+
+    pub fn time(&self) -> Option<usize> {
+        self.time
     }
 
     pub fn len(&self) -> usize {
@@ -124,7 +173,12 @@ impl RunSet {
     pub fn decode(&self, run: usize, lanes: &mut [Lane]) -> Result<usize> {
         assert_eq!(lanes.len(), self.varying.len(), "one lane for each column");
         let place = self.places[run];
-        Ok(self.frames[place.frame as usize].decode(place.run as usize, &self.varying, lanes)?)
+        let start = place.start as usize;
+        Ok(self.frames[place.frame as usize].decode_many(
+            start..start + usize::from(place.len),
+            &self.varying,
+            lanes,
+        )?)
     }
 }
 

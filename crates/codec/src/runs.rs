@@ -1,6 +1,6 @@
 //! Runs of one layout in memory: heads decoded, bodies not.
 
-use std::iter::repeat_n;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -49,35 +49,39 @@ impl Runs {
         Ok(self.open(run)?.0)
     }
 
-    /// Appends a head's value `times` over. For a clock, that is the start of the period.
-    #[inline]
-    pub fn decode_head(&self, column: usize, run: usize, times: usize, lane: &mut Lane) -> Decoded<()> {
-        let (head, column) = (&self.heads[column], &self.layout.columns[column]);
-        match (&column.templates, column.role) {
-            (Some(templates), _) => return templates.render(head, run, times, lane),
-            (_, Role::Clock(clock)) if !head.is_null(run) => {
-                lane.values.extend(repeat_n(head.values[run].saturating_mul(clock.period), times));
-            }
-            _ => lane.gather(column.kind, head, repeat_n(run, times)),
+    pub fn row_count(&self) -> Decoded<usize> {
+        (0..self.len()).map(|run| self.rows(run)).sum()
+    }
+
+    /// Appends one column of these runs' heads. For a clock, that is the start of the period.
+    pub fn decode_heads(&self, column: usize, runs: Range<usize>, lane: &mut Lane) -> Decoded<()> {
+        let (head, column, start) = (&self.heads[column], &self.layout.columns[column], lane.len());
+        if let Some(templates) = &column.templates {
+            return templates.render(head, runs, lane);
+        }
+        lane.gather(column.kind, head, runs);
+        if let Role::Clock(clock) = column.role {
+            lane.values[start..].iter_mut().for_each(|period| *period = period.saturating_mul(clock.period));
         }
         Ok(())
     }
 
     /// Appends a run's rows to the lanes that are `wanted`, and returns how many there are.
-    pub fn decode(&self, run: usize, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
+    fn decode(&self, run: usize, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
         let (rows, mut bits) = self.open(run)?;
         let mut stored = Lane::default();
         for (index, (column, lane)) in self.layout.columns.iter().zip(lanes).enumerate() {
             let start = lane.len();
             if !column.in_body() {
                 if wanted[index] {
-                    self.decode_head(index, run, rows, lane)?;
+                    self.decode_heads(index, run..run + 1, lane)?;
+                    lane.repeat_last(column.kind, rows - 1);
                 }
             } else if !wanted[index] || column.templates.is_some() {
                 stored.clear();
                 block::read(&mut bits, column.stored_kind(), rows, &mut stored)?;
                 if let Some(templates) = column.templates.as_ref().filter(|_| wanted[index]) {
-                    (0..rows).try_for_each(|row| templates.render(&stored, row, 1, lane))?;
+                    templates.render(&stored, 0..rows, lane)?;
                 }
             } else {
                 block::read(&mut bits, column.kind, rows, lane)?;
@@ -91,11 +95,25 @@ impl Runs {
         ensure(bits.align()? == self.body(run).len()).map(|()| rows)
     }
 
-    pub fn decode_all(&self, wanted: &[bool], rows: &mut Rows) -> Decoded<()> {
-        for run in 0..self.len() {
-            rows.len += self.decode(run, wanted, &mut rows.lanes)?;
+    /// Appends several runs, and returns how many rows they have.
+    pub fn decode_many(&self, runs: Range<usize>, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
+        if !self.layout.is_flat {
+            return runs.map(|run| self.decode(run, wanted, lanes)).sum();
         }
+        for (index, lane) in lanes.iter_mut().enumerate().filter(|&(index, _)| wanted[index]) {
+            self.decode_heads(index, runs.clone(), lane)?;
+        }
+        Ok(runs.len())
+    }
+
+    pub fn decode_all(&self, wanted: &[bool], rows: &mut Rows) -> Decoded<()> {
+        rows.len += self.decode_many(0..self.len(), wanted, &mut rows.lanes)?;
         Ok(())
+    }
+
+    /// The runs from `start` that are best decoded together: one, or up to [`RUN_ROWS_MAX`] flat rows.
+    pub fn stride(&self, start: usize) -> Range<usize> {
+        start..self.len().min(start + if self.layout.is_flat { RUN_ROWS_MAX } else { 1 })
     }
 
     /// The same runs with only these columns. Bodies are read to find their columns, but numbers are not coded anew.

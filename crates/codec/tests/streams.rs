@@ -6,8 +6,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::compute::{filter_record_batch, take};
-use arrow::datatypes::{DataType, SchemaRef, TimeUnit, TimestampMicrosecondType};
+use arrow::compute::{cast, filter_record_batch, take};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
 use common::*;
 use proptest::prelude::*;
 use xorcast_codec::{Key, Lane, MapOutput, RunSet, StreamReader, TimeGrain, read_chunk, write_stream};
@@ -24,16 +24,18 @@ fn blobs(stream: &[u8]) -> Vec<Blob> {
     vec![Scratch::unlimited().keep(stream.to_vec()).unwrap()]
 }
 
-fn floor_times(times: &ArrayRef, grain: i64) -> ArrayRef {
+fn floor_times(times: &ArrayRef, seconds: i64) -> ArrayRef {
+    let grain = seconds * if *times.data_type() == MICROSECONDS { SECOND } else { 1_000 * SECOND };
     let floor = |time: i64| time.div_euclid(grain).saturating_mul(grain);
-    Arc::new(times.as_primitive::<TimestampMicrosecondType>().unary::<_, TimestampMicrosecondType>(floor))
+    let floored = cast(times, &DataType::Int64).unwrap().as_primitive::<Int64Type>().unary::<_, Int64Type>(floor);
+    cast(&floored, times.data_type()).unwrap()
 }
 
 /// A hash of all columns, with the first one's times rounded down to `grain_seconds`. Some are the extreme tokens.
 fn tokens_of(keys: &RecordBatch, grain_seconds: Option<i64>) -> Vec<Token> {
     let mut columns = keys.columns().to_vec();
     if let Some(seconds) = grain_seconds {
-        columns[0] = floor_times(&columns[0], seconds * SECOND);
+        columns[0] = floor_times(&columns[0], seconds);
     }
     let keys = if columns.is_empty() { keys.clone() } else { batch(columns) };
     let token = |row: &Vec<u8>| match xxhash_rust::xxh3::xxh3_64(row) {
@@ -120,7 +122,7 @@ fn rows_of_run(runs: &RunSet, run: usize, schema: &SchemaRef, constant: &[usize]
     };
     if let Some(time) = time {
         assert!(lanes[time].values.is_sorted());
-        assert_eq!(&floor_times(&column(time), MINUTE), &head(constant.len()));
+        assert_eq!(&floor_times(&column(time), 60), &head(constant.len()));
     }
     RecordBatch::try_new(schema.clone(), (0..lanes.len()).map(column).collect()).unwrap()
 }
@@ -167,6 +169,22 @@ proptest! {
         for runs in [from_streams, RunSet::from_chunks(&schema, &chunks_of(&rows), &constant, time).unwrap()] {
             let rebuilt: Vec<_> = (0..runs.len()).map(|run| rows_of_run(&runs, run, &schema, &constant, time)).collect();
             assert_same_rows(&rebuilt, &rows);
+        }
+    }
+
+    #[test]
+    fn a_run_set_chooses_one_cut_for_frames_of_several(seed: u64, key in picks(), projection in picks()) {
+        let rows = any_table(seed);
+        let tokens = tokens_of(&rows.project(&pick(&key, &rows)).unwrap(), None);
+        let mixed = [whole_stream(&rows), stream(&[&map_rows(0, &rows, &tokens)], &[TokenRange::ALL])].concat();
+        let twice = arrow::compute::concat_batches(&rows.schema(), [&rows; 2]).unwrap();
+        let projection = [pick(&projection, &rows), vec![0]].concat();
+        for (runs, rows) in [
+            (RunSet::read_as_cut(0, &rows.schema(), &blobs(&mixed)).unwrap(), twice),
+            (RunSet::from_chunks_as_cut(&rows.schema(), &chunks_of(&rows), &projection).unwrap(), rows.project(&projection).unwrap()),
+        ] {
+            let rebuild = |run| rows_of_run(&runs, run, &rows.schema(), runs.constant(), runs.time());
+            assert_same_rows(&Vec::from_iter((0..runs.len()).map(rebuild)), &rows);
         }
     }
 
