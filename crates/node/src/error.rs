@@ -73,6 +73,7 @@ impl From<Refusal> for Error {
             | Refusal::TableInUse { .. }
             | Refusal::ObjectMoved
             | Refusal::SettingChanged { .. } => ErrorKind::NotNow,
+            Refusal::Swept => ErrorKind::Unavailable,
             _ => ErrorKind::Invalid,
         };
         Self::new(kind, refusal)

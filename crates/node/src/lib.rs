@@ -19,3 +19,4 @@ pub use ingest::Delivery;
 pub use node::{Clock, Node, Parts};
 pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};
+pub use xorcast_catalog::Config as LogConfig;

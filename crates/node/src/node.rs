@@ -31,8 +31,8 @@ pub struct Parts {
     pub resources: Resources,
     pub policy: Policy,
     pub clock: Clock,
-    /// Must differ from one start of a box to the next.
-    pub seed: u64,
+    /// Its `s` is the policy's. Its seed, which must differ from one start of a box to the next, serves the whole box.
+    pub log: xorcast_catalog::Config,
 }
 
 /// Runs until [`Node::shut_down`].
@@ -53,11 +53,11 @@ pub struct Node {
 
 impl Node {
     /// Does not wait for other boxes.
-    pub async fn start(Parts { link, disk, cpu, engine, resources, policy, clock, seed }: Parts) -> Result<Self> {
-        let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed };
+    pub async fn start(Parts { link, disk, cpu, engine, resources, policy, clock, log }: Parts) -> Result<Self> {
+        assert_eq!(log.s, u16::from(policy.faults_max));
+        let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed: log.seed };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
-        let config = xorcast_catalog::Config::new(policy.faults_max.into(), seed);
-        let catalog = Catalog::start(link.clone(), disk, cpu.clone(), config);
+        let catalog = Catalog::start(link.clone(), disk, cpu.clone(), log);
         let scratch = resources.scratch.clone();
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());

@@ -50,7 +50,7 @@ impl Cluster {
             resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
             policy: Policy { faults_max: S, r: Some(2), design: None },
             clock: Arc::new(|| 0),
-            seed: self.boots,
+            log: xorcast_node::LogConfig::new(S.into(), self.boots),
         };
         Node::start(parts).await.unwrap()
     }
@@ -152,7 +152,7 @@ async fn orphans_go_and_can_never_be_listed_afterwards() {
     assert_eq!(cluster.packs(), 10);
     sleep(31 * MINUTE).await;
     assert_eq!(cluster.packs(), 5);
-    assert!(matches!(cluster.list("late", &orphan).await, Err(Error::Refused(Refusal::Swept { .. }))));
+    assert!(matches!(cluster.list("late", &orphan).await, Err(Error::Refused(Refusal::Swept))));
     assert_eq!(cluster.nodes[9].vault.fetch_all(Class::Repair, &listed).await.unwrap(), chunks());
 
     let expire = Command::Expire { now_unix_ms: 1 << 40, default_retention_s: 1 };

@@ -46,7 +46,7 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ApiConfig {
-    /// On a box's own address. A box of an emulated segment has none, and takes a free port on loopback.
+    /// With TLS, on a box's own address. A box of an emulated segment has none, and takes a free port on loopback.
     pub port: u16,
     pub tokens: Vec<TokenDigest>,
 }
@@ -63,6 +63,10 @@ impl Config {
             let token = hex::encode(secret);
             WholeFile::create_secret(&token_path(dir, role))?.finish_with(format!("{token}\n").as_bytes())?;
             config.api.tokens.push(TokenDigest::new(role.name(), role, &token));
+        }
+        if !config.is_emulated() {
+            let addresses = config.network.boxes.iter().filter_map(|it| Some(it.address?.ip().to_string()));
+            crate::tls::create_certificate(dir, addresses.collect())?;
         }
         let keys = toml::to_string(&KeyRing::generate())?;
         WholeFile::create_secret(&dir.join(KEYS_FILE))?.finish_with(keys.as_bytes())?;
@@ -110,6 +114,10 @@ impl Config {
         }
         self.network.validate().map_err(bad_input)?;
         Ok(self.policy.validate(&self.network.grid())?)
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     pub fn path(&self) -> PathBuf {

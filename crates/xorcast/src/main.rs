@@ -11,6 +11,7 @@ mod generate;
 mod input;
 mod progress;
 mod task;
+mod tls;
 
 use std::process::ExitCode;
 

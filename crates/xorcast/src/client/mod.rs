@@ -57,8 +57,12 @@ impl Client {
         let path = std::env::var_os(TOKEN_FILE_VARIABLE).map(Into::into).or(admin);
         let path = path.unwrap_or_else(|| token_path(dir, Role::Read));
         let token = fs::read_to_string(&path).map_err(bad_file(&path))?.trim().to_owned();
-        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build()?;
-        Ok(Self { http, token, nodes: Mutex::new(nodes) })
+        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let mut http = http.tls_built_in_root_certs(false);
+        if nodes.iter().any(|node| node.api.starts_with("https:")) {
+            http = http.add_root_certificate(crate::tls::trusted_certificate(dir)?);
+        }
+        Ok(Self { http: http.build()?, token, nodes: Mutex::new(nodes) })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {

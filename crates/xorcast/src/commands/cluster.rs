@@ -112,7 +112,7 @@ fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
     let share = grid.mbps.map(|_| grid.bits_per_second()).transpose()?;
     let config = grid.create(&dir, inventory::read(&inventory, share)?)?;
     let nodes = config.network.boxes.iter().map(|it| {
-        let api = format!("http://{}", config.api_address(&it.name));
+        let api = format!("https://{}", config.api_address(&it.name));
         NodeState::new(it.name.clone(), it.segment, api, config.data_dir(&it.name))
     });
     State::new(nodes.collect()).save(&dir)?;

@@ -13,12 +13,13 @@ use tracing_subscriber::EnvFilter;
 use xorcast_model::engine::Resources;
 use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId};
 use xorcast_net::Link;
-use xorcast_node::{Node, Parts};
+use xorcast_node::{LogConfig, Node, Parts};
 use xorcast_store::RealDisk;
 
 use super::now_unix_ms;
 use crate::config::Config;
 use crate::exit::{bad_file, bad_input};
+use crate::tls::TlsListener;
 
 const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
@@ -74,13 +75,17 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         resources: resources(config.node.memory_mib << 20, &data_dir)?,
         policy: config.policy,
         clock: Arc::new(now_unix_ms),
-        seed: rand::random(),
+        log: LogConfig::new(config.policy.faults_max.into(), rand::random()),
     })
     .await?;
     tracing::info!(name = args.name, api = %listener.local_addr()?, "started");
     let router = xorcast_node::http::router(node, &config.api.tokens, &data_dir)?;
-    let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|stream| _ = stream.set_nodelay(true));
-    Ok(axum::serve(listener, router).await?)
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    if config.is_emulated() {
+        Ok(axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await?)
+    } else {
+        Ok(axum::serve(TlsListener::new(listener, config.dir())?, router).await?)
+    }
 }
 
 pub async fn emulator(args: EmulatorArgs) -> Result<()> {
