@@ -13,7 +13,6 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::ring::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::server::TlsStream;
@@ -49,8 +48,11 @@ impl TlsListener {
         let (certificate_path, key_path) = (dir.join(CERTIFICATE_FILE), dir.join(KEY_FILE));
         let chain = CertificateDer::pem_file_iter(&certificate_path).and_then(Iterator::collect);
         let key = PrivateKeyDer::from_pem_file(&key_path).map_err(bad_file(&key_path))?;
-        let builder = ServerConfig::builder_with_provider(Arc::new(default_provider()));
-        let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+        #[allow(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but the link and the client use it already"
+        )]
+        let builder = ServerConfig::builder().with_no_client_auth();
         let config = builder.with_single_cert(chain.map_err(bad_file(&certificate_path))?, key);
         Ok(Self { tcp, acceptor: Arc::new(config.map_err(bad_file(&key_path))?).into(), handshakes: JoinSet::new() })
     }
