@@ -1,12 +1,14 @@
 //! One description of the whole network, for all boxes and emulators. The keys stand apart from it.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
+use std::{fmt, io};
 
 use ring::rand::{SecureRandom, SystemRandom};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Grid, Member, NodeId, SegmentId};
+
+use crate::protocol::Topology;
 
 /// Below this, heartbeats alone would fill a segment.
 const SHARE_BITS_PER_SECOND_MIN: u64 = 1_000_000;
@@ -57,6 +59,12 @@ pub struct BoxConfig {
 #[error("bad network configuration: {0}")]
 pub struct ConfigError(pub(crate) String);
 
+impl From<ConfigError> for io::Error {
+    fn from(error: ConfigError) -> Self {
+        Self::new(io::ErrorKind::InvalidInput, error)
+    }
+}
+
 impl NetworkConfig {
     /// `grid` on emulated segments, whose whole capacity is ours.
     pub fn emulated(
@@ -87,6 +95,11 @@ impl NetworkConfig {
     pub fn grid(&self) -> Grid {
         let member = |config: &BoxConfig| (config.id, Member { name: config.name.clone(), segment: config.segment });
         Grid { members: self.boxes.iter().map(member).collect() }
+    }
+
+    pub(crate) fn topology(&self) -> Result<Topology, ConfigError> {
+        self.validate()?;
+        Ok(Topology::new(self.grid(), |id| self.segment(id).map_or(0, |segment| segment.share_bits_per_second)))
     }
 
     pub fn segment(&self, id: SegmentId) -> Result<&SegmentConfig, ConfigError> {

@@ -1,12 +1,21 @@
 //! The link between boxes: one encrypted datagram protocol for control and bulk.
+//!
+//! [`Link`] is the interface. Below it, `protocol` has no sockets or clocks, and `pump` joins it to a driver: real
+//! UDP, an emulated segment, or the in-memory network of [`sim`].
 
+mod channel;
 mod config;
+mod driver;
+mod emulator;
 mod link;
+mod protocol;
+mod pump;
 pub mod sim;
 mod types;
 
 pub use config::{BoxConfig, ClusterKey, ConfigError, KeyRing, Medium, NetworkConfig, SegmentConfig};
-pub use link::{EmulatorControl, Link, run_emulator};
+pub use emulator::{EmulatorControl, run_emulator};
+pub use link::Link;
 pub use types::{
     Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, SPRAY_BYTES_MAX, SegmentTraffic,
     Service,

@@ -1,89 +1,118 @@
-//! The link's interface, over direct calls inside one process until the protocol is in place.
+//! The interface that the rest of a box uses.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::{Context, Poll, ready};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::AbortHandle;
 use xorcast_model::{Grid, NodeId, SegmentId};
 
-use crate::sim::Network;
-use crate::*;
+use crate::driver::{self, Addresses};
+use crate::protocol::{Endpoint, Identity, Order, Spray, Ticket, Topology};
+use crate::pump::{Reply, Shared, ShutDownOnDrop};
+use crate::{
+    CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NetworkConfig,
+    SPRAY_BYTES_MAX, Service,
+};
 
-type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
-type SprayHandler = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
-
+/// One box's connection to all others. Clones are cheap, and the link stops when the last one is dropped.
 #[derive(Clone)]
-pub struct Link {
-    pub(crate) id: NodeId,
-    pub(crate) run: Incarnation,
-    pub(crate) network: Network,
-    pub(crate) handlers: Arc<Mutex<BTreeMap<Service, Handler>>>,
-    pub(crate) sprays: Arc<Mutex<BTreeMap<Service, SprayHandler>>>,
-    pub(crate) health: watch::Sender<Arc<Health>>,
-    pub(crate) stop: CancellationToken,
+pub struct Link(Arc<Owner>);
+
+struct Owner {
+    shared: ShutDownOnDrop,
+    addresses: Addresses,
 }
 
 impl Link {
     /// Joins the network by real UDP or through the segment's emulator, as `config` says.
-    pub async fn open(_config: &NetworkConfig, _keys: &KeyRing, _id: NodeId) -> io::Result<Self> {
-        Err(io::ErrorKind::Unsupported.into())
+    ///
+    /// The protocol gets a thread of its own, so that a busy runtime does not look like a dead box. Handlers run on
+    /// the runtime that calls this.
+    pub async fn open(config: &NetworkConfig, keys: &KeyRing, id: NodeId) -> io::Result<Self> {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let incarnation = Incarnation::new(unix_ms, rand::random());
+        let identity = Identity { node: id, incarnation, first_counter: rand::random::<u64>() >> 1 };
+        let topology = Arc::new(config.topology()?);
+        let addresses = Addresses::default();
+        addresses.replace(config);
+        let shared = Shared::new(identity, topology, keys)?;
+        let link = Self::new(shared.clone(), addresses.clone());
+
+        let (config, (opened, outcome)) = (config.clone(), oneshot::channel());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let run = move || runtime.block_on(driver::run(shared, &config, addresses, opened));
+        std::thread::Builder::new().name("link".into()).spawn(run)?;
+        outcome.await.map_err(io::Error::other)??;
+        Ok(link)
     }
-    /// Replaces the peers and keys while running.
-    pub fn reconfigure(&self, config: &NetworkConfig, _keys: &KeyRing) -> Result<(), ConfigError> {
-        config.validate()
+
+    pub(crate) fn new(shared: Arc<Shared>, addresses: Addresses) -> Self {
+        Self(Arc::new(Owner { shared: ShutDownOnDrop(shared), addresses }))
     }
-    /// Stops the link's task and drops its handlers. Calls then fail with `Closed`.
+
+    fn shared(&self) -> &Arc<Shared> {
+        &self.0.shared.0
+    }
+
+    /// Replaces the peers, shares and keys while running. This box's own address and segment stay as they are.
+    pub fn reconfigure(&self, config: &NetworkConfig, keys: &KeyRing) -> Result<(), ConfigError> {
+        let topology: Arc<Topology> = Arc::new(config.topology()?);
+        self.shared().input(|endpoint| {
+            endpoint.reconfigure(topology.clone(), keys)?;
+            self.0.addresses.replace(config);
+            *self.shared().topology.write() = topology;
+            Ok(())
+        })?;
+        // Those who watch the grid's health care about its members too.
+        self.shared().health.send_modify(|_| {});
+        Ok(())
+    }
+
+    /// Stops the link and its handlers, and drops those. Calls then fail with `Closed`.
     pub fn shut_down(&self) {
-        self.stop.cancel();
-        self.handlers.lock().clear();
-        self.sprays.lock().clear();
+        self.shared().shut_down();
     }
+
     pub fn id(&self) -> NodeId {
-        self.id
+        self.shared().id
     }
+
     pub fn grid(&self) -> Arc<Grid> {
-        self.network.grid()
+        self.shared().topology.read().grid.clone()
     }
-    pub fn share_bits_per_second(&self, _segment: SegmentId) -> Option<u64> {
-        Some(200_000_000)
+
+    pub fn share_bits_per_second(&self, segment: SegmentId) -> Option<u64> {
+        Some(self.shared().topology.read().segments.get(&segment)?.share_bits_per_second)
     }
-    /// The call starts when the future is first polled, and stops when it is dropped.
+
+    /// Runs the peer's handler at most once, and waits for as long as the peer shows signs of life.
+    ///
+    /// The call starts when the future is first polled, and stops when it is dropped. Calls may overtake each other.
     pub fn call(
         &self,
         peer: NodeId,
         service: Service,
-        _class: Class,
+        class: Class,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, CallError>> {
         let link = self.clone();
         async move {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-            let Some(other) = link.network.reach(&link, peer) else {
-                tokio::time::sleep(Duration::from_millis(200)).await;
-                return Err(if link.stop.is_cancelled() { CallError::Closed } else { CallError::Unreachable });
-            };
-            let handler = other.handlers.lock().get(&service).cloned().ok_or(CallError::NotServed)?;
-            let lost = async {
-                while link.network.reach(&link, peer).is_some_and(|now| now.run == other.run) {
-                    tokio::time::sleep(Duration::from_millis(500)).await;
-                }
-            };
-            tokio::select! { biased;
-                () = other.stop.cancelled() => Err(CallError::Unreachable),
-                () = lost => Err(CallError::Unreachable),
-                reply = handler(link.id, request) => Ok(reply),
-            }
+            let mut replies = link.start_calls(BTreeSet::from([peer]), service, class, request);
+            replies.next().await.map_or(Err(CallError::Closed), |(_, reply)| reply)
         }
         .boxed()
     }
+
+    /// Like a `call` to each peer, but the request crosses our own segment once. Replies come as they are ready.
     pub fn multicall(
         &self,
         peers: &[NodeId],
@@ -91,69 +120,162 @@ impl Link {
         class: Class,
         request: Bytes,
     ) -> BoxStream<'static, (NodeId, Result<Bytes, CallError>)> {
-        let call = |&peer: &NodeId| self.call(peer, service, class, request.clone()).map(move |reply| (peer, reply));
-        peers.iter().map(call).collect::<FuturesUnordered<_>>().boxed()
+        let (link, peers) = (self.clone(), peers.iter().copied().collect());
+        stream::once(async move { link.start_calls(peers, service, class, request) }).flatten().boxed()
     }
-    /// Bit i of a frame's mask says that it is for `boxes[i]`. There are at most 64 boxes.
-    pub async fn spray(&self, service: Service, _class: Class, boxes: &[NodeId], frames: Vec<(u64, Bytes)>) {
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        for (i, &peer) in boxes.iter().enumerate() {
-            let Some(handler) =
-                self.network.reach(self, peer).and_then(|other| other.sprays.lock().get(&service).cloned())
-            else {
-                continue;
-            };
-            frames.iter().filter(|(mask, _)| mask >> i & 1 == 1).for_each(|(_, frame)| handler(self.id, frame.clone()));
+
+    fn start_calls(&self, awaited: BTreeSet<NodeId>, service: Service, class: Class, request: Bytes) -> Replies {
+        let (me, (sender, channel)) = (self.id(), mpsc::unbounded_channel());
+        let mut replies = Replies { link: self.clone(), ticket: None, channel, awaited, own_handler: None };
+        if request.len() > MESSAGE_BYTES_MAX {
+            replies.awaited.iter().for_each(|&peer| _ = sender.send((peer, Err(CallError::TooLarge))));
+            return replies;
+        }
+        if replies.awaited.contains(&me) && !self.shared().stop.is_cancelled() {
+            let mut own = OwnReply { link: self.clone(), sender: sender.clone(), reply: Err(CallError::NotServed) };
+            let task = self.shared().spawn_handler(me, service, request.clone(), move |reply| own.set(reply));
+            replies.own_handler = Some(task);
+        }
+        let peers: Vec<_> = replies.awaited.iter().copied().filter(|&peer| peer != me).collect();
+        if !peers.is_empty() {
+            let order = |ticket| Order { ticket, peers, service, class, request };
+            replies.ticket = self.issue_ticket(sender, |endpoint, ticket| endpoint.call(order(ticket)));
+        }
+        replies
+    }
+
+    fn issue_ticket(
+        &self,
+        replies: mpsc::UnboundedSender<Reply>,
+        start: impl FnOnce(&mut Endpoint, Ticket),
+    ) -> Option<Ticket> {
+        let mut tickets = self.shared().tickets.lock();
+        if self.shared().stop.is_cancelled() {
+            return None;
+        }
+        let ticket = tickets.next;
+        tickets.next += 1;
+        tickets.open.insert(ticket, replies);
+        drop(tickets);
+        self.shared().input(|endpoint| start(endpoint, ticket));
+        Some(ticket)
+    }
+
+    /// Multicasts frames on our segment, unreliably. Bit i of a frame's mask says that it is for `boxes[i]`. Unless
+    /// the segment's boxes have up to 32 consecutive numbers, a few others may get it too.
+    ///
+    /// It returns when the last frame is on the wire, so whatever is sent next arrives after it.
+    ///
+    /// # Panics
+    /// If there are more than 64 boxes, or a frame is longer than [`SPRAY_BYTES_MAX`].
+    pub async fn spray(&self, service: Service, class: Class, boxes: &[NodeId], frames: Vec<(u64, Bytes)>) {
+        assert!(boxes.len() <= 64 && frames.iter().all(|(_, frame)| frame.len() <= SPRAY_BYTES_MAX));
+        if let Some(own_bit) = boxes.iter().position(|&node| node == self.id()) {
+            for (_, frame) in frames.iter().filter(|(mask, _)| mask >> own_bit & 1 == 1) {
+                self.shared().deliver_spray(self.id(), service, frame.clone());
+            }
+        }
+        if frames.is_empty() {
+            return;
+        }
+        let (sender, channel) = mpsc::unbounded_channel();
+        let spray = Spray { service, class, boxes: boxes.to_vec(), frames: frames.into() };
+        let ticket = self.issue_ticket(sender, |endpoint, ticket| endpoint.spray(ticket, spray));
+        let mut sending = Replies { link: self.clone(), ticket, channel, awaited: BTreeSet::new(), own_handler: None };
+        sending.channel.recv().await;
+    }
+
+    /// `handler` runs on the link's own thread, so it must be quick.
+    pub fn on_spray(&self, service: Service, handler: impl Fn(NodeId, Bytes) + Send + Sync + 'static) {
+        let mut handlers = self.shared().handlers.write();
+        if !self.shared().stop.is_cancelled() {
+            handlers.sprays.insert(service, Arc::new(handler));
         }
     }
-    /// `handler` runs on the link's own task, so it must be quick.
-    pub fn on_spray(&self, service: Service, handler: impl Fn(NodeId, Bytes) + Send + Sync + 'static) {
-        self.sprays.lock().insert(service, Arc::new(handler));
+
+    /// Each request runs as a task, which is aborted if its caller gives up, restarts, or is silent for 7 s.
+    pub fn serve<F>(&self, service: Service, handler: impl Fn(NodeId, Bytes) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Bytes> + Send + 'static,
+    {
+        let mut handlers = self.shared().handlers.write();
+        if !self.shared().stop.is_cancelled() {
+            handlers.calls.insert(service, Arc::new(move |from, request| handler(from, request).boxed()));
+        }
     }
-    /// Each request runs as a task, which is aborted if its caller gives up.
-    pub fn serve<F: Future<Output = Bytes> + Send + 'static>(
-        &self,
-        service: Service,
-        handler: impl Fn(NodeId, Bytes) -> F + Send + Sync + 'static,
-    ) {
-        self.handlers.lock().insert(service, Arc::new(move |from, request| handler(from, request).boxed()));
-    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
-        self.grid().members.contains_key(&node) && !self.health.borrow().down.contains(&node)
+        self.grid().members.contains_key(&node) && !self.shared().health.borrow().down.contains(&node)
     }
+
     pub fn health(&self) -> watch::Receiver<Arc<Health>> {
-        self.health.subscribe()
+        self.shared().health.subscribe()
     }
+
+    /// The latest that we have heard of.
     pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
-        self.network.reach(self, node).map(|other| other.run)
+        self.shared().endpoint.lock().incarnation_of(node)
     }
+
+    /// Some boxes of our segment hear unicast but not multicast, and get a copy of their own of each frame.
     pub fn multicast_is_failing(&self) -> bool {
-        false
+        self.shared().endpoint.lock().multicast_is_failing()
     }
+
     pub fn counters(&self) -> Counters {
-        Counters::default()
+        self.shared().endpoint.lock().counters()
     }
 }
 
-/// Runs one segment's emulator until the future is dropped.
-pub async fn run_emulator(_config: NetworkConfig, _segment: SegmentId) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
+/// Something under way, which stops when this is dropped.
+struct Replies {
+    link: Link,
+    ticket: Option<Ticket>,
+    channel: mpsc::UnboundedReceiver<Reply>,
+    awaited: BTreeSet<NodeId>,
+    own_handler: Option<AbortHandle>,
 }
 
-/// Reads the emulators' counters and sets their faults.
-pub struct EmulatorControl(());
+impl Stream for Replies {
+    type Item = Reply;
 
-impl EmulatorControl {
-    pub fn new(_config: &NetworkConfig) -> Self {
-        Self(())
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Reply>> {
+        let Some(&first) = self.awaited.first() else { return Poll::Ready(None) };
+        let reply = ready!(self.channel.poll_recv(context)).unwrap_or((first, Err(CallError::Closed)));
+        self.awaited.remove(&reply.0);
+        if self.awaited.is_empty() {
+            self.ticket.take().map(|ticket| self.link.shared().tickets.lock().open.remove(&ticket));
+        }
+        Poll::Ready(Some(reply))
     }
-    pub async fn traffic(&self, _segment: SegmentId) -> io::Result<SegmentTraffic> {
-        Err(io::ErrorKind::Unsupported.into())
+}
+
+impl Drop for Replies {
+    fn drop(&mut self) {
+        self.own_handler.as_ref().inspect(|task| task.abort());
+        let shared = self.link.shared();
+        if let Some(ticket) = self.ticket.filter(|ticket| shared.tickets.lock().open.remove(ticket).is_some()) {
+            shared.input(|endpoint| endpoint.cancel(ticket));
+        }
     }
-    pub async fn set_cut(&self, _node: NodeId, _cut: bool) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+}
+
+/// Answers a call to ourselves however its handler ends.
+struct OwnReply {
+    link: Link,
+    sender: mpsc::UnboundedSender<Reply>,
+    reply: Result<Bytes, CallError>,
+}
+
+impl OwnReply {
+    fn set(&mut self, reply: Result<Bytes, CallError>) {
+        self.reply = reply;
     }
-    pub async fn set_multicast_blocked(&self, _segment: SegmentId, _blocked: bool) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+}
+
+impl Drop for OwnReply {
+    fn drop(&mut self) {
+        let reply = if self.link.shared().stop.is_cancelled() { Err(CallError::Closed) } else { self.reply.clone() };
+        _ = self.sender.send((self.link.id(), reply));
     }
 }

@@ -1,13 +1,26 @@
-//! An in-memory network, for tests under tokio's paused clock.
+//! An in-memory network, for tests under tokio's paused clock. It runs the real protocol over the emulator's model
+//! of a segment, and one seed gives one history.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 use xorcast_model::{Grid, NodeId, SegmentId};
 
-use crate::{Health, Incarnation, Link, SegmentTraffic};
+use crate::channel::Channel;
+use crate::driver::{Addresses, Driver};
+use crate::protocol::{Audience, Datagram, Header, Identity, Time, Topology};
+use crate::pump::Shared;
+use crate::{ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic};
+
+/// What waits for a paused box, like its socket's buffer.
+const INBOX_FRAMES_MAX: usize = 1400;
 
 /// What the network does to frames. The shares are for each receiver, independently.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -15,88 +28,299 @@ pub struct Conditions {
     pub loss: f64,
     pub duplication: f64,
     pub corruption: f64,
+    /// On top of the time in the segments' queues, and up to a millisecond.
     pub delay: Duration,
     /// A random extra delay of up to this much, which reorders frames.
     pub jitter: Duration,
 }
 
-#[derive(Default)]
+enum Hop {
+    /// Into the queue of the receiver's segment.
+    Enter(NodeId, Bytes),
+    Arrive(NodeId, Bytes),
+}
+
+struct Port {
+    incarnation: Incarnation,
+    link: Weak<Shared>,
+    inbox: Vec<Bytes>,
+    paused: bool,
+    wake: Arc<Notify>,
+}
+
 struct State {
-    links: BTreeMap<NodeId, Link>,
+    topology: Arc<Topology>,
+    started: Instant,
+    random: SmallRng,
+    conditions: Conditions,
+    channels: BTreeMap<SegmentId, Channel>,
+    ports: BTreeMap<NodeId, Port>,
+    /// By the millisecond in which they are due, since tokio's timers are no finer.
+    hops: BTreeMap<u64, Vec<Hop>>,
+    wake: Arc<Notify>,
     cut: BTreeSet<NodeId>,
     side: BTreeSet<NodeId>,
-    runs: u64,
+    multicast_blocked: BTreeSet<SegmentId>,
+    /// Stands in for the wall clock in incarnations.
+    boots: u64,
+    recording: Option<Vec<(NodeId, Bytes)>>,
 }
 
 #[derive(Clone)]
-pub struct Network(Arc<Grid>, Arc<Mutex<State>>);
+pub struct Network(Arc<Mutex<State>>);
 
 impl Network {
     /// Segments of 200 Mbit/s without faults. Call it inside a runtime.
-    pub fn new(grid: Grid, _seed: u64) -> Self {
-        Self(Arc::new(grid), Arc::default())
-    }
-    pub fn with_rate(grid: Grid, seed: u64, _bits_per_second: u64) -> Self {
-        Self::new(grid, seed)
-    }
-    pub fn grid(&self) -> Arc<Grid> {
-        self.0.clone()
-    }
-    /// Starts a new incarnation of the box, and ends any earlier one.
-    pub fn attach(&self, id: NodeId) -> Link {
-        self.detach(id);
-        self.change(|state| {
-            state.runs += 1;
-            let (handlers, sprays, health, stop) = Default::default();
-            let link = Link { id, run: Incarnation(state.runs), network: self.clone(), handlers, sprays, health, stop };
-            state.links.insert(id, link.clone());
-            link
-        })
-    }
-    /// A crash: the box's link shuts down without a word.
-    pub fn detach(&self, node: NodeId) {
-        self.change(|state| state.links.remove(&node)).inspect(|link| link.shut_down());
-    }
-    pub fn cut(&self, node: NodeId) {
-        self.change(|state| state.cut.insert(node));
-    }
-    pub fn heal(&self, node: NodeId) {
-        self.change(|state| state.cut.remove(&node));
-    }
-    /// Freezes the box's link. Its other tasks are the caller's business.
-    pub fn pause(&self, node: NodeId) {
-        self.cut(node);
-    }
-    pub fn resume(&self, node: NodeId) {
-        self.heal(node);
-    }
-    /// Parts `side` from all other boxes, in place of any earlier partition. An empty side ends it.
-    pub fn partition(&self, side: &[NodeId]) {
-        self.change(|state| state.side = side.iter().copied().collect());
-    }
-    pub fn set_conditions(&self, _conditions: Conditions) {}
-    pub fn set_multicast_blocked(&self, _segment: SegmentId, _blocked: bool) {}
-    pub fn traffic(&self, _segment: SegmentId) -> SegmentTraffic {
-        SegmentTraffic::default()
+    pub fn new(grid: Grid, seed: u64) -> Self {
+        Self::with_rate(grid, seed, 200_000_000)
     }
 
-    pub(crate) fn reach(&self, from: &Link, to: NodeId) -> Option<Link> {
-        let state = self.1.lock();
-        state.links.get(&to).filter(|_| !from.stop.is_cancelled() && state.joined(from.id, to)).cloned()
+    pub fn with_rate(grid: Grid, seed: u64, bits_per_second: u64) -> Self {
+        Self::with_share(grid, seed, bits_per_second, bits_per_second)
     }
-    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.1.lock();
-        let result = change(&mut state);
-        for link in state.links.values() {
-            let down = self.0.nodes().filter(|&n| !state.links.contains_key(&n) || !state.joined(link.id, n)).collect();
-            link.health.send_replace(Arc::new(Health { down }));
+
+    /// The boxes are told that they may use `share_bits_per_second`, whatever the wire can carry.
+    pub fn with_share(grid: Grid, seed: u64, wire_bits_per_second: u64, share_bits_per_second: u64) -> Self {
+        let channels = grid.segments().into_iter().map(|id| (id, Channel::new(wire_bits_per_second))).collect();
+        let wake = Arc::new(Notify::new());
+        let state = Arc::new(Mutex::new(State {
+            topology: Arc::new(Topology::new(grid, |_| share_bits_per_second)),
+            started: Instant::now(),
+            random: SmallRng::seed_from_u64(seed),
+            conditions: Conditions::default(),
+            channels,
+            ports: BTreeMap::new(),
+            hops: BTreeMap::new(),
+            wake: wake.clone(),
+            cut: BTreeSet::new(),
+            side: BTreeSet::new(),
+            multicast_blocked: BTreeSet::new(),
+            boots: 1 << 30,
+            recording: None,
+        }));
+        tokio::spawn(carry(Arc::downgrade(&state), wake));
+        Self(state)
+    }
+
+    pub fn grid(&self) -> Arc<Grid> {
+        self.0.lock().topology.grid.clone()
+    }
+
+    /// The keys with which every box is attached.
+    pub fn keys() -> KeyRing {
+        KeyRing::single(ClusterKey { name: "simulation".into(), secret: [0; 32] })
+    }
+
+    /// Starts a new incarnation of the box, and ends any earlier one.
+    ///
+    /// # Panics
+    /// If the box is not in the grid.
+    pub fn attach(&self, node: NodeId) -> Link {
+        self.detach(node);
+        let mut state = self.0.lock();
+        state.boots += 1;
+        let incarnation = Incarnation::new(state.boots, state.random.random());
+        let identity = Identity { node, incarnation, first_counter: state.random.random::<u64>() >> 1 };
+        let shared = Shared::new(identity, state.topology.clone(), &Self::keys()).expect("the box is in the grid");
+        let (link, wake) = (Arc::downgrade(&shared), Arc::new(Notify::new()));
+        state.ports.insert(node, Port { incarnation, link, inbox: Vec::new(), paused: false, wake: wake.clone() });
+        tokio::spawn(shared.clone().pump(Memory { network: self.clone(), node, incarnation, wake }));
+        Link::new(shared, Addresses::default())
+    }
+
+    /// A crash: the box's link shuts down without a word.
+    pub fn detach(&self, node: NodeId) {
+        let port = self.0.lock().ports.remove(&node);
+        port.and_then(|port| port.link.upgrade()).inspect(|link| link.shut_down());
+    }
+
+    /// Boxes that are attached from now on believe that the time is earlier than it ever was.
+    pub fn set_clocks_back(&self) {
+        self.0.lock().boots /= 2;
+    }
+
+    pub fn cut(&self, node: NodeId) {
+        self.0.lock().cut.insert(node);
+    }
+
+    pub fn heal(&self, node: NodeId) {
+        self.0.lock().cut.remove(&node);
+    }
+
+    /// Freezes the box's link. Its other tasks are the caller's business.
+    pub fn pause(&self, node: NodeId) {
+        self.0.lock().ports.entry(node).and_modify(|port| port.paused = true);
+    }
+
+    pub fn resume(&self, node: NodeId) {
+        if let Some(port) = self.0.lock().ports.get_mut(&node) {
+            port.paused = false;
+            port.wake.notify_one();
         }
-        result
+    }
+
+    /// Parts `side` from all other boxes, in place of any earlier partition. An empty side ends it.
+    pub fn partition(&self, side: &[NodeId]) {
+        self.0.lock().side = side.iter().copied().collect();
+    }
+
+    pub fn set_conditions(&self, conditions: Conditions) {
+        self.0.lock().conditions = conditions;
+    }
+
+    pub fn set_multicast_blocked(&self, segment: SegmentId, blocked: bool) {
+        let segments = &mut self.0.lock().multicast_blocked;
+        _ = if blocked { segments.insert(segment) } else { segments.remove(&segment) };
+    }
+
+    pub fn traffic(&self, segment: SegmentId) -> SegmentTraffic {
+        self.0.lock().channels.get(&segment).map_or_else(SegmentTraffic::default, |channel| channel.traffic)
+    }
+
+    /// Returns the datagrams that have arrived anywhere since the last such call, and goes on recording.
+    pub fn record(&self) -> Vec<(NodeId, Bytes)> {
+        self.0.lock().recording.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// Hands a box any bytes, as if they had come off the wire.
+    pub fn inject(&self, node: NodeId, datagram: Bytes) {
+        self.0.lock().arrive(node, datagram);
+    }
+}
+
+/// Moves frames along, for as long as the network or any of its links exists.
+async fn carry(state: Weak<Mutex<State>>, wake: Arc<Notify>) {
+    while let Some(due) = state.upgrade().map(|state| state.lock().advance()) {
+        match due {
+            Some(at) => tokio::select! { biased; () = wake.notified() => {}, () = sleep_until(at) => {} },
+            None => wake.notified().await,
+        }
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        self.wake.notify_one();
     }
 }
 
 impl State {
-    fn joined(&self, a: NodeId, b: NodeId) -> bool {
-        a == b || !self.cut.contains(&a) && !self.cut.contains(&b) && self.side.contains(&a) == self.side.contains(&b)
+    fn advance(&mut self) -> Option<Instant> {
+        let now = self.started.elapsed();
+        while let Some(due) = self.hops.first_entry().filter(|due| Duration::from_millis(*due.key()) <= now) {
+            for hop in due.remove() {
+                match hop {
+                    Hop::Arrive(node, datagram) => self.arrive(node, datagram),
+                    Hop::Enter(node, datagram) => {
+                        self.cross_segment_of(node, &datagram).inspect(|&at| self.approach(at, node, &datagram));
+                    }
+                }
+            }
+        }
+        self.hops.first_key_value().map(|(&due, _)| self.started + Duration::from_millis(due))
+    }
+
+    fn schedule(&mut self, at: Time, hop: Hop) {
+        let due = at.as_millis() as u64 + 1;
+        if self.hops.first_key_value().is_none_or(|(&first, _)| due < first) {
+            self.wake.notify_one();
+        }
+        self.hops.entry(due).or_default().push(hop);
+    }
+
+    fn cross_segment_of(&mut self, node: NodeId, datagram: &[u8]) -> Option<Time> {
+        self.channels.get_mut(&self.topology.grid.segment_of(node)?)?.admit(self.started.elapsed(), datagram)
+    }
+
+    fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
+        if self.cut.contains(&from) {
+            return;
+        }
+        let Some(at) = self.cross_segment_of(from, &bytes) else { return };
+        let (topology, datagram) = (self.topology.clone(), Bytes::from(bytes));
+        let segment = topology.grid.members[&from].segment;
+        let joined = |state: &Self, node| state.side.contains(&from) == state.side.contains(&node);
+        match to {
+            Some(node) if !joined(self, node) => {}
+            Some(node) if topology.grid.segment_of(node) == Some(segment) => self.approach(at, node, &datagram),
+            Some(node) => self.schedule(at, Hop::Enter(node, datagram)),
+            None if self.multicast_blocked.contains(&segment) => {}
+            None => {
+                let audience =
+                    Header::read(&datagram).and_then(|(header, _)| header.audience).unwrap_or(Audience::EVERYONE);
+                for &node in &topology.segments[&segment].members {
+                    if node != from && audience.admits(node) && joined(self, node) {
+                        self.approach(at, node, &datagram);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Applies the conditions to a frame that leaves its last queue at `at`.
+    fn approach(&mut self, at: Time, node: NodeId, datagram: &Bytes) {
+        let Conditions { loss, duplication, corruption, delay, jitter } = self.conditions;
+        let happens = |random: &mut SmallRng, share: f64| share > 0.0 && random.random_bool(share);
+        if happens(&mut self.random, loss) {
+            return;
+        }
+        for _ in 0..=u8::from(happens(&mut self.random, duplication)) {
+            let mut datagram = datagram.clone();
+            if happens(&mut self.random, corruption) {
+                let mut bytes = datagram.to_vec();
+                bytes[self.random.random_range(0..datagram.len())] ^= self.random.random_range(1..=u8::MAX);
+                datagram = bytes.into();
+            }
+            let extra = if jitter.is_zero() { jitter } else { jitter.mul_f64(self.random.random()) };
+            self.schedule(at + delay + extra, Hop::Arrive(node, datagram));
+        }
+    }
+
+    fn arrive(&mut self, node: NodeId, datagram: Bytes) {
+        let Some(port) = self.ports.get_mut(&node).filter(|_| !self.cut.contains(&node)) else { return };
+        if let Some(recording) = &mut self.recording {
+            recording.push((node, datagram.clone()));
+        }
+        if port.inbox.is_empty() && !port.paused {
+            port.wake.notify_one();
+        }
+        if port.inbox.len() < INBOX_FRAMES_MAX {
+            port.inbox.push(datagram);
+        }
+    }
+}
+
+struct Memory {
+    network: Network,
+    node: NodeId,
+    incarnation: Incarnation,
+    wake: Arc<Notify>,
+}
+
+impl Memory {
+    fn port<'a>(&self, state: &'a mut State) -> Option<&'a mut Port> {
+        state.ports.get_mut(&self.node).filter(|port| port.incarnation == self.incarnation)
+    }
+}
+
+impl Driver for Memory {
+    async fn readable(&mut self) {
+        self.wake.notified().await;
+    }
+
+    async fn receive(&mut self, datagrams: &mut Vec<Bytes>) {
+        loop {
+            if let Some(port) = self.port(&mut self.network.0.lock()).filter(|port| !port.paused) {
+                return datagrams.append(&mut port.inbox);
+            }
+            self.wake.notified().await;
+        }
+    }
+
+    async fn send(&mut self, datagrams: Vec<Datagram>) {
+        let mut state = self.network.0.lock();
+        if self.port(&mut state).is_some() {
+            datagrams.into_iter().for_each(|datagram| state.send(self.node, datagram));
+        }
     }
 }

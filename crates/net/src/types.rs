@@ -10,7 +10,7 @@ use xorcast_model::NodeId;
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 /// The largest frame of a spray. With its headers it fills an MTU of 1,500.
-pub const SPRAY_BYTES_MAX: usize = 1436;
+pub const SPRAY_BYTES_MAX: usize = 1442;
 
 /// Names a handler: 0-15 belong to the link, 16-31 to the catalog, 32-47 to the vault, 48-63 to jobs,
 /// and the rest to the node.
@@ -53,6 +53,20 @@ pub enum CallError {
 /// One run of a box's process. A restart gives another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+impl Incarnation {
+    const RANDOM_BITS: u32 = 22;
+
+    /// The time makes incarnations rise, and chance keeps them apart on a box without a clock.
+    pub(crate) fn new(unix_ms: u64, random: u32) -> Self {
+        Self(unix_ms << Self::RANDOM_BITS | u64::from(random >> (32 - Self::RANDOM_BITS)) | 1)
+    }
+
+    /// What a frame carries of its receiver's incarnation. It is never 0.
+    pub(crate) fn tag(self) -> u32 {
+        self.0 as u32
+    }
+}
 
 /// Which boxes of the grid seem to be down. At the start none does.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

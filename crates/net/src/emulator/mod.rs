@@ -1,0 +1,158 @@
+//! The emulator of one segment. Its boxes attach by a Unix socket, and other emulators reach it by UDP.
+
+mod control;
+pub mod record;
+mod segment;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+pub use control::EmulatorControl;
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::OwnedWriteHalf;
+use tokio::net::{UdpSocket, UnixListener, UnixStream};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_model::{NodeId, SegmentId, wire};
+
+use self::record::{COMMAND_V1, RECORDS_V1};
+use self::segment::Segment;
+use crate::{ConfigError, Medium, NetworkConfig};
+
+/// A busy channel delivers in batches, because waking a box costs far more than a frame does. The timer rounds this
+/// up to 2 ms.
+const BATCH_TIME: Duration = Duration::from_millis(1);
+/// How often we look whether a box that has stopped reading has started again.
+const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const READ_BYTES: usize = 64 << 10;
+
+struct Emulator {
+    config: NetworkConfig,
+    started: Instant,
+    socket: UdpSocket,
+    segment: Mutex<Segment>,
+    writers: Mutex<BTreeMap<NodeId, OwnedWriteHalf>>,
+    offered: Notify,
+}
+
+fn emulator_address(config: &NetworkConfig, segment: SegmentId) -> Result<SocketAddr, ConfigError> {
+    match config.segment(segment)?.medium {
+        Medium::Emulated { address, .. } => Ok(address),
+        Medium::Udp { .. } => Err(ConfigError(format!("segment {} is not emulated", segment.0))),
+    }
+}
+
+/// Runs one segment's emulator until the future is dropped.
+///
+/// It is a test rig, and takes commands from whoever can reach its address.
+pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Result<()> {
+    config.validate()?;
+    let Medium::Emulated { address, wire_bits_per_second, loss } = config.segment(segment)?.medium else {
+        return Err(ConfigError(format!("segment {} is not emulated", segment.0)).into());
+    };
+    let explain = |error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"));
+    // Other machines may know this one by an address that none of its interfaces has.
+    let is_exact = address.ip().is_loopback() || address.is_ipv6();
+    let local = if is_exact { address } else { (Ipv4Addr::UNSPECIFIED, address.port()).into() };
+    let socket = UdpSocket::bind(local).await.map_err(explain)?;
+    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    let listener = UnixListener::bind(record::socket_path(address)).map_err(explain)?;
+    let segment = Mutex::new(Segment::new(segment, wire_bits_per_second, loss));
+    let (writers, offered) = Default::default();
+    let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, writers, offered });
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(emulator.clone().hear_other_emulators());
+    tasks.spawn(emulator.clone().deliver());
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => drop(tasks.spawn(emulator.clone().hear_box(accepted?.0))),
+            Some(ended) = tasks.join_next() => ended.map_err(io::Error::other)?,
+        }
+    }
+}
+
+impl Emulator {
+    fn offer(&self, from: Option<NodeId>, bytes: &mut BytesMut) {
+        let (mut segment, now) = (self.segment.lock(), self.started.elapsed());
+        record::take_all(bytes).for_each(|record| segment.offer(now, from, record));
+        self.offered.notify_one();
+    }
+
+    async fn hear_box(self: Arc<Self>, stream: UnixStream) {
+        _ = SockRef::from(&stream).set_send_buffer_size(SOCKET_BUFFER_BYTES / 4);
+        let (mut reader, writer) = stream.into_split();
+        let Ok(node) = reader.read_u16().await.map(NodeId) else { return };
+        {
+            let mut segment = self.segment.lock();
+            segment.backlogs.insert(node, BytesMut::new());
+            self.writers.lock().insert(node, writer);
+        }
+        let mut received = BytesMut::with_capacity(READ_BYTES);
+        while let Ok(1..) = reader.read_buf(&mut received).await {
+            self.offer(Some(node), &mut received);
+            received.reserve(READ_BYTES / 4);
+        }
+    }
+
+    async fn hear_other_emulators(self: Arc<Self>) {
+        let mut buffer = vec![0; READ_BYTES];
+        loop {
+            let Ok((len, from)) = self.socket.recv_from(&mut buffer).await else { continue };
+            match buffer[..len].split_first() {
+                Some((&RECORDS_V1, records)) => self.offer(None, &mut records.into()),
+                Some((&COMMAND_V1, command)) => {
+                    let Ok(command) = wire::decode(command) else { continue };
+                    let traffic = self.segment.lock().obey(command);
+                    _ = self.socket.send_to(&wire::encode(&traffic), from).await;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn deliver(self: Arc<Self>) {
+        loop {
+            let (next_departure, stalled) = self.flush();
+            match next_departure {
+                Some(at) => sleep_until((self.started + at).max(Instant::now() + BATCH_TIME)).await,
+                None if stalled => {
+                    tokio::select! { () = self.offered.notified() => {}, () = sleep(STALLED_BOX_INTERVAL) => {} }
+                }
+                None => self.offered.notified().await,
+            }
+        }
+    }
+
+    /// Returns when the next frame leaves the queue, and whether some box has a backlog that it is not reading.
+    fn flush(&self) -> (Option<Duration>, bool) {
+        let mut segment = self.segment.lock();
+        let mut writers = self.writers.lock();
+        segment.depart(self.started.elapsed());
+        for (other, bundles) in std::mem::take(&mut segment.bundles) {
+            let Ok(address) = emulator_address(&self.config, other) else { continue };
+            bundles.iter().for_each(|bundle| _ = self.socket.try_send_to(bundle, address));
+        }
+        segment.backlogs.retain(|node, backlog| {
+            if backlog.is_empty() {
+                return true;
+            }
+            match writers[node].try_write(backlog) {
+                Ok(written) => backlog.advance(written),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(_) => return writers.remove(node).is_none(),
+            }
+            true
+        });
+        (segment.next_departure(), segment.backlogs.values().any(|backlog| !backlog.is_empty()))
+    }
+}

@@ -1,0 +1,110 @@
+//! What an emulator does with frames: queue them, charge them, lose some, and sort the rest by where they go.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::BytesMut;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use xorcast_model::{NodeId, SegmentId};
+
+use super::control::Command;
+use super::record::{HEAD_BYTES, RECORDS_V1, Record};
+use crate::SegmentTraffic;
+use crate::channel::Channel;
+use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Header, Time};
+
+/// What waits for a box that is not reading, like its socket's buffer.
+const BACKLOG_BYTES_MAX: usize = 2 << 20;
+/// The most that one UDP datagram takes to another emulator.
+const BUNDLE_BYTES_MAX: usize = 32 << 10;
+
+struct Queued {
+    leaves_at: Time,
+    from: Option<NodeId>,
+    record: Record,
+}
+
+pub struct Segment {
+    id: SegmentId,
+    channel: Channel,
+    queue: VecDeque<Queued>,
+    loss: f64,
+    random: SmallRng,
+    cut: BTreeSet<NodeId>,
+    multicast_blocked: bool,
+    /// The records that wait for each attached box.
+    pub backlogs: BTreeMap<NodeId, BytesMut>,
+    /// The UDP datagrams that wait for each other emulator.
+    pub bundles: BTreeMap<SegmentId, Vec<Vec<u8>>>,
+}
+
+impl Segment {
+    pub fn new(id: SegmentId, bits_per_second: u64, loss: f64) -> Self {
+        let (queue, cut, backlogs, bundles) = Default::default();
+        let (channel, random) = (Channel::new(bits_per_second), SmallRng::from_os_rng());
+        Self { id, channel, queue, loss, random, cut, multicast_blocked: false, backlogs, bundles }
+    }
+
+    pub fn obey(&mut self, command: Command) -> SegmentTraffic {
+        match command {
+            Command::Report => {}
+            Command::Cut(node, true) => _ = self.cut.insert(node),
+            Command::Cut(node, false) => _ = self.cut.remove(&node),
+            Command::BlockMulticast(blocked) => self.multicast_blocked = blocked,
+        }
+        self.channel.traffic
+    }
+
+    /// `from` is `None` for a frame that another emulator has passed on.
+    pub fn offer(&mut self, now: Time, from: Option<NodeId>, record: Record) {
+        let allowed = from.map_or(record.segment == self.id && record.to.is_some(), |node| !self.cut.contains(&node));
+        if allowed
+            && record.datagram.len() <= DATAGRAM_BYTES_MAX
+            && let Some(leaves_at) = self.channel.admit(now, &record.datagram)
+        {
+            self.queue.push_back(Queued { leaves_at, from, record });
+        }
+    }
+
+    pub fn next_departure(&self) -> Option<Time> {
+        self.queue.front().map(|queued| queued.leaves_at)
+    }
+
+    /// Moves the frames that have crossed the channel by now to `backlogs` and `bundles`.
+    pub fn depart(&mut self, now: Time) {
+        while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {
+            let mut deliver = |node: NodeId, backlog: &mut BytesMut| {
+                let lost = self.cut.contains(&node) || self.loss > 0.0 && self.random.random_bool(self.loss);
+                if !lost && backlog.len() < BACKLOG_BYTES_MAX {
+                    record.write(backlog);
+                }
+            };
+            match record.to {
+                Some(node) if record.segment == self.id => {
+                    _ = self.backlogs.get_mut(&node).map(|backlog| deliver(node, backlog))
+                }
+                Some(_) => {
+                    let bundles = self.bundles.entry(record.segment).or_default();
+                    if bundles
+                        .last()
+                        .is_none_or(|last| last.len() + HEAD_BYTES + record.datagram.len() > BUNDLE_BYTES_MAX)
+                    {
+                        bundles.push(vec![RECORDS_V1]);
+                    }
+                    record.write(bundles.last_mut().expect("there is a bundle with room"));
+                }
+                None if self.multicast_blocked => {}
+                None => {
+                    // On a real segment, each box's kernel applies this filter.
+                    let audience = Header::read(&record.datagram).and_then(|(header, _)| header.audience);
+                    let audience = audience.unwrap_or(Audience::EVERYONE);
+                    for (&node, backlog) in &mut self.backlogs {
+                        if audience.admits(node) && Some(node) != from {
+                            deliver(node, backlog);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,368 @@
+//! Seals and opens datagrams, and follows each peer from one incarnation to the next.
+//!
+//! There is no handshake before a call. A frame names its receiver's incarnation, which the health service spreads,
+//! and that proves that it is no recording from before the receiver started. Only a box that gets a frame which it
+//! cannot open or trust says `Hello`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ring::hkdf::Prk;
+use rustc_hash::FxHashMap;
+use xorcast_model::{NodeId, SegmentId};
+
+use super::clock::{Clock, Time};
+use super::frame::Frame;
+use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, Introduction, SHORT_COUNTER_BITS};
+use super::session::{Binding, FrameKey, Novelty, Session, TAG_BYTES, extract};
+use super::topology::{Segment, Topology};
+use crate::{Class, ConfigError, Counters, Incarnation, KeyRing};
+
+const HELLO_INTERVAL_MIN: Duration = Duration::from_millis(25);
+/// A peer that has missed this many of our frames might misread a short counter.
+const SHORT_FRAMES_MAX: u64 = 1 << (SHORT_COUNTER_BITS - 3);
+
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Random, so that nonces differ even if a box with a broken clock repeats an incarnation.
+    pub first_counter: u64,
+}
+
+pub struct Datagram {
+    /// `None` for multicast.
+    pub to: Option<NodeId>,
+    pub class: Class,
+    pub bytes: Vec<u8>,
+}
+
+/// An authentic frame that has not been seen before.
+pub struct Arrival<'a> {
+    pub from: NodeId,
+    pub class: Class,
+    pub counter: u64,
+    pub multicast: bool,
+    /// It was certainly sent after we started.
+    pub fresh: bool,
+    pub payload: &'a [u8],
+}
+
+/// A peer turned out to have a new incarnation, or has left the grid.
+pub struct Change {
+    pub node: NodeId,
+    /// From this real time on, no earlier incarnation that we knew of can have received anything.
+    pub since: Time,
+}
+
+#[derive(Default)]
+struct Peer {
+    incarnation: Option<Incarnation>,
+    /// Incarnations rise unless a clock is set back. One that does not must answer a `Hello` to be believed.
+    highest: u64,
+    /// Our counter when we came to believe in `incarnation`.
+    believed_from: u64,
+    session: Option<Box<Session>>,
+    /// It can open our short frames.
+    knows_us: bool,
+    introduced_at_counter: u64,
+    greeted_at: Option<Time>,
+    heard_at: Option<Time>,
+}
+
+pub struct Courier {
+    pub me: NodeId,
+    pub segment: SegmentId,
+    pub incarnation: Incarnation,
+    pub topology: Arc<Topology>,
+    pub clock: Clock,
+    pub counters: Counters,
+    /// All airtime on our segment that this box answers for: what it sends, and what other segments send to it.
+    pub cost_bytes: i64,
+    pub outbox: Vec<Datagram>,
+    pub changes: Vec<Change>,
+    cluster_keys: Vec<Prk>,
+    key: FrameKey,
+    counter: u64,
+    peers: FxHashMap<NodeId, Peer>,
+}
+
+impl Courier {
+    pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Self, ConfigError> {
+        let Identity { node: me, incarnation, first_counter } = identity;
+        Ok(Self {
+            me,
+            segment: topology.grid.segment_of(me).ok_or_else(|| ConfigError(format!("there is no box {me}")))?,
+            incarnation,
+            topology,
+            clock: Clock::default(),
+            counters: Counters::default(),
+            cost_bytes: 0,
+            outbox: Vec::new(),
+            changes: Vec::new(),
+            cluster_keys: keys.keys.iter().map(extract).collect(),
+            key: FrameKey::derive(&extract(keys.sending_key()?), me, incarnation),
+            counter: first_counter,
+            peers: FxHashMap::default(),
+        })
+    }
+
+    pub fn reconfigure(&mut self, topology: Arc<Topology>, keys: &KeyRing) -> Result<(), ConfigError> {
+        if topology.grid.segment_of(self.me) != Some(self.segment) {
+            return Err(ConfigError(format!("{} cannot leave its segment while it runs", self.me)));
+        }
+        self.key = FrameKey::derive(&extract(keys.sending_key()?), self.me, self.incarnation);
+        self.cluster_keys = keys.keys.iter().map(extract).collect();
+        for node in self.topology.grid.nodes() {
+            if !topology.grid.members.contains_key(&node) {
+                self.changes.push(Change { node, since: Time::MAX });
+            }
+            if let Some(Peer { incarnation: Some(incarnation), session: Some(session), .. }) = self.peers.get_mut(&node)
+            {
+                session.rekey(&self.cluster_keys, node, *incarnation);
+            }
+        }
+        self.topology = topology;
+        Ok(())
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.awake
+    }
+
+    pub fn own_segment(&self) -> &Segment {
+        &self.topology.segments[&self.segment]
+    }
+
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.topology.grid.members.contains_key(&node)
+    }
+
+    pub fn is_local(&self, node: NodeId) -> bool {
+        self.own_segment().members.binary_search(&node).is_ok()
+    }
+
+    pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
+        if node == self.me { Some(self.incarnation) } else { self.peers.get(&node)?.incarnation }
+    }
+
+    /// When the last frame came that cannot have been a recording.
+    pub fn heard_at(&self, node: NodeId) -> Option<Time> {
+        self.peers.get(&node)?.heard_at
+    }
+
+    /// Takes another box's word for a peer's incarnation.
+    pub fn learn(&mut self, node: NodeId, incarnation: Incarnation) {
+        if node != self.me && self.is_member(node) && incarnation.0 > self.peers.entry(node).or_default().highest {
+            self.believe(node, incarnation, Time::MAX);
+        }
+    }
+
+    fn believe(&mut self, node: NodeId, incarnation: Incarnation, born_by: Time) {
+        let peer = self.peers.entry(node).or_default();
+        self.changes.push(Change { node, since: if peer.incarnation.is_some() { born_by } else { Time::ZERO } });
+        let highest = peer.highest.max(incarnation.0);
+        *peer = Peer { incarnation: Some(incarnation), highest, believed_from: self.counter, ..Peer::default() };
+    }
+
+    /// Makes sure that a peer can open the multicast frames that follow.
+    pub fn introduce(&mut self, node: NodeId) {
+        if !self.peers.entry(node).or_default().knows_us {
+            self.greet(node);
+        }
+    }
+
+    pub fn greet(&mut self, node: NodeId) {
+        let now = self.now();
+        let peer = self.peers.entry(node).or_default();
+        if peer.greeted_at.is_none_or(|at| now >= at + HELLO_INTERVAL_MIN) {
+            peer.greeted_at = Some(now);
+            self.send(node, Class::Control, &Frame::Hello(self.counter));
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, class: Class, frame: &Frame) {
+        self.send_with(to, class, frame, [&[], &[]]);
+    }
+
+    /// Returns the frame's counter.
+    pub fn send_with(&mut self, to: NodeId, class: Class, frame: &Frame, payload: [&[u8]; 2]) -> u64 {
+        let peer = self.peers.entry(to).or_default();
+        let tag = peer.incarnation.map_or(0, Incarnation::tag);
+        let acquainted = peer.session.as_ref().is_some_and(|session| session.fresh_from.is_some());
+        let mut long = frame.needs_introduction()
+            || !peer.knows_us
+            || self.counter - peer.introduced_at_counter > SHORT_FRAMES_MAX;
+        let room = DATAGRAM_BYTES_MAX - Header::len(false, true) - TAG_BYTES - 14;
+        if long && payload[0].len() + payload[1].len() > room {
+            self.greet(to);
+            long = false;
+        } else if long {
+            peer.introduced_at_counter = self.counter;
+        }
+        let introduction = long.then(|| self.introduction(tag, acquainted));
+        self.seal(Recipient::One(Binding { receiver: to, tag }), introduction, class, frame, payload)
+    }
+
+    pub fn multicast(&mut self, audience: Audience, class: Class, frame: &Frame, payload: [&[u8]; 2]) -> u64 {
+        let introduction = frame.needs_introduction().then(|| self.introduction(0, false));
+        self.seal(Recipient::Many(audience), introduction, class, frame, payload)
+    }
+
+    fn introduction(&self, receiver_tag: u32, acquainted: bool) -> Introduction {
+        let age_ms = self.clock.real.as_millis().try_into().unwrap_or(u16::MAX);
+        Introduction { incarnation: self.incarnation, age_ms, receiver_tag, acquainted }
+    }
+
+    fn seal(
+        &mut self,
+        recipient: Recipient,
+        introduction: Option<Introduction>,
+        class: Class,
+        frame: &Frame,
+        payload: [&[u8]; 2],
+    ) -> u64 {
+        let (to, binding, audience) = match recipient {
+            Recipient::One(binding) => (Some(binding.receiver), binding, None),
+            Recipient::Many(audience) => (None, Binding::default(), Some(audience)),
+        };
+        let counter = self.counter;
+        self.counter += 1;
+        let mut bytes = Vec::with_capacity(payload[0].len() + payload[1].len() + 80);
+        Header { class, sender: self.me, audience, counter, introduction }.write(&mut bytes);
+        let header_len = bytes.len();
+        let mut bytes = postcard::to_extend(frame, bytes).expect("postcard can write every frame");
+        payload.iter().for_each(|part| bytes.extend_from_slice(part));
+        self.key.seal(counter, binding, &mut bytes, header_len);
+        assert!(bytes.len() <= DATAGRAM_BYTES_MAX, "a frame outgrew the MTU");
+        let airtime = bytes.len() + FRAMING_BYTES;
+        self.counters.sent[class] += airtime as u64;
+        self.cost_bytes += airtime as i64;
+        self.outbox.push(Datagram { to, class, bytes });
+        counter
+    }
+
+    /// Decrypts into `plain`. Whatever is dropped is counted, unless it is for other boxes.
+    pub fn open<'a>(&mut self, datagram: &[u8], plain: &'a mut Vec<u8>) -> Option<(Frame, Arrival<'a>)> {
+        let outcome = self.try_open(datagram, plain);
+        let counters = &mut self.counters;
+        match outcome {
+            Ok(opened) => return Some(opened),
+            Err(Dropped::NotOurs) => {}
+            Err(Dropped::Late) => counters.late += 1,
+            Err(Dropped::Repeated) => counters.repeated += 1,
+            Err(Dropped::Damaged) => counters.damaged += 1,
+            Err(Dropped::Forged) => counters.forged += 1,
+        }
+        None
+    }
+
+    fn try_open<'a>(&mut self, datagram: &[u8], plain: &'a mut Vec<u8>) -> Result<(Frame, Arrival<'a>), Dropped> {
+        let (header, header_len) = Header::read(datagram).ok_or(Dropped::Damaged)?;
+        let (from, multicast) = (header.sender, header.audience.is_some());
+        if from == self.me || header.audience.is_some_and(|audience| !audience.admits(self.me)) {
+            return Err(Dropped::NotOurs);
+        }
+        if datagram.len() <= header_len + TAG_BYTES || datagram.len() > DATAGRAM_BYTES_MAX {
+            return Err(Dropped::Damaged);
+        }
+        if !self.is_member(from) {
+            return Err(Dropped::Forged);
+        }
+        let tag = header.introduction.map_or(self.incarnation.tag(), |introduction| introduction.receiver_tag);
+        let binding = if multicast { Binding::default() } else { Binding { receiver: self.me, tag } };
+        let (counter, stranger) = self.authenticate(&header, binding, datagram.split_at(header_len), plain)?;
+        let (frame, payload) = postcard::take_from_bytes(plain).map_err(|_| Dropped::Damaged)?;
+        let names_us = !multicast && tag == self.incarnation.tag();
+        if let (Some(session), Some(introduction)) = (stranger, header.introduction) {
+            self.meet(from, introduction, session, &frame, names_us)?;
+        }
+
+        let peer = self.peers.get_mut(&from).expect("the peer was entered above");
+        let session = peer.session.as_mut().expect("the session was entered above");
+        match session.record(counter) {
+            Novelty::New => {}
+            Novelty::Repeated => return Err(Dropped::Repeated),
+            Novelty::Late => return Err(Dropped::Late),
+        }
+        if names_us {
+            session.fresh_from = Some(session.fresh_from.map_or(counter, |first| first.min(counter)));
+            peer.knows_us |= header.introduction.is_none_or(|introduction| introduction.acquainted);
+        }
+        let fresh = session.fresh_from.is_some_and(|first| counter >= first);
+        if fresh {
+            peer.heard_at = Some(self.clock.awake);
+        }
+        if let Frame::Hello(number) = frame {
+            self.send(from, Class::Control, &Frame::Welcome(number));
+        }
+        if !multicast && !names_us {
+            self.greet(from);
+            return Err(if tag == 0 { Dropped::NotOurs } else { Dropped::Late });
+        }
+        Ok((frame, Arrival { from, class: header.class, counter, multicast, fresh, payload }))
+    }
+
+    /// Returns the whole counter, and a new session if the frame is not from the one that we have.
+    fn authenticate(
+        &mut self,
+        header: &Header,
+        binding: Binding,
+        sealed: (&[u8], &[u8]),
+        plain: &mut Vec<u8>,
+    ) -> Result<(u64, Option<Box<Session>>), Dropped> {
+        let peer = self.peers.entry(header.sender).or_default();
+        let same = header.introduction.is_none_or(|introduction| Some(introduction.incarnation) == peer.incarnation);
+        match (peer.session.as_mut().filter(|_| same), header.introduction) {
+            (Some(session), introduction) => {
+                let counter = if introduction.is_some() { header.counter } else { session.widen(header.counter) };
+                session.open(counter, binding, sealed, plain).then_some((counter, None)).ok_or(Dropped::Forged)
+            }
+            (None, Some(Introduction { incarnation, .. })) => {
+                let mut session = Session::new(&self.cluster_keys, header.sender, incarnation, header.counter);
+                let authentic = session.open(header.counter, binding, sealed, plain);
+                authentic.then(|| (header.counter, Some(Box::new(session)))).ok_or(Dropped::Forged)
+            }
+            (None, None) => {
+                self.greet(header.sender);
+                Err(Dropped::Late)
+            }
+        }
+    }
+
+    /// Decides whether an incarnation for which we have no session is the peer's present one.
+    fn meet(
+        &mut self,
+        node: NodeId,
+        introduction: Introduction,
+        session: Box<Session>,
+        frame: &Frame,
+        names_us: bool,
+    ) -> Result<(), Dropped> {
+        let (peer, incarnation) = (&self.peers[&node], introduction.incarnation);
+        if peer.incarnation != Some(incarnation) {
+            let outlived_the_last = names_us && matches!(*frame, Frame::Welcome(hello) if hello >= peer.believed_from);
+            if incarnation.0 <= peer.highest && !outlived_the_last {
+                self.greet(node);
+                return Err(Dropped::Late);
+            }
+            let age = Duration::from_millis(introduction.age_ms.into());
+            self.believe(node, incarnation, self.clock.real.saturating_sub(age));
+        }
+        self.peers.entry(node).or_default().session = Some(session);
+        Ok(())
+    }
+}
+
+enum Recipient {
+    One(Binding),
+    Many(Audience),
+}
+
+enum Dropped {
+    NotOurs,
+    Late,
+    Repeated,
+    Damaged,
+    Forged,
+}

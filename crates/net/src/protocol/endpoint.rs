@@ -1,0 +1,297 @@
+//! The whole protocol for one box.
+//!
+//! Its owner calls `advance` with the time, then any of the inputs, then `poll`. It sends the datagrams, acts on the
+//! events, and comes back by the deadline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use xorcast_model::NodeId;
+
+use super::calendar::{Calendar, Demand};
+use super::callee::{Callee, RequestId};
+use super::caller::{Caller, Order, Ticket};
+use super::clock::Time;
+use super::context::{Context, Event};
+use super::courier::{Arrival, Courier, Datagram, Identity};
+use super::frame::{Claim, FULL_FRAME_BYTES, Fragment, Frame};
+use super::header::FRAMING_BYTES;
+use super::health::Watch;
+use super::incoming::opening_limit;
+use super::schedule::Work;
+use super::sprays::{Spray, Sprays};
+use super::topology::Topology;
+use crate::{CallError, ConfigError, Counters, Incarnation, KeyRing, Service};
+
+/// What one message may send before the next has its turn.
+const TURN_BYTES_MAX: i64 = 44 * FULL_FRAME_BYTES as i64;
+/// Bulk goes without a slot only if there is no more of it than this.
+const UNBOOKED_BULK_BYTES_MAX: usize = 4 * FULL_FRAME_BYTES;
+const CLAIM_BYTES: usize = 104;
+/// The other side's part of a call is dropped when it has not been mentioned for this long.
+const CALL_EXPIRY: Duration = Duration::from_secs(7);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// The first boxes of a segment that are up send claims all the time while it is busy, to measure its queue by.
+const SOUNDERS: usize = 2;
+
+pub struct Output {
+    pub datagrams: Vec<Datagram>,
+    pub events: Vec<Event>,
+    pub deadline: Time,
+}
+
+pub struct Endpoint {
+    context: Context,
+    calendar: Calendar,
+    caller: Caller,
+    callee: Callee,
+    sprays: Sprays,
+    sweep_at: Time,
+    plain: Vec<u8>,
+}
+
+impl Endpoint {
+    pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Self, ConfigError> {
+        let courier = Courier::new(identity, topology, keys)?;
+        let segment = courier.own_segment();
+        let calendar = Calendar::new(courier.me, segment.share_bits_per_second, segment.members.len());
+        let (sending, receiving, schedule, events) = Default::default();
+        let context = Context { health: Watch::new(&courier), courier, sending, receiving, schedule, events };
+        let (caller, callee, sprays, sweep_at, plain) = Default::default();
+        Ok(Self { context, calendar, caller, callee, sprays, sweep_at, plain })
+    }
+
+    pub fn reconfigure(&mut self, topology: Arc<Topology>, keys: &KeyRing) -> Result<(), ConfigError> {
+        self.context.courier.reconfigure(topology, keys)?;
+        let segment = self.context.courier.own_segment();
+        self.calendar.reconfigure(segment.share_bits_per_second, segment.members.len());
+        self.apply_changes();
+        Ok(())
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.context.courier.counters
+    }
+
+    pub fn incarnation_of(&self, node: NodeId) -> Option<Incarnation> {
+        self.context.courier.incarnation_of(node)
+    }
+
+    pub fn multicast_is_failing(&self) -> bool {
+        !self.context.health.deaf().is_empty()
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        self.context.courier.clock.advance(now);
+    }
+
+    pub fn call(&mut self, order: Order) {
+        self.caller.order(order, &mut self.context);
+    }
+
+    pub fn spray(&mut self, ticket: Ticket, spray: Spray) {
+        self.sprays.start(ticket, spray, &mut self.context);
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) {
+        self.caller.cancel(ticket, &mut self.context);
+        self.sprays.cancel(ticket);
+    }
+
+    pub fn reply(&mut self, id: RequestId, reply: Result<Bytes, CallError>) {
+        self.callee.reply(id, reply, &mut self.context);
+    }
+
+    pub fn handle_datagram(&mut self, datagram: &[u8]) {
+        let mut plain = std::mem::take(&mut self.plain);
+        let opened = self.context.courier.open(datagram, &mut plain);
+        self.apply_changes();
+        if let Some((frame, arrival)) = opened {
+            let Context { courier, health, .. } = &mut self.context;
+            let had_credit =
+                matches!(frame, Frame::Data(data) if usize::from(data.index) >= opening_limit(arrival.class, true));
+            if !had_credit && !courier.is_local(arrival.from) {
+                courier.cost_bytes += (datagram.len() + FRAMING_BYTES) as i64;
+            }
+            if arrival.fresh {
+                health.witness(arrival.from);
+            }
+            self.handle_frame(frame, &arrival);
+            self.apply_changes();
+        }
+        self.plain = plain;
+    }
+
+    fn handle_frame(&mut self, frame: Frame, arrival: &Arrival) {
+        let (context, from) = (&mut self.context, arrival.from);
+        let (now, courier) = (context.courier.now(), &mut context.courier);
+        match frame {
+            Frame::Spray { .. } | Frame::Roll(_) if !arrival.fresh => {
+                courier.counters.late += u64::from(matches!(frame, Frame::Spray { .. }));
+                courier.greet(from);
+            }
+            Frame::Spray { service } => {
+                let frame = Bytes::copy_from_slice(arrival.payload);
+                context.events.push(Event::Spray { from, service: Service(service), frame });
+            }
+            Frame::Data(fragment) | Frame::Resent(fragment) => self.handle_fragment((fragment, false), arrival),
+            Frame::Parity(fragment) => self.handle_fragment((fragment, true), arrival),
+            Frame::Poll { message, len, .. } if message.is_reply() => {
+                self.caller.handle_poll(message, len, arrival, context)
+            }
+            Frame::Poll { message, len, quiet } => self.callee.handle_poll(message, len, quiet, arrival, context),
+            Frame::Status(status) => {
+                let call = status.message.call();
+                if status.message.is_reply() {
+                    self.callee.keep(from, call, now);
+                }
+                if !context.sending.handle_status(from, &status, now) && !status.message.is_reply() {
+                    courier.send(from, arrival.class, &Frame::Close(call));
+                }
+            }
+            Frame::Received(call) => _ = self.caller.note_delivered(call, from, context),
+            Frame::Close(call) => self.callee.close(from, call, context),
+            Frame::Gone(call) => self.caller.finish(call, from, Err(CallError::Unreachable), context),
+            Frame::Hello(_) | Frame::Welcome(_) => {}
+            // Two segments may share a wire and a multicast address by mistake.
+            Frame::Claim(_) | Frame::Roll(_) if !courier.is_local(from) => {}
+            Frame::Claim(claim) => self.handle_claim(from, claim),
+            Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
+            Frame::Pulse { following, deaf } => context.health.handle_pulse(from, following, deaf, courier),
+            Frame::Summary(summary) => context.health.handle_summary(from, summary, courier),
+        }
+    }
+
+    fn handle_fragment(&mut self, fragment: (Fragment, bool), arrival: &Arrival) {
+        self.context.receiving.slot_bytes = self.calendar.slot_bytes();
+        if fragment.0.message.is_reply() {
+            self.caller.handle_fragment(fragment, arrival, &mut self.context);
+        } else {
+            self.callee.handle_fragment(fragment, arrival, &mut self.context);
+        }
+    }
+
+    fn handle_claim(&mut self, from: NodeId, claim: Claim) {
+        let Context { courier, health, .. } = &mut self.context;
+        let sounders = || courier.own_segment().members.iter().filter(|&&node| !health.is_down(node)).take(SOUNDERS);
+        self.calendar.hear(courier.clock.real, from, claim, sounders().any(|&node| node == from));
+        if claim.airtime > 0
+            && sounders().any(|&node| node == courier.me)
+            && let Some(claim) = self.calendar.sound(courier.clock.real)
+        {
+            health.broadcast(&Frame::Claim(claim), courier);
+        }
+    }
+
+    /// Drops all that concerned the earlier incarnations of peers.
+    fn apply_changes(&mut self) {
+        let context = &mut self.context;
+        if context.courier.changes.is_empty() {
+            return;
+        }
+        for change in std::mem::take(&mut context.courier.changes) {
+            self.calendar.forget(change.node);
+            self.callee.forget(change.node, context);
+            context.receiving.discard(|from, _| from == change.node);
+            context.health.note_change(change.node, &context.courier);
+            self.caller.handle_change(&change, context);
+        }
+        self.caller.resume(context);
+    }
+
+    pub fn poll(&mut self) -> Output {
+        self.handle_timers();
+        self.transmit();
+        let Context { courier, health, sending, events, .. } = &mut self.context;
+        let slot_at = self.calendar.opens_at().map(|at| courier.now() + at.saturating_sub(courier.clock.real));
+        let timers = [slot_at, sending.next_timer(), self.caller.next_timer()];
+        let deadline = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
+        Output { datagrams: std::mem::take(&mut courier.outbox), events: std::mem::take(events), deadline }
+    }
+
+    fn handle_timers(&mut self) {
+        let context = &mut self.context;
+        let now = context.courier.now();
+        context.health.handle_timer(&mut context.courier);
+        if let Some((health, fallen)) = context.health.take_change(&context.courier) {
+            context.events.push(Event::Health(health));
+            context.sending.suspect(&fallen, now);
+        }
+        if self.caller.next_timer().is_some_and(|at| at <= now) {
+            self.caller.resume(context);
+        }
+        for (request, node) in context.sending.handle_timers(&mut context.courier, &context.health) {
+            self.caller.finish(request.call(), node, Err(CallError::Unreachable), context);
+        }
+        // The health service wakes us often enough for this.
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            let heard_since = now.saturating_sub(CALL_EXPIRY);
+            self.callee.expire(heard_since, context);
+            context.receiving.discard(|_, heard_at| heard_at < heard_since);
+        }
+    }
+
+    /// Sends what the calendar allows, and claims a slot for the rest.
+    fn transmit(&mut self) {
+        let now = self.context.courier.clock.real;
+        loop {
+            self.context.sending.enter_ready(&mut self.context.schedule);
+            let cost_bytes = self.context.courier.cost_bytes;
+            let (booked, spare) = (self.calendar.allowance(now, cost_bytes), self.calendar.spare_bytes(now));
+            let is_booked = booked > 0;
+            if !is_booked && (spare <= 0 || !self.may_go_unbooked(spare)) {
+                break;
+            }
+            let Some(work) = self.context.schedule.pop() else { break };
+            let bytes = if is_booked { booked } else { spare }.min(TURN_BYTES_MAX);
+            let Context { courier, sending, receiving, schedule, .. } = &mut self.context;
+            match work {
+                Work::Send(key) => sending.take_turn(key, cost_bytes + bytes, courier),
+                Work::Credit(key) => receiving.take_turn(key, bytes as usize, courier, schedule),
+                Work::Spray(ticket) => self.sprays.take_turn(ticket, cost_bytes + bytes, &mut self.context),
+            }
+            if !is_booked {
+                self.calendar.spend_spare(self.context.courier.cost_bytes - cost_bytes);
+            }
+        }
+        let demand = self.demand(if self.calendar.has_slot() { 0 } else { self.calendar.demand_bytes_max() });
+        let Context { courier, health, .. } = &mut self.context;
+        if let Some(claim) = self.calendar.claim(now, courier.cost_bytes, demand) {
+            health.broadcast(&Frame::Claim(claim), courier);
+        }
+    }
+
+    /// Control traffic may. So may a little bulk, if it leaves as much for control. A spray waits for its greetings.
+    fn may_go_unbooked(&self, spare_bytes: i64) -> bool {
+        let bytes_max = UNBOOKED_BULK_BYTES_MAX.min(spare_bytes as usize / 2);
+        let schedule = &self.context.schedule;
+        schedule.has_control()
+            || !self.calendar.has_slot()
+                && self.demand(bytes_max + 1).bytes <= bytes_max
+                && !schedule.iter().any(|(_, work)| matches!(work, Work::Spray(_)))
+    }
+
+    /// Stops counting at `bytes_max`.
+    fn demand(&self, bytes_max: usize) -> Demand {
+        let Context { health, sending, receiving, schedule, .. } = &self.context;
+        let mut demand = Demand { claim_bytes: CLAIM_BYTES * (1 + health.deaf().len()), ..Demand::default() };
+        for (is_control, work) in schedule.iter() {
+            if demand.bytes >= bytes_max {
+                break;
+            }
+            let bytes = match work {
+                Work::Send(key) => sending.backlog_bytes(key),
+                Work::Credit(key) => receiving.backlog_bytes(key),
+                Work::Spray(ticket) => self.sprays.backlog_bytes(ticket, bytes_max),
+            };
+            // Work that has been cancelled still needs a turn, to leave the schedule.
+            demand.bytes = (demand.bytes + bytes.max(1)).min(bytes_max);
+            if is_control {
+                demand.control_bytes = demand.bytes;
+            }
+        }
+        demand
+    }
+}

@@ -1,0 +1,113 @@
+//! The part of a datagram that travels in the clear. It is authenticated with the rest.
+//!
+//! ```text
+//! always      version:3 class:3 long:1 multicast:1, sender:16
+//! multicast   audience:48
+//! short form  counter:24
+//! long form   counter:64, incarnation:64, age in ms:16, receiver's tag:32, acquainted:8
+//! ```
+
+use bytes::{Buf, BufMut};
+use xorcast_model::NodeId;
+
+use crate::{Class, Incarnation};
+
+const VERSION: u8 = 1;
+
+/// Ethernet, IPv4 and UDP headers.
+pub const FRAMING_BYTES: usize = 14 + 20 + 8;
+/// The UDP payload at an MTU of 1,500.
+pub const DATAGRAM_BYTES_MAX: usize = 1472;
+pub const AUDIENCE_OFFSET: usize = 3;
+pub const SHORT_COUNTER_BITS: u32 = 24;
+
+/// Whom a multicast frame is for. Like a network card's filter it is a hash, which may let others in too. It is
+/// exact on a segment of up to 32 consecutive numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Audience {
+    pub places: u32,
+    pub blocks: u16,
+}
+
+impl Audience {
+    pub const EVERYONE: Self = Self { places: u32::MAX, blocks: u16::MAX };
+
+    pub fn of(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        nodes.into_iter().fold(Self { places: 0, blocks: 0 }, |all, NodeId(id)| Self {
+            places: all.places | 1 << (id % 32),
+            blocks: all.blocks | 1 << (id / 32 % 16),
+        })
+    }
+
+    pub fn admits(self, node: NodeId) -> bool {
+        let own = Self::of([node]);
+        self.places & own.places != 0 && self.blocks & own.blocks != 0
+    }
+}
+
+/// What a receiver needs in order to open a frame from a stranger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Introduction {
+    pub incarnation: Incarnation,
+    /// How long the sender has run, up to about a minute.
+    pub age_ms: u16,
+    /// The tag of the receiver's incarnation, as the sender believes it to be.
+    pub receiver_tag: u32,
+    /// The sender can open the receiver's short frames, and trusts them.
+    pub acquainted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub class: Class,
+    pub sender: NodeId,
+    /// Present in multicast frames.
+    pub audience: Option<Audience>,
+    /// The short form carries only the low bits.
+    pub counter: u64,
+    /// Present in the long form.
+    pub introduction: Option<Introduction>,
+}
+
+impl Header {
+    pub const fn len(multicast: bool, long: bool) -> usize {
+        AUDIENCE_OFFSET + if multicast { 6 } else { 0 } + if long { 23 } else { 3 }
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let form = u8::from(self.introduction.is_some()) << 1 | u8::from(self.audience.is_some());
+        out.put_u8(VERSION << 5 | (self.class as u8) << 2 | form);
+        out.put_u16(self.sender.0);
+        if let Some(audience) = self.audience {
+            out.put_u32(audience.places);
+            out.put_u16(audience.blocks);
+        }
+        let Some(introduction) = self.introduction else { return out.put_uint(self.counter, 3) };
+        out.put_u64(self.counter);
+        out.put_u64(introduction.incarnation.0);
+        out.put_u16(introduction.age_ms);
+        out.put_u32(introduction.receiver_tag);
+        out.put_u8(introduction.acquainted.into());
+    }
+
+    /// Returns the header and its length.
+    pub fn read(mut bytes: &[u8]) -> Option<(Self, usize)> {
+        let first = *bytes.first()?;
+        let (long, multicast) = (first & 2 != 0, first & 1 != 0);
+        let len = Self::len(multicast, long);
+        if first >> 5 != VERSION || bytes.len() < len {
+            return None;
+        }
+        let class = *Class::ALL.get(usize::from(bytes.get_u8() >> 2 & 7))?;
+        let sender = NodeId(bytes.get_u16());
+        let audience = multicast.then(|| Audience { places: bytes.get_u32(), blocks: bytes.get_u16() });
+        let counter = if long { bytes.get_u64() } else { bytes.get_uint(3) };
+        let introduction = long.then(|| Introduction {
+            incarnation: Incarnation(bytes.get_u64()),
+            age_ms: bytes.get_u16(),
+            receiver_tag: bytes.get_u32(),
+            acquainted: bytes.get_u8() != 0,
+        });
+        Some((Self { class, sender, audience, counter, introduction }, len))
+    }
+}

@@ -1,0 +1,193 @@
+//! Who is up, as every box sees it.
+//!
+//! One box of each segment, its monitor, calls the roll (see `monitor`). The others answer, and take their view of
+//! the whole grid from it, so an idle box wakes five times a second whatever the size of the grid. When the monitor
+//! falls silent, the others step in by rank. Of two monitors, the one with more followers stays.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use xorcast_model::NodeId;
+
+use super::clock::Time;
+use super::courier::{Arrival, Courier};
+use super::frame::{Frame, Roll, Runs, Summary};
+use super::header::Audience;
+use super::monitor::Monitor;
+use crate::{Class, Health};
+
+/// The first in rank takes over after this long without a roll call.
+const TAKEOVER_AFTER: Duration = Duration::from_millis(380);
+const TAKEOVER_STAGGER: Duration = Duration::from_millis(10);
+/// After this long without a roll call, we follow whoever else calls one.
+const LOYALTY: Duration = Duration::from_millis(300);
+/// A box that we have heard this recently is up, whatever others say.
+const WITNESS_TIME: Duration = Duration::from_millis(400);
+/// We are deaf when roll calls have come by unicast alone for this long.
+const DEAF_AFTER: Duration = Duration::from_millis(900);
+
+/// What a monitor has found, and its followers are told.
+#[derive(Default)]
+pub struct Findings {
+    pub down: BTreeSet<NodeId>,
+    pub deaf: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Standing {
+    pub monitor: NodeId,
+    pub followers: u16,
+    pub heard_at: Time,
+}
+
+impl Standing {
+    /// Whether `self`, just heard, is to be believed rather than `other`.
+    pub fn displaces(&self, other: &Self) -> bool {
+        self.monitor == other.monitor
+            || self.heard_at >= other.heard_at + LOYALTY
+            || (self.followers, Reverse(self.monitor)) > (other.followers, Reverse(other.monitor))
+    }
+}
+
+enum Role {
+    Follower { leader: Option<Standing>, other_monitors: Runs, take_over_at: Time },
+    Monitor(Box<Monitor>),
+}
+
+pub struct Watch {
+    role: Role,
+    findings: Findings,
+    /// The findings, less the boxes that we hear ourselves.
+    down: BTreeSet<NodeId>,
+    stale: bool,
+    /// Since when roll calls have come by unicast alone.
+    unicast_only_since: Option<Time>,
+}
+
+impl Watch {
+    pub fn new(courier: &Courier) -> Self {
+        let findings = Findings::default();
+        let role = Role::Follower {
+            leader: None,
+            other_monitors: Runs::default(),
+            take_over_at: takeover_time(&findings, None, courier),
+        };
+        Self { role, findings, down: BTreeSet::new(), stale: false, unicast_only_since: None }
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.down.contains(&node)
+    }
+
+    pub fn is_deaf(&self, node: NodeId) -> bool {
+        self.findings.deaf.contains(&node)
+    }
+
+    pub fn deaf(&self) -> &BTreeSet<NodeId> {
+        &self.findings.deaf
+    }
+
+    /// Sends to all boxes of the segment: by multicast, and by unicast to those that it does not reach.
+    pub fn broadcast(&self, frame: &Frame, courier: &mut Courier) {
+        courier.multicast(Audience::EVERYONE, Class::Control, frame, [&[], &[]]);
+        for &node in &self.findings.deaf {
+            if node != courier.me {
+                courier.send(node, Class::Control, frame);
+            }
+        }
+    }
+
+    /// A frame has come that cannot be a recording.
+    pub fn witness(&mut self, node: NodeId) {
+        self.stale |= self.down.contains(&node);
+    }
+
+    /// A box has a new incarnation, or has left the grid.
+    pub fn note_change(&mut self, node: NodeId, courier: &Courier) {
+        self.stale = true;
+        if let Role::Monitor(monitor) = &mut self.role {
+            monitor.note_change(node, courier);
+        }
+    }
+
+    pub fn handle_roll(&mut self, roll: Roll, arrival: &Arrival, courier: &mut Courier) {
+        let now = courier.now();
+        let standing = Standing { monitor: arrival.from, followers: roll.followers, heard_at: now };
+        let following = match &mut self.role {
+            Role::Follower { leader, .. } => leader.is_none_or(|leader| standing.displaces(&leader)),
+            Role::Monitor(monitor) => monitor.yields_to(&standing, &self.findings, courier),
+        };
+        self.unicast_only_since = if arrival.multicast { None } else { self.unicast_only_since.or(Some(now)) };
+        let deaf = self.unicast_only_since.is_some_and(|since| now >= since + DEAF_AFTER);
+        courier.send(arrival.from, Class::Control, &Frame::Pulse { following, deaf });
+        if following {
+            roll.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
+            let members = |runs: &Runs| runs.iter().map(NodeId).filter(|&node| courier.is_member(node)).collect();
+            self.findings = Findings { down: members(&roll.down), deaf: members(&roll.deaf) };
+            self.stale = true;
+            let take_over_at = takeover_time(&self.findings, Some(arrival.from), courier);
+            self.role = Role::Follower { leader: Some(standing), other_monitors: roll.monitors, take_over_at };
+        }
+    }
+
+    pub fn handle_pulse(&mut self, from: NodeId, following: bool, deaf: bool, courier: &Courier) {
+        if let Role::Monitor(monitor) = &mut self.role {
+            self.stale |= monitor.handle_pulse(from, following, deaf, &mut self.findings, courier);
+        }
+    }
+
+    pub fn handle_summary(&mut self, from: NodeId, summary: Summary, courier: &mut Courier) {
+        match &mut self.role {
+            Role::Monitor(monitor) => self.stale |= monitor.handle_summary(&summary, &mut self.findings, courier),
+            // The other segment is looking for our monitor.
+            Role::Follower { leader: Some(leader), .. } if from == summary.monitor => {
+                courier.send(leader.monitor, Class::Control, &Frame::Summary(summary));
+            }
+            Role::Follower { .. } => {}
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        match &self.role {
+            Role::Follower { take_over_at, .. } => *take_over_at,
+            Role::Monitor(monitor) => monitor.next_timer(),
+        }
+    }
+
+    pub fn handle_timer(&mut self, courier: &mut Courier) {
+        if courier.now() < self.next_timer() {
+            return;
+        }
+        if let Role::Follower { other_monitors, .. } = &self.role {
+            self.role = Role::Monitor(Box::new(Monitor::new(other_monitors, courier)));
+        }
+        if let Role::Monitor(monitor) = &mut self.role {
+            monitor.tick(&mut self.findings, courier);
+            self.stale = true;
+        }
+    }
+
+    /// Returns the new view, if it has changed, and the boxes that have just gone down.
+    pub fn take_change(&mut self, courier: &Courier) -> Option<(Health, BTreeSet<NodeId>)> {
+        if !std::mem::take(&mut self.stale) {
+            return None;
+        }
+        let witnessed =
+            |node| node == courier.me || courier.heard_at(node).is_some_and(|at| courier.now() < at + WITNESS_TIME);
+        let down: BTreeSet<_> =
+            self.findings.down.iter().copied().filter(|&node| courier.is_member(node) && !witnessed(node)).collect();
+        (down != self.down).then(|| {
+            let fallen = &down - &self.down;
+            self.down.clone_from(&down);
+            (Health { down }, fallen)
+        })
+    }
+}
+
+fn takeover_time(findings: &Findings, monitor: Option<NodeId>, courier: &Courier) -> Time {
+    let ahead = courier.own_segment().members.iter().take_while(|&&node| node < courier.me);
+    let rank = ahead.filter(|&&node| Some(node) != monitor && !findings.down.contains(&node)).count() as u32;
+    // Far down a long segment, smaller steps keep the wait short for a box that is cut off.
+    courier.now() + TAKEOVER_AFTER + TAKEOVER_STAGGER * rank.min(16) + TAKEOVER_STAGGER / 10 * rank.saturating_sub(16)
+}

@@ -1,0 +1,158 @@
+//! One message on its way in.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::clock::Time;
+use super::frame::{FRAGMENT_BYTES, MessageId, Runs, Status, fragments_in};
+use super::parity::{self, BLOCK_FRAGMENTS, block_range, parity_count};
+use crate::Class;
+
+/// How far a sender may run ahead of our first gap: 120 ms at 200 Mbit/s, enough for a few rounds of repair.
+const WINDOW_FRAGMENTS: usize = 2048;
+const WANTED_BYTES_MAX: usize = 1200;
+
+/// How many fragments may be sent before the receiver has answered. Both sides work it out.
+pub fn opening_limit(class: Class, remote: bool) -> usize {
+    match (remote, class) {
+        (false, _) => WINDOW_FRAGMENTS / 2,
+        (true, Class::Control) => 4,
+        (true, _) => 1,
+    }
+}
+
+pub struct Incoming {
+    pub class: Class,
+    pub len: usize,
+    pub heard_at: Time,
+    /// It waits in the schedule for airtime to give as credit.
+    pub scheduled: bool,
+    /// For a sender on another segment, the fragments that it may send.
+    credit: Option<usize>,
+    buffer: Vec<u8>,
+    have: Vec<bool>,
+    first_gap: usize,
+    /// One more than the highest index so far.
+    reach: usize,
+    seen: u64,
+    parity: BTreeMap<usize, Vec<(usize, Vec<u8>)>>,
+}
+
+impl Incoming {
+    pub fn new(class: Class, len: usize, remote: bool) -> Self {
+        let fragments = fragments_in(len);
+        Self {
+            class,
+            len,
+            heard_at: Time::ZERO,
+            scheduled: false,
+            credit: remote.then(|| opening_limit(class, true).min(fragments)),
+            buffer: vec![0; fragments * FRAGMENT_BYTES],
+            have: vec![false; fragments],
+            first_gap: 0,
+            reach: 0,
+            seen: 0,
+            parity: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.credit.is_some()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.first_gap == self.have.len()
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.first_gap < self.reach
+    }
+
+    pub fn reach(&self) -> usize {
+        self.reach
+    }
+
+    pub fn into_message(mut self) -> Bytes {
+        self.buffer.truncate(self.len);
+        self.buffer.into()
+    }
+
+    pub fn note_frame(&mut self, now: Time, counter: u64) {
+        self.heard_at = now;
+        self.seen = self.seen.max(counter);
+    }
+
+    /// Returns whether the fragment was of use. Its index and size have been checked.
+    pub fn add_data(&mut self, index: usize, payload: &[u8]) -> bool {
+        if std::mem::replace(&mut self.have[index], true) {
+            return false;
+        }
+        self.buffer[index * FRAGMENT_BYTES..][..payload.len()].copy_from_slice(payload);
+        self.reach = self.reach.max(index + 1);
+        self.mend(index / BLOCK_FRAGMENTS);
+        true
+    }
+
+    pub fn add_parity(&mut self, index: usize, payload: &[u8]) {
+        let (block, number) = (index / BLOCK_FRAGMENTS, index % BLOCK_FRAGMENTS);
+        let have = &self.have[block_range(block, self.have.len())];
+        if number < parity_count(have.len()) && payload.len() == FRAGMENT_BYTES && have.contains(&false) {
+            let held = self.parity.entry(block).or_default();
+            if held.iter().all(|&(other, _)| other != number) {
+                held.push((number, payload.to_vec()));
+            }
+            self.mend(block);
+        }
+    }
+
+    fn mend(&mut self, block: usize) {
+        if let Some(held) = self.parity.get(&block) {
+            let range = block_range(block, self.have.len());
+            let bytes = &mut self.buffer[range.start * FRAGMENT_BYTES..range.end * FRAGMENT_BYTES];
+            let have = &mut self.have[range];
+            if have.iter().filter(|&&have| !have).count() <= held.len() {
+                parity::restore(bytes, have, held);
+                have.fill(true);
+                self.parity.remove(&block);
+            }
+        }
+        self.first_gap += self.have[self.first_gap..].iter().take_while(|&&have| have).count();
+    }
+
+    fn window_end(&self) -> usize {
+        (self.first_gap + WINDOW_FRAGMENTS).min(self.have.len())
+    }
+
+    /// The fragments of credit that would bring those outstanding up to `window`, once half of it is used.
+    pub fn credit_wanted(&self, window: usize) -> usize {
+        match self.credit {
+            Some(credit) if credit <= self.reach + window / 2 => {
+                (self.reach + window).min(self.window_end()).saturating_sub(credit)
+            }
+            _ => 0,
+        }
+    }
+
+    /// The payload bytes of the next `fragments` of credit.
+    pub fn bytes_of_credit(&self, fragments: usize) -> usize {
+        let start = self.credit.unwrap_or(0) * FRAGMENT_BYTES;
+        (fragments * FRAGMENT_BYTES).min(self.len.saturating_sub(start))
+    }
+
+    pub fn add_credit(&mut self, fragments: usize) {
+        self.credit = self.credit.map(|credit| credit + fragments);
+    }
+
+    /// For each parity fragment that we hold, one gap in its block goes unmentioned.
+    pub fn status(&self, message: MessageId) -> Status {
+        let limit = self.credit.unwrap_or(self.window_end());
+        let mut covered: BTreeMap<_, _> = self.parity.iter().map(|(&block, held)| (block, held.len())).collect();
+        let wanted = (self.first_gap..limit).filter(|&index| !self.have[index]).filter(|index| {
+            let parity = covered.get_mut(&(index / BLOCK_FRAGMENTS)).filter(|left| **left > 0);
+            parity.map(|left| *left -= 1).is_none()
+        });
+        let wanted = Runs::new(wanted.map(|index| index as u16), WANTED_BYTES_MAX);
+        Status { message, seen: self.seen as u32, limit: limit as u16, wanted }
+    }
+}

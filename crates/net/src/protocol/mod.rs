@@ -1,0 +1,41 @@
+//! The protocol, free of sockets and clocks. From the wire upwards:
+//!
+//! - `header`, `session`, `courier`: sealed datagrams between incarnations of boxes
+//! - `frame`: what a datagram says
+//! - `calendar`, `schedule`: when this box may send, and what it sends first
+//! - `outgoing`, `incoming`, `parity`, `sending`, `receiving`: reliable messages to one box or many
+//! - `caller`, `callee`, `sprays`: calls and sprays
+//! - `health`, `monitor`, `gossip`: who is up
+//! - `endpoint`: all of it, for one box
+
+mod calendar;
+mod callee;
+mod caller;
+mod clock;
+mod context;
+mod courier;
+mod endpoint;
+mod frame;
+mod gossip;
+mod header;
+mod health;
+mod incoming;
+mod monitor;
+mod outgoing;
+mod parity;
+mod receiving;
+mod schedule;
+mod sending;
+mod session;
+mod sprays;
+mod topology;
+
+pub use callee::RequestId;
+pub use caller::{Order, Ticket};
+pub use clock::Time;
+pub use context::Event;
+pub use courier::{Datagram, Identity};
+pub use endpoint::Endpoint;
+pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header};
+pub use sprays::Spray;
+pub use topology::Topology;

@@ -1,0 +1,198 @@
+//! One message on its way out, to one box or, by multicast, to several.
+//!
+//! A fragment is lost when its receiver wants it but has seen a later frame. No timer ever resends data: it only
+//! sends a poll, which is such a later frame. A slow or silent receiver therefore costs next to no airtime.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use xorcast_model::NodeId;
+
+use super::courier::Courier;
+use super::frame::{
+    FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MessageId, Status, fragments_in,
+};
+use super::header::Audience;
+use super::parity::{self, BLOCK_FRAGMENTS, block_range, parity_count};
+use crate::Class;
+
+/// In place of a frame counter, for a fragment that waits to be sent.
+const QUEUED: u64 = u64::MAX;
+
+/// Kept in two parts, so that the body is never copied.
+#[derive(Clone, Default)]
+pub struct Message {
+    pub head: Bytes,
+    pub body: Bytes,
+}
+
+impl Message {
+    pub fn len(&self) -> usize {
+        self.head.len() + self.body.len()
+    }
+
+    fn fragments(&self, range: Range<usize>) -> [&[u8]; 2] {
+        let (start, end) = (range.start * FRAGMENT_BYTES, (range.end * FRAGMENT_BYTES).min(self.len()));
+        let split = self.head.len();
+        [&self.head[start.min(split)..end.min(split)], &self.body[start.max(split) - split..end.max(split) - split]]
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Target {
+    One(NodeId),
+    Many(Audience),
+}
+
+#[derive(Clone, Copy)]
+enum Repair {
+    Resend(usize),
+    Parity { block: usize, number: usize },
+}
+
+struct BlockParity {
+    fragments: Vec<Vec<u8>>,
+    /// The counter of each one that has been sent.
+    stamps: Vec<u64>,
+}
+
+pub struct Outgoing {
+    pub id: MessageId,
+    pub class: Class,
+    pub len: usize,
+    message: Message,
+    /// The counter of the frame that last carried each fragment so far.
+    stamps: Vec<u64>,
+    limit: usize,
+    repairs: VecDeque<Repair>,
+    parity: BTreeMap<usize, BlockParity>,
+}
+
+fn was_overtaken(stamp: u64, seen: u32) -> bool {
+    stamp != QUEUED && seen.wrapping_sub(stamp as u32) as i32 >= 0
+}
+
+impl Outgoing {
+    pub fn new(id: MessageId, class: Class, message: Message, limit: usize) -> Self {
+        let len = message.len();
+        let limit = limit.min(fragments_in(len));
+        Self { id, class, len, message, stamps: Vec::new(), limit, repairs: VecDeque::new(), parity: BTreeMap::new() }
+    }
+
+    /// The same message, for a receiver that multicast has not served.
+    pub fn fork(&self) -> Self {
+        Self { stamps: self.stamps.clone(), ..Self::new(self.id, self.class, self.message.clone(), self.limit) }
+    }
+
+    /// Frees the message, which everyone has.
+    pub fn release(&mut self) {
+        *self = Self { len: self.len, ..Self::new(self.id, self.class, Message::default(), 0) };
+    }
+
+    pub fn message(&self) -> &Message {
+        &self.message
+    }
+
+    pub fn has_started(&self) -> bool {
+        !self.stamps.is_empty()
+    }
+
+    pub fn repairs_waiting(&self) -> usize {
+        self.repairs.len()
+    }
+
+    /// The airtime of all that could be sent now.
+    pub fn backlog_bytes(&self) -> usize {
+        let new = self.stamps.len()..self.limit;
+        let payload = (new.end * FRAGMENT_BYTES).min(self.len).saturating_sub(new.start * FRAGMENT_BYTES);
+        let repair_bytes = FULL_FRAME_BYTES.min(self.len + FRAGMENT_OVERHEAD_BYTES);
+        payload + new.len() * FRAGMENT_OVERHEAD_BYTES + self.repairs.len() * repair_bytes
+    }
+
+    /// Sends one frame, if there is any to send.
+    pub fn send_next(&mut self, target: Target, courier: &mut Courier) -> bool {
+        let (message, len, class) = (self.id, self.len as u32, self.class);
+        let mut send = |kind: fn(Fragment) -> Frame, index: usize, payload: [&[u8]; 2]| {
+            let frame = kind(Fragment { message, len, index: index as u16 });
+            match target {
+                Target::One(node) => courier.send_with(node, class, &frame, payload),
+                Target::Many(audience) => courier.multicast(audience, class, &frame, payload),
+            }
+        };
+        let next = self.stamps.len();
+        match self.repairs.pop_front() {
+            Some(Repair::Resend(index)) => {
+                self.stamps[index] = send(Frame::Resent, index, self.message.fragments(index..index + 1));
+            }
+            Some(Repair::Parity { block, number }) => {
+                let parity = self.parity.get_mut(&block).expect("parity is made before it is queued");
+                let fragment = std::mem::take(&mut parity.fragments[number]);
+                parity.stamps[number] = send(Frame::Parity, block * BLOCK_FRAGMENTS + number, [&fragment, &[]]);
+            }
+            None if next < self.limit => {
+                self.stamps.push(send(Frame::Data, next, self.message.fragments(next..next + 1)))
+            }
+            None => return false,
+        }
+        true
+    }
+
+    pub fn resend(&mut self, index: usize) {
+        if let Some(stamp) = self.stamps.get_mut(index).filter(|stamp| **stamp != QUEUED) {
+            *stamp = QUEUED;
+            self.repairs.push_back(Repair::Resend(index));
+        }
+    }
+
+    /// Takes the status of the only receiver.
+    pub fn repair_by_resending(&mut self, status: &Status) {
+        self.limit = self.limit.max(status.limit.into()).min(fragments_in(self.message.len()));
+        for index in status.wanted.iter().map(usize::from) {
+            match self.stamps.get(index) {
+                Some(&stamp) if was_overtaken(stamp, status.seen) => self.resend(index),
+                Some(_) => {}
+                None => break,
+            }
+        }
+    }
+
+    /// Takes the status of one receiver of many. Returns false if it had better be served by itself from now on.
+    pub fn repair_by_parity(&mut self, status: &Status) -> bool {
+        let fragments = fragments_in(self.len);
+        let mut needs = BTreeMap::<usize, usize>::new();
+        status.wanted.iter().for_each(|index| *needs.entry(usize::from(index) / BLOCK_FRAGMENTS).or_default() += 1);
+        for (block, need) in needs {
+            let range = block_range(block, fragments);
+            if range.is_empty() || !self.stamps.get(range.end - 1).is_some_and(|&last| was_overtaken(last, status.seen))
+            {
+                break;
+            }
+            let sent = self.parity.get(&block).map_or(&[][..], |parity| &parity.stamps);
+            let under_way = sent.iter().filter(|&&stamp| !was_overtaken(stamp, status.seen)).count();
+            let (extra, left) = (need.saturating_sub(under_way), parity_count(range.len()) - sent.len());
+            if extra > left {
+                // Until the first pass is over, it may as well go on listening.
+                return self.stamps.len() < fragments;
+            }
+            if extra > 0 {
+                // Parity is lost at the same rate as data was.
+                self.queue_parity(block, (extra + need * need / range.len()).min(left));
+            }
+        }
+        true
+    }
+
+    fn queue_parity(&mut self, block: usize, count: usize) {
+        let parity = self.parity.entry(block).or_insert_with(|| {
+            let range = block_range(block, fragments_in(self.len));
+            let mut bytes = self.message.fragments(range.clone()).concat();
+            bytes.resize(range.len() * FRAGMENT_BYTES, 0);
+            BlockParity { fragments: parity::encode(&bytes), stamps: Vec::new() }
+        });
+        for _ in 0..count {
+            self.repairs.push_back(Repair::Parity { block, number: parity.stamps.len() });
+            parity.stamps.push(QUEUED);
+        }
+    }
+}

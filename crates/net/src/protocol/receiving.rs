@@ -1,0 +1,167 @@
+//! All messages on their way in: the memory that they take, their acknowledgements, and credit for other segments.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use xorcast_model::NodeId;
+
+use super::clock::Time;
+use super::courier::{Arrival, Courier};
+use super::frame::{
+    FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MESSAGE_LEN_MAX, MessageId, Runs,
+    Status, fragments_in,
+};
+use super::incoming::Incoming;
+use super::parity::BLOCK_FRAGMENTS;
+use super::schedule::{Lane, Schedule, Work};
+use crate::Class;
+
+/// Beyond this, senders of long messages are told to wait. Pages are touched only as fragments arrive.
+const REASSEMBLY_BYTES_MAX: usize = 96 << 20;
+/// Short messages may go on up to here, so that long ones cannot block them.
+const SHORT_REASSEMBLY_BYTES_MAX: usize = 112 << 20;
+const SHORT_MESSAGE_BYTES_MAX: usize = 64 << 10;
+/// A sender on our segment hears from us this often.
+const STATUS_INTERVAL_FRAGMENTS: usize = 128;
+/// The credit that may be outstanding, in slots of this box: it takes that long to be used.
+const CREDIT_SLOTS: usize = 8;
+const CREDIT_FRAGMENTS_MIN: usize = 16;
+
+pub type IncomingKey = (NodeId, MessageId);
+
+#[derive(Default)]
+pub struct Receiving {
+    messages: BTreeMap<IncomingKey, Incoming>,
+    bytes: usize,
+    remote_messages: usize,
+    /// What the calendar gives this box in one turn.
+    pub slot_bytes: usize,
+}
+
+impl Receiving {
+    fn admit(&mut self, id: MessageId, len: usize, arrival: &Arrival, courier: &Courier) -> Option<&mut Incoming> {
+        let key = (arrival.from, id);
+        if !self.messages.contains_key(&key) {
+            let bytes_max =
+                if len <= SHORT_MESSAGE_BYTES_MAX { SHORT_REASSEMBLY_BYTES_MAX } else { REASSEMBLY_BYTES_MAX };
+            if len == 0 || len > MESSAGE_LEN_MAX || self.bytes + len > bytes_max {
+                return None;
+            }
+            let incoming = Incoming::new(arrival.class, len, !courier.is_local(arrival.from));
+            self.bytes += fragments_in(len) * FRAGMENT_BYTES;
+            self.remote_messages += usize::from(incoming.is_remote());
+            self.messages.insert(key, incoming);
+        }
+        let incoming = self.messages.get_mut(&key).filter(|incoming| incoming.len == len)?;
+        incoming.note_frame(courier.now(), arrival.counter);
+        Some(incoming)
+    }
+
+    pub fn remove(&mut self, key: IncomingKey) -> Option<Incoming> {
+        let incoming = self.messages.remove(&key)?;
+        self.bytes -= fragments_in(incoming.len) * FRAGMENT_BYTES;
+        self.remote_messages -= usize::from(incoming.is_remote());
+        Some(incoming)
+    }
+
+    /// Drops the messages for which this says so, given the sender and when it last sent any part.
+    pub fn discard(&mut self, unwanted: impl Fn(NodeId, Time) -> bool) {
+        let keys = self.messages.iter().filter(|(key, incoming)| unwanted(key.0, incoming.heard_at));
+        for key in keys.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.remove(key);
+        }
+    }
+
+    /// Returns the message once it is whole.
+    pub fn handle_fragment(
+        &mut self,
+        (fragment, is_parity): (Fragment, bool),
+        arrival: &Arrival,
+        courier: &mut Courier,
+        schedule: &mut Schedule,
+    ) -> Option<Bytes> {
+        let (key, len, index) = ((arrival.from, fragment.message), fragment.len as usize, usize::from(fragment.index));
+        let size = len.saturating_sub(index * FRAGMENT_BYTES).min(FRAGMENT_BYTES);
+        if !is_parity && (size == 0 || size != arrival.payload.len()) {
+            courier.counters.damaged += 1;
+            return None;
+        }
+        if !is_parity && len == size {
+            self.remove(key);
+            return Some(Bytes::copy_from_slice(arrival.payload));
+        }
+        let incoming = self.admit(fragment.message, len, arrival, courier)?;
+        let reach = incoming.reach();
+        if is_parity {
+            incoming.add_parity(index, arrival.payload);
+        } else if !incoming.add_data(index, arrival.payload) {
+            courier.counters.repeated += 1;
+        }
+        if incoming.is_complete() {
+            return self.remove(key).map(Incoming::into_message);
+        }
+        let passed = |step: usize| incoming.reach() / step > reach / step;
+        let is_last = incoming.reach() > reach && incoming.reach() == fragments_in(len);
+        let report = match (arrival.multicast, incoming.is_remote()) {
+            (true, _) => passed(BLOCK_FRAGMENTS) && incoming.has_gap(),
+            (false, true) => is_last || passed(STATUS_INTERVAL_FRAGMENTS) && incoming.has_gap(),
+            (false, false) => is_last || passed(STATUS_INTERVAL_FRAGMENTS),
+        };
+        if report {
+            courier.send(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
+        }
+        self.ask_for_credit(key, schedule);
+        None
+    }
+
+    pub fn handle_poll(
+        &mut self,
+        message: MessageId,
+        len: u32,
+        arrival: &Arrival,
+        courier: &mut Courier,
+        schedule: &mut Schedule,
+    ) {
+        let status = match self.admit(message, len as usize, arrival, courier) {
+            Some(incoming) => incoming.status(message),
+            None => Status { message, seen: arrival.counter as u32, limit: 0, wanted: Runs::default() },
+        };
+        courier.send(arrival.from, arrival.class, &Frame::Status(status));
+        self.ask_for_credit((arrival.from, message), schedule);
+    }
+
+    fn credit_window(&self) -> usize {
+        (CREDIT_SLOTS * self.slot_bytes / FULL_FRAME_BYTES / self.remote_messages.max(1)).max(CREDIT_FRAGMENTS_MIN)
+    }
+
+    fn ask_for_credit(&mut self, key: IncomingKey, schedule: &mut Schedule) {
+        let window = self.credit_window();
+        let Some(incoming) = self.messages.get_mut(&key) else { return };
+        if !incoming.scheduled && incoming.credit_wanted(window) > 0 {
+            incoming.scheduled = true;
+            schedule
+                .push(if incoming.class == Class::Control { Lane::Control } else { Lane::Credit }, Work::Credit(key));
+        }
+    }
+
+    pub fn backlog_bytes(&self, key: IncomingKey) -> usize {
+        self.messages.get(&key).map_or(0, |incoming| {
+            let fragments = incoming.credit_wanted(self.credit_window());
+            incoming.bytes_of_credit(fragments) + (fragments + 1) * FRAGMENT_OVERHEAD_BYTES
+        })
+    }
+
+    /// Gives credit for about `bytes` of our airtime.
+    pub fn take_turn(&mut self, key: IncomingKey, bytes: usize, courier: &mut Courier, schedule: &mut Schedule) {
+        let window = self.credit_window();
+        let Some(incoming) = self.messages.get_mut(&key) else { return };
+        incoming.scheduled = false;
+        let fragments = incoming.credit_wanted(window).min(bytes.div_ceil(FULL_FRAME_BYTES).max(4));
+        if fragments > 0 {
+            courier.cost_bytes += (incoming.bytes_of_credit(fragments) + fragments * FRAGMENT_OVERHEAD_BYTES) as i64;
+            incoming.add_credit(fragments);
+            courier.send(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
+            self.ask_for_credit(key, schedule);
+        }
+    }
+}

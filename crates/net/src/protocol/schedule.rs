@@ -1,0 +1,55 @@
+//! The order in which one box spends its airtime.
+
+use std::collections::VecDeque;
+
+use super::caller::Ticket;
+use super::receiving::IncomingKey;
+use super::sending::OutgoingKey;
+
+#[derive(Clone, Copy)]
+pub enum Work {
+    Send(OutgoingKey),
+    /// Lets a box of another segment send more to us.
+    Credit(IncomingKey),
+    Spray(Ticket),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Control,
+    /// Bulk for which another segment has already set airtime aside.
+    Awaited,
+    Credit,
+    Bulk,
+}
+
+/// Lanes in order of rank, except that the last two take turns. Inside a lane, all work takes turns.
+#[derive(Default)]
+pub struct Schedule {
+    lanes: [VecDeque<Work>; 4],
+    bulk_is_next: bool,
+}
+
+impl Schedule {
+    pub fn push(&mut self, lane: Lane, work: Work) {
+        self.lanes[lane as usize].push_back(work);
+    }
+
+    pub fn pop(&mut self) -> Option<Work> {
+        let [control, awaited, credit, bulk] = &mut self.lanes;
+        control.pop_front().or_else(|| awaited.pop_front()).or_else(|| {
+            self.bulk_is_next = !self.bulk_is_next;
+            let (first, second) = if self.bulk_is_next { (credit, bulk) } else { (bulk, credit) };
+            first.pop_front().or_else(|| second.pop_front())
+        })
+    }
+
+    pub fn has_control(&self) -> bool {
+        !self.lanes[Lane::Control as usize].is_empty()
+    }
+
+    /// All work, by rank, with whether it is control traffic.
+    pub fn iter(&self) -> impl Iterator<Item = (bool, Work)> + '_ {
+        self.lanes.iter().enumerate().flat_map(|(lane, queue)| queue.iter().map(move |&work| (lane == 0, work)))
+    }
+}

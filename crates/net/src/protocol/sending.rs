@@ -1,0 +1,305 @@
+//! All messages on their way out: whose turn it is, whom to poll, and who has fallen silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use xorcast_model::NodeId;
+
+use super::clock::Time;
+use super::courier::Courier;
+use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in};
+use super::header::Audience;
+use super::health::Watch;
+use super::incoming::opening_limit;
+use super::outgoing::{Message, Outgoing, Target};
+use super::schedule::{Lane, Schedule, Work};
+use crate::Class;
+
+/// About a round trip on a busy segment. Between segments it is doubled, and for bulk, which waits for slots, again.
+const POLL_AFTER: Duration = Duration::from_millis(40);
+/// The first polls are quiet, since most often the handler is merely still at work.
+const QUIET_POLLS: u32 = 2;
+const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
+/// For a receiver that answers, but has no credit or memory for us yet.
+const WAITING_POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
+/// Tells the other side that we still care.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer is silent after this many polls without any frame from it: most of a second.
+const UNANSWERED_POLLS_MAX: u32 = 11;
+/// For a peer that the health service reports as down.
+const PROBES_MAX: u32 = 5;
+
+/// A message and its receiver, which is `None` for multicast.
+pub type OutgoingKey = (MessageId, Option<NodeId>);
+
+/// One receiver of a message. The leg of a request lasts until the reply, to watch over the callee.
+struct Leg {
+    delivered: bool,
+    poll_at: Time,
+    /// Since we last sent data.
+    polls: u32,
+    /// When we last polled, and how many polls in a row have brought no sign of life.
+    unanswered: Option<(Time, u32)>,
+}
+
+struct Transfer {
+    outgoing: Outgoing,
+    legs: BTreeMap<NodeId, Leg>,
+    remote: bool,
+    /// A short reply is not acknowledged. If it is lost, the caller's poll asks for it again.
+    unacknowledged: bool,
+    scheduled: bool,
+    timer: Option<Time>,
+    /// The real time of the first frame.
+    started_at: Option<Time>,
+}
+
+impl Transfer {
+    fn patience(&self) -> Duration {
+        POLL_AFTER * if self.remote { 2 + u32::from(self.outgoing.class != Class::Control) } else { 1 }
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.legs.iter().filter(|(_, leg)| !leg.delivered).map(|(&node, _)| node)
+    }
+
+    fn poll(&self, quiet: bool) -> Frame {
+        Frame::Poll { message: self.outgoing.id, len: self.outgoing.len as u32, quiet }
+    }
+
+    fn poll_quietly(&self, key: OutgoingKey, courier: &mut Courier) {
+        let (class, poll) = (self.outgoing.class, self.poll(true));
+        match key.1 {
+            Some(node) => courier.send(node, class, &poll),
+            None => _ = courier.multicast(Audience::of(self.waiting()), class, &poll, [&[], &[]]),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Sending {
+    transfers: BTreeMap<OutgoingKey, Transfer>,
+    timers: BTreeSet<(Time, OutgoingKey)>,
+    /// Transfers that have come to have something to send.
+    ready: Vec<(Lane, OutgoingKey)>,
+}
+
+impl Sending {
+    /// Starts a message to one box, or to several of our segment. If `doubtful`, the box is first asked if it is there.
+    pub fn start(
+        &mut self,
+        id: MessageId,
+        class: Class,
+        message: Message,
+        to: &[NodeId],
+        doubtful: bool,
+        courier: &Courier,
+    ) {
+        let (key, remote) = ((id, (to.len() == 1).then_some(to[0])), !courier.is_local(to[0]));
+        let limit = match key.1 {
+            None => usize::MAX,
+            Some(_) if doubtful => 0,
+            Some(_) => opening_limit(class, remote),
+        };
+        let (poll_at, polls) =
+            if doubtful { (courier.now(), QUIET_POLLS) } else { (courier.now() + KEEPALIVE_INTERVAL, 0) };
+        let legs = to.iter().map(|&node| (node, Leg { delivered: false, poll_at, polls, unanswered: None })).collect();
+        let unacknowledged = id.is_reply() && message.len() <= FRAGMENT_BYTES;
+        let outgoing = Outgoing::new(id, class, message, limit);
+        let transfer =
+            Transfer { outgoing, legs, remote, unacknowledged, scheduled: false, timer: None, started_at: None };
+        self.transfers.insert(key, transfer);
+        self.settle(key);
+    }
+
+    fn find(&mut self, id: MessageId, node: NodeId) -> Option<(OutgoingKey, &mut Transfer)> {
+        let key = if self.transfers.contains_key(&(id, Some(node))) { (id, Some(node)) } else { (id, None) };
+        self.transfers
+            .get_mut(&key)
+            .filter(|transfer| transfer.legs.contains_key(&node))
+            .map(|transfer| (key, transfer))
+    }
+
+    /// Brings the schedule and the timers in line with a transfer that has changed.
+    fn settle(&mut self, key: OutgoingKey) {
+        let Some(transfer) = self.transfers.get_mut(&key) else { return };
+        if transfer.waiting().next().is_none() {
+            transfer.outgoing.release();
+        }
+        let timer = transfer.legs.values().map(|leg| leg.poll_at).min().filter(|_| !transfer.unacknowledged);
+        if timer != transfer.timer {
+            std::mem::replace(&mut transfer.timer, timer).map(|old| self.timers.remove(&(old, key)));
+            self.timers.extend(timer.map(|at| (at, key)));
+        }
+        if transfer.legs.is_empty() {
+            self.transfers.remove(&key);
+        } else if !transfer.scheduled && transfer.outgoing.backlog_bytes() > 0 {
+            transfer.scheduled = true;
+            let lane = match transfer.outgoing.class {
+                Class::Control => Lane::Control,
+                _ if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
+                _ => Lane::Bulk,
+            };
+            self.ready.push((lane, key));
+        }
+    }
+
+    pub fn enter_ready(&mut self, schedule: &mut Schedule) {
+        self.ready.drain(..).for_each(|(lane, key)| schedule.push(lane, Work::Send(key)));
+    }
+
+    /// The request has reached this box. From now on we only keep an eye on it.
+    pub fn mark_delivered(&mut self, id: MessageId, node: NodeId, now: Time) {
+        if let Some((key, transfer)) = self.find(id, node) {
+            let leg = Leg { delivered: true, poll_at: now + KEEPALIVE_INTERVAL, polls: QUIET_POLLS, unanswered: None };
+            transfer.legs.insert(node, leg);
+            self.settle(key);
+        }
+    }
+
+    /// Returns whether anything had been sent.
+    pub fn remove(&mut self, id: MessageId, node: NodeId) -> bool {
+        let Some((key, transfer)) = self.find(id, node) else { return false };
+        let started = transfer.started_at.is_some();
+        transfer.legs.remove(&node);
+        self.settle(key);
+        started
+    }
+
+    /// The message, if this box cannot have had any of it before the real time `since`.
+    pub fn unsent_before(&mut self, id: MessageId, node: NodeId, since: Time) -> Option<Message> {
+        let (_, transfer) = self.find(id, node)?;
+        let unsent = !transfer.legs[&node].delivered && transfer.started_at.is_none_or(|at| at >= since);
+        unsent.then(|| transfer.outgoing.message().clone())
+    }
+
+    /// Sends a short reply again, or has a reply acknowledged from now on. Returns whether it did the former.
+    pub fn repeat_or_insist(&mut self, id: MessageId, node: NodeId, insist: bool) -> bool {
+        let Some((key, transfer)) = self.find(id, node) else { return false };
+        let repeat = transfer.unacknowledged && transfer.outgoing.has_started();
+        if repeat {
+            transfer.outgoing.resend(0);
+        } else if insist {
+            transfer.unacknowledged = false;
+        }
+        self.settle(key);
+        repeat
+    }
+
+    /// Returns false if the box is no receiver of this message.
+    pub fn handle_status(&mut self, from: NodeId, status: &Status, now: Time) -> bool {
+        let Some((key, transfer)) = self.find(status.message, from) else { return false };
+        if transfer.legs[&from].delivered {
+            return true;
+        }
+        if key.1.is_some() {
+            transfer.outgoing.repair_by_resending(status);
+        } else if !transfer.outgoing.repair_by_parity(status) {
+            let legs = transfer.legs.remove_entry(&from).into_iter().collect();
+            let fork =
+                Transfer { outgoing: transfer.outgoing.fork(), legs, scheduled: false, timer: None, ..*transfer };
+            self.transfers.insert((key.0, Some(from)), fork);
+            self.settle(key);
+            return self.handle_status(from, status, now);
+        }
+        let wait = match transfer.outgoing.backlog_bytes() {
+            0 => (transfer.patience() * (1 << transfer.legs[&from].polls.min(4))).min(WAITING_POLL_INTERVAL_MAX),
+            _ => KEEPALIVE_INTERVAL,
+        };
+        transfer.legs.entry(from).and_modify(|leg| (leg.poll_at, leg.unanswered) = (now + wait, None));
+        self.settle(key);
+        true
+    }
+
+    pub fn backlog_bytes(&self, key: OutgoingKey) -> usize {
+        self.transfers.get(&key).map_or(0, |transfer| transfer.outgoing.backlog_bytes() + reply_deposit(transfer))
+    }
+
+    /// Sends until our cost reaches `cost_bytes_max`, or there is nothing left.
+    pub fn take_turn(&mut self, key: OutgoingKey, cost_bytes_max: i64, courier: &mut Courier) {
+        let Some(transfer) = self.transfers.get_mut(&key) else { return };
+        transfer.scheduled = false;
+        if transfer.outgoing.backlog_bytes() == 0 {
+            return;
+        }
+        courier.cost_bytes += reply_deposit(transfer) as i64;
+        transfer.started_at.get_or_insert(courier.clock.real);
+        let target = key.1.map_or_else(|| Target::Many(Audience::of(transfer.waiting())), Target::One);
+        let repairs = transfer.outgoing.repairs_waiting();
+        while transfer.outgoing.send_next(target, courier) && courier.cost_bytes < cost_bytes_max {}
+
+        if transfer.outgoing.backlog_bytes() == 0 {
+            // Among many frames or many receivers, some loss is likely enough to ask at once.
+            if repairs > 2 || key.1.is_none() && fragments_in(transfer.outgoing.len) > 2 {
+                transfer.poll_quietly(key, courier);
+            }
+            let poll_at = courier.now() + transfer.patience();
+            for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
+                (leg.poll_at, leg.polls) = (poll_at, 0);
+            }
+        }
+        self.settle(key);
+    }
+
+    /// Probes the receivers that the health service has just reported as down.
+    pub fn suspect(&mut self, nodes: &BTreeSet<NodeId>, now: Time) {
+        let mut touched = Vec::new();
+        for (&key, transfer) in &mut self.transfers {
+            for (_, leg) in transfer.legs.iter_mut().filter(|(node, _)| nodes.contains(node)) {
+                (leg.poll_at, leg.polls) = (now, leg.polls.max(QUIET_POLLS));
+                touched.push(key);
+            }
+        }
+        touched.into_iter().for_each(|key| self.settle(key));
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+
+    /// Sends the polls that are due. Returns the callees that have fallen silent, with their requests.
+    pub fn handle_timers(&mut self, courier: &mut Courier, health: &Watch) -> Vec<(MessageId, NodeId)> {
+        let (now, mut silent) = (courier.now(), Vec::new());
+        while let Some(&(_, key)) = self.timers.first().filter(|&&(at, _)| at <= now) {
+            let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
+            let (patience, class, loud) = (transfer.patience(), transfer.outgoing.class, transfer.poll(false));
+            let busy = transfer.outgoing.backlog_bytes() > 0;
+            let mut quiet = false;
+            for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
+                let down = health.is_down(node);
+                leg.polls += 1;
+                if leg.polls <= QUIET_POLLS && !busy && !down {
+                    quiet = true;
+                    leg.poll_at = now + patience * leg.polls;
+                    continue;
+                }
+                let unanswered = match leg.unanswered {
+                    Some((polled_at, count)) if courier.heard_at(node).is_none_or(|at| at <= polled_at) => count,
+                    _ => 0,
+                };
+                let is_silent = unanswered >= if down { PROBES_MAX } else { UNANSWERED_POLLS_MAX };
+                leg.unanswered = Some((now, unanswered + 1));
+                // A reply waits for a caller that may only be paused, until its call expires.
+                let interval = if down { POLL_AFTER } else { UNANSWERED_POLL_INTERVAL };
+                leg.poll_at = now + if is_silent { KEEPALIVE_INTERVAL } else { interval };
+                if is_silent && !key.0.is_reply() {
+                    silent.push((key.0, node));
+                } else {
+                    courier.send(node, class, &loud);
+                }
+            }
+            if quiet {
+                transfer.poll_quietly(key, courier);
+            }
+            self.settle(key);
+        }
+        silent
+    }
+}
+
+/// A bulk request to another segment books the first frame of its reply, which comes without credit. Otherwise a
+/// burst of small requests would bring a flood. The caller gets it back when the reply begins.
+fn reply_deposit(transfer: &Transfer) -> usize {
+    let is_pull = transfer.remote && transfer.outgoing.class != Class::Control && !transfer.outgoing.id.is_reply();
+    if is_pull && transfer.started_at.is_none() { FULL_FRAME_BYTES } else { 0 }
+}

@@ -1,0 +1,84 @@
+//! Unreliable multicast frames that wait for airtime.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use xorcast_model::NodeId;
+
+use super::caller::Ticket;
+use super::context::{Context, Event};
+use super::frame::Frame;
+use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES};
+use super::schedule::{Lane, Work};
+use crate::{Class, SPRAY_BYTES_MAX, Service};
+
+const OVERHEAD_BYTES: usize = FRAMING_BYTES + DATAGRAM_BYTES_MAX - SPRAY_BYTES_MAX;
+
+pub struct Spray {
+    pub service: Service,
+    pub class: Class,
+    pub boxes: Vec<NodeId>,
+    /// Each with a mask over `boxes`.
+    pub frames: VecDeque<(u64, Bytes)>,
+}
+
+#[derive(Default)]
+pub struct Sprays(BTreeMap<Ticket, Spray>);
+
+impl Sprays {
+    pub fn start(&mut self, ticket: Ticket, spray: Spray, context: &mut Context) {
+        for &node in &spray.boxes {
+            if node != context.courier.me && context.courier.is_local(node) && !context.health.is_down(node) {
+                context.courier.introduce(node);
+            }
+        }
+        context.schedule.push(Lane::Bulk, Work::Spray(ticket));
+        self.0.insert(ticket, spray);
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) {
+        self.0.remove(&ticket);
+    }
+
+    /// Stops counting at about `bytes_max`.
+    pub fn backlog_bytes(&self, ticket: Ticket, bytes_max: usize) -> usize {
+        let mut bytes = 0;
+        for (_, frame) in self.0.get(&ticket).iter().flat_map(|spray| &spray.frames) {
+            bytes += frame.len() + OVERHEAD_BYTES;
+            if bytes >= bytes_max {
+                break;
+            }
+        }
+        bytes
+    }
+
+    pub fn take_turn(&mut self, ticket: Ticket, cost_bytes_max: i64, context: &mut Context) {
+        let Some(spray) = self.0.get_mut(&ticket) else { return };
+        let Context { courier, health, schedule, events, .. } = context;
+        let mask_of = |test: &dyn Fn(NodeId) -> bool| {
+            spray.boxes.iter().enumerate().fold(0u64, |mask, (bit, &node)| mask | u64::from(test(node)) << bit)
+        };
+        let others = mask_of(&|node| node != courier.me && courier.is_local(node));
+        let deaf = others & mask_of(&|node| health.is_deaf(node));
+        let nodes = |mask: u64| {
+            spray.boxes.iter().enumerate().filter(move |(bit, _)| mask >> bit & 1 == 1).map(|(_, &node)| node)
+        };
+        let frame = Frame::Spray { service: spray.service.0 };
+        while courier.cost_bytes < cost_bytes_max
+            && let Some((mask, payload)) = spray.frames.pop_front()
+        {
+            if mask & others & !deaf != 0 {
+                courier.multicast(Audience::of(nodes(mask & others & !deaf)), spray.class, &frame, [&payload, &[]]);
+            }
+            for node in nodes(mask & deaf) {
+                courier.send_with(node, spray.class, &frame, [&payload, &[]]);
+            }
+        }
+        if spray.frames.is_empty() {
+            self.0.remove(&ticket);
+            events.push(Event::Sprayed(ticket));
+        } else {
+            schedule.push(Lane::Bulk, Work::Spray(ticket));
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The task that joins the protocol to a driver, a clock and the handlers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+use xorcast_model::NodeId;
+
+use crate::driver::Driver;
+use crate::protocol::{Endpoint, Event, Identity, RequestId, Ticket, Topology};
+use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service};
+
+pub type Reply = (NodeId, Result<Bytes, CallError>);
+pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+pub type SprayHandler = Arc<dyn Fn(NodeId, Bytes) + Send + Sync>;
+
+#[derive(Default)]
+pub struct Handlers {
+    pub calls: BTreeMap<Service, Handler>,
+    pub sprays: BTreeMap<Service, SprayHandler>,
+}
+
+/// Each call or spray under way has a channel for its replies, which closes when the link stops.
+#[derive(Default)]
+pub struct Tickets {
+    pub next: Ticket,
+    pub open: BTreeMap<Ticket, mpsc::UnboundedSender<Reply>>,
+}
+
+pub struct Shared {
+    pub id: NodeId,
+    pub topology: RwLock<Arc<Topology>>,
+    pub handlers: RwLock<Handlers>,
+    pub tickets: Mutex<Tickets>,
+    pub health: watch::Sender<Arc<Health>>,
+    pub stop: CancellationToken,
+    pub endpoint: Mutex<Endpoint>,
+    running: Mutex<BTreeMap<RequestId, AbortHandle>>,
+    /// Where handlers run.
+    runtime: Handle,
+    started: Instant,
+    wake: Notify,
+}
+
+impl Shared {
+    pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Arc<Self>, ConfigError> {
+        Ok(Arc::new(Self {
+            id: identity.node,
+            endpoint: Mutex::new(Endpoint::new(identity, topology.clone(), keys)?),
+            topology: RwLock::new(topology),
+            handlers: RwLock::default(),
+            tickets: Mutex::default(),
+            health: watch::Sender::default(),
+            stop: CancellationToken::new(),
+            running: Mutex::default(),
+            runtime: Handle::current(),
+            started: Instant::now(),
+            wake: Notify::new(),
+        }))
+    }
+
+    /// Gives the protocol an input. The pump then does what follows from it.
+    pub fn input<T>(&self, input: impl FnOnce(&mut Endpoint) -> T) -> T {
+        let mut endpoint = self.endpoint.lock();
+        endpoint.advance(self.started.elapsed());
+        let result = input(&mut endpoint);
+        drop(endpoint);
+        self.wake.notify_one();
+        result
+    }
+
+    pub fn shut_down(&self) {
+        self.stop.cancel();
+        // Dropping these may run any code, so no lock is held meanwhile.
+        let handlers = std::mem::take(&mut *self.handlers.write());
+        let tickets = std::mem::take(&mut self.tickets.lock().open);
+        let running = std::mem::take(&mut *self.running.lock());
+        running.values().for_each(AbortHandle::abort);
+        drop((handlers, tickets));
+    }
+
+    /// Runs until the link is shut down.
+    pub async fn pump(self: Arc<Self>, mut driver: impl Driver) {
+        let _on_exit = ShutDownOnDrop(self.clone());
+        let cycle = async {
+            let mut arrived = Vec::new();
+            let mut alarm = std::pin::pin!(sleep_until(self.started));
+            loop {
+                tokio::select! { biased;
+                    () = self.wake.notified() => {}
+                    () = driver.readable() => {}
+                    () = &mut alarm => {}
+                }
+                driver.receive(&mut arrived).await;
+                let output = {
+                    let mut endpoint = self.endpoint.lock();
+                    endpoint.advance(self.started.elapsed());
+                    arrived.drain(..).for_each(|datagram| endpoint.handle_datagram(&datagram));
+                    endpoint.poll()
+                };
+                alarm.as_mut().reset(self.started + output.deadline);
+                driver.send(output.datagrams).await;
+                output.events.into_iter().for_each(|event| self.dispatch(event));
+                tokio::task::coop::consume_budget().await;
+            }
+        };
+        tokio::select! { biased; () = self.stop.cancelled() => {}, () = cycle => {} }
+    }
+
+    fn dispatch(self: &Arc<Self>, event: Event) {
+        match event {
+            Event::Request { id, service, request } => {
+                let responder = Responder { shared: self.clone(), id, reply: Err(CallError::NotServed) };
+                let task = self.spawn_handler(id.from, service, request, move |reply| responder.finish(reply));
+                self.running.lock().insert(id, task);
+            }
+            Event::Abandoned(id) => _ = self.running.lock().remove(&id).inspect(AbortHandle::abort),
+            Event::Answered(id) => _ = self.running.lock().remove(&id),
+            Event::Reply { ticket, from, reply } => {
+                _ = self.tickets.lock().open.get(&ticket).map(|replies| replies.send((from, reply)));
+            }
+            Event::Spray { from, service, frame } => self.deliver_spray(from, service, frame),
+            Event::Sprayed(ticket) => _ = self.tickets.lock().open.remove(&ticket),
+            Event::Health(health) => _ = self.health.send_replace(Arc::new(health)),
+        }
+    }
+
+    pub fn deliver_spray(&self, from: NodeId, service: Service, frame: Bytes) {
+        let handler = self.handlers.read().sprays.get(&service).cloned();
+        handler.inspect(|handler| handler(from, frame));
+    }
+
+    /// `done` is dropped unused if there is no handler, or it panics or is aborted.
+    pub fn spawn_handler(
+        &self,
+        from: NodeId,
+        service: Service,
+        request: Bytes,
+        done: impl FnOnce(Result<Bytes, CallError>) + Send + 'static,
+    ) -> AbortHandle {
+        let (handler, stop) = (self.handlers.read().calls.get(&service).cloned(), self.stop.clone());
+        let task = async move {
+            let Some(handler) = handler else { return };
+            tokio::select! { biased;
+                () = stop.cancelled() => {}
+                reply = async { handler(from, request).await } => {
+                    done(if reply.len() > MESSAGE_BYTES_MAX { Err(CallError::TooLarge) } else { Ok(reply) });
+                }
+            }
+        };
+        self.runtime.spawn(task).abort_handle()
+    }
+}
+
+pub struct ShutDownOnDrop(pub Arc<Shared>);
+
+impl Drop for ShutDownOnDrop {
+    fn drop(&mut self) {
+        self.0.shut_down();
+    }
+}
+
+/// Answers a request however its handler ends.
+struct Responder {
+    shared: Arc<Shared>,
+    id: RequestId,
+    reply: Result<Bytes, CallError>,
+}
+
+impl Responder {
+    fn finish(mut self, reply: Result<Bytes, CallError>) {
+        self.reply = reply;
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        let reply = std::mem::replace(&mut self.reply, Err(CallError::Closed));
+        self.shared.input(|endpoint| endpoint.reply(self.id, reply));
+    }
+}

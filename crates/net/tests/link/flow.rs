@@ -1,0 +1,82 @@
+//! Airtime is simulated here, so these figures are exact and do not depend on the machine.
+
+use futures::StreamExt;
+use futures::future::join_all;
+use xorcast_net::{Class, SPRAY_BYTES_MAX};
+
+use super::*;
+
+const BYTES_PER_MS: f64 = 25_000.0;
+
+async fn spray_from(links: &[Link], bytes: usize) {
+    let (frames, boxes) = (vec![(0b11, noise(SPRAY_BYTES_MAX)); bytes / links.len() / SPRAY_BYTES_MAX], nodes(0..2));
+    join_all(links.iter().map(|link| link.spray(OWN, Class::Coded, &boxes, frames.clone()))).await;
+}
+
+fn drops(rig: &Rig) -> u64 {
+    rig.network.traffic(SegmentId(0)).queue_drops
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_sender_or_many_fill_the_segment_and_leave_control_quick() {
+    for (senders, loss) in [(1, 0.0), (3, 0.0), (25, 0.0), (25, 0.1)] {
+        let rig = Rig::new(1, 25).await;
+        rig.lose(loss);
+        let control = async {
+            sleep_ms(1000).await;
+            timed(rig.links[0].call(NodeId(1), ECHO, Class::Control, noise(100))).await.1
+        };
+        let ((_, ms), control_ms) = tokio::join!(timed(spray_from(&rig.links[..senders], 50_000_000)), control);
+        let useful = 50e6 / BYTES_PER_MS / ms as f64;
+        assert!(useful > 0.92 && drops(&rig) == 0, "{senders} senders: {useful}, {} drops", drops(&rig));
+        assert!(loss > 0.0 || control_ms < 35, "{senders} senders: {control_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pulls_from_many_segments_share_the_airtime_with_sprays() {
+    let rig = Rig::new(8, 25).await;
+    let sizes = |index: usize| if index.is_multiple_of(100) { 2_000_000 } else { 2000 << (index % 5) };
+    let pulls = (0..1000).map(|index| {
+        rig.links[index % 25].call(NodeId(25 + index as u16 * 13 % 175), PULL, Class::Plain, pull(sizes(index)))
+    });
+    let work = async {
+        tokio::join!(
+            futures::stream::iter(pulls).buffer_unordered(1000).collect::<Vec<_>>(),
+            spray_from(&rig.links[..25], 30_000_000)
+        )
+    };
+    let ((replies, ()), ms) = timed(work).await;
+    let bytes = 30_000_000 + replies.into_iter().map(|reply| reply.unwrap().len()).sum::<usize>();
+    let useful = bytes as f64 / BYTES_PER_MS / ms as f64;
+    assert!(useful > 0.9 && drops(&rig) == 0, "{useful}, {} drops", drops(&rig));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_boxes_keep_to_their_share_of_a_faster_wire() {
+    let rig = Rig::on(Network::with_share(Grid::uniform(3, 10), 1, 1_000_000_000, 50_000_000));
+    sleep_ms(2000).await;
+    for (index, link) in rig.links[..10].iter().enumerate() {
+        tokio::spawn(link.call(NodeId(10 + 2 * index as u16), PULL, Class::Plain, pull(10_000_000)));
+        tokio::spawn(link.multicall(&nodes(0..10), DIGEST, Class::Ingest, noise(10_000_000)).count());
+    }
+    let start = rig.airtime().total();
+    for tenths in 1..=50 {
+        sleep_ms(100).await;
+        let (used, share) = (rig.airtime().total() - start, tenths * 625_000);
+        // Beyond the share there is only the first burst, worth 20 ms.
+        assert!(used < share + 125_000 && (tenths < 20 || used > share * 9 / 10), "{used} of {share}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_boxes_slow_down_for_a_wire_that_is_slower_than_their_share() {
+    for senders in [1, 25] {
+        let rig = Rig::on(Network::with_share(Grid::uniform(1, 25), 1, 100_000_000, 200_000_000));
+        sleep_ms(2000).await;
+        spray_from(&rig.links[25 - senders..], 15_000_000).await;
+        let before = drops(&rig);
+        let (_, ms) = timed(spray_from(&rig.links[25 - senders..], 50_000_000)).await;
+        assert!(drops(&rig) - before < 100 && ms < 4700, "{senders} senders: {ms} ms, {} drops", drops(&rig) - before);
+    }
+}

@@ -1,0 +1,110 @@
+use std::collections::BTreeSet;
+
+use super::*;
+
+/// The milliseconds until all of `watchers` see exactly these boxes as down.
+async fn until_down(watchers: &[Link], down: &[NodeId]) -> u128 {
+    let expected: BTreeSet<_> = down.iter().copied().collect();
+    let watch = async {
+        for link in watchers.iter().filter(|link| !expected.contains(&link.id())) {
+            link.health().wait_for(|health| health.down == expected).await.unwrap();
+        }
+    };
+    let (outcome, ms) = timed(tokio::time::timeout(Duration::from_secs(5), watch)).await;
+    outcome.expect("the views did not settle");
+    ms
+}
+
+#[tokio::test(start_paused = true)]
+async fn faulty_boxes_are_seen_everywhere_and_so_is_their_return() {
+    // A follower; a monitor; both monitors, each with its next in line.
+    for victims in [nodes(7..8), nodes(0..1), [nodes(0..6), nodes(25..31)].concat()] {
+        for fault in ["kill", "pause", "cut"] {
+            let mut rig = Rig::new(3, 25).await;
+            for &node in &victims {
+                match fault {
+                    "kill" => rig.network.detach(node),
+                    "pause" => rig.network.pause(node),
+                    _ => rig.network.cut(node),
+                }
+            }
+            let ms = until_down(&rig.links, &victims).await;
+            assert!(ms < if victims.len() == 1 { 750 } else { 1000 }, "{fault} {victims:?}: {ms}");
+            sleep_ms(3000).await;
+            let bystander = rig.links[60].health();
+            let alarm = tokio::spawn(async move {
+                bystander.clone().wait_for(|health| health.down.contains(&NodeId(20))).await.is_ok()
+            });
+            for &node in &victims {
+                match fault {
+                    "kill" => rig.restart(node.0),
+                    "pause" => rig.network.resume(node),
+                    _ => rig.network.heal(node),
+                }
+            }
+            assert!(until_down(&rig.links, &[]).await < 600);
+            sleep_ms(2000).await;
+            assert!(!alarm.is_finished(), "a returning box spread its stale view");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_cut_off_is_down_for_the_others_and_they_for_it() {
+    let rig = Rig::new(3, 5).await;
+    rig.network.partition(&nodes(5..10));
+    assert!(until_down(&rig.links, &nodes(5..10)).await < 1100);
+    until_down(&rig.links, &[nodes(0..5), nodes(10..15)].concat()).await;
+    rig.network.detach(NodeId(5));
+    sleep_ms(3000).await;
+    rig.network.partition(&[]);
+    assert!(until_down(&rig.links, &nodes(5..6)).await < 600);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_was_paused_does_not_blame_the_others() {
+    for sleeper in [0, 1, 3] {
+        let rig = Rig::new(2, 5).await;
+        let view = rig.links[usize::from(sleeper)].health();
+        rig.network.pause(NodeId(sleeper));
+        // Nothing waits in its buffer either.
+        rig.network.cut(NodeId(sleeper));
+        sleep_ms(10_000).await;
+        rig.network.heal(NodeId(sleeper));
+        rig.network.resume(NodeId(sleeper));
+        sleep_ms(3000).await;
+        assert!(!view.has_changed().unwrap(), "box {sleeper}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_and_slowness_do_not_look_like_failure() {
+    let rig = Rig::new(3, 25).await;
+    let views: Vec<_> = rig.links.iter().map(Link::health).collect();
+    rig.lose(0.1);
+    for _ in 0..1200 {
+        [0, 3, 30].into_iter().for_each(|slow| rig.network.pause(NodeId(slow)));
+        sleep_ms(90).await;
+        [0, 3, 30].into_iter().for_each(|slow| rig.network.resume(NodeId(slow)));
+        sleep_ms(10).await;
+    }
+    assert!(views.iter().all(|view| !view.has_changed().unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_grids_idle_cheaply_and_know_every_incarnation() {
+    for (segments, boxes, share_max) in [(16, 25, 0.0012), (40, 25, 0.0025), (1, 400, 0.006)] {
+        let rig = Rig::new(segments, boxes).await;
+        sleep_ms(6000).await;
+        let before = rig.airtime().total();
+        sleep_ms(2000).await;
+        let share = (rig.airtime().total() - before) as f64 / 50e6;
+        assert!(share < share_max, "{segments} x {boxes}: {share}");
+        let watcher = &rig.links[17];
+        assert!(
+            rig.links
+                .iter()
+                .all(|link| watcher.is_up(link.id()) && watcher.incarnation(link.id()) == link.incarnation(link.id()))
+        );
+    }
+}
