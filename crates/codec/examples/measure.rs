@@ -1,9 +1,8 @@
 //! Measures the codec's bytes and CPU on some files, step by step.
 //!
-//!     cargo run --release -p xorcast-codec --example measure -- SCHEMA.sql TIME_COLUMN KEY_COLUMN SERIES_COLUMN FILE...
+//!     cargo run --release -p xorcast-codec --example measure -- SCHEMA.sql TIME_COLUMN KEY_COLUMN FILE...
 //!
-//! Rows are shuffled by the minute of TIME_COLUMN and by KEY_COLUMN. The reducer also tells runs apart by
-//! SERIES_COLUMN. Give `-` for a column that there is not.
+//! Rows are shuffled by the minute of TIME_COLUMN and by KEY_COLUMN. Give `-` for a column that there is not.
 
 mod cost;
 
@@ -29,12 +28,12 @@ const NARROW_TASKS_TRIED: usize = 500;
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [definition, time, key, series, files @ ..] = arguments.as_slice() else {
-        return Err("usage: measure SCHEMA.sql TIME_COLUMN KEY_COLUMN SERIES_COLUMN FILE...".into());
+    let [definition, time, key, files @ ..] = arguments.as_slice() else {
+        return Err("usage: measure SCHEMA.sql TIME_COLUMN KEY_COLUMN FILE...".into());
     };
     let table = Table::parse(&std::fs::read_to_string(definition)?)?;
     let schema = table.schema();
-    let [time, key, series] = [time, key, series].map(|name| schema.index_of(name).ok());
+    let [time, key] = [time, key].map(|name| schema.index_of(name).ok());
 
     let (mut write, mut read, mut chunks, mut rows) = (Cost::default(), Cost::default(), Vec::new(), 0);
     for file in files {
@@ -61,7 +60,7 @@ fn main() -> Result<()> {
     let batches: Vec<Vec<Bytes>> =
         (0..count).map(|at| chunks.iter().skip(at).step_by(count).cloned().collect()).collect();
     let tasks = shuffle(&schema, &batches, time, key, rows)?;
-    reduce(&schema, &tasks, &Vec::from_iter(key.into_iter().chain(series)), time, rows)
+    reduce(&schema, &tasks, rows)
 }
 
 fn hash_keys(keys: &RecordBatch) -> Vec<Token> {
@@ -118,7 +117,7 @@ fn shuffle(
     stream.clear();
     let tried = Vec::from_iter((0..NARROW_TASKS).take(NARROW_TASKS_TRIED).map(|task| task_ranges(task, NARROW_TASKS)));
     narrow.time(|| tried.iter().try_for_each(|ranges| write_stream(&mapped, ranges, &mut stream)))?;
-    let sent = RunSet::read(0, schema, &[scratch.keep(stream.clone())?], &[], None)?;
+    let sent = RunSet::read_as_cut(0, schema, &[scratch.keep(stream.clone())?])?;
     let sent_rows: usize = (0..sent.len()).map(|run| sent.rows(run)).sum();
     narrow.bytes = stream.len() * rows / sent_rows.max(1);
     narrow.print(&format!("{} streams of all batches, {} bytes each", tried.len(), stream.len() / tried.len()), rows);
@@ -136,12 +135,12 @@ fn shuffle(
     Ok(tasks)
 }
 
-fn reduce(schema: &SchemaRef, tasks: &[Blob], constant: &[usize], time: Option<usize>, rows: usize) -> Result<()> {
+fn reduce(schema: &SchemaRef, tasks: &[Blob], rows: usize) -> Result<()> {
     let [mut arrow, mut index, mut decode] = [(); 3].map(|()| Cost::default());
     let mut lanes = vec![Lane::default(); schema.fields().len()];
     for task in tasks.chunks(1) {
         arrow.time(|| StreamReader::new(0, schema.clone(), task.to_vec()).try_for_each(|batch| batch.map(drop)))?;
-        let runs = index.time(|| RunSet::read(0, schema, task, constant, time))?;
+        let runs = index.time(|| RunSet::read_as_cut(0, schema, task))?;
         decode.time(|| {
             (0..runs.len()).try_for_each(|run| {
                 if run % 64 == 0 {

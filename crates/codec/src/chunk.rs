@@ -110,7 +110,7 @@ fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize]) -> Bytes {
         heads[index].gather(column.stored_kind(), &runs.heads[index], own.iter().copied());
     }
     let mut chunk = schema_check(kinds).to_vec();
-    frame::write(0, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), &mut chunk);
+    frame::write(0, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), true, &mut chunk);
     chunk.shrink_to_fit();
     chunk.into()
 }

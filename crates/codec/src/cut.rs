@@ -5,6 +5,7 @@ use xorcast_model::engine::Token;
 
 use crate::arrays::Rows;
 use crate::block::BlockWriter;
+use crate::frame::fits_head;
 use crate::groups::Groups;
 use crate::lane::{Kind, Lane};
 use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role};
@@ -32,7 +33,8 @@ pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
     let stored: Vec<Kind> = cutter.columns.iter().map(Column::stored_kind).collect();
     let is_name: Vec<bool> = kinds.iter().map(|&kind| kind == Kind::Bytes).collect();
     let sample = Sample { lanes: &cutter.lanes, kinds: &stored, is_name: &is_name, len: cutter.len, time };
-    let series = sample.series_columns();
+    let mut series = sample.series_columns();
+    series.retain(|&column| fits_head(stored[column], &cutter.lanes[column]));
     if series.is_empty() && time.is_none() {
         return cutter.flat();
     }
@@ -54,7 +56,7 @@ pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
 pub fn cut_by(rows: Rows, kinds: &[Kind], constant: &[usize], time: Option<usize>) -> Runs {
     let mut cutter = Cutter::new(rows, kinds);
     cutter.split_by_columns(constant);
-    if let Some(time) = time.filter(|time| !constant.contains(time)) {
+    if let Some(time) = time {
         cutter.split_by_time(time, &PERIODS_SECONDS[..1]);
     }
     cutter.into_runs(constant).runs

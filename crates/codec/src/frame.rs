@@ -16,6 +16,8 @@ use crate::{Damaged, Decoded, ensure};
 const VERSION: u64 = 1;
 const VERSION_BITS: u32 = 3;
 pub const FRAME_RUNS_MAX: usize = 8_192;
+/// A reader repeats a head for every row, so this bounds what a run decodes to.
+const HEAD_TEXT_BYTES_MAX: usize = 256;
 pub const HEADER_BYTES_MAX: usize = 24;
 /// Shorter text is not worth zstd's own header, and longer text is not compressed, which bounds what a frame inflates to.
 const ZSTD_BYTES: std::ops::RangeInclusive<usize> = 96..=16 << 20;
@@ -26,12 +28,22 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-/// `heads` has a row for each of `bodies`.
+/// Whether a lane may be in the head of runs that are not flat.
+pub fn fits_head(kind: Kind, lane: &Lane) -> bool {
+    kind != Kind::Bytes || (0..lane.len()).all(|row| lane.bytes_at(row).len() <= HEAD_TEXT_BYTES_MAX)
+}
+
+pub fn compress(bytes: &[u8]) -> Vec<u8> {
+    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("compressing in memory cannot fail")
+}
+
+/// `heads` has a row for each of `bodies`. With `try_zstd`, a frame that has text is compressed if that helps.
 pub fn write<'a>(
     input: usize,
     layout: &Layout,
     heads: &[Lane],
     bodies: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+    try_zstd: bool,
     out: &mut Vec<u8>,
 ) {
     assert!((1..=FRAME_RUNS_MAX).contains(&bodies.len()));
@@ -53,9 +65,8 @@ pub fn write<'a>(
     out.reserve(len);
     out.extend_from_slice(&front);
     bodies.for_each(|body| out.extend_from_slice(body));
-    if ZSTD_BYTES.contains(&len) && layout.columns.iter().any(|column| column.stored_kind() == Kind::Bytes) {
-        let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&out[out.len() - len..]));
-        let compressed = compressed.expect("compressing in memory cannot fail");
+    if try_zstd && layout.has_text() && ZSTD_BYTES.contains(&len) {
+        let compressed = compress(&out[out.len() - len..]);
         if compressed.len() < len - len / 32 {
             out.truncate(start);
             write_header(input, true, compressed.len(), out);
@@ -102,6 +113,7 @@ impl Header {
         let mut heads = Lane::many(kinds.len());
         for (index, column) in layout.heads() {
             heads[index] = block::read_lane(&mut bits, column.stored_kind(), count)?;
+            ensure(layout.is_flat || fits_head(column.stored_kind(), &heads[index]))?;
         }
         let mut ends = vec![0; count];
         if !layout.is_flat {

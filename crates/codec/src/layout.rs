@@ -64,6 +64,10 @@ impl Layout {
         self.columns.iter().enumerate().filter(|(_, column)| column.in_body())
     }
 
+    pub fn has_text(&self) -> bool {
+        self.columns.iter().any(|column| column.stored_kind() == Kind::Bytes)
+    }
+
     pub fn write(&self, out: &mut BitWriter) {
         let index =
             |choices: &[i64], value| choices.iter().position(|&choice| choice == value).expect("a listed value");

@@ -18,6 +18,7 @@ mod chunk;
 mod cut;
 mod frame;
 mod groups;
+mod index;
 mod integers;
 mod lane;
 mod layout;

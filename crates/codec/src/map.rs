@@ -1,16 +1,16 @@
 //! Map output: runs sorted by token, with an index of their pages.
 
-use std::ops::Range;
-
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use xorcast_model::engine::{EngineError, Mapped, Result, Token, TokenRange};
+use xorcast_model::engine::{EngineError, Mapped, Result, Token};
 use xorcast_model::{Blob, Scratch};
 
 use crate::arrays::{Rows, batch_of, project};
 use crate::chunk::{SORT_BYTES_MAX, read_runs, slices};
 use crate::cut::cut;
+use crate::frame;
+use crate::index::{Index, Page};
 use crate::lane::{Kind, Lane};
 use crate::layout::{Layout, Role};
 use crate::record::{self, Record};
@@ -22,6 +22,7 @@ const MAP_SORT_BYTES_MAX: usize = SORT_BYTES_MAX / 2;
 const TOKEN_PAGE_BYTES_MIN: usize = 96;
 /// Otherwise pages are this long, to keep the index small.
 const SHARED_PAGE_BYTES: usize = 512;
+const ZSTD_SAMPLE_BYTES: usize = 8 << 10;
 
 /// How rows get their tokens.
 pub struct Key<'a> {
@@ -62,7 +63,8 @@ pub struct MapOutput {
     pub(crate) input: usize,
     pub(crate) layouts: Vec<Layout>,
     pub(crate) records: Blob,
-    index: Index,
+    pub(crate) is_compressible: bool,
+    pub(crate) index: Index,
 }
 
 impl MapOutput {
@@ -127,16 +129,6 @@ impl MapOutput {
         }
         builder.finish(input, scratch)
     }
-
-    /// The bytes of `records` that hold all of a range's runs, and perhaps a few others.
-    #[inline]
-    pub(crate) fn span(&self, range: TokenRange) -> Range<usize> {
-        let Index { pages, .. } = &self.index;
-        let first = self.index.first_page_reaching(range.first);
-        let last_page = pages.len() - 1;
-        let end = (first..last_page).find(|&page| pages[page].first > range.last).unwrap_or(last_page);
-        pages[first].offset as usize..pages[end].offset as usize
-    }
 }
 
 impl Mapped for MapOutput {
@@ -154,44 +146,6 @@ impl Mapped for MapOutput {
             }
         }
         Ok(())
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Page {
-    first: Token,
-    last: Token,
-    offset: u32,
-}
-
-struct Index {
-    /// In token order, ending with an empty one that every token is below.
-    pages: Vec<Page>,
-    /// For each value of a token's top bits, the first page that reaches it.
-    directory: Vec<u32>,
-    shift: u32,
-}
-
-impl Index {
-    fn new(mut pages: Vec<Page>, len: u32) -> Self {
-        pages.push(Page { first: Token::MAX, last: Token::MAX, offset: len });
-        pages.shrink_to_fit();
-        let shift = Token::BITS - (pages.len() / 2).max(2).ilog2();
-        let mut page = 0;
-        let directory = (0..=1_u64 << (Token::BITS - shift)).map(|top| {
-            while page + 1 < pages.len() && u64::from(pages[page].last) < top << shift {
-                page += 1;
-            }
-            page as u32
-        });
-        Self { directory: directory.collect(), pages, shift }
-    }
-
-    #[inline]
-    fn first_page_reaching(&self, token: Token) -> usize {
-        let top = (token >> self.shift) as usize;
-        let (start, end) = (self.directory[top] as usize, self.directory[top + 1] as usize);
-        start + self.pages[start..end].partition_point(|page| page.last < token)
     }
 }
 
@@ -250,6 +204,20 @@ impl Builder {
         }
         let len = u32::try_from(records.len()).map_err(|_| EngineError::Query("one map gave over 4 GiB".into()))?;
         records.shrink_to_fit();
-        Ok(MapOutput { input, layouts, records: scratch.keep(records)?, index: Index::new(pages, len) })
+        let is_compressible = layouts.iter().any(Layout::has_text) && is_compressible(&records);
+        Ok(MapOutput {
+            input,
+            layouts,
+            is_compressible,
+            records: scratch.keep(records)?,
+            index: Index::new(pages, len),
+        })
     }
+}
+
+/// Every holder compresses each stream anew, which costs more time than the link saves unless a fifth goes.
+fn is_compressible(records: &[u8]) -> bool {
+    let sample = &records[records.len().saturating_sub(ZSTD_SAMPLE_BYTES) / 2..];
+    let sample = &sample[..sample.len().min(ZSTD_SAMPLE_BYTES)];
+    frame::compress(sample).len() * 5 <= sample.len() * 4
 }

@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use xorcast_model::Blob;
-use xorcast_model::engine::{EngineError, Result};
+use xorcast_model::engine::Result;
 
 use crate::arrays::{Rows, batch_of, project};
 use crate::chunk::{SORT_BYTES_MAX, read_runs};
@@ -43,59 +43,21 @@ struct Place {
 impl RunSet {
     /// One input's streams, with the constant and time columns that most of their rows already have.
     pub fn read_as_cut(input: usize, schema: &SchemaRef, blobs: &[Blob]) -> Result<Self> {
-        Self::collect_as_cut(schema, Frames::new(input, Kind::all(schema), blobs.to_vec()).collect::<Result<_>>()?)
+        Self::collect(schema, Frames::new(input, Kind::all(schema), blobs.to_vec()).collect::<Result<_>>()?)
     }
 
     /// The same for chunks. Columns are then numbered as in `projection`.
     pub fn from_chunks_as_cut(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
         let (projected, kinds) = (project(schema, projection)?, Kind::all(schema));
         let frames = chunks.iter().map(|chunk| Ok(read_runs(&kinds, chunk)?.project(projection)?));
-        Self::collect_as_cut(&projected, frames.collect::<Result<_>>()?)
+        Self::collect(&projected, frames.collect::<Result<_>>()?)
     }
 
-    /// One input's streams. `time` must be a timestamp column.
-    pub fn read(
-        input: usize,
-        schema: &SchemaRef,
-        blobs: &[Blob],
-        constant: &[usize],
-        time: Option<usize>,
-    ) -> Result<Self> {
-        Self::collect(schema, Frames::new(input, Kind::all(schema), blobs.to_vec()), constant, time)
-    }
-
-    pub fn from_chunks(schema: &SchemaRef, chunks: &[Bytes], constant: &[usize], time: Option<usize>) -> Result<Self> {
-        let kinds = Kind::all(schema);
-        Self::collect(schema, chunks.iter().map(|chunk| read_runs(&kinds, chunk)), constant, time)
-    }
-
-    fn collect_as_cut(schema: &SchemaRef, frames: Vec<Runs>) -> Result<Self> {
-        let mut votes: BTreeMap<(Vec<usize>, Option<usize>), usize> = BTreeMap::new();
-        for runs in &frames {
-            let roles = || runs.layout.columns.iter().map(|column| column.role).enumerate();
-            let constant = roles().filter(|&(_, role)| role == Role::Head && !runs.layout.is_flat);
-            let time = roles().find(|(_, role)| matches!(role, Role::Clock(clock) if clock.period_seconds == 60));
-            let cut = (constant.map(|(column, _)| column).collect(), time.map(|(column, _)| column));
-            *votes.entry(cut).or_default() += runs.row_count()?;
-        }
-        let ((constant, time), _) = votes.into_iter().max_by_key(|&(_, rows)| rows).unwrap_or_default();
-        Self::collect(schema, frames.into_iter().map(Ok), &constant, time)
-    }
-
-    fn collect(
-        schema: &SchemaRef,
-        source: impl Iterator<Item = Result<Runs>>,
-        constant: &[usize],
-        time: Option<usize>,
-    ) -> Result<Self> {
+    fn collect(schema: &SchemaRef, source: Vec<Runs>) -> Result<Self> {
+        let (constant, time) = commonest_cut(&source)?;
         let head_columns: Vec<usize> = constant.iter().copied().chain(time).collect();
         let head_schema = project(schema, &head_columns)?;
         let kinds = Kind::all(schema);
-        let minute = match time.map(|time| kinds[time]) {
-            None => None,
-            Some(Kind::Time { units_per_second }) => Some(60 * units_per_second),
-            Some(_) => return Err(EngineError::Query("runs can be ordered only by a timestamp".into())),
-        };
         let varying: Vec<bool> = mask(kinds.len(), constant.iter().copied()).iter().map(|is| !is).collect();
         let (mut frames, mut places, mut heads) = (Vec::new(), Vec::new(), Lane::many(head_columns.len()));
         let mut admit = |mut runs: Runs| -> Result<()> {
@@ -116,32 +78,25 @@ impl RunSet {
 
         let (mut odd_rows, all) = (Rows::new(kinds.len()), vec![true; kinds.len()]);
         for runs in source {
-            let runs = runs?;
-            if suits(&runs.layout, constant, time) {
+            if suits(&runs.layout, &constant, time) {
                 admit(runs)?;
                 continue;
             }
             for run in 0..runs.len() {
                 odd_rows.len += runs.decode_many(run..run + 1, &all, &mut odd_rows.lanes)?;
                 if odd_rows.memory_bytes() >= RECUT_BYTES_MAX {
-                    admit(cut_by(odd_rows.take(), &kinds, constant, time))?;
+                    admit(cut_by(odd_rows.take(), &kinds, &constant, time))?;
                 }
             }
         }
         if odd_rows.len > 0 {
-            admit(cut_by(odd_rows, &kinds, constant, time))?;
+            admit(cut_by(odd_rows, &kinds, &constant, time))?;
         }
-        if let Some((minute, times)) = minute.zip(heads.last_mut()) {
+        if let Some((Kind::Time { units_per_second }, times)) = time.map(|time| kinds[time]).zip(heads.last_mut()) {
+            let minute = 60 * units_per_second;
             times.values.iter_mut().for_each(|time| *time = time.div_euclid(minute).saturating_mul(minute));
         }
-        Ok(Self {
-            heads: batch_of(head_schema, heads.iter(), places.len())?,
-            frames,
-            places,
-            constant: constant.to_vec(),
-            time,
-            varying,
-        })
+        Ok(Self { heads: batch_of(head_schema, heads.iter(), places.len())?, frames, places, constant, time, varying })
     }
 
     pub fn constant(&self) -> &[usize] {
@@ -180,6 +135,19 @@ impl RunSet {
             lanes,
         )?)
     }
+}
+
+/// The constant and time columns that the most rows have.
+fn commonest_cut(frames: &[Runs]) -> Result<(Vec<usize>, Option<usize>)> {
+    let mut votes = BTreeMap::new();
+    for runs in frames {
+        let roles = || runs.layout.columns.iter().map(|column| column.role).enumerate();
+        let constant = roles().filter(|&(_, role)| role == Role::Head && !runs.layout.is_flat);
+        let time = roles().find(|(_, role)| matches!(role, Role::Clock(clock) if clock.period_seconds == 60));
+        let cut = (constant.map(|(column, _)| column).collect(), time.map(|(column, _)| column));
+        *votes.entry(cut).or_insert(0) += runs.row_count()?;
+    }
+    Ok(votes.into_iter().max_by_key(|&(_, rows)| rows).unwrap_or_default().0)
 }
 
 fn suits(layout: &Layout, constant: &[usize], time: Option<usize>) -> bool {

@@ -171,7 +171,7 @@ impl Sample<'_> {
         if near.len() < 2 * series {
             return None;
         }
-        let run_bits = 16 * RUN_BITS * series / (matched * len / scanned);
+        let run_bits = 16 * RUN_BITS * series / (matched * len as u64 / scanned as u64) as usize;
         let [near_bits, far_bits] = [&near, &far].map(|pairs| self.bits(pairs.iter().copied()) + run_bits);
         Some(Trial { columns: [chosen, &[column]].concat(), pivots, near, far, near_bits, far_bits })
     }

@@ -6,7 +6,7 @@ use crate::integers::BLOCK_LEN_MAX;
 use crate::{Damaged, Decoded};
 
 /// A Rice quotient this large is a jump, and is followed by a number of any size.
-const JUMP_QUOTIENT: u32 = 8;
+const JUMP_QUOTIENT: u32 = 10;
 pub const SHIFT_MAX: u32 = STEP_BITS_MAX - JUMP_QUOTIENT;
 
 /// In 256ths, the weight of each new value in the average, by how many have come since a jump.

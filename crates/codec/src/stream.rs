@@ -1,7 +1,9 @@
 //! The wire format: the runs of some token ranges, as frames.
 
 use std::any::Any;
+use std::ops::Range;
 
+use bytes::Bytes;
 use xorcast_model::engine::{Mapped, Result, TokenRange};
 
 use crate::frame::{self, FRAME_RUNS_MAX};
@@ -15,10 +17,30 @@ const FRAME_BYTES_MAX: usize = 128 << 10;
 /// On disk, spans this close are read together.
 const READ_GAP_BYTES_MAX: usize = 4 << 10;
 
+/// Where one range's records lie: in the map output if that is in memory, and otherwise in one of the reads.
+struct Span<'a> {
+    output: &'a MapOutput,
+    range: TokenRange,
+    bytes: Range<usize>,
+    read: usize,
+}
+
+fn read_from_disk(spans: &mut [Span<'_>], reads: &mut Vec<Bytes>) -> Result<()> {
+    for near in spans.chunk_by_mut(|a, b| b.bytes.start <= a.bytes.end + READ_GAP_BYTES_MAX) {
+        let start = near[0].bytes.start;
+        reads.push(near[0].output.records.read(start..near[near.len() - 1].bytes.end)?);
+        for span in near {
+            (span.bytes, span.read) = (span.bytes.start - start..span.bytes.end - start, reads.len() - 1);
+        }
+    }
+    Ok(())
+}
+
 /// Runs that can share frames.
 struct Family<'a> {
     input: usize,
     layout: &'a Layout,
+    try_zstd: bool,
     records: Vec<Record<'a>>,
 }
 
@@ -28,38 +50,36 @@ pub fn write_stream(mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec
     let outputs = mapped.iter().map(|&mapped| (mapped as &dyn Any).downcast_ref::<MapOutput>().expect("a MapOutput"));
     // All spans are found before any is read, so that the processor can overlap its cache misses.
     let mut spans = Vec::with_capacity(ranges.len());
-    let mut from_disk = Vec::new();
+    let mut reads = Vec::new();
     for output in outputs {
         let start = spans.len();
-        let found = ranges.iter().map(|&range| (output, range, output.span(range), usize::MAX));
-        spans.extend(found.filter(|(_, _, span, _)| !span.is_empty()));
+        let found = ranges.iter().map(|&range| Span { output, range, bytes: output.index.span(range), read: 0 });
+        spans.extend(found.filter(|span| !span.bytes.is_empty()));
         if output.records.in_memory().is_none() {
-            for near in spans[start..].chunk_by_mut(|a, b| b.2.start <= a.2.end + READ_GAP_BYTES_MAX) {
-                let whole = near[0].2.start..near[near.len() - 1].2.end;
-                for (_, _, span, read) in near {
-                    (*span, *read) = (span.start - whole.start..span.end - whole.start, from_disk.len());
-                }
-                from_disk.push(output.records.read(whole)?);
-            }
+            read_from_disk(&mut spans[start..], &mut reads)?;
         }
     }
 
     let mut families: Vec<Family<'_>> = Vec::new();
     let mut last: Option<(&Layout, usize)> = None;
-    for (output, range, span, read) in &spans {
-        let bytes = output.records.in_memory().unwrap_or_else(|| &from_disk[*read]);
-        for record in
-            Record::all(&bytes[span.clone()]).filter(|record| (range.first..=range.last).contains(&record.token))
-        {
+    for Span { output, range, bytes, read } in &spans {
+        let bytes = &output.records.in_memory().unwrap_or_else(|| &reads[*read])[bytes.clone()];
+        for record in Record::all(bytes).filter(|record| (range.first..=range.last).contains(&record.token)) {
             let (input, layout) = (output.input, &output.layouts[record.layout]);
             let family = match last {
                 Some((known, family)) if std::ptr::eq(known, layout) => family,
                 _ => families.iter().position(|it| it.input == input && it.layout == layout).unwrap_or_else(|| {
-                    families.push(Family { input, layout, records: Vec::with_capacity(4 * spans.len()) });
+                    families.push(Family {
+                        input,
+                        layout,
+                        try_zstd: false,
+                        records: Vec::with_capacity(4 * spans.len()),
+                    });
                     families.len() - 1
                 }),
             };
             last = Some((layout, family));
+            families[family].try_zstd |= output.is_compressible;
             families[family].records.push(record);
         }
     }
@@ -79,7 +99,7 @@ impl Family<'_> {
             bodies.push(record.split(self.layout, &mut heads));
             bytes += record.head_and_body.len();
             if bodies.len() == FRAME_RUNS_MAX || bytes >= FRAME_BYTES_MAX || index + 1 == self.records.len() {
-                frame::write(self.input, self.layout, &heads, bodies.iter().copied(), out);
+                frame::write(self.input, self.layout, &heads, bodies.iter().copied(), self.try_zstd, out);
                 heads.iter_mut().for_each(Lane::clear);
                 bodies.clear();
                 bytes = 0;

@@ -13,6 +13,7 @@ use proptest::prelude::*;
 use xorcast_codec::{Key, Lane, MapOutput, RunSet, StreamReader, TimeGrain, read_chunk, write_stream};
 use xorcast_model::engine::{Mapped, Token, TokenRange};
 use xorcast_model::{Blob, MemoryBudget, Scratch};
+use xxhash_rust::xxh3::xxh3_64;
 
 const MICROSECONDS: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
@@ -38,7 +39,7 @@ fn tokens_of(keys: &RecordBatch, grain_seconds: Option<i64>) -> Vec<Token> {
         columns[0] = floor_times(&columns[0], seconds);
     }
     let keys = if columns.is_empty() { keys.clone() } else { batch(columns) };
-    let token = |row: &Vec<u8>| match xxhash_rust::xxh3::xxh3_64(row) {
+    let token = |row: &Vec<u8>| match xxh3_64(row) {
         hash if hash >> 60 == 0 => 0,
         hash if hash >> 60 == 1 => Token::MAX,
         hash => hash as Token,
@@ -161,26 +162,21 @@ proptest! {
     }
 
     #[test]
-    fn a_run_set_keeps_its_promises_for_any_columns(seed: u64, constant in picks()) {
-        let rows = any_table(seed);
-        let (schema, constant) = (rows.schema(), pick(&constant, &rows));
-        let time = rows.columns().iter().rposition(|array| *array.data_type() == MICROSECONDS);
-        let from_streams = RunSet::read(0, &schema, &blobs(&whole_stream(&rows)), &constant, time).unwrap();
-        for runs in [from_streams, RunSet::from_chunks(&schema, &chunks_of(&rows), &constant, time).unwrap()] {
-            let rebuilt: Vec<_> = (0..runs.len()).map(|run| rows_of_run(&runs, run, &schema, &constant, time)).collect();
-            assert_same_rows(&rebuilt, &rows);
-        }
-    }
-
-    #[test]
     fn a_run_set_chooses_one_cut_for_frames_of_several(seed: u64, key in picks(), projection in picks()) {
         let rows = any_table(seed);
         let tokens = tokens_of(&rows.project(&pick(&key, &rows)).unwrap(), None);
-        let mixed = [whole_stream(&rows), stream(&[&map_rows(0, &rows, &tokens)], &[TokenRange::ALL])].concat();
-        let twice = arrow::compute::concat_batches(&rows.schema(), [&rows; 2]).unwrap();
+        // In another order, and with the columns out of step, the same values are cut in other ways.
+        let shuffle = |(column, array): (u64, &ArrayRef)| {
+            let picks = (0..array.len() as u64 / 2).map(|row| xxh3_64(&(row << 8 | column).to_le_bytes()) % array.len() as u64);
+            take(array, &UInt64Array::from_iter_values(picks), None).unwrap()
+        };
+        let odd = batch((0..).zip(rows.columns()).map(shuffle).collect());
+        let keyed = stream(&[&map_rows(0, &rows, &tokens)], &[TokenRange::ALL]);
+        let mixed = [whole_stream(&odd), whole_stream(&rows), keyed].concat();
+        let all = arrow::compute::concat_batches(&rows.schema(), [&odd, &rows, &rows]).unwrap();
         let projection = [pick(&projection, &rows), vec![0]].concat();
         for (runs, rows) in [
-            (RunSet::read_as_cut(0, &rows.schema(), &blobs(&mixed)).unwrap(), twice),
+            (RunSet::read_as_cut(0, &rows.schema(), &blobs(&mixed)).unwrap(), all),
             (RunSet::from_chunks_as_cut(&rows.schema(), &chunks_of(&rows), &projection).unwrap(), rows.project(&projection).unwrap()),
         ] {
             let rebuild = |run| rows_of_run(&runs, run, &rows.schema(), runs.constant(), runs.time());
@@ -211,7 +207,7 @@ proptest! {
                 write_stream(&[&mapped], &[TokenRange::ALL], &mut Vec::new()).unwrap();
             }
             StreamReader::new(0, schema.clone(), blobs(&hit(&stream))).for_each(drop);
-            if let Ok(runs) = RunSet::read(0, &schema, &blobs(&hit(&stream)), &all[..at % 2], None) {
+            if let Ok(runs) = RunSet::read_as_cut(0, &schema, &blobs(&hit(&stream))) {
                 (0..runs.len()).for_each(|run| _ = runs.decode(run, &mut vec![Lane::default(); all.len()]));
             }
         }
@@ -245,4 +241,36 @@ fn inputs_lie_end_to_end_and_are_read_apart_in_bounded_batches() {
         assert!(batches.iter().all(|batch| batch.num_rows() < 9_000));
         assert_same_rows(&batches, &arrow::compute::concat_batches(&rows.schema(), [rows; 4]).unwrap());
     }
+}
+
+#[test]
+fn short_streams_of_single_rows_are_compressed_by_column() {
+    let numbers = || (0..20_000_u32).map(|row| row.wrapping_mul(0x9e37_79b9));
+    let rows = batch(vec![
+        Arc::new(Int64Array::from_iter_values(numbers().map(|it| i64::from(it % 251) + (1 << 40)))),
+        Arc::new(StringArray::from_iter_values(
+            numbers().map(|it| format!("phase {} tripped at the substation", it % 7)),
+        )),
+    ]);
+    let mapped = map_rows(0, &rows, &Vec::from_iter(numbers()));
+    let stream = stream(&[&mapped], &[TokenRange { first: 0, last: Token::MAX / 100 }]);
+    let sent: usize = read(0, rows.schema(), blobs(&stream)).iter().map(RecordBatch::num_rows).sum();
+    assert!(stream.len() < 5 * sent, "{} bytes for {sent} rows", stream.len());
+}
+
+/// XOR needs the same bytes from every machine, and chunks outlive the program that wrote them. A change in these sums
+/// is a change of format, or of what old and new boxes would send for the same chunks.
+#[test]
+fn the_bytes_are_the_same_everywhere() {
+    let noise = |row: i64| (xxh3_64(&row.to_le_bytes()) >> 40) as i64;
+    let rows = || 0..12_000_i64;
+    let rows = batch(vec![
+        Arc::new(TimestampMicrosecondArray::from_iter_values(rows().map(|row| (row / 100 + row % 3) * SECOND))),
+        Arc::new(StringArray::from_iter_values(rows().map(|row| format!("M{:09}", noise(row % 100))))),
+        Arc::new(Int64Array::from_iter(rows().map(|row| (row % 977 > 0).then(|| noise(row % 100) + noise(row) % 50)))),
+        Arc::new(Float64Array::from_iter_values(rows().map(|row| (noise(row) % 900) as f64 / 10.0))),
+    ]);
+    let mapped = map_rows(0, &rows, &Vec::from_iter((0..12_000).map(|row| noise(row % 100) as Token)));
+    let sums = [chunks_of(&rows).concat(), stream(&[&mapped], &[TokenRange::ALL])].map(|it| xxh3_64(&it));
+    assert_eq!(sums, [12_158_291_985_035_595_750, 16_271_183_513_517_703_014]);
 }
