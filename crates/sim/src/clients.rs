@@ -1,0 +1,213 @@
+//! Clients that behave as the command line does: they try a box, and another if that one fails them.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Command, Refusal, Role, Stamp};
+use xorcast_model::{Digest, NodeId, Shuffle, Window};
+use xorcast_node::api::{self, JobState};
+use xorcast_node::{Delivery, ErrorKind, Node};
+
+use crate::Promise;
+use crate::world::World;
+
+pub const TABLE: &str = "readings";
+const WHO: &str = "simulator";
+const PAUSE: Duration = Duration::from_millis(200);
+/// How long a job may wait for boxes that are away.
+pub const JOB_DEADLINE: Duration = Duration::from_secs(5);
+
+/// Clients start impatient, so that requests are also dropped half way.
+fn patience(attempt: u32) -> Duration {
+    Duration::from_secs(2 + 3 * u64::from(attempt))
+}
+
+/// Returns whether the file was acknowledged. It exists only on its own box.
+pub async fn ingest(world: &World<'_>, node: NodeId, window: Window, name: &str, until: Instant) -> bool {
+    world.history.sending_file(name, window);
+    let delivery = Delivery { name: name.into(), path: name.into(), content: Some(Digest::of(name.as_bytes())) };
+    for attempt in 0.. {
+        let request = async |it: &Node| it.ingest(WHO, TABLE, Some(window), vec![delivery.clone()]).await;
+        match world.ask(node, patience(attempt), request).await {
+            Some(Ok(_)) => {
+                world.history.note(format_args!("{node} acknowledged {name}"));
+                world.history.count("files acknowledged");
+                world.history.file_acknowledged(name);
+                return true;
+            }
+            Some(Err(error)) if error.kind != ErrorKind::Unavailable => {
+                world.history.broke(Promise::Durable, format!("{node} refused {name}: {error}"));
+            }
+            Some(Err(error)) => world.history.note(format_args!("{node} could not take {name}: {error}")),
+            None => {}
+        }
+        if Instant::now() > until || world.faults.borrow().for_good.contains(&node) {
+            break;
+        }
+        sleep(PAUSE).await;
+    }
+    false
+}
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub id: String,
+    pub sql: String,
+    pub window: Window,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ending {
+    /// And the output was read and checked.
+    Committed,
+    Failed(String),
+    Cancelled,
+    IdTaken,
+    EmptyWindow,
+    /// The last that the client heard.
+    GaveUp(String),
+}
+
+/// Submits once, waits for the end, and reads the output.
+pub async fn run_job(world: &World<'_>, request: &Request, until: Instant) -> Ending {
+    let Request { id, sql, window } = request;
+    let submit = api::Submit {
+        job_id: id.clone(),
+        sql: sql.clone(),
+        windows: vec![window.to_string()],
+        shuffle: world.pick(&[Shuffle::Coded, Shuffle::Coded, Shuffle::Coded, Shuffle::Plain]),
+        deadline_s: Some(JOB_DEADLINE.as_secs_f64()),
+        ..Default::default()
+    };
+    world.history.sending_job(id);
+    let (mut is_accepted, mut last_heard) = (false, "nothing".to_owned());
+    let mut failures = 0;
+    let mut node = world.any_box();
+    let ending = loop {
+        if Instant::now() > until {
+            break Ending::GaveUp(last_heard);
+        }
+        let asked = world.history.now();
+        let wait = Duration::from_secs(1);
+        let ask =
+            async |it: &Node| if is_accepted { it.job(id, wait).await } else { it.submit(WHO, submit.clone()).await };
+        match world.ask(node, patience(failures), ask).await {
+            Some(Ok(job)) => {
+                world.history.told_job(id, sql, *window, job.state == JobState::Committed, asked);
+                (is_accepted, last_heard) = (true, format!("{:?}", job.state));
+                match job.state {
+                    JobState::Running => continue,
+                    JobState::Failed => break Ending::Failed(job.reason.unwrap_or_default()),
+                    JobState::Cancelled => break Ending::Cancelled,
+                    JobState::Committed => match read_output(world, node, &job, patience(failures)).await {
+                        Ok(()) => break Ending::Committed,
+                        Err(error) => last_heard = format!("committed, but unreadable: {error}"),
+                    },
+                }
+            }
+            Some(Err(error)) => match error.kind {
+                ErrorKind::IdTaken => break Ending::IdTaken,
+                ErrorKind::NotNow if error.message == Refusal::EmptyWindow(*window).to_string() => {
+                    world.history.told_empty(*window, asked);
+                    break Ending::EmptyWindow;
+                }
+                ErrorKind::NotFound if is_accepted => world.history.told_missing(id, asked),
+                ErrorKind::Unavailable => last_heard = error.message,
+                _ => world.history.broke(Promise::Durable, format!("{node} refused job {id}: {error}")),
+            },
+            None => {}
+        }
+        failures += 1;
+        node = world.box_for_attempt(failures);
+        sleep(PAUSE).await;
+    };
+    world.history.note(format_args!("{node} on job {id} ({sql}): {ending:?}"));
+    ending
+}
+
+async fn read_output(world: &World<'_>, node: NodeId, job: &api::Job, patience: Duration) -> Result<(), String> {
+    let id = &job.job_id;
+    let read = async |it: &Node| -> Result<_, xorcast_node::Error> {
+        let deadline = Instant::now() + patience;
+        check_copies(world, it.catalog.job(id.clone(), deadline).await?);
+        let input = it.catalog.pinned_input(id.clone(), deadline).await??;
+        let pieces: Vec<_> = it.output(id, 0).await?.pieces.try_collect().await?;
+        Ok((input.files.into_values().flatten().map(|file| file.name).collect::<Vec<_>>(), pieces.concat()))
+    };
+    let (pinned, output) = world.ask(node, patience, read).await.ok_or("no answer")?.map_err(|it| it.message)?;
+    if world.history.jobs()[id].output.is_none() {
+        world.history.count("jobs committed");
+        job.timeline.iter().for_each(|event| world.history.count(format!("in committed jobs: {}", event.kind)));
+    }
+    world.history.told_output(id, &pinned, output);
+    Ok(())
+}
+
+/// Looks at the disks themselves. A disk that has since been lost is given the benefit of the doubt.
+fn check_copies(world: &World<'_>, job: Option<xorcast_catalog::Job>) {
+    let wanted = 2.max(world.scenario.s() + 1);
+    for part in job.iter().filter_map(|job| job.output()).flat_map(|output| &output.parts) {
+        let name = format!("packs/{:016x}", part.object.id.0);
+        let has_copy = |node: &NodeId| {
+            world.faults.borrow().disk_lost.contains(node) || world.disks[node].files().iter().any(|it| it.name == name)
+        };
+        let copies = part.object.placement.keepers.iter().filter(|keeper| has_copy(&keeper.node)).count();
+        if copies < wanted {
+            world.history.broke(Promise::Durable, format!("a committed output is on {copies} disks, not {wanted}"));
+        }
+    }
+}
+
+pub async fn cancel(world: &World<'_>, id: &str) {
+    let node = world.any_box();
+    world.history.note(format_args!("cancelling job {id} through {node}"));
+    world.ask(node, patience(0), async |it| it.cancel(WHO, id).await).await;
+}
+
+/// Counts up in the log, and reads the count back wherever it may be stale: above all on boxes that believe they lead.
+pub async fn count_for_ever(world: &World<'_>) -> ! {
+    const NAME: &str = "counter";
+    let known = Cell::new(0);
+    let soon = || Instant::now() + Duration::from_secs(1);
+    let write = async {
+        loop {
+            let (node, replaces_version) = (world.box_for_attempt(2), known.get());
+            let command =
+                Command::SetSetting { name: NAME.into(), replaces_version, value: vec![], by: Stamp::default() };
+            match world.ask(node, patience(0), async |it| it.catalog.propose(command, soon()).await).await {
+                Some(Ok(_)) => known.set(known.get().max(replaces_version + 1)),
+                Some(Err(xorcast_catalog::Error::Refused(Refusal::SettingChanged { version, .. }))) => {
+                    if version < replaces_version {
+                        world
+                            .history
+                            .broke(Promise::Durable, format!("the log went back from {replaces_version} to {version}"));
+                    }
+                    known.set(known.get().max(version));
+                }
+                _ => {}
+            }
+            sleep(world.up_to(Duration::from_secs(1))).await;
+        }
+    };
+    let read = async |node, floor| {
+        let read = world.ask(node, patience(0), async |it| it.catalog.setting(NAME.into(), soon()).await);
+        if let Some(Ok(setting)) = read.await {
+            let version = setting.map_or(0, |setting| setting.version);
+            if version < floor {
+                world
+                    .history
+                    .broke(Promise::Linearizable, format!("{node} read {version} after {floor} was committed"));
+            }
+            known.set(known.get().max(version));
+        }
+    };
+    let reads = futures::stream::unfold((), async |()| {
+        sleep(Duration::from_millis(250)).await;
+        let leaders = world.with_role(Role::Leader);
+        Some((if leaders.len() > 1 { world.pick(&leaders) } else { world.any_box() }, ()))
+    });
+    let reads = futures::StreamExt::for_each_concurrent(reads, None, |node| read(node, known.get()));
+    tokio::join!(biased; reads, write).1
+}

@@ -1,0 +1,66 @@
+//! Runs whole clusters of the production code on one thread, with a simulated clock, network and disks.
+//!
+//! A seed fixes everything: the grid, the files, the jobs, the faults and the order of every event. Clients ingest and
+//! submit while `nemesis` strikes, and `history` holds what they were told against the promises.
+
+mod clients;
+mod engine;
+mod history;
+mod nemesis;
+mod scenario;
+mod script;
+mod world;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Once;
+use std::time::Duration;
+
+pub use history::{Promise, Violation};
+pub use scenario::{Regime, Scenario};
+use tokio::runtime::{Builder, RngSeed};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Outcome {
+    /// The first promise to be broken.
+    pub violation: Option<Violation>,
+    /// What happened, with simulated times. It ends with the bytes that each segment carried.
+    pub events: Vec<String>,
+    /// How often each kind of fault and outcome came up.
+    pub counts: BTreeMap<String, u64>,
+    pub simulated: Duration,
+}
+
+thread_local! {
+    /// While a run is on this thread. Tokio and the node both catch panics, so a run may well carry on after one.
+    static PANICS: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+}
+
+pub fn run(scenario: &Scenario) -> Outcome {
+    collect_panics();
+    let mut builder = Builder::new_current_thread();
+    builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&scenario.seed.to_le_bytes()));
+    let runtime = builder.build().expect("a runtime without threads or sockets needs nothing from the system");
+    let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(script::play(scenario))));
+    drop(runtime);
+    let mut outcome = outcome.unwrap_or_default();
+    if let Some(what) = PANICS.take().into_iter().flatten().next() {
+        outcome.violation = Some(Violation { promise: Promise::NoPanic, what });
+    }
+    outcome
+}
+
+fn collect_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let print = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            PANICS.with_borrow_mut(|panics| match panics {
+                Some(panics) => panics.push(panic.to_string()),
+                None => print(panic),
+            })
+        }));
+    });
+    PANICS.set(Some(Vec::new()));
+}

@@ -1,0 +1,67 @@
+//! Runs many seeds on all cores, or replays one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use rayon::prelude::*;
+use xorcast_sim::{Outcome, Scenario, run};
+
+/// Simulates clusters under faults, and checks every promise. RAYON_NUM_THREADS limits the cores.
+#[derive(Parser)]
+struct Arguments {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1_000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Replay this one seed, and print its events. RUST_LOG adds the boxes' own logs
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let passed = match arguments.seed {
+        Some(seed) => replay(seed),
+        None => sweep(arguments.from, arguments.seeds),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64) -> bool {
+    let filter = tracing_subscriber::EnvFilter::builder()
+        .parse_lossy(format!("xorcast_sim=info,{}", std::env::var("RUST_LOG").unwrap_or_default()));
+    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_level(false).with_target(false).init();
+    let scenario = Scenario::from_seed(seed);
+    let outcome = run(&scenario);
+    println!("{scenario}\n{}", outcome.violation.as_ref().map_or("passed".into(), ToString::to_string));
+    outcome.violation.is_none()
+}
+
+fn sweep(from: u64, seeds: u64) -> bool {
+    let began = Instant::now();
+    let run_one = |seed| {
+        let scenario = Scenario::from_seed(seed);
+        let mut outcome = Outcome { events: Vec::new(), ..run(&scenario) };
+        outcome.violation.as_ref().inspect(|violation| println!("FAILED {scenario}\n  {violation}"));
+        outcome.counts.insert(format!("runs: {:?}", scenario.regime), 1);
+        outcome.counts.insert("runs with 400 boxes".into(), (scenario.grid.members.len() == 400).into());
+        outcome
+    };
+    let outcomes: Vec<_> = (from..from + seeds).par_bridge().map(run_one).collect();
+    let mut counts = BTreeMap::<&str, u64>::new();
+    for (what, count) in outcomes.iter().flat_map(|outcome| &outcome.counts) {
+        *counts.entry(what).or_default() += count;
+    }
+    counts.iter().for_each(|(what, count)| println!("{count:9}  {what}"));
+    let failed = outcomes.iter().filter(|outcome| outcome.violation.is_some()).count();
+    let hours = outcomes.iter().map(|outcome| outcome.simulated).sum::<Duration>().as_secs_f64() / 3600.0;
+    println!("{seeds} seeds, {failed} failed; {hours:.1} hours simulated in {} s", began.elapsed().as_secs());
+    if failed > 0 {
+        println!("replay one with: cargo run --release -p xorcast-sim -- --seed N");
+    }
+    failed == 0
+}

@@ -1,0 +1,188 @@
+//! Chooses faults and their victims, as an enemy would, as far as the regime allows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::sleep;
+use xorcast_catalog::Role;
+use xorcast_model::NodeId;
+use xorcast_store::DiskImage;
+
+use crate::Regime;
+use crate::world::World;
+
+const SLOW_CPU_COST: Duration = Duration::from_millis(150);
+const SLOW_SYNC: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    Pause,
+    Cut,
+    Partition,
+    Slow,
+    FullDisk,
+    /// These three also crash the box.
+    Wipe,
+    RollBack,
+    Damage,
+}
+
+impl Fault {
+    fn loses_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::RollBack | Self::Damage)
+    }
+}
+
+pub type Images = BTreeMap<NodeId, DiskImage>;
+
+/// One blow, within `period` from now. Returns once its victims are back, unless they stay down.
+pub async fn strike(world: &World<'_>, period: Duration, images: &Images) {
+    use Fault::*;
+    sleep(world.up_to(period)).await;
+    let regime = world.scenario.regime;
+    if world.chance(0.05) {
+        return block_multicast(world).await;
+    }
+    let fault = match regime {
+        // An old disk that no one can detect is only safe up to a limit.
+        Regime::Beyond => world.pick(&[Crash, Crash, Pause, Cut, Partition, FullDisk, Wipe, Wipe]),
+        _ => world.pick(&[Crash, Crash, Crash, Pause, Pause, Cut, Partition, Slow, FullDisk, Wipe, RollBack, Damage]),
+    };
+    let stays = world.chance(match regime {
+        _ if fault.loses_disk() => 0.0,
+        Regime::Within => 0.6,
+        Regime::Storm => 0.15,
+        Regime::Beyond => 0.8,
+    });
+    let victims = choose_victims(world, fault, stays);
+    if victims.is_empty() || fault == Partition && world.faults.borrow().has_partition {
+        return;
+    }
+    inflict(world, fault, &victims, stays, images);
+    if !stays {
+        sleep(world.up_to(Duration::from_secs(8)).max(world.up_to(Duration::from_secs(8)))).await;
+        relieve(world, fault, &victims).await;
+    }
+}
+
+async fn block_multicast(world: &World<'_>) {
+    let segment = world.pick(&world.scenario.grid.segments());
+    world.history.note(format_args!("multicast stops on segment {}", segment.0));
+    world.history.count("fault: NoMulticast");
+    world.network.set_multicast_blocked(segment, true);
+    if world.chance(0.7) {
+        sleep(world.up_to(Duration::from_secs(8))).await;
+        world.history.note(format_args!("multicast works on segment {}", segment.0));
+        world.network.set_multicast_blocked(segment, false);
+    }
+}
+
+/// The leader and other voters, neighbours on one segment (which hold the same batches), or any boxes.
+fn choose_victims(world: &World<'_>, fault: Fault, stays: bool) -> Vec<NodeId> {
+    let (grid, s) = (&world.scenario.grid, world.scenario.s());
+    let mut boxes = world.healthy();
+    world.random(|rng| boxes.shuffle(rng));
+    match world.random(|rng| rng.random_range(0..3)) {
+        0 => {
+            let (leaders, followers) = (world.with_role(Role::Leader), world.with_role(Role::Follower));
+            boxes.sort_by_key(|node| (!leaders.contains(node), !followers.contains(node)));
+        }
+        1 => {
+            let segment = grid.segment_of(world.any_box());
+            boxes.sort_by_key(|&node| grid.segment_of(node) != segment);
+        }
+        _ => {}
+    }
+    let wanted = world.pick(&[1, 1, s / 2 + 1, s, s, s + 1, grid.members.len() / 2 + 1, grid.members.len()]);
+    let faults = world.faults.borrow();
+    let (mut ever, mut lost, mut disk_lost) = (faults.ever.clone(), faults.lost(), faults.disk_lost.clone());
+    let admit = |set: &mut std::collections::BTreeSet<NodeId>, node, limit| {
+        set.contains(&node) || set.len() < limit && set.insert(node)
+    };
+    let is_allowed = |&node: &NodeId| match world.scenario.regime {
+        Regime::Within => admit(&mut ever, node, s),
+        Regime::Storm if fault.loses_disk() => {
+            admit(&mut disk_lost, node, old_disks_max(s)) && admit(&mut lost, node, s)
+        }
+        Regime::Storm => !stays || admit(&mut lost, node, s),
+        // Boxes that are nearly all wiped are a new cluster.
+        Regime::Beyond => fault != Fault::Wipe || admit(&mut disk_lost, node, grid.members.len() / 2),
+    };
+    boxes.into_iter().filter(is_allowed).take(wanted).collect()
+}
+
+/// How many old disks three quarters of the voters are sure to outweigh.
+fn old_disks_max(s: usize) -> usize {
+    (3 * (2 * s + 1)).div_ceil(4) - s - 1
+}
+
+pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool, images: &Images) {
+    let names: Vec<_> = victims.iter().map(NodeId::to_string).collect();
+    world.history.note(format_args!("{fault:?}{}: {}", if stays { " for good" } else { "" }, names.join(" ")));
+    world.history.count(format!("fault: {fault:?}"));
+    if world.with_role(Role::Leader).iter().any(|leader| victims.contains(leader)) {
+        world.history.count("faults that struck the leader");
+    }
+    let faults = &mut *world.faults.borrow_mut();
+    faults.ever.extend(victims);
+    faults.now.extend(victims);
+    faults.for_good.extend(victims.iter().filter(|_| stays));
+    faults.disk_lost.extend(victims.iter().filter(|_| fault.loses_disk()));
+    if fault == Fault::Partition {
+        faults.has_partition = true;
+        world.network.partition(victims);
+    }
+    for &node in victims {
+        let disk = &world.disks[&node];
+        if fault == Fault::Crash || fault.loses_disk() {
+            world.crash(node);
+        }
+        match fault {
+            Fault::Crash | Fault::Partition => {}
+            Fault::Pause => world.network.pause(node),
+            Fault::Cut => world.network.cut(node),
+            Fault::Slow => set_speed(world, node, SLOW_CPU_COST, SLOW_SYNC),
+            Fault::FullDisk => disk.set_capacity(Some(0)),
+            Fault::Wipe => disk.wipe(),
+            Fault::RollBack => disk.roll_back(&images[&node]),
+            Fault::Damage => {
+                for file in world.random(|rng| disk.files().choose_multiple(rng, 3).cloned().collect::<Vec<_>>()) {
+                    disk.corrupt(&file.name, None);
+                }
+            }
+        }
+    }
+}
+
+pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
+    let names: Vec<_> = victims.iter().map(NodeId::to_string).collect();
+    world.history.note(format_args!("back from {fault:?}: {}", names.join(" ")));
+    if fault == Fault::Partition {
+        world.faults.borrow_mut().has_partition = false;
+        world.network.partition(&[]);
+    }
+    let relieve = async |node| {
+        match fault {
+            Fault::Partition => {}
+            Fault::Pause => world.network.resume(node),
+            Fault::Cut => world.network.heal(node),
+            Fault::Slow => set_speed(world, node, world.scenario.cpu_cost, world.scenario.sync_latency),
+            Fault::FullDisk => world.disks[&node].set_capacity(None),
+            Fault::Crash | Fault::Wipe | Fault::RollBack | Fault::Damage => {
+                sleep(world.up_to(Duration::from_millis(500))).await;
+                world.start(node).await;
+            }
+        }
+        world.faults.borrow_mut().now.remove(&node);
+    };
+    join_all(victims.iter().copied().map(relieve)).await;
+}
+
+fn set_speed(world: &World<'_>, node: NodeId, cpu_cost: Duration, sync_latency: Duration) {
+    world.process(node).inspect(|process| process.cpu.set_simulated_cost(cpu_cost));
+    world.disks[&node].set_sync_latency(sync_latency);
+}

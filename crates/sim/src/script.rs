@@ -1,0 +1,285 @@
+//! The course of one run: windows under fire, a calm in which all must be readable, and then the worst last blows.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::Role;
+use xorcast_model::{NodeId, Window};
+
+use crate::clients::{self, Ending, JOB_DEADLINE, Request, TABLE};
+use crate::nemesis::{self, Fault, Images};
+use crate::world::World;
+use crate::{Outcome, Promise, Regime, Scenario};
+
+/// A wait for a box that stays down never ends, so this tells the two apart.
+const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
+/// How long clients keep trying while the cluster owes them nothing.
+const STORM_LIMIT: Duration = Duration::from_secs(8);
+const VERBS: [&str; 6] = ["group", "group", "rekey", "rekey", "sort", "combine"];
+
+pub async fn play(scenario: &Scenario) -> Outcome {
+    let world = World::new(scenario);
+    let history = &world.history;
+    history.note(scenario);
+    tokio::select! { biased;
+        () = history.broken.cancelled() => {}
+        () = acts(&world) => {}
+    }
+    let airtime: Vec<_> = scenario.grid.segments().into_iter().map(|it| world.network.traffic(it).bytes).collect();
+    history.note(format_args!("airtime {airtime:?}"));
+    scenario.grid.nodes().for_each(|node| world.crash(node));
+    let mut outcome = history.outcome();
+    drop(world);
+    sleep(Duration::from_secs(30)).await;
+    let tasks = tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    if tasks > 0 {
+        let what = format!("{tasks} tasks outlived their boxes");
+        outcome.violation.get_or_insert(crate::Violation { promise: Promise::NoLeak, what });
+    }
+    outcome
+}
+
+async fn acts(world: &World<'_>) {
+    join_all(world.scenario.grid.nodes().map(|node| world.start(node))).await;
+    let create = async |node: &xorcast_node::Node| node.create_table("simulator", TABLE.into()).await;
+    if let failure @ (None | Some(Err(_))) = world.ask(world.any_box(), PROGRESS_LIMIT, create).await {
+        return world.history.broke(Promise::Progress, format!("a new cluster did not start: {failure:?}"));
+    }
+    await_recovery(world).await;
+    tokio::select! { biased;
+        never = clients::count_for_ever(world) => never,
+        () = windows_and_aftermath(world) => {}
+    }
+}
+
+async fn windows_and_aftermath(world: &World<'_>) {
+    let mut images = Images::new();
+    let windows: Vec<_> = (0..world.scenario.windows).map(|i| Window { start_unix_s: 900 * i64::from(i) }).collect();
+    for &window in &windows {
+        if images.is_empty() || world.chance(0.5) {
+            images = world.disks.iter().map(|(&node, disk)| (node, disk.snapshot())).collect();
+        }
+        under_fire(world, window, &images).await;
+    }
+    world.history.note("calm");
+    if world.scenario.regime == Regime::Beyond {
+        return check_that_nothing_hangs(world).await;
+    }
+    if world.scenario.regime == Regime::Storm {
+        recover_from_outage(world).await;
+    }
+    check_every_job(world).await;
+    await_recovery(world).await;
+    if world.chance(0.3) {
+        let all = world.healthy();
+        nemesis::inflict(world, Fault::Crash, &all, false, &images);
+        world.history.count("power cuts after the calm");
+        nemesis::relieve(world, Fault::Crash, &all).await;
+        recover_from_outage(world).await;
+        await_recovery(world).await;
+    }
+    spend_the_remaining_faults(world, &images).await;
+    for (index, &window) in windows.iter().enumerate() {
+        must_end_well(world, &Request { id: format!("last-{index}"), sql: format!("group {TABLE}"), window }).await;
+    }
+    check_every_job(world).await;
+    if world.chance(0.1) {
+        check_that_memory_is_freed(world).await;
+    }
+}
+
+/// Files arrive, then jobs race each other and late files. Faults strike during both.
+async fn under_fire(world: &World<'_>, window: Window, images: &Images) {
+    let strikes = async |period| {
+        let count = world.pick(&[0, 1, 1, 2, 3]);
+        join_all((0..count).map(|_| nemesis::strike(world, period, images))).await;
+    };
+    let files = async |kind: &str, count: usize, period: Duration| {
+        let file = async |index| {
+            sleep(world.up_to(period)).await;
+            deliver(world, window, format!("{}-{}-{kind}{index}", world.scenario.seed, window.start_unix_s)).await;
+        };
+        join_all((0..count).map(file)).await;
+    };
+    let boxes = world.disks.len();
+    let (early, late) = world.random(|rng| (rng.random_range(1..=boxes.min(100) + 2), rng.random_range(0..3)));
+    let work = async {
+        files("file", early, Duration::from_millis(300)).await;
+        let jobs = join_all((0..world.pick(&[1, 1, 2, 3])).map(|index| race(world, window, index)));
+        tokio::join!(biased; jobs, files("late", late, Duration::from_secs(1)), strikes(Duration::from_secs(2)));
+    };
+    tokio::join!(biased; work, strikes(Duration::from_millis(500)));
+}
+
+fn limit(world: &World<'_>) -> Instant {
+    Instant::now() + if world.scenario.regime == Regime::Within { PROGRESS_LIMIT } else { STORM_LIMIT }
+}
+
+async fn deliver(world: &World<'_>, window: Window, name: String) {
+    let node = world.any_box();
+    let is_acknowledged = clients::ingest(world, node, window, &name, limit(world)).await;
+    if !is_acknowledged && world.scenario.regime == Regime::Within && !world.faults.borrow().ever.contains(&node) {
+        world.history.broke(Promise::Progress, format!("healthy box {node} could not ingest {name}"));
+    }
+}
+
+/// Several clients submit one ID through different boxes, not always with the same query.
+async fn race(world: &World<'_>, window: Window, index: usize) {
+    let id = format!("job-{}-{index}", window.start_unix_s);
+    let sql = |verb| format!("{verb} {TABLE}");
+    let usual = if world.chance(0.03) { "fail" } else { world.pick(&VERBS) };
+    let verbs: Vec<_> =
+        (0..world.pick(&[1, 2, 3])).map(|_| if world.chance(0.2) { world.pick(&VERBS) } else { usual }).collect();
+    let is_cancelled = world.chance(0.1);
+    let client = async |verb| {
+        sleep(world.up_to(Duration::from_millis(50))).await;
+        let request = Request { id: id.clone(), sql: sql(verb), window };
+        let ending = clients::run_job(world, &request, limit(world)).await;
+        let is_owed = world.scenario.regime == Regime::Within;
+        match ending {
+            Ending::Failed(_) if verb == "fail" => {}
+            Ending::Failed(_) | Ending::GaveUp(_) if is_owed => {
+                world.history.broke(Promise::Progress, format!("job {id} with at most s faults: {ending:?}"));
+            }
+            Ending::Failed(_) => world.history.count("jobs failed under more than s faults"),
+            Ending::Cancelled if !is_cancelled => {
+                world.history.broke(Promise::OneResult, format!("no one cancelled {id}"))
+            }
+            Ending::IdTaken if verbs.iter().all(|other| *other == verb) => {
+                world.history.broke(Promise::OneResult, format!("job {id} is called taken, but has only one query"));
+            }
+            Ending::IdTaken => world.history.count("racing queries refused"),
+            _ => {}
+        }
+    };
+    let cancel = async {
+        if is_cancelled {
+            sleep(world.up_to(Duration::from_millis(500))).await;
+            clients::cancel(world, &id).await;
+        }
+    };
+    tokio::join!(biased; join_all(verbs.iter().copied().map(client)), cancel);
+}
+
+fn healthy_with_role(world: &World<'_>, role: Role) -> Option<NodeId> {
+    let healthy = world.healthy();
+    world.with_role(role).into_iter().find(|node| healthy.contains(node))
+}
+
+async fn until(limit: Duration, is_so: impl AsyncFn() -> bool) -> bool {
+    let deadline = Instant::now() + limit;
+    while !is_so().await {
+        if Instant::now() > deadline {
+            return false;
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+    true
+}
+
+async fn log_answers(world: &World<'_>) -> bool {
+    let tables = async |node: &xorcast_node::Node| node.tables().await.is_ok();
+    world.ask(world.box_for_attempt(2), Duration::from_secs(2), tables).await == Some(true)
+}
+
+/// A voter that has not caught up still counts as a fault.
+async fn await_recovery(world: &World<'_>) {
+    if !until(PROGRESS_LIMIT, async || healthy_with_role(world, Role::Recovering).is_none()).await {
+        world
+            .history
+            .broke(Promise::Progress, format!("voters never caught up: {:?}", world.with_role(Role::Recovering)));
+    }
+}
+
+/// The cluster must recover by itself if no box is lost. Otherwise it may need an operator, whose word is true here,
+/// since at most s are.
+async fn recover_from_outage(world: &World<'_>) {
+    let may_need_operator = !world.faults.borrow().lost().is_empty();
+    let recovers = async || {
+        if until(Duration::from_secs(5), async || log_answers(world).await).await {
+            return true;
+        }
+        if may_need_operator {
+            world.history.note("an operator forces recovery");
+            world.history.count("forced recoveries");
+            let force = async |node: &xorcast_node::Node| node.catalog.force_recovery().await;
+            world.ask(world.box_for_attempt(2), PROGRESS_LIMIT, force).await;
+        }
+        false
+    };
+    if !until(PROGRESS_LIMIT, recovers).await {
+        world.history.broke(Promise::Progress, "the log did not recover".into());
+    }
+}
+
+/// Crashes as many of an output's keepers as bring the boxes lost for good to s.
+async fn spend_the_remaining_faults(world: &World<'_>, images: &Images) {
+    let ids: Vec<_> = world.history.jobs().into_iter().filter(|(_, job)| job.output.is_some()).map(|it| it.0).collect();
+    let copies =
+        async |node: &xorcast_node::Node| Some(node.job(ids.last()?, Duration::ZERO).await.ok()?.output_copies);
+    let keepers = world.ask(world.box_for_attempt(2), PROGRESS_LIMIT, copies).await.flatten().unwrap_or_default();
+    let lost = world.faults.borrow().lost();
+    let mut victims: Vec<_> = world.healthy().into_iter().filter(|node| !lost.contains(node)).collect();
+    victims.sort_by_key(|node| !keepers.contains(&node.to_string()));
+    victims.truncate(world.scenario.s() - lost.len());
+    if !victims.is_empty() {
+        nemesis::inflict(world, Fault::Crash, &victims, true, images);
+    }
+}
+
+/// Submits every accepted job again. One that committed must give the same bytes, and any other must commit now.
+async fn check_every_job(world: &World<'_>) {
+    for (id, job) in world.history.jobs() {
+        if let Some((sql, window, _)) = job.accepted {
+            must_end_well(world, &Request { id, sql, window }).await;
+        }
+    }
+}
+
+async fn must_end_well(world: &World<'_>, request: &Request) {
+    let deadline = Instant::now() + PROGRESS_LIMIT;
+    let mut ending = clients::run_job(world, request, deadline).await;
+    // It may have joined an attempt that was already doomed.
+    if matches!(ending, Ending::Failed(_) | Ending::Cancelled) {
+        ending = clients::run_job(world, request, deadline).await;
+    }
+    let promise = match ending {
+        Ending::Committed | Ending::EmptyWindow => return,
+        Ending::Failed(_) if request.sql.starts_with("fail") => return,
+        Ending::IdTaken => Promise::OneResult,
+        _ if world.history.jobs()[&request.id].committed.is_some() => Promise::Durable,
+        _ => Promise::Progress,
+    };
+    world.history.broke(promise, format!("job {} with at most s boxes lost: {ending:?}", request.id));
+}
+
+/// While there is a leader, each job must end soon after its deadline.
+async fn check_that_nothing_hangs(world: &World<'_>) {
+    let is_settled = async || {
+        let jobs = async |node: &xorcast_node::Node| node.jobs(None, 100).await.ok();
+        let Some(leader) = healthy_with_role(world, Role::Leader) else { return true };
+        let jobs = world.ask(leader, PROGRESS_LIMIT, jobs).await.flatten().unwrap_or_default();
+        jobs.iter().all(|job| job.state != xorcast_node::api::JobState::Running)
+    };
+    sleep(Duration::from_secs(2)).await;
+    if !until(PROGRESS_LIMIT + JOB_DEADLINE * world.history.jobs().len() as u32, is_settled).await {
+        return world.history.broke(Promise::Progress, "a job neither committed nor failed".into());
+    }
+    for (id, job) in world.history.jobs() {
+        if let (Some((sql, window, _)), Some(_)) = (job.accepted, job.committed) {
+            clients::run_job(world, &Request { id, sql, window }, Instant::now()).await;
+        }
+    }
+}
+
+async fn check_that_memory_is_freed(world: &World<'_>) {
+    let holders = || {
+        let holds = |node: &NodeId| world.process(*node).is_some_and(|process| process.memory.used_bytes() > 0);
+        world.healthy().into_iter().filter(holds).collect::<Vec<_>>()
+    };
+    if !until(5 * PROGRESS_LIMIT, async || holders().is_empty()).await {
+        world.history.broke(Promise::NoLeak, format!("with no job running, {:?} still hold scratch space", holders()));
+    }
+}

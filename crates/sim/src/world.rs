@@ -1,0 +1,175 @@
+//! The boxes, their network and their disks.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+use xorcast_catalog::{Config, Role};
+use xorcast_model::engine::Resources;
+use xorcast_model::{Cpu, MemoryBudget, NodeId, Scratch};
+use xorcast_net::sim::Network;
+use xorcast_node::{Node, Parts};
+use xorcast_store::MemoryDisk;
+use xorcast_toy::Toy;
+
+use crate::engine::NamedFiles;
+use crate::history::History;
+use crate::scenario::pick;
+use crate::{Promise, Scenario};
+
+const START_UNIX_MS: i64 = 1_800_000_000_000;
+
+pub struct World<'a> {
+    pub scenario: &'a Scenario,
+    pub network: Network,
+    pub disks: BTreeMap<NodeId, MemoryDisk>,
+    pub history: History,
+    pub faults: RefCell<Faults>,
+    running: RefCell<BTreeMap<NodeId, Process>>,
+    rng: RefCell<SmallRng>,
+    began: Instant,
+}
+
+/// Which boxes the faults have touched.
+#[derive(Default)]
+pub struct Faults {
+    pub ever: BTreeSet<NodeId>,
+    pub now: BTreeSet<NodeId>,
+    pub for_good: BTreeSet<NodeId>,
+    /// Wiped, rolled back or damaged.
+    pub disk_lost: BTreeSet<NodeId>,
+    pub has_partition: bool,
+}
+
+impl Faults {
+    pub fn lost(&self) -> BTreeSet<NodeId> {
+        &self.for_good | &self.disk_lost
+    }
+}
+
+#[derive(Clone)]
+pub struct Process {
+    pub node: Node,
+    pub cpu: Cpu,
+    pub memory: MemoryBudget,
+    killed: CancellationToken,
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let mut rng = SmallRng::seed_from_u64(!scenario.seed);
+        let network = Network::with_rate(scenario.grid.clone(), rng.random(), scenario.bits_per_second);
+        network.set_conditions(scenario.conditions);
+        let disks: BTreeMap<_, _> = scenario.grid.nodes().map(|node| (node, MemoryDisk::new(rng.random()))).collect();
+        disks.values().for_each(|disk| disk.set_sync_latency(scenario.sync_latency));
+        let (faults, running) = Default::default();
+        Self {
+            scenario,
+            network,
+            disks,
+            history: History::new(),
+            faults,
+            running,
+            rng: rng.into(),
+            began: Instant::now(),
+        }
+    }
+
+    pub fn random<T>(&self, draw: impl FnOnce(&mut SmallRng) -> T) -> T {
+        draw(&mut self.rng.borrow_mut())
+    }
+
+    pub fn pick<T: Copy>(&self, choices: &[T]) -> T {
+        self.random(|rng| pick(rng, choices))
+    }
+
+    pub fn chance(&self, share: f64) -> bool {
+        self.random(|rng| rng.random_bool(share))
+    }
+
+    /// As likely to be a few milliseconds as a few hundred, since phases differ that much in length.
+    pub fn up_to(&self, longest: Duration) -> Duration {
+        let shortest = 1e-3_f64;
+        Duration::from_secs_f64(self.random(|rng| rng.random_range(shortest.ln()..longest.as_secs_f64().ln())).exp())
+    }
+
+    pub async fn start(&self, id: NodeId) {
+        let scenario = self.scenario;
+        let (cpu, memory) = (Cpu::simulated(), MemoryBudget::new(scenario.memory_bytes));
+        cpu.set_simulated_cost(scenario.cpu_cost);
+        let (began, seed) = (self.began, self.random(|rng| rng.random()));
+        let clock_error_ms = self.random(|rng| rng.random_range(-2_000..2_000));
+        let scratch = Scratch::new(memory.clone(), std::env::temp_dir());
+        let parts = Parts {
+            link: self.network.attach(id),
+            disk: self.disks[&id].mount(),
+            cpu: cpu.clone(),
+            engine: Arc::new(NamedFiles(Toy { reverses_streams: self.chance(scenario.other_release_share) })),
+            resources: Resources { scratch, working_bytes_max: 128 << 20 },
+            policy: scenario.policy,
+            clock: Arc::new(move || START_UNIX_MS + clock_error_ms + began.elapsed().as_millis() as i64),
+            log: Config {
+                s: scenario.policy.faults_max.into(),
+                seed,
+                replace_after: scenario.replace_voters_after,
+                compaction_entries: scenario.compaction_entries,
+            },
+        };
+        match Node::start(parts).await {
+            Ok(node) => {
+                _ = self.running.borrow_mut().insert(id, Process { node, cpu, memory, killed: Default::default() })
+            }
+            Err(error) => self.history.broke(Promise::Progress, format!("{id} cannot start: {error}")),
+        }
+    }
+
+    /// With the loss of what it had not synced.
+    pub fn crash(&self, id: NodeId) {
+        self.network.detach(id);
+        self.disks[&id].crash();
+        if let Some(process) = self.running.borrow_mut().remove(&id) {
+            process.killed.cancel();
+            process.node.shut_down();
+        }
+    }
+
+    pub fn process(&self, id: NodeId) -> Option<Process> {
+        self.running.borrow().get(&id).cloned()
+    }
+
+    /// Running, and under no fault now.
+    pub fn healthy(&self) -> Vec<NodeId> {
+        self.running.borrow().keys().copied().filter(|id| !self.faults.borrow().now.contains(id)).collect()
+    }
+
+    /// By each box's own account, so two may lead.
+    pub fn with_role(&self, role: Role) -> Vec<NodeId> {
+        let running = self.running.borrow();
+        running.iter().filter(|(_, it)| it.node.catalog.status().role == role).map(|(&id, _)| id).collect()
+    }
+
+    pub fn any_box(&self) -> NodeId {
+        self.random(|rng| self.disks.keys().copied().choose(rng)).expect("a grid has boxes")
+    }
+
+    /// Clients cannot tell which boxes are faulty, but they learn by trying.
+    pub fn box_for_attempt(&self, attempt: u32) -> NodeId {
+        let healthy = self.healthy();
+        if attempt < 2 || healthy.is_empty() { self.any_box() } else { self.pick(&healthy) }
+    }
+
+    /// One request to one box. There is no answer if the box is down, dies meanwhile, or outlasts the client's patience.
+    pub async fn ask<T>(&self, id: NodeId, patience: Duration, request: impl AsyncFnOnce(&Node) -> T) -> Option<T> {
+        let process = self.process(id)?;
+        tokio::select! { biased;
+            () = process.killed.cancelled() => None,
+            answer = timeout(patience, request(&process.node)) => answer.ok(),
+        }
+    }
+}
