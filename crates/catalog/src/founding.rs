@@ -53,7 +53,8 @@ pub async fn force_best(shared: &Shared) -> Result<(), NoAnswer> {
     if reports.iter().any(|(node, report)| report.reign.as_ref().is_some_and(|reign| reign.leader == *node)) {
         return Ok(());
     }
-    let best = reports.iter().max_by_key(|(node, report)| (report.last, report.is_voter, founders.contains(node)));
+    let able = reports.iter().filter(|(_, report)| !report.disk_is_failing);
+    let best = able.max_by_key(|(node, report)| (report.last, report.is_voter, founders.contains(node)));
     shared.call(best.ok_or(NoAnswer::TooFewVoters)?.0, Class::Control, &Request::Force).await
 }
 

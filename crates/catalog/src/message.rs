@@ -105,6 +105,7 @@ pub struct Report {
     pub last: Option<LogId>,
     /// By its own log.
     pub is_voter: bool,
+    pub disk_is_failing: bool,
     pub is_proven: bool,
     pub knows_of_a_cluster: bool,
     /// Of the voters that it would found a cluster with.

@@ -76,14 +76,15 @@ impl Voter {
     }
 }
 
-/// Starts Raft if the box has no log yet.
+/// Starts Raft if the box has no log yet. A voter that cannot write takes no part, like one that is down: its
+/// heartbeats would prop up a leader that can commit nothing, and its log would outrank those that can win.
 pub async fn take(shared: &Shared) -> Result<Arc<Voter>, NoAnswer> {
     let mut seat = shared.seat.subscribe();
     if matches!(*seat.borrow(), Seat::Blank) {
         shared.seat_wanted.notify_one();
         _ = seat.wait_for(|seat| !matches!(seat, Seat::Blank)).await;
     }
-    shared.voter().ok_or(NoAnswer::NotVoting)
+    shared.voter().filter(|voter| !voter.log.is_failing()).ok_or(NoAnswer::NotVoting)
 }
 
 /// Until the catalog is shut down. After a fault in Raft it starts again from the disk, as a restarted box would.
@@ -154,18 +155,18 @@ async fn watch_over(shared: &Shared, voter: &Voter) -> io::Result<()> {
     let mut heard_at = Instant::now();
     // Raft does not answer while it waits for the disk.
     while !matches!(timeout(CHECK_EVERY, voter.raft.is_initialized()).await, Ok(Err(_))) {
-        let (leads, acknowledged) = voter.metrics(|it| (it.state == ServerState::Leader, it.last_quorum_acked));
-        heard_at = if leads {
-            acknowledged.map_or(heard_at, |at| heard_at.max(Instant::now() - at.elapsed()))
-        } else {
-            Instant::now()
-        };
-        if heard_at.elapsed() > QUORUM_SILENCE_MAX {
+        let silence = voter.metrics(|it| {
+            let needs_others = it.state == ServerState::Leader && it.membership_config.voter_ids().count() > 1;
+            needs_others.then(|| it.last_quorum_acked.map_or(Duration::MAX, |at| at.elapsed()))
+        });
+        let silence = silence.unwrap_or_default().min(heard_at.elapsed());
+        heard_at = Instant::now() - silence;
+        if silence > QUORUM_SILENCE_MAX {
             return Ok(());
         }
         // A voter that was replaced while it was away is never told so by Raft, and would campaign for ever.
         let is_replaced = shared.reign.lock().as_ref().is_some_and(|reign| !reign.voters.contains(&shared.link.id()));
-        voter.raft.runtime_config().elect(!is_replaced || shared.leader.borrow().is_none());
+        voter.raft.runtime_config().elect(!(is_replaced && shared.leader.borrow().is_some() || voter.log.is_failing()));
         sleep(CHECK_EVERY).await;
     }
     Err(io::Error::other(format!("Raft stopped: {:?}", voter.metrics(|metrics| metrics.running_state.clone()))))

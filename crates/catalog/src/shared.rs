@@ -98,6 +98,7 @@ impl Shared {
             reign: own.or_else(|| self.reign.lock().clone().filter(|reign| reign.leader != self.link.id())),
             last,
             is_voter: self.voter().is_some_and(|voter| voter.raft.voter_ids().any(|node| node == self.link.id())),
+            disk_is_failing: self.voter().is_some_and(|voter| voter.log.is_failing()),
             is_proven: self.standing.lock().is_proven(),
             knows_of_a_cluster,
             founders: if knows_of_a_cluster { Digest::default() } else { Digest::of(&wire::encode(&self.founders())) },

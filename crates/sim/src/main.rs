@@ -34,7 +34,13 @@ fn main() -> ExitCode {
 fn replay(seed: u64) -> bool {
     let filter = tracing_subscriber::EnvFilter::builder()
         .parse_lossy(format!("xorcast_sim=info,{}", std::env::var("RUST_LOG").unwrap_or_default()));
-    tracing_subscriber::fmt().with_env_filter(filter).without_time().with_level(false).with_target(false).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .without_time()
+        .with_level(false)
+        .with_target(false)
+        .init();
     let scenario = Scenario::from_seed(seed);
     let outcome = run(&scenario);
     println!("{scenario}\n{}", outcome.violation.as_ref().map_or("passed".into(), ToString::to_string));

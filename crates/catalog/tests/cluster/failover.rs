@@ -13,6 +13,9 @@ use crate::harness::*;
 async fn every_box_reads_what_another_wrote() {
     for (segments, nodes_per_segment, s, voters) in [(1, 1, 0, 1), (1, 2, 0, 1), (2, 2, 0, 3), (4, 8, 3, 7)] {
         let cluster = Cluster::up(segments, nodes_per_segment, Config::new(s, 1)).await;
+        let leadership = cluster.running[&cluster.leader()].lead().await;
+        wait(10).await;
+        assert!(leadership.lost().now_or_never().is_none());
         for (node, catalog) in &cluster.running {
             assert_eq!(catalog.propose(create_table(&node.to_string()), within(5)).await, Ok(Applied::Changed));
             assert!(cluster.tables().await.unwrap().contains(&node.to_string()));
