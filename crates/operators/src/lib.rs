@@ -6,4 +6,4 @@ mod narrow;
 mod reduce;
 
 pub use aggregates::{aggregate_functions, with_resources};
-pub use reduce::{Execution, Pipeline, Source};
+pub use reduce::{Emit, Fallback, Limits, Pipeline, Streams};

@@ -20,7 +20,7 @@ pub struct Aggregate {
 }
 
 impl Operator for Aggregate {
-    fn run(self: Arc<Self>, input: Input) -> Result<Frames> {
+    fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         let mut table = self.table()?;
         let (mut keys, mut keys_bytes) = (vec![Vec::new(); self.keys.all.len()], 0);
         for frame in input.frames() {
@@ -37,6 +37,9 @@ impl Operator for Aggregate {
             input.check_room(table.bytes() + 2 * keys_bytes)?;
         }
         let groups = table.grouper.count();
+        if groups == 0 && self.keys.all.is_empty() {
+            return Ok(single(Some(Frame::of_arrays(self.measures.iter().map(Measure::of_no_rows).try_collect()?, 1))));
+        }
         if groups == 0 {
             return Ok(single(None));
         }

@@ -21,16 +21,12 @@ use super::ordered_window::{Call, OrderedWindow};
 use super::task::{Operator, Step};
 use super::whole_window::WholeWindow;
 
-/// The steps of `plan`, for a task with this many runs whose leaf has columns of these shapes.
-pub fn compile(plan: &LogicalPlan, shapes: Vec<Shape>, runs: usize, props: &ExecutionProps) -> Result<Vec<Step>> {
-    let nodes = std::iter::successors(Some(plan), |node| node.inputs().first().copied()).collect_vec();
-    let (leaf, chain) = nodes.split_last().expect("the plan is its own first node");
-    if !matches!(leaf, LogicalPlan::TableScan(scan) if scan.filters.is_empty() && scan.fetch.is_none()) {
-        return not_impl_err!("the leaf is not a plain scan");
-    }
-    let columns = Columns { schema: leaf.schema().clone(), shapes, runs, props };
+/// The steps of `chain`, which lists its nodes from the first to the last. The first one's input has columns of these
+/// shapes, in this many runs.
+pub fn compile(chain: &[LogicalPlan], shapes: Vec<Shape>, runs: usize, props: &ExecutionProps) -> Result<Vec<Step>> {
+    let columns = Columns { schema: chain[0].inputs()[0].schema().clone(), shapes, runs, props };
     let mut compiler = Compiler { columns, steps: Vec::new() };
-    for (place, node) in chain.iter().enumerate().rev() {
+    for (place, node) in chain.iter().enumerate() {
         if node.expressions().iter().any(has_subquery) {
             return not_impl_err!("a subquery needs a plan of its own");
         }
@@ -38,7 +34,7 @@ pub fn compile(plan: &LogicalPlan, shapes: Vec<Shape>, runs: usize, props: &Exec
             LogicalPlan::SubqueryAlias(_) => {}
             LogicalPlan::Projection(projection) => compiler.project(compiler.columns.compile_all(&projection.expr)?),
             LogicalPlan::Filter(filter) => compiler.filter(&filter.predicate)?,
-            LogicalPlan::Window(window) => compiler.window(window, &chain[..place])?,
+            LogicalPlan::Window(window) => compiler.window(window, &chain[place + 1..])?,
             LogicalPlan::Aggregate(aggregate) => compiler.aggregate(aggregate)?,
             other => return not_impl_err!("there is no rule for {}", other.display()),
         }
@@ -60,13 +56,16 @@ struct Compiler<'a> {
 impl Compiler<'_> {
     fn project(&mut self, exprs: Vec<Expression>) {
         self.columns.shapes = exprs.iter().map(|expr| expr.shape.clone()).collect();
-        self.steps.push(Step::Project(exprs.into()));
+        self.steps.push(Step::Project(exprs));
     }
 
     fn filter(&mut self, predicate: &Expr) -> Result<()> {
-        let predicate = self.columns.compile(predicate)?;
-        if !predicate.is_always_true() {
-            self.steps.push(Step::Filter(Arc::new(predicate)));
+        // One test at a time, so that each guards the next, as in `x <> 0 AND 1 / x > y`, in frames of any size.
+        for test in split_conjunction(predicate) {
+            let test = self.columns.compile(test)?;
+            if !test.is_always_true() {
+                self.steps.push(Step::Filter(test));
+            }
         }
         Ok(())
     }
@@ -76,7 +75,7 @@ impl Compiler<'_> {
     }
 
     fn operate(&mut self, keys: &Keys, operator: impl Operator + 'static) {
-        self.steps.push(Step::Operate(Arc::new(operator), keys.reach()));
+        self.steps.push(Step::Operate(Box::new(operator), keys.reach()));
     }
 
     /// Keeps each partition's first row, and makes these columns of it.
@@ -88,16 +87,17 @@ impl Compiler<'_> {
     }
 
     fn aggregate(&mut self, aggregate: &logical::Aggregate) -> Result<()> {
-        // These two give a row even when there is no input.
-        if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) {
-            return not_impl_err!("only a plain GROUP BY has a rule");
+        if matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) {
+            return not_impl_err!("there is no rule for grouping sets");
         }
         let call = |expr: &Expr| match expr.clone().unalias_nested().data {
             Expr::AggregateFunction(call) => Ok(call),
             other => not_impl_err!("{other} is not an aggregate"),
         };
         let calls: Vec<_> = aggregate.aggr_expr.iter().map(call).try_collect()?;
-        if let Ok(Some(order)) = calls.iter().map(order_of_first_value).all_equal_value() {
+        if let Ok(Some(order)) = calls.iter().map(order_of_first_value).all_equal_value()
+            && !aggregate.group_expr.is_empty()
+        {
             let results = aggregate.group_expr.iter().chain(calls.iter().flat_map(|call| &call.params.args));
             return self.first_row(&aggregate.group_expr, &order, &results.cloned().collect_vec());
         }
@@ -110,8 +110,7 @@ impl Compiler<'_> {
         Ok(())
     }
 
-    /// `above` has the nodes that follow, last first.
-    fn window(&mut self, window: &logical::Window, above: &[&LogicalPlan]) -> Result<()> {
+    fn window(&mut self, window: &logical::Window, later: &[LogicalPlan]) -> Result<()> {
         let call = |expr: &Expr| match expr.clone().unalias_nested().data {
             Expr::WindowFunction(call) => Ok((*call, expr.schema_name().to_string())),
             other => not_impl_err!("{other} is not a window function"),
@@ -119,7 +118,7 @@ impl Compiler<'_> {
         let calls: Vec<_> = window.window_expr.iter().map(call).try_collect()?;
         if let [(call, _)] = &calls[..]
             && is_row_number(call)
-            && only_one_passes(self.columns.shapes.len(), above)
+            && only_one_passes(self.columns.shapes.len(), later)
         {
             let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
             let results = columns.chain([lit(1_u64)]).collect_vec();
@@ -165,8 +164,8 @@ impl Compiler<'_> {
 }
 
 /// Whether a filter drops every row that has more than 1 in this column, before any other operator can see it.
-fn only_one_passes(mut column: usize, above: &[&LogicalPlan]) -> bool {
-    for node in above.iter().rev() {
+fn only_one_passes(mut column: usize, later: &[LogicalPlan]) -> bool {
+    for node in later {
         let number = Expr::Column(node.inputs()[0].schema().qualified_field(column).into());
         match node {
             LogicalPlan::SubqueryAlias(_) => {}

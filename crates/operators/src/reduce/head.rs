@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use arrow::compute::{SortOptions, sort_to_indices, take};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::Result;
@@ -107,15 +107,15 @@ pub struct Head {
 }
 
 impl Head {
-    /// From one value for each run, plain or in a dictionary.
-    pub fn new(array: &ArrayRef) -> Result<Arc<Self>> {
-        match array.as_any_dictionary_opt() {
-            Some(coded) if !array.is_empty() && array.null_count() == 0 => {
-                Self::from_codes(coded.normalized_keys().into_iter(), coded.values())
-            }
-            Some(coded) => Self::new(&take(coded.values(), coded.keys(), None)?),
-            None => Self::from_codes(0..array.len(), array),
-        }
+    /// From one value for each run.
+    pub fn new(values: &ArrayRef) -> Result<Arc<Self>> {
+        Self::from_codes(0..values.len(), values)
+    }
+
+    /// With each run in a class of its own, which suits it for holding values but not for being a key.
+    pub fn apart(values: &ArrayRef) -> Arc<Self> {
+        let classes = Classes { of_run: (0..values.len() as u32).collect(), count: values.len() };
+        Arc::new(Self { classes, values: values.clone() })
     }
 
     /// From each run's place in `values`, which may repeat.

@@ -53,6 +53,10 @@ impl Measure {
         Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
     }
 
+    pub fn of_no_rows(&self) -> Result<ArrayRef> {
+        self.function.create_accumulator()?.evaluate()?.to_array()
+    }
+
     pub fn update(&self, accumulator: &mut dyn GroupsAccumulator, frame: &Frame, groups: &Groups) -> Result<()> {
         if self.ignores_repeats
             && self.filter.is_none()

@@ -33,7 +33,7 @@ pub enum Call {
 }
 
 impl Operator for OrderedWindow {
-    fn run(self: Arc<Self>, input: Input) -> Result<Frames> {
+    fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         let (mut frames, mut bytes) = (Vec::new(), 0);
         for frame in input.frames() {
             let frame = frame?;

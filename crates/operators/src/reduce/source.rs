@@ -1,83 +1,112 @@
-//! Decodes the codec's runs into frames.
+//! Decodes a task's rows into frames.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::{DataFusionError, Result};
+use datafusion::common::Result;
+use datafusion::common::float_semantics::has_float_leaf;
 use itertools::Itertools;
 use xorcast_codec::{Lane, RunSet};
-use xorcast_model::engine::EngineError;
 
 use super::expression::Shape;
+use super::external;
 use super::frame::{Column, Frame, Run};
 use super::head::Head;
+use super::streams::Streams;
+use super::task::Frames;
 use crate::narrow;
 
-/// The rows of a pipeline's leaf, still compressed.
-pub struct Source {
-    runs: RunSet,
-    schema: SchemaRef,
-    /// The leaf's columns, by their place in `schema`.
-    columns: Vec<(usize, Shape)>,
+pub enum Source<'a> {
+    Runs(Runs),
+    /// Rows that form no series, or are too many to list. They count as one run with no head.
+    Plain(&'a Streams),
 }
 
-impl Source {
-    /// `constant` and `time` are those that `runs` were read with.
-    pub fn new(
-        runs: RunSet,
-        schema: SchemaRef,
-        projection: &[usize],
-        constant: &[usize],
-        time: Option<usize>,
-    ) -> Result<Self> {
-        let heads = runs.heads().columns();
-        let shape = |column: usize| -> Result<Shape> {
-            Ok(match constant.iter().position(|&other| other == column) {
-                Some(place) => Shape::Head(Head::new(&heads[place])?),
-                None if time == Some(column) => Shape::Time(Head::new(&heads[constant.len()])?),
-                None => Shape::Unknown,
-            })
+pub struct Runs {
+    set: RunSet,
+    schema: SchemaRef,
+    columns: Vec<Wanted>,
+}
+
+struct Wanted {
+    /// In the schema.
+    index: usize,
+    shape: Shape,
+    head: Option<Arc<Head>>,
+}
+
+impl Source<'_> {
+    pub fn of_runs(set: RunSet, schema: &SchemaRef, projection: impl Iterator<Item = usize>) -> Result<Self> {
+        let heads = set.heads().columns();
+        let column = |index: usize| -> Result<Wanted> {
+            let (shape, head) = match set.constant().iter().position(|&other| other == index) {
+                // Floats that are equal may still differ, as 0.0 and -0.0 do.
+                Some(place) if has_float_leaf(heads[place].data_type()) => {
+                    (Shape::Unknown, Some(Head::apart(&heads[place])))
+                }
+                Some(place) => Head::new(&heads[place]).map(|head| (Shape::Head(head.clone()), Some(head)))?,
+                None if set.time() == Some(index) => (Shape::Time(Head::new(&heads[set.constant().len()])?), None),
+                None => (Shape::Unknown, None),
+            };
+            Ok(Wanted { index, shape, head })
         };
-        let columns = projection.iter().map(|&column| shape(column).map(|shape| (column, shape))).try_collect()?;
-        Ok(Self { runs, schema, columns })
+        let columns = projection.map(column).try_collect()?;
+        Ok(Self::Runs(Runs { set, schema: schema.clone(), columns }))
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.runs.len()
+    pub fn run_count(&self) -> usize {
+        match self {
+            Self::Runs(runs) => runs.set.len(),
+            Self::Plain(_) => 1,
+        }
     }
 
-    pub(super) fn rows(&self, run: u32) -> usize {
-        self.runs.rows(run as usize)
+    /// A hint, by which runs are packed into frames.
+    pub fn rows(&self, run: u32) -> usize {
+        match self {
+            Self::Runs(runs) => runs.set.rows(run as usize),
+            Self::Plain(_) => 1,
+        }
     }
 
-    pub(super) fn shapes(&self) -> Vec<Shape> {
-        self.columns.iter().map(|(_, shape)| shape.clone()).collect()
+    pub fn shapes(&self) -> Vec<Shape> {
+        match self {
+            Self::Runs(runs) => runs.columns.iter().map(|column| column.shape.clone()).collect(),
+            Self::Plain(streams) => vec![Shape::Unknown; streams.schema.fields().len()],
+        }
     }
 
-    pub(super) fn minutes(&self) -> Option<&Head> {
-        self.columns.iter().find_map(|(_, shape)| if let Shape::Time(head) = shape { Some(&**head) } else { None })
+    pub fn frames(&self, runs: &[u32]) -> Frames<'_> {
+        match self {
+            Self::Runs(source) => Box::new(std::iter::once(source.decode(runs))),
+            Self::Plain(streams) => {
+                Box::new(streams.batches().map_ok(|batch| Frame::of_arrays(batch.columns().to_vec(), batch.num_rows())))
+            }
+        }
     }
+}
 
-    pub(super) fn decode(&self, ids: &[u32]) -> Result<Frame> {
+impl Runs {
+    fn decode(&self, ids: &[u32]) -> Result<Frame> {
         let mut end = 0;
         let place = |&id: &u32| {
-            end += self.rows(id) as u32;
+            end += self.set.rows(id as usize) as u32;
             Run { id, end }
         };
         let runs = ids.iter().map(place).collect_vec();
         let mut lanes = vec![Lane::default(); self.schema.fields().len()];
-        for (column, _) in self.columns.iter().filter(|(_, shape)| !matches!(shape, Shape::Head(_))) {
-            lanes[*column].values.reserve(end as usize);
+        for column in self.columns.iter().filter(|column| column.head.is_none()) {
+            lanes[column.index].values.reserve(end as usize);
         }
         for &id in ids {
-            self.runs.decode(id as usize, &mut lanes).map_err(external)?;
+            self.set.decode(id as usize, &mut lanes).map_err(external)?;
         }
-        let column = |(column, shape): &(usize, Shape)| match shape {
-            Shape::Head(head) => Ok(Column::Head(head.clone())),
-            _ => {
-                array_of(std::mem::take(&mut lanes[*column]), self.schema.field(*column).data_type()).map(Column::Rows)
+        let column = |Wanted { index, head, .. }: &Wanted| match head {
+            Some(head) => Ok(Column::Head(head.clone())),
+            None => {
+                array_of(std::mem::take(&mut lanes[*index]), self.schema.field(*index).data_type()).map(Column::Rows)
             }
         };
         Ok(Frame { columns: self.columns.iter().map(column).try_collect()?, runs })
@@ -95,8 +124,4 @@ fn array_of(lane: Lane, data_type: &DataType) -> Result<ArrayRef> {
         NullBuffer::new(valid.finish())
     });
     Ok(Arc::new(Int64Array::new(lane.values.into(), nulls)))
-}
-
-pub(super) fn external(error: EngineError) -> DataFusionError {
-    DataFusionError::External(Box::new(error))
 }

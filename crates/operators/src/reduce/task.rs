@@ -2,41 +2,39 @@
 
 use std::fmt::Debug;
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::compute::SortOptions;
 use datafusion::common::{Result, resources_err};
 use itertools::Itertools;
-use xorcast_model::engine::EngineError;
 
-use super::expression::Expression;
+use super::Limits;
+use super::expression::{Expression, Shape};
 use super::frame::{Frame, truths};
 use super::head::Classes;
-use super::source::{Source, external};
+use super::source::Source;
 
 /// A few columns of this many rows stay in a core's own cache.
 const FRAME_ROWS_MAX: usize = 8192;
 
 /// None of the frames is empty.
-pub type Frames = Box<dyn Iterator<Item = Result<Frame>> + Send>;
+pub type Frames<'a> = Box<dyn Iterator<Item = Result<Frame>> + 'a>;
 
 /// An operator that has partitions or groups.
-pub trait Operator: Debug + Send + Sync {
+pub trait Operator: Debug {
     /// `input` holds whole partitions. All of it is read before this returns.
-    fn run(self: Arc<Self>, input: Input) -> Result<Frames>;
+    fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>>;
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Step {
-    Project(Arc<[Expression]>),
-    Filter(Arc<Expression>),
+    Project(Vec<Expression>),
+    Filter(Expression),
     /// With the classes of runs that its partitions stay within.
-    Operate(Arc<dyn Operator>, Classes),
+    Operate(Box<dyn Operator>, Classes),
 }
 
-pub struct Task {
-    source: Source,
+pub struct Task<'a> {
+    source: Source<'a>,
     steps: Vec<Step>,
     /// The runs, such that every operator's partitions lie together. Ranges of runs are ranges of this.
     order: Vec<u32>,
@@ -44,14 +42,13 @@ pub struct Task {
     rows_before: Vec<usize>,
     /// For each step, the places in `order` where a partition cannot go on, if it has partitions.
     breaks: Vec<Option<Vec<u32>>>,
-    working_bytes_max: usize,
-    pub cancelled: Arc<AtomicBool>,
+    limits: Limits<'a>,
 }
 
-impl Task {
-    pub fn new(source: Source, mut steps: Vec<Step>, working_bytes_max: usize) -> Self {
-        let mut order = (0..source.len() as u32).collect_vec();
-        if let Some(minutes) = source.minutes()
+impl<'a> Task<'a> {
+    pub fn new(source: Source<'a>, mut steps: Vec<Step>, limits: Limits<'a>) -> Self {
+        let mut order = (0..source.run_count() as u32).collect_vec();
+        if let Some(Shape::Time(minutes)) = source.shapes().iter().find(|shape| matches!(shape, Shape::Time(_)))
             && let Ok(ranks) = minutes.sorted_classes(SortOptions::default())
         {
             order = sorted_by(&order, |run| ranks[minutes.classes.of_run[run as usize] as usize], ranks.len());
@@ -75,12 +72,20 @@ impl Task {
         let breaks = scopes.into_iter().map(|scope| scope.map(breaks_of)).collect();
         let mut rows_before = vec![0];
         order.iter().for_each(|&run| rows_before.push(rows_before[rows_before.len() - 1] + source.rows(run)));
-        Self { source, steps, order, rows_before, breaks, working_bytes_max, cancelled: Arc::default() }
+        Self { source, steps, order, rows_before, breaks, limits }
     }
 
     /// Ranges of runs whose results do not depend on each other.
     pub fn pieces(&self) -> Vec<Range<usize>> {
         self.cut(0..self.order.len(), self.breaks.iter().flatten().last().map(Vec::as_slice))
+    }
+
+    pub fn source_of(&self, runs: Range<usize>) -> Frames<'_> {
+        Input { task: self, depth: 0, runs }.frames()
+    }
+
+    pub fn result_of(&self, runs: Range<usize>) -> Frames<'_> {
+        Input { task: self, depth: self.steps.len(), runs }.frames()
     }
 
     /// Cuts `runs`, only at `breaks` if there are any, into ranges that each fill a frame or cannot be cut further.
@@ -115,43 +120,27 @@ pub fn sorted_by(items: &[u32], rank: impl Fn(u32) -> u32, count: usize) -> Vec<
 }
 
 /// What the first `depth` steps make of some runs. It can be read more than once.
-pub struct Input {
-    task: Arc<Task>,
+pub struct Input<'a> {
+    task: &'a Task<'a>,
     depth: usize,
     runs: Range<usize>,
 }
 
-impl Input {
-    pub fn of_source(task: &Arc<Task>, runs: Range<usize>) -> Self {
-        Self { task: task.clone(), depth: 0, runs }
-    }
-
-    pub fn of_result(task: &Arc<Task>, runs: Range<usize>) -> Self {
-        Self { task: task.clone(), depth: task.steps.len(), runs }
-    }
-
-    pub fn frames(&self) -> Frames {
-        let task = self.task.clone();
+impl<'a> Input<'a> {
+    pub fn frames(&self) -> Frames<'a> {
+        let (task, runs) = (self.task, self.runs.clone());
         let Some(depth) = self.depth.checked_sub(1) else {
-            return Box::new(task.cut(self.runs.clone(), None).into_iter().map(move |runs| {
-                if task.cancelled.load(Ordering::Relaxed) {
-                    return Err(external(EngineError::Local("the task was cancelled".into())));
-                }
-                task.source.decode(&task.order[runs])
-            }));
+            let frames = task.cut(runs, None).into_iter().flat_map(|runs| task.source.frames(&task.order[runs]));
+            return Box::new(frames.map(|frame| task.limits.check_cancelled().and(frame)));
         };
-        let below = move |runs| Self { task: task.clone(), depth, runs };
-        match &self.task.steps[depth] {
-            Step::Project(exprs) => {
-                let exprs = exprs.clone();
-                Box::new(below(self.runs.clone()).frames().map(move |frame| {
-                    let frame = frame?;
-                    Ok(Frame { columns: exprs.iter().map(|expr| expr.column(&frame)).try_collect()?, ..frame })
-                }))
-            }
+        let below = move |runs| Self { task, depth, runs };
+        match &task.steps[depth] {
+            Step::Project(exprs) => Box::new(below(runs).frames().map(|frame| {
+                let frame = frame?;
+                Ok(Frame { columns: exprs.iter().map(|expr| expr.column(&frame)).try_collect()?, ..frame })
+            })),
             Step::Filter(predicate) => {
-                let predicate = predicate.clone();
-                let filtered = below(self.runs.clone()).frames().map(move |frame| {
+                let filtered = below(runs).frames().map(|frame| {
                     let frame = frame?;
                     let keep = truths(&predicate.typed_array(&frame)?);
                     frame.filter(keep)
@@ -159,25 +148,23 @@ impl Input {
                 Box::new(filtered.filter_ok(|frame| frame.rows() > 0))
             }
             Step::Operate(operator, _) => {
-                let operator = operator.clone();
-                let pieces = self.task.cut(self.runs.clone(), self.task.breaks[depth].as_deref());
-                let run = move |piece| operator.clone().run(below(piece));
-                Box::new(pieces.into_iter().map(run).flatten_ok().map(Result::flatten))
+                let pieces = task.cut(runs, task.breaks[depth].as_deref()).into_iter();
+                Box::new(pieces.map(move |piece| operator.run(below(piece))).flatten_ok().map(Result::flatten))
             }
         }
     }
 
     /// What one operator may hold. The others of a chain mostly hold a frame or two.
     pub fn bytes_max(&self) -> usize {
-        self.task.working_bytes_max / 2
+        self.task.limits.resources.working_bytes_max / 2
     }
 
-    /// This error leaves the piece to DataFusion, which can spill.
+    /// This error sets the piece aside, to be done in sections.
     pub fn check_room(&self, bytes: usize) -> Result<()> {
         if bytes <= self.bytes_max() { Ok(()) } else { resources_err!("a partition needs {bytes} bytes") }
     }
 }
 
-pub fn single(frame: Option<Frame>) -> Frames {
+pub fn single(frame: Option<Frame>) -> Frames<'static> {
     Box::new(frame.into_iter().map(Ok))
 }

@@ -1,7 +1,5 @@
 //! Aggregates over a whole partition, such as `sum(x) OVER (PARTITION BY k)`. They need no sort.
 
-use std::sync::Arc;
-
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use datafusion::common::Result;
@@ -17,7 +15,7 @@ pub struct WholeWindow(pub Aggregate);
 impl Operator for WholeWindow {
     /// One pass works out the results, and a second gives them to the rows. Rows that are too many to keep in between
     /// are decoded again.
-    fn run(self: Arc<Self>, input: Input) -> Result<Frames> {
+    fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         let mut table = self.0.table()?;
         let (mut kept, mut kept_bytes) = (Some(Vec::new()), 0);
         for frame in input.frames() {

@@ -1,22 +1,24 @@
 //! The operators on runs against DataFusion's own, on random readings and random queries.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arrow::array::{
     Decimal128Array, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
-use arrow::compute::concat_batches;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::datasource::{MemTable, provider_as_source};
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::prelude::SessionContext;
 use itertools::Itertools;
 use rand::prelude::*;
-use xorcast_codec::{ChunkWriter, RunSet};
-use xorcast_model::Scratch;
-use xorcast_model::engine::Resources;
-use xorcast_operators::{Execution, Pipeline, Source};
+use rayon::prelude::*;
+use xorcast_codec::{MapOutput, RunSet, write_stream};
+use xorcast_model::engine::{Resources, TokenRange};
+use xorcast_model::{MemoryBudget, Scratch};
+use xorcast_operators::{Emit, Limits, Pipeline, Streams};
 
 use crate::session::{lines, plan, session, table};
 
@@ -27,11 +29,14 @@ fn readings(rng: &mut StdRng, count: usize) -> RecordBatch {
     let mut some = |spread: i64| {
         (0..count).map(|_| (!rng.random_bool(null_share)).then(|| rng.random_range(0..spread))).collect_vec()
     };
-    let (meter, moved) = (some(meters), some(50));
+    let (meter, moved) = (some(meters), some(500));
     let feeder =
-        meter.iter().zip(moved).map(|(meter, moved)| Some(format!("f{}", meter.unwrap_or(0) % 3 + moved? / 49)));
+        meter.iter().zip(moved).map(|(meter, moved)| Some(format!("f{}", meter.unwrap_or(0) % 3 + moved? / 499)));
     let times = some(seconds).into_iter().map(|second| second.map(|second| (start + second) * 1_000_000));
-    let kw: Decimal128Array = some(4000).into_iter().map(|kw| kw.map(|kw| i128::from(kw - 1000))).collect();
+    // Each meter has a level of its own, by which the codec knows it for a series.
+    let level = |meter: &Option<i64>| meter.unwrap_or(0) * 7919 % 101 * 1000 - 30_000;
+    let kw: Decimal128Array =
+        some(20).into_iter().zip(&meter).map(|(kw, meter)| Some(i128::from(kw? + level(meter)))).collect();
     let volts: Float64Array = some(50).into_iter().map(|volts| volts.map(|volts| 230.0 + volts as f64 / 7.0)).collect();
     table([
         ("id", Arc::new(Int64Array::from_iter_values(0..count as i64))),
@@ -104,8 +109,14 @@ fn step(rng: &mut StdRng, input: &str) -> String {
     let ordered = ["lag(kw)", "lead(rev, 2, 7)", "row_number()", "rank()", "sum(kw)", "first_value(kw)", "max(w)"];
     let ordered = format!("{} OVER (PARTITION BY {keys} ORDER BY {order}", ordered.choose(rng).unwrap());
     let numbered = format!("row_number() OVER (PARTITION BY {keys} ORDER BY {order})");
-    let tests =
-        ["kw > 0", "meter <> 'm1'", "date_part('minute', ts) <> 1", "w > rev", "rev <> 0 AND 1 / rev = 1", "id < 0"];
+    let tests = [
+        "kw > 0",
+        "meter <> 'm1'",
+        "date_part('minute', ts) <> 1",
+        "w > rev",
+        "CASE WHEN rev <> 0 THEN 1 / rev = 1 END",
+        "id < 0",
+    ];
     match rng.random_range(0..9) {
         0 => format!("SELECT * FROM ({input}) WHERE {}", tests.choose(rng).unwrap()),
         1 => format!("SELECT {COLUMNS}, w FROM (SELECT *, {numbered} AS n FROM ({input})) WHERE n = 1"),
@@ -126,6 +137,9 @@ fn random_query(rng: &mut StdRng) -> String {
     if rng.random_bool(0.3) {
         return input;
     }
+    if rng.random_bool(0.1) {
+        return format!("SELECT {} FROM ({input})", pick(rng, &CALLS, 1..=5).join(", "));
+    }
     let keys = keys(rng);
     let select = [keys.clone(), pick(rng, &CALLS, 0..=5)].concat();
     let select = select.iter().enumerate().map(|(place, expr)| format!("{expr} AS c{place}")).join(", ");
@@ -141,88 +155,92 @@ async fn unsorted_plan(session: &SessionContext, sql: &str) -> Result<LogicalPla
     Ok(plan(session, sql).await?.transform_up(unsort)?.data)
 }
 
-struct Case {
-    rows: RecordBatch,
-    session: SessionContext,
-    constant: Vec<usize>,
-    time: Option<usize>,
-    working_bytes_max: usize,
-}
-
-impl Case {
-    fn new(rows: RecordBatch, working_bytes_max: usize) -> Self {
-        Self { session: session(&rows, 1), rows, constant: vec![2, 3], time: Some(1), working_bytes_max }
-    }
-
-    fn start(&self, plan: &LogicalPlan) -> Option<Execution> {
-        let pipeline = Pipeline::new(plan, self.session.state().execution_props())?;
-        let (schema, mut chunks) = (self.rows.schema(), vec![]);
-        // Each part is a file of its own, so that a series comes in several runs.
-        let part_rows = self.rows.num_rows() / 3 + 1;
-        for start in (0..self.rows.num_rows()).step_by(part_rows) {
-            let mut keep = |chunk| {
-                chunks.push(chunk);
-                Ok(())
-            };
-            let mut writer = ChunkWriter::new(schema.clone());
-            writer.push(&self.rows.slice(start, part_rows.min(self.rows.num_rows() - start)), &mut keep).unwrap();
-            writer.finish(&mut keep).unwrap();
-        }
-        let projection = pipeline.leaf().schema().fields().iter().map(|field| schema.index_of(field.name()).unwrap());
-        let runs = RunSet::from_chunks(&schema, &chunks, &self.constant, self.time).unwrap();
-        let source = Source::new(runs, schema.clone(), &projection.collect_vec(), &self.constant, self.time).unwrap();
-        let resources = Resources { scratch: Scratch::unlimited(), working_bytes_max: self.working_bytes_max };
-        Some(pipeline.start(source, &resources).unwrap())
-    }
-
-    async fn run_datafusion(&self, plan: &LogicalPlan) -> Result<Vec<RecordBatch>> {
-        let state = self.session.state();
+fn run_datafusion(session: &SessionContext, plan: &LogicalPlan) -> Result<Vec<RecordBatch>> {
+    let state = session.state();
+    block_on(async {
         let physical = state.query_planner().create_physical_plan(plan, &state).await?;
         datafusion::physical_plan::collect(physical, state.task_ctx()).await
-    }
+    })
+}
 
-    /// Whether any rows were left over, or nothing if the query has no pipeline.
-    async fn check(&self, sql: &str) -> Option<bool> {
-        let plan = unsorted_plan(&self.session, sql).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
-        let mut execution = self.start(&plan)?;
-        let mut batches =
-            execution.by_ref().collect::<Result<Vec<_>>>().unwrap_or_else(|error| panic!("{sql}: {error}"));
-        let left_over = execution.left_over().map(|rows| rows.map(Result::unwrap).collect_vec());
-        if let Some(rows) = &left_over {
-            let rest =
-                MemTable::try_new(rows[0].schema(), vec![vec![concat_batches(&rows[0].schema(), rows).unwrap()]]);
-            let rest = provider_as_source(Arc::new(rest.unwrap()));
-            let over_rest = plan.clone().transform_up(|mut node| {
-                if let LogicalPlan::TableScan(scan) = &mut node {
-                    (scan.source, scan.projection) = (rest.clone(), None);
-                }
-                Ok(Transformed::yes(node))
-            });
-            batches.extend(self.run_datafusion(&over_rest.unwrap().data).await.unwrap());
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work)
+}
+
+/// In three parts, as if from three files, so that a series comes in several runs.
+fn streams_of(rows: &RecordBatch) -> Streams {
+    let (scratch, part_rows) = (Scratch::unlimited(), rows.num_rows() / 3 + 1);
+    let blob = |start: usize| {
+        let part = rows.slice(start, part_rows.min(rows.num_rows() - start));
+        let tokens = vec![0; part.num_rows()];
+        let mapped = MapOutput::from_batches(0, &rows.schema(), &[part], &tokens, &scratch).unwrap();
+        let mut stream = vec![];
+        write_stream(&[&mapped], &[TokenRange::ALL], &mut stream).unwrap();
+        scratch.keep(stream).unwrap()
+    };
+    Streams { input: 0, schema: rows.schema(), blobs: (0..rows.num_rows()).step_by(part_rows).map(blob).collect() }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Outcome {
+    had_series: bool,
+    spilled: bool,
+    fell_back: bool,
+}
+
+/// Compares the pipeline's answer with DataFusion's, if the query has a pipeline.
+fn check(rows: &RecordBatch, sql: &str, working_bytes_max: usize, cancelled: bool) -> Result<Option<Outcome>> {
+    let session = session(rows, 1);
+    let plan = block_on(unsorted_plan(&session, sql))?;
+    let Some(pipeline) = Pipeline::new(&plan, session.state().execution_props()) else { return Ok(None) };
+    let leaf = std::iter::successors(Some(&plan), |node| node.inputs().first().copied()).last().unwrap();
+    let projection = leaf.schema().fields().iter().map(|field| rows.schema().index_of(field.name()).unwrap());
+    let streams = streams_of(&rows.project(&projection.collect_vec())?);
+
+    let fell_back = Cell::new(false);
+    let fallback = |chain: &[LogicalPlan], rest: &Streams, emit: Emit<'_>| {
+        fell_back.set(true);
+        let table = MemTable::try_new(rest.schema.clone(), vec![rest.batches().try_collect()?])?;
+        let LogicalPlan::TableScan(scan) = leaf.clone() else { panic!("the leaf is a scan") };
+        let (source, projected_schema) = (provider_as_source(Arc::new(table)), chain[0].inputs()[0].schema().clone());
+        let mut plan = LogicalPlan::TableScan(TableScan { source, projected_schema, projection: None, ..scan });
+        for node in chain {
+            plan = node.clone().map_children(|_| Ok(Transformed::yes(plan.clone())))?.data;
         }
-        let twin = self.run_datafusion(&plan).await.unwrap_or_else(|error| panic!("{sql}: {error}"));
-        let [ours, twin] = [batches, twin].map(|batches| lines(&batches).into_iter().sorted().collect_vec());
-        let difference = ours.iter().zip_longest(&twin).find(|pair| pair.clone().both().is_none_or(|(a, b)| a != b));
-        assert_eq!(difference, None, "{sql}\n{}", plan.display_indent());
-        Some(left_over.is_some())
-    }
+        run_datafusion(&session, &plan)?.into_iter().try_for_each(emit)
+    };
+    let resources = Resources { scratch: Scratch::new(MemoryBudget::new(0), std::env::temp_dir()), working_bytes_max };
+    let mut batches = vec![];
+    let limits = Limits { resources: &resources, cancelled: &AtomicBool::new(cancelled) };
+    pipeline.run(&streams, limits, &fallback, &mut |batch| {
+        batches.push(batch);
+        Ok(())
+    })?;
+
+    let twin = run_datafusion(&session, &plan)?;
+    let [ours, twin] = [batches, twin].map(|batches| lines(&batches).into_iter().sorted().collect_vec());
+    let difference = ours.iter().zip_longest(&twin).find(|pair| pair.clone().both().is_none_or(|(a, b)| a != b));
+    assert_eq!(difference, None, "{sql}\n{}", plan.display_indent());
+    let runs = RunSet::read_as_cut(0, &streams.schema, &streams.blobs).unwrap();
+    let had_series = !runs.constant().is_empty() && runs.time().is_some();
+    Ok(Some(Outcome { had_series, spilled: resources.scratch.spilled_bytes() > 0, fell_back: fell_back.get() }))
 }
 
 /// Set `XORCAST_SEEDS` for a longer search.
-#[tokio::test]
-async fn random_queries_agree_with_datafusion() {
-    let seeds = std::env::var("XORCAST_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
-    let mut outcomes = vec![];
-    for seed in 0..seeds {
-        println!("seed {seed}");
+#[test]
+fn random_queries_agree_with_datafusion() {
+    let seeds = std::env::var("XORCAST_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let run = |seed: u64| {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let count = *[0, 3, 300, 300, 2000, 2000, 20_000].choose(rng).unwrap();
-        let mut case = Case::new(readings(rng, count), *[1 << 16, 1 << 20, 1 << 27].choose(rng).unwrap());
-        case.constant =
-            [2, 3, 4].into_iter().filter(|&column| rng.random_bool(if column == 4 { 0.3 } else { 0.8 })).collect();
-        case.time = rng.random_bool(0.8).then_some(1);
-        outcomes.push(case.check(&random_query(rng)).await);
-    }
-    let counts = outcomes.into_iter().counts();
-    assert!(counts[&Some(false)] as u64 > seeds * 2 / 3 && counts[&Some(true)] > 0, "{counts:?}");
+        let count = *[0, 3, 300, 2000, 2000, 2000, 20_000].choose(rng).unwrap();
+        let (rows, sql) = (readings(rng, count), random_query(rng));
+        let working_bytes_max = *[1 << 17, 1 << 20, 1 << 27, 1 << 27].choose(rng).unwrap();
+        check(&rows, &sql, working_bytes_max, false).unwrap_or_else(|error| panic!("seed {seed}, {sql}: {error}"))
+    };
+    let outcomes: Vec<_> = (0..seeds).into_par_iter().filter_map(run).collect();
+    let share = |is: fn(&Outcome) -> bool| outcomes.iter().filter(|outcome| is(outcome)).count() as f64 / seeds as f64;
+    let counts = outcomes.iter().counts();
+    assert!(share(|outcome| outcome.had_series && !outcome.fell_back) > 0.15, "{counts:?}");
+    assert!(share(|outcome| outcome.spilled && !outcome.fell_back) > 0.02, "{counts:?}");
+    assert!(share(|outcome| outcome.spilled && outcome.fell_back) > 0.02, "{counts:?}");
 }

@@ -14,7 +14,9 @@ use xorcast_operators::aggregate_functions;
 pub fn session(rows: &RecordBatch, partitions: usize) -> SessionContext {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| rule.name() != "single_distinct_aggregation_to_group_by");
-    let config = SessionConfig::new().with_target_partitions(partitions);
+    let config = SessionConfig::new()
+        .with_target_partitions(partitions)
+        .set_bool("datafusion.execution.skip_physical_aggregate_schema_check", true);
     let state = SessionStateBuilder::new().with_config(config).with_default_features().with_optimizer_rules(rules);
     let session = SessionContext::new_with_state(state.build());
     aggregate_functions().into_iter().for_each(|function| session.register_udaf((*function).clone()));

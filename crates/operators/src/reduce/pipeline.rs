@@ -1,0 +1,249 @@
+//! Finds the part of a plan that the operators can run, and runs it within the memory that it has.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::{DFSchema, DataFusionError, Result};
+use datafusion::execution::context::ExecutionProps;
+use datafusion::functions::datetime::expr_fn::date_trunc;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
+use itertools::Itertools;
+use xorcast_codec::RunSet;
+use xorcast_model::engine::Resources;
+use xorcast_model::{Blob, Scratch};
+
+use super::compile::compile;
+use super::expression::{Columns, Shape};
+use super::frame::{Frame, typed};
+use super::source::Source;
+use super::streams::{Spool, Streams};
+use super::task::Task;
+use super::{Limits, external};
+use crate::with_resources;
+
+pub type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
+
+/// Has DataFusion run some of a pipeline's nodes, first to last, over these rows.
+pub type Fallback<'a> = &'a dyn Fn(&[LogicalPlan], &Streams, Emit<'_>) -> Result<()>;
+
+/// The nodes of a plan from its first leaf up, if they start with a chain that these operators can run.
+#[derive(Clone, Debug)]
+pub struct Pipeline {
+    /// Each node is the only input of the next, and at least one is a window or an aggregate.
+    chain: Vec<LogicalPlan>,
+    /// The rest, such as a sort and a limit, which is left to DataFusion.
+    above: Vec<LogicalPlan>,
+    props: ExecutionProps,
+}
+
+impl Pipeline {
+    /// `plan` must be optimized.
+    pub fn new(plan: &LogicalPlan, props: &ExecutionProps) -> Option<Self> {
+        let mut chain = spine(plan);
+        let shapes = vec![Shape::Unknown; chain.first()?.inputs()[0].schema().fields().len()];
+        let is_runnable = |&len: &usize| compile(&chain[..len], shapes.clone(), 0, props).is_ok();
+        let above = chain.split_off((1..=chain.len()).rev().find(is_runnable)?);
+        chain.iter().any(has_partitions).then(|| Self { chain, above, props: props.clone() })
+    }
+
+    pub fn leaf(&self) -> &LogicalPlan {
+        self.chain[0].inputs()[0]
+    }
+
+    pub fn is_whole_plan(&self) -> bool {
+        self.above.is_empty()
+    }
+
+    /// Emits the plan's result over `rows`, which stand for the leaf, in no order.
+    pub fn run(&self, rows: &Streams, limits: Limits, fallback: Fallback<'_>, emit: Emit<'_>) -> Result<()> {
+        if self.is_whole_plan() {
+            return self.run_chain(&self.chain, rows, limits, fallback, emit);
+        }
+        let results = spooled(&self.chain, limits, |emit| self.run_chain(&self.chain, rows, limits, fallback, emit))?;
+        fallback(&self.above, &results, emit)
+    }
+
+    /// The same for a whole plan, over some columns of a few stored chunks. The rows and their order depend on the chunks alone, and
+    /// not on this box's memory.
+    pub fn run_chunks(&self, schema: &SchemaRef, chunks: &[Bytes], projection: &[usize], emit: Emit<'_>) -> Result<()> {
+        // Leaving columns out here would only mean reading each run twice.
+        let all = (0..schema.fields().len()).collect_vec();
+        let runs = RunSet::from_chunks_as_cut(schema, chunks, &all).map_err(external)?;
+        let resources = Resources { scratch: Scratch::unlimited(), working_bytes_max: usize::MAX };
+        let limits = Limits { resources: &resources, cancelled: &AtomicBool::new(false) };
+        self.execute(&self.chain, Source::of_runs(runs, schema, projection.iter().copied())?, limits, emit).map(drop)
+    }
+
+    fn run_chain(
+        &self,
+        chain: &[LogicalPlan],
+        rows: &Streams,
+        limits: Limits,
+        fallback: Fallback<'_>,
+        emit: Emit<'_>,
+    ) -> Result<()> {
+        // Without runs there is nothing to gain on a plain GROUP BY, which DataFusion can also spill.
+        let has_window = chain.iter().any(|node| matches!(node, LogicalPlan::Window(_)));
+        let rest = match runs_of(rows, limits)? {
+            Some(runs) => self.execute(chain, runs, limits, emit)?,
+            None if has_window => self.execute(chain, Source::Plain(rows), limits, emit)?,
+            None => Some(rows.clone()),
+        };
+        match rest {
+            Some(rest) if has_window => self.run_in_sections(chain, &rest, limits, fallback, emit),
+            Some(rest) => fallback(chain, &rest, emit),
+            None => Ok(()),
+        }
+    }
+
+    /// Runs the first operator by itself, on rows dealt by its own key, which may be much finer than the chain's.
+    fn run_in_sections(
+        &self,
+        chain: &[LogicalPlan],
+        rows: &Streams,
+        limits: Limits,
+        fallback: Fallback<'_>,
+        emit: Emit<'_>,
+    ) -> Result<()> {
+        let mut operators = chain.iter().positions(has_partitions);
+        let (first, second) = (operators.next().unwrap_or(0), operators.next().unwrap_or(chain.len()));
+        let (before, operator, later) = (&chain[..first], &chain[first..second], &chain[second..]);
+
+        let input = chain[first].inputs()[0].schema();
+        let columns = Columns {
+            schema: input.clone(),
+            shapes: vec![Shape::Unknown; input.fields().len()],
+            runs: 1,
+            props: &self.props,
+        };
+        let key = columns.compile_all(&section_key(&chain[first])?)?;
+        let mut spool = Spool::new(nullable(input), limits.resources);
+        let mut deal = |batch: RecordBatch| {
+            let frame = Frame::of_arrays(batch.columns().to_vec(), batch.num_rows());
+            let key: Vec<ArrayRef> = key.iter().map(|part| part.array(&frame)).try_collect()?;
+            spool.push(batch, &key)
+        };
+        if before.is_empty() {
+            rows.batches().try_for_each(|batch| deal(limits.check_cancelled().and(batch)?))?;
+        } else {
+            self.execute(before, Source::Plain(rows), limits, &mut deal)?;
+        }
+
+        let run_sections = |emit: Emit<'_>| -> Result<()> {
+            for section in spool.into_sections()? {
+                let section = section?;
+                let source = runs_of(&section, limits)?.unwrap_or(Source::Plain(&section));
+                if let Some(rest) = self.execute(operator, source, limits, emit)? {
+                    fallback(operator, &rest, emit)?;
+                }
+            }
+            Ok(())
+        };
+        if later.is_empty() {
+            return run_sections(emit);
+        }
+        self.run_chain(later, &spooled(operator, limits, run_sections)?, limits, fallback, emit)
+    }
+
+    /// Gives back the rows of the partitions that did not fit in memory, of which nothing was emitted.
+    fn execute<'a>(
+        &self,
+        chain: &[LogicalPlan],
+        source: Source<'a>,
+        limits: Limits<'a>,
+        emit: Emit<'_>,
+    ) -> Result<Option<Streams>> {
+        let last = with_resources(chain[chain.len() - 1].clone(), limits.resources)?;
+        let mut nodes = spine(&last);
+        let chain = nodes.split_off(nodes.len() - chain.len());
+        let steps = compile(&chain, source.shapes(), source.run_count(), &self.props)?;
+        let plain = if let Source::Plain(rows) = source { Some(rows) } else { None };
+        let task = Task::new(source, steps, limits);
+
+        let (input, output) = (nullable(chain[0].inputs()[0].schema()), nullable(last.schema()));
+        let mut rest = Spool::new(input.clone(), limits.resources);
+        for piece in task.pieces() {
+            // The last operator reads all of a piece before it gives a row, so it is not too late to give up.
+            let mut frames = task.result_of(piece.clone()).peekable();
+            if !matches!(frames.peek(), Some(Err(DataFusionError::ResourcesExhausted(_)))) {
+                frames.try_for_each(|frame| emit(batch_of(&frame?, &output)?))?;
+            } else if plain.is_some() {
+                return Ok(plain.cloned());
+            } else {
+                task.source_of(piece).try_for_each(|frame| rest.push(batch_of(&frame?, &input)?, &[]))?;
+            }
+        }
+        (!rest.is_empty()).then(|| rest.into_streams()).transpose()
+    }
+}
+
+/// The nodes that lead from the plan's first leaf, which is not among them, to its root.
+fn spine(plan: &LogicalPlan) -> Vec<LogicalPlan> {
+    let nodes = std::iter::successors(Some(plan), |node| node.inputs().first().copied());
+    let mut nodes = nodes.filter(|node| !node.inputs().is_empty()).cloned().collect_vec();
+    nodes.reverse();
+    nodes
+}
+
+/// Keeps the result of `chain`, which `run` emits.
+fn spooled(chain: &[LogicalPlan], limits: Limits, run: impl FnOnce(Emit<'_>) -> Result<()>) -> Result<Streams> {
+    let schema = nullable(chain[chain.len() - 1].schema());
+    let mut spool = Spool::new(schema.clone(), limits.resources);
+    run(&mut |batch| spool.push(relabel(batch.columns().to_vec(), batch.num_rows(), &schema)?, &[]))?;
+    spool.into_streams()
+}
+
+fn has_partitions(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::Window(_) | LogicalPlan::Aggregate(_))
+}
+
+fn runs_of(rows: &Streams, limits: Limits) -> Result<Option<Source<'static>>> {
+    if rows.blobs.iter().map(Blob::len).sum::<usize>() > limits.index_bytes_max() {
+        return Ok(None);
+    }
+    let runs = Some(RunSet::read_as_cut(rows.input, &rows.schema, &rows.blobs).map_err(external)?);
+    let runs = runs.filter(|runs| runs.heads().num_columns() > 0);
+    runs.map(|runs| Source::of_runs(runs, &rows.schema, 0..rows.schema.fields().len())).transpose()
+}
+
+/// What all of the node's partitions or groups agree on. Beside other keys a time counts only by its minute, so that
+/// runs stay whole.
+fn section_key(node: &LogicalPlan) -> Result<Vec<Expr>> {
+    let partition = |expr: &Expr| match expr.clone().unalias_nested().data {
+        Expr::WindowFunction(call) => call.params.partition_by,
+        _ => Vec::new(),
+    };
+    let key = match node {
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.clone(),
+        LogicalPlan::Window(window) => {
+            let shared = |a: Vec<Expr>, b: Vec<Expr>| a.into_iter().filter(|part| b.contains(part)).collect();
+            window.window_expr.iter().map(partition).reduce(shared).unwrap_or_default()
+        }
+        _ => Vec::new(),
+    };
+    let is_fine = key.len() > 2;
+    let coarse = |part: Expr| {
+        let is_time = matches!(part.get_type(node.inputs()[0].schema())?, DataType::Timestamp(_, None));
+        Ok(if is_time && is_fine { date_trunc(lit("minute"), part.unalias()) } else { part })
+    };
+    key.into_iter().map(coarse).collect()
+}
+
+fn nullable(schema: &DFSchema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
+    Arc::new(Schema::new(fields.collect_vec()))
+}
+
+fn batch_of(frame: &Frame, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = frame.columns.iter().zip(schema.fields());
+    let arrays = columns.map(|(column, field)| typed(frame.array(column)?, field.data_type())).try_collect()?;
+    relabel(arrays, frame.rows(), schema)
+}
+
+fn relabel(arrays: Vec<ArrayRef>, rows: usize, schema: &SchemaRef) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
+    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+}
