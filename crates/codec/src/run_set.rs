@@ -42,25 +42,40 @@ struct Place {
 
 impl RunSet {
     /// One input's streams, with the constant and time columns that most of their rows already have.
-    pub fn read_as_cut(input: usize, schema: &SchemaRef, blobs: &[Blob]) -> Result<Self> {
-        Self::collect(schema, Frames::new(input, Kind::all(schema), blobs.to_vec()).collect::<Result<_>>()?)
+    ///
+    /// Gives up once it has met more than `runs_max` runs, each of which takes about 64 bytes beside the blobs. A row
+    /// that is in no series counts as a run.
+    pub fn read(input: usize, schema: &SchemaRef, blobs: &[Blob], runs_max: usize) -> Result<Option<Self>> {
+        let (mut frames, mut count) = (Vec::new(), 0);
+        for runs in Frames::new(input, Kind::all(schema), blobs.to_vec()) {
+            count += frames.push_mut(runs?).len();
+            if count > runs_max {
+                return Ok(None);
+            }
+        }
+        Self::collect(schema, frames, runs_max)
     }
 
-    /// The same for chunks. Columns are then numbered as in `projection`.
+    /// The same with no limit.
+    pub fn read_as_cut(input: usize, schema: &SchemaRef, blobs: &[Blob]) -> Result<Self> {
+        Ok(Self::read(input, schema, blobs, usize::MAX)?.expect("no limit"))
+    }
+
+    /// The same for a few chunks. Columns are then numbered as in `projection`.
     pub fn from_chunks_as_cut(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
         let (projected, kinds) = (project(schema, projection)?, Kind::all(schema));
         let frames = chunks.iter().map(|chunk| Ok(read_runs(&kinds, chunk)?.project(projection)?));
-        Self::collect(&projected, frames.collect::<Result<_>>()?)
+        Ok(Self::collect(&projected, frames.collect::<Result<_>>()?, usize::MAX)?.expect("no limit"))
     }
 
-    fn collect(schema: &SchemaRef, source: Vec<Runs>) -> Result<Self> {
+    fn collect(schema: &SchemaRef, source: Vec<Runs>, runs_max: usize) -> Result<Option<Self>> {
         let (constant, time) = commonest_cut(&source)?;
         let head_columns: Vec<usize> = constant.iter().copied().chain(time).collect();
         let head_schema = project(schema, &head_columns)?;
         let kinds = Kind::all(schema);
         let varying: Vec<bool> = mask(kinds.len(), constant.iter().copied()).iter().map(|is| !is).collect();
         let (mut frames, mut places, mut heads) = (Vec::new(), Vec::new(), Lane::many(head_columns.len()));
-        let mut admit = |mut runs: Runs| -> Result<()> {
+        let mut admit = |mut runs: Runs| -> Result<usize> {
             for (lane, &column) in heads.iter_mut().zip(&head_columns) {
                 runs.decode_heads(column, 0..runs.len(), lane)?;
             }
@@ -73,7 +88,7 @@ impl RunSet {
             }
             constant.iter().for_each(|&column| runs.heads[column] = Lane::default());
             frames.push(runs);
-            Ok(())
+            Ok(places.len())
         };
 
         let (mut odd_rows, all) = (Rows::new(kinds.len()), vec![true; kinds.len()]);
@@ -84,8 +99,10 @@ impl RunSet {
             }
             for run in 0..runs.len() {
                 odd_rows.len += runs.decode_many(run..run + 1, &all, &mut odd_rows.lanes)?;
-                if odd_rows.memory_bytes() >= RECUT_BYTES_MAX {
-                    admit(cut_by(odd_rows.take(), &kinds, &constant, time))?;
+                if odd_rows.memory_bytes() >= RECUT_BYTES_MAX
+                    && admit(cut_by(odd_rows.take(), &kinds, &constant, time))? > runs_max
+                {
+                    return Ok(None);
                 }
             }
         }
@@ -96,7 +113,14 @@ impl RunSet {
             let minute = 60 * units_per_second;
             times.values.iter_mut().for_each(|time| *time = time.div_euclid(minute).saturating_mul(minute));
         }
-        Ok(Self { heads: batch_of(head_schema, heads.iter(), places.len())?, frames, places, constant, time, varying })
+        Ok(Some(Self {
+            heads: batch_of(head_schema, heads.iter(), places.len())?,
+            frames,
+            places,
+            constant,
+            time,
+            varying,
+        }))
     }
 
     pub fn constant(&self) -> &[usize] {

@@ -274,3 +274,12 @@ fn the_bytes_are_the_same_everywhere() {
     let sums = [chunks_of(&rows).concat(), stream(&[&mapped], &[TokenRange::ALL])].map(|it| xxh3_64(&it));
     assert_eq!(sums, [12_158_291_985_035_595_750, 16_271_183_513_517_703_014]);
 }
+
+#[test]
+fn a_run_set_keeps_the_series_and_gives_up_past_its_limit() {
+    let rows = readings(100, 120, SECOND, 4);
+    let read = |runs_max| RunSet::read(0, &rows.schema(), &blobs(&whole_stream(&rows)), runs_max).unwrap();
+    let runs = read(200).unwrap();
+    assert_eq!((runs.len(), runs.constant(), runs.time()), (200, &[1, 2][..], Some(0)));
+    assert!(read(199).is_none());
+}
