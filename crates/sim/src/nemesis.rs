@@ -6,14 +6,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xorcast_catalog::Role;
 use xorcast_model::NodeId;
+use xorcast_node::api::{Job, JobState, Phase};
 use xorcast_store::DiskImage;
 
 use crate::Regime;
 use crate::world::World;
 
+const AMBUSH_MAX: Duration = Duration::from_secs(3);
 const SLOW_CPU_COST: Duration = Duration::from_millis(150);
 const SLOW_SYNC: Duration = Duration::from_millis(300);
 
@@ -39,10 +41,28 @@ impl Fault {
 
 pub type Images = BTreeMap<NodeId, DiskImage>;
 
-/// One blow, within `period` from now. Returns once its victims are back, unless they stay down.
-pub async fn strike(world: &World<'_>, period: Duration, images: &Images) {
+/// Waits until the job is seen in a phase drawn at random, or in a later one, but not for long.
+pub async fn lie_in_wait(world: &World<'_>, job: &str) {
+    let wanted = world.pick(&[Phase::Plan, Phase::Map, Phase::Shuffle, Phase::Shuffle, Phase::Reduce, Phase::Output]);
+    let watch = async {
+        loop {
+            sleep(Duration::from_millis(3)).await;
+            let Some(&leader) = world.with_role(Role::Leader).first() else { continue };
+            match world.ask(leader, AMBUSH_MAX, async |node| node.job(job, Duration::ZERO).await).await {
+                Some(Ok(Job { phase: Some(phase), .. })) if phase >= wanted => {
+                    return world.history.count(format!("ambushes in phase {}", phase.name()));
+                }
+                Some(Ok(job)) if job.state != JobState::Running => return world.history.count("ambushes at the end"),
+                _ => {}
+            }
+        }
+    };
+    _ = timeout(AMBUSH_MAX, watch).await;
+}
+
+/// One blow. Returns once its victims are back, unless they stay down.
+pub async fn strike(world: &World<'_>, images: &Images) {
     use Fault::*;
-    sleep(world.up_to(period)).await;
     let regime = world.scenario.regime;
     if world.chance(0.05) {
         return block_multicast(world).await;

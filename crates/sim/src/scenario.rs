@@ -69,7 +69,7 @@ impl Scenario {
                 jitter: micros(rng, &[0, 0, 1_000, 10_000]),
             },
             sync_latency: micros(rng, &[0, 2_000, 20_000]),
-            cpu_cost: micros(rng, &[0, 1_000, 5_000]),
+            cpu_cost: micros(rng, &[0, 1_000, 5_000, 20_000]),
             memory_bytes: pick(rng, &[256 << 20, 256 << 20, 256 << 20, 4 << 10]),
             other_release_share: pick(rng, &[0.0, 0.0, 0.0, 0.3]),
             compaction_entries: pick(rng, &[3, 20, 2_000]),

@@ -92,9 +92,14 @@ async fn windows_and_aftermath(world: &World<'_>) {
 
 /// Files arrive, then jobs race each other and late files. Faults strike during both.
 async fn under_fire(world: &World<'_>, window: Window, images: &Images) {
-    let strikes = async |period| {
-        let count = world.pick(&[0, 1, 1, 2, 3]);
-        join_all((0..count).map(|_| nemesis::strike(world, period, images))).await;
+    let strike_within = async |period| {
+        sleep(world.up_to(period)).await;
+        nemesis::strike(world, images).await;
+    };
+    let strikes = |period| join_all((0..world.pick(&[0, 0, 1, 1, 2])).map(move |_| strike_within(period)));
+    let ambush = async |_| {
+        nemesis::lie_in_wait(world, &job_id(window, 0)).await;
+        nemesis::strike(world, images).await;
     };
     let files = async |kind: &str, count: usize, period: Duration| {
         let file = async |index| {
@@ -108,7 +113,8 @@ async fn under_fire(world: &World<'_>, window: Window, images: &Images) {
     let work = async {
         files("file", early, Duration::from_millis(300)).await;
         let jobs = join_all((0..world.pick(&[1, 1, 2, 3])).map(|index| race(world, window, index)));
-        tokio::join!(biased; jobs, files("late", late, Duration::from_secs(1)), strikes(Duration::from_secs(2)));
+        let ambushes = join_all((0..world.pick(&[0, 1, 1, 2])).map(ambush));
+        tokio::join!(biased; jobs, ambushes, files("late", late, Duration::from_secs(1)), strikes(Duration::from_secs(2)));
     };
     tokio::join!(biased; work, strikes(Duration::from_millis(500)));
 }
@@ -125,9 +131,13 @@ async fn deliver(world: &World<'_>, window: Window, name: String) {
     }
 }
 
+fn job_id(window: Window, index: usize) -> String {
+    format!("job-{}-{index}", window.start_unix_s)
+}
+
 /// Several clients submit one ID through different boxes, not always with the same query.
 async fn race(world: &World<'_>, window: Window, index: usize) {
-    let id = format!("job-{}-{index}", window.start_unix_s);
+    let id = job_id(window, index);
     let sql = |verb| format!("{verb} {TABLE}");
     let usual = if world.chance(0.03) { "fail" } else { world.pick(&VERBS) };
     let verbs: Vec<_> =
