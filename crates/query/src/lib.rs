@@ -1,59 +1,54 @@
 //! Plans SQL into stages, runs them, and gives the single-machine reference answer.
+//!
+//! ```text
+//! SQL --sql--> logical plan --cut--> stages --run--> chunks, or the output file
+//! ```
 
-use std::path::{Path, PathBuf};
+mod cut;
+mod error;
+mod explain;
+mod leaf;
+mod plan;
+mod reference;
+mod run;
+mod sql;
+
+use std::path::Path;
 use std::sync::Arc;
 
-use xorcast_model::engine::{Engine, EngineError, OutputFormat, Plan, Query, Result, Sink, TableInfo};
+use arrow::array::RecordBatch;
+use xorcast_codec::ChunkWriter;
+use xorcast_model::engine::{Engine, Plan, Query, Result, Sink, TableInfo};
+use xorcast_table::Table;
+
+pub use reference::{Progress, Reference, TableFiles, reference};
 
 pub fn engine() -> Arc<dyn Engine> {
     Arc::new(SqlEngine)
 }
 
-#[derive(Clone, Debug)]
-pub struct Reference {
-    pub tables: Vec<TableFiles>,
-    pub sql: String,
-    pub now_unix_ms: i64,
-    pub format: OutputFormat,
-    /// Where to spill.
-    pub scratch_dir: PathBuf,
-    pub memory_bytes_max: usize,
-}
-
-#[derive(Clone, Debug)]
-pub struct TableFiles {
-    /// The table's `CREATE TABLE` statement.
-    pub definition: String,
-    pub files: Vec<PathBuf>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Progress {
-    pub bytes_read: u64,
-    pub bytes_total: u64,
-    pub rows_read: u64,
-}
-
-pub fn reference(_: &Reference, _: &(dyn Fn(Progress) + Sync), _: Sink<'_>) -> Result<()> {
-    not_written()
-}
-
-fn not_written<T>() -> Result<T> {
-    Err(EngineError::Invalid("the query engine is not written yet".into()))
-}
-
 struct SqlEngine;
 
 impl Engine for SqlEngine {
-    fn parse_table(&self, _: &str) -> Result<TableInfo> {
-        not_written()
+    fn parse_table(&self, create_table: &str) -> Result<TableInfo> {
+        Ok(Table::parse(create_table)?.info())
     }
 
-    fn read_file(&self, _: &str, _: &Path, _: &str, _: Sink<'_>) -> Result<u64> {
-        not_written()
+    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
+        let table = Table::parse(definition)?;
+        let mut writer = ChunkWriter::new(table.schema());
+        let mut rows = 0;
+        for batch in table.read(path, name)? {
+            let batch = batch?;
+            rows += batch.num_rows() as u64;
+            let columns = batch.columns().iter().map(sql::canonical_floats).collect();
+            writer.push(&RecordBatch::try_new(batch.schema(), columns).map_err(error::failed)?, chunks)?;
+        }
+        writer.finish(chunks)?;
+        Ok(rows)
     }
 
-    fn plan(&self, _: &Query) -> Result<Arc<dyn Plan>> {
-        not_written()
+    fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
+        Ok(Arc::new(plan::SqlPlan::new(query)?))
     }
 }

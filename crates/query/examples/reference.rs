@@ -1,0 +1,41 @@
+//! Times the reference run: `reference SQL_FILE SCHEMA_FILE DIR [SCHEMA_FILE DIR]...` prints the result.
+
+use std::error::Error;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use xorcast_model::engine::OutputFormat;
+use xorcast_query::{Reference, TableFiles};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The files in the boxes' folders under `dir`.
+fn files(dir: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let boxes = dir.read_dir()?.flatten().flat_map(|folder| folder.path().read_dir());
+    Ok(boxes.flatten().flatten().map(|file| file.path()).collect())
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    let mut tables = Vec::new();
+    for pair in args[1..].chunks(2) {
+        tables.push(TableFiles { definition: std::fs::read_to_string(&pair[0])?, files: files(pair[1].as_ref())? });
+    }
+    let run = Reference {
+        tables,
+        sql: std::fs::read_to_string(&args[0])?,
+        now_unix_ms: 0,
+        format: OutputFormat::Csv,
+        scratch_dir: std::env::temp_dir(),
+        memory_bytes_max: std::env::var("MEMORY_MIB").map_or(Ok(8192), |mib| mib.parse())? << 20,
+    };
+    let (start, read) = (Instant::now(), Mutex::new(0.0));
+    let progress = |_| *read.lock() = start.elapsed().as_secs_f64();
+    xorcast_query::reference(&run, &progress, &mut |piece| Ok(std::io::stdout().write_all(&piece)?))?;
+    let read = read.into_inner();
+    eprintln!("read {read:.2} s, query {:.2} s", start.elapsed().as_secs_f64() - read);
+    Ok(())
+}

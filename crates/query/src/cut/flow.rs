@@ -1,0 +1,153 @@
+//! Where the rows of a subplan are.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, LogicalPlan, Union};
+use itertools::Itertools;
+use xorcast_model::engine::Source;
+
+use super::key::{self, Lineage};
+use crate::leaf::{self, Origin, with_inputs};
+
+/// A gathered stage with no more rows than this is known to be small before it runs.
+const FEW_ROWS_MAX: usize = 1000;
+
+pub enum Flow {
+    /// Constants and small results: any box can work out all of it.
+    Local(LogicalPlan),
+    /// The union of these, wherever their chunks are held.
+    Spread(Vec<Branch>),
+    /// In the tasks of a stage that can still take more operators.
+    Keyed(Keyed),
+}
+
+/// A plan that can be run on each batch of its source by itself.
+#[derive(Clone)]
+pub struct Branch {
+    /// Missing if the plan is local.
+    pub source: Option<Source>,
+    pub plan: LogicalPlan,
+}
+
+pub struct Keyed {
+    pub ports: Vec<Port>,
+    /// The reduce plan so far.
+    pub plan: LogicalPlan,
+    /// Rows that agree on these meet. They are written in terms of [`key::variable`]s.
+    pub key: Vec<Expr>,
+    pub lineage: Lineage,
+    /// Set if the ports carry partial aggregates.
+    pub merge: Option<LogicalPlan>,
+}
+
+pub struct Port {
+    pub branches: Vec<Branch>,
+    /// What each of the key's variables is in these rows.
+    pub variables: Vec<Expr>,
+}
+
+impl Flow {
+    pub fn scan(source: Source, plan: LogicalPlan) -> Self {
+        Self::Spread(vec![Branch { source: Some(source), plan }])
+    }
+
+    pub fn is_in_one_place(&self) -> bool {
+        match self {
+            Self::Local(_) => true,
+            Self::Spread(_) => false,
+            Self::Keyed(keyed) => keyed.is_in_one_place(),
+        }
+    }
+
+    /// Runs `node` on the rows where they are.
+    pub fn then(self, node: &LogicalPlan) -> Result<Self> {
+        self.map(|input| with_inputs(node, [input]), |lineage| lineage.through(node))
+    }
+
+    pub fn map(
+        self,
+        build: impl Fn(LogicalPlan) -> Result<LogicalPlan>,
+        trace: impl FnOnce(&Lineage) -> Lineage,
+    ) -> Result<Self> {
+        Ok(match self {
+            Self::Local(plan) => Self::Local(build(plan)?),
+            Self::Spread(branches) => {
+                let extend = |Branch { source, plan }| build(plan).map(|plan| Branch { source, plan });
+                Self::Spread(branches.into_iter().map(extend).try_collect()?)
+            }
+            Self::Keyed(keyed) => {
+                Self::Keyed(Keyed { lineage: trace(&keyed.lineage), plan: build(keyed.plan)?, ..keyed })
+            }
+        })
+    }
+}
+
+impl Keyed {
+    /// Opens a stage with one port.
+    pub fn shuffle(branches: Vec<Branch>, exprs: &[Expr]) -> Result<Self> {
+        let schema = branches[0].plan.schema().clone();
+        let lineage = Lineage::of_variables(&schema);
+        // A part that cannot be traced holds a subquery. Leaving it out only makes the key coarser.
+        let key = exprs.iter().filter_map(|expr| lineage.trace(expr)).filter(key::varies).unique().collect();
+        let ports = vec![Port { branches, variables: leaf::columns(&schema) }];
+        Ok(Self { ports, plan: leaf::scan(Origin::Port(0), &schema), key, lineage, merge: None })
+    }
+
+    /// Opens a stage in which the rows of several ports meet by their keys.
+    pub fn meet(
+        ports: Vec<(Vec<Branch>, Vec<Expr>)>,
+        build: impl FnOnce(Vec<LogicalPlan>) -> Result<LogicalPlan>,
+    ) -> Result<Self> {
+        let ports = ports.into_iter().map(|(branches, variables)| Port { branches, variables }).collect_vec();
+        let scan = |(index, port): (usize, &Port)| leaf::scan(Origin::Port(index), port.branches[0].plan.schema());
+        let plan = build(ports.iter().enumerate().map(scan).collect())?;
+        let key = (0..ports[0].variables.len()).map(key::variable).collect();
+        Ok(Self { ports, plan, key, lineage: Lineage::default(), merge: None })
+    }
+
+    pub fn with_plan(self, plan: LogicalPlan) -> Self {
+        Self { plan, lineage: Lineage::default(), ..self }
+    }
+
+    pub fn is_in_one_place(&self) -> bool {
+        self.key.is_empty()
+    }
+
+    pub fn has_few_rows(&self) -> bool {
+        self.is_in_one_place() && self.plan.max_rows().is_some_and(|rows| rows <= FEW_ROWS_MAX)
+    }
+
+    /// Whether rows that agree on `exprs` are already in one task.
+    pub fn has_together(&self, exprs: &[Expr]) -> bool {
+        let known = exprs.iter().filter_map(|expr| self.lineage.trace(expr)).collect_vec();
+        self.key.iter().all(|part| key::follows_from(part, &known))
+    }
+
+    /// Makes it so, if `exprs` would do as the key for the operators so far. A key that both had merely in common
+    /// could be far coarser than either, and a second shuffle is safer than that.
+    pub fn coarsen_to(&mut self, exprs: &[Expr]) -> bool {
+        if self.has_together(exprs) {
+            return true;
+        }
+        let Some(wanted) = exprs.iter().map(|expr| self.lineage.trace(expr)).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let wanted = wanted.into_iter().filter(key::varies).unique().collect_vec();
+        let serves = |part| self.key.contains(part) || (key::follows_from(part, &self.key) && key::cannot_fail(part));
+        let can_coarsen = !wanted.is_empty() && wanted.iter().all(serves);
+        if can_coarsen {
+            self.key = wanted;
+        }
+        can_coarsen
+    }
+}
+
+/// One plan for all the rows of `branches`, on a box that has all their chunks.
+pub fn union(mut branches: Vec<Branch>) -> LogicalPlan {
+    if branches.len() == 1 {
+        return branches.remove(0).plan;
+    }
+    let schema = branches[0].plan.schema().clone();
+    LogicalPlan::Union(Union { inputs: branches.into_iter().map(|branch| Arc::new(branch.plan)).collect(), schema })
+}

@@ -1,0 +1,100 @@
+//! Reasons about keys: which columns still hold a shuffled row's values, and which keys follow from which.
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+
+use crate::leaf::named;
+
+/// A key is worked out for every row, before any filter, so it may use only functions that have a value for all.
+const CANNOT_FAIL: [&str; 7] = ["date_trunc", "date_bin", "date_part", "timezone", "lower", "upper", "left"];
+
+/// Stands for a value that a row had when it was shuffled.
+pub fn variable(index: usize) -> Expr {
+    named(format!("#{index}"))
+}
+
+/// What some of a plan's columns are, in other terms.
+#[derive(Clone, Default)]
+pub struct Lineage(Vec<(Column, Expr)>);
+
+impl FromIterator<(Column, Expr)> for Lineage {
+    fn from_iter<I: IntoIterator<Item = (Column, Expr)>>(pairs: I) -> Self {
+        Self(pairs.into_iter().collect())
+    }
+}
+
+impl Lineage {
+    pub fn of_variables(schema: &DFSchema) -> Self {
+        schema.columns().into_iter().zip((0..).map(variable)).collect()
+    }
+
+    /// Turns variables back into `values`.
+    pub fn of_values(values: &[Expr]) -> Self {
+        let variables = (0..).filter_map(|index| variable(index).try_as_col().cloned());
+        variables.zip(values.iter().cloned()).collect()
+    }
+
+    /// `expr` in those other terms, if all its columns are known.
+    pub fn trace(&self, expr: &Expr) -> Option<Expr> {
+        let mut is_known = true;
+        let traced = expr.clone().unalias_nested().data.transform_up(|part| {
+            match &part {
+                Expr::Column(column) => match self.0.iter().find(|(known, _)| known == column) {
+                    Some((_, value)) => return Ok(Transformed::yes(value.clone())),
+                    None => is_known = false,
+                },
+                Expr::ScalarSubquery(_) | Expr::GroupingSet(_) => is_known = false,
+                _ => {}
+            }
+            Ok(Transformed::no(part))
+        });
+        traced.ok().filter(|_| is_known).map(|traced| traced.data)
+    }
+
+    /// The lineage of `node`, given that of its input.
+    pub fn through(&self, node: &LogicalPlan) -> Self {
+        let exprs = match node {
+            LogicalPlan::Filter(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_) => return self.clone(),
+            LogicalPlan::Projection(projection) => &projection.expr,
+            LogicalPlan::Aggregate(aggregate) => &aggregate.group_expr,
+            _ => return Self::default(),
+        };
+        let columns = node.schema().columns().into_iter().zip(exprs);
+        columns.filter_map(|(column, expr)| Some((column, self.trace(expr)?))).collect()
+    }
+}
+
+pub fn varies(expr: &Expr) -> bool {
+    expr.any_column_refs()
+}
+
+/// Whether rows that agree on `known` agree on `expr`.
+pub fn follows_from(expr: &Expr, known: &[Expr]) -> bool {
+    let walk = expr.apply(|part| {
+        Ok(match part {
+            _ if known.contains(part) => TreeNodeRecursion::Jump,
+            Expr::Column(_) => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
+}
+
+pub fn cannot_fail(expr: &Expr) -> bool {
+    let can_fail = expr.exists(|part| {
+        Ok(match part {
+            Expr::Column(_) | Expr::Literal(..) => false,
+            Expr::Cast(cast) => !cast.field.data_type().is_temporal() && !cast.field.data_type().is_string(),
+            Expr::ScalarFunction(call) => !CANNOT_FAIL.contains(&call.name()),
+            _ => true,
+        })
+    });
+    can_fail.is_ok_and(|can_fail| !can_fail)
+}
+
+/// The expressions that are in every set.
+pub fn common(sets: impl IntoIterator<Item = Vec<Expr>>) -> Vec<Expr> {
+    let intersect = |all: Vec<Expr>, set: Vec<Expr>| all.into_iter().filter(|expr| set.contains(expr)).collect();
+    sets.into_iter().reduce(intersect).unwrap_or_default()
+}

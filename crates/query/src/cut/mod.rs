@@ -1,0 +1,264 @@
+//! Cuts a logical plan into stages.
+//!
+//! The plan is walked from its leaves. Each subplan is a [`Flow`], which says where its rows are. An operator joins its
+//! input's flow if the rows that it needs together already are, and starts a new stage if not.
+//!
+//! Some choices depend on whether a finished stage's result was small. A [`StageId`] records the answers that led to
+//! it, so any box can make the same cut again from the id alone.
+
+mod aggregate;
+mod flow;
+mod join;
+mod key;
+mod phase;
+mod ship;
+mod spec;
+
+use std::collections::BTreeMap;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::{Expr, LogicalPlan, Window};
+use itertools::Itertools;
+use xorcast_model::engine::{OutputFormat, Source, StageId};
+
+use self::flow::{Branch, Flow, Keyed};
+pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
+use crate::leaf::{self, Leaf, Origin, with_inputs};
+use crate::sql::Compiled;
+
+/// A source up to this size may be given whole to every box.
+const SIDE_BYTES_MAX: u64 = 1 << 20;
+/// One box sorts and writes a result up to this size.
+const FINISH_BYTES_MAX: u64 = 8 << 20;
+/// The low bits of a stage's id count stages. Each high bit is set if a result was found large.
+const ORDINAL_BITS: u32 = 8;
+
+pub fn ordinal(id: StageId) -> usize {
+    usize::from(id) % (1 << ORDINAL_BITS)
+}
+
+/// What is known of the sizes of the stages' results. They are taken to be small unless this says otherwise.
+#[derive(Clone, Copy, Default)]
+pub struct Sizes<'a> {
+    /// The answers that led to this stage.
+    pub behind: StageId,
+    pub measured: &'a [(StageId, u64)],
+}
+
+struct Cutter<'a> {
+    table_bytes: &'a BTreeMap<String, u64>,
+    sizes: Sizes<'a>,
+    questions: u32,
+    answers: StageId,
+    stages: Vec<StageSpec>,
+}
+
+pub fn cut(query: &Compiled, format: OutputFormat, table_bytes: &BTreeMap<String, u64>, sizes: Sizes) -> Result<Cut> {
+    let mut cutter = Cutter { table_bytes, sizes, questions: 0, answers: 0, stages: Vec::new() };
+    let flow = cutter.flow(&query.plan)?;
+    let finish = cutter.output(flow, query, format)?;
+    Ok(Cut { stages: cutter.stages, finish })
+}
+
+impl Cutter<'_> {
+    fn flow(&mut self, node: &LogicalPlan) -> Result<Flow> {
+        let node = &self.with_small_subqueries(node)?;
+        match node {
+            LogicalPlan::TableScan(_) => Ok(match Leaf::of(node) {
+                Some((Leaf { origin: Origin::Stored(source), .. }, _)) => Flow::scan(source.clone(), node.clone()),
+                _ => Flow::Local(node.clone()),
+            }),
+            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_) => {
+                self.flow(node.inputs()[0])?.then(node)
+            }
+            LogicalPlan::Window(window) => {
+                let input = self.flow(&window.input)?;
+                self.together(input, &common_partition(window))?.then(node)
+            }
+            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
+            LogicalPlan::Sort(sort) => {
+                let mut input = self.flow(&sort.input)?;
+                if sort.fetch.is_some() && !input.is_in_one_place() {
+                    input = input.then(node)?;
+                }
+                self.together(input, &[])?.then(node)
+            }
+            LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => self.join(node),
+            LogicalPlan::Union(union) => {
+                let inputs: Vec<Flow> = union.inputs.iter().map(|input| self.flow(input)).try_collect()?;
+                let mut branches = Vec::new();
+                for input in inputs {
+                    for Branch { source, plan } in self.branches(input)? {
+                        branches.push(Branch { source, plan: leaf::renamed(plan, &union.schema)? });
+                    }
+                }
+                let is_local = branches.iter().all(|branch| branch.source.is_none());
+                Ok(if is_local { Flow::Local(flow::union(branches)) } else { Flow::Spread(branches) })
+            }
+            LogicalPlan::RecursiveQuery(_) => self.recursion(node),
+            _ => {
+                let inputs = node.inputs().into_iter().map(|input| self.flow(input)).try_collect()?;
+                self.gather(inputs, |plans| with_inputs(node, plans))
+            }
+        }
+    }
+
+    /// A scalar subquery runs first, and its one row goes to every box.
+    fn with_small_subqueries(&mut self, node: &LogicalPlan) -> Result<LogicalPlan> {
+        let node = node.clone().map_subqueries(|subquery| {
+            subquery.map_children(|plan| {
+                let flow = self.flow(&plan)?;
+                let flow = if matches!(flow, Flow::Spread(_)) { self.together(flow, &[])? } else { flow };
+                Ok(Transformed::yes(leaf::side(flow::union(self.branches(flow)?))))
+            })
+        })?;
+        Ok(node.data)
+    }
+
+    /// Brings rows that agree on `exprs` together.
+    fn together(&mut self, flow: Flow, exprs: &[Expr]) -> Result<Flow> {
+        let mut flow = flow;
+        if let Flow::Keyed(keyed) = &mut flow
+            && keyed.coarsen_to(exprs)
+        {
+            return Ok(flow);
+        }
+        Ok(match self.settle(flow)? {
+            Flow::Spread(branches) => Flow::Keyed(Keyed::shuffle(branches, exprs)?),
+            local => local,
+        })
+    }
+
+    /// Ends the open stage, if there is one. A small result is worth no further shuffle.
+    fn settle(&mut self, flow: Flow) -> Result<Flow> {
+        let branches = self.branches(flow)?;
+        let reads_table = branches.iter().any(|branch| matches!(branch.source, Some(Source::Table(_))));
+        if !reads_table && self.fits(&branches, SIDE_BYTES_MAX) {
+            return Ok(Flow::Local(flow::union(branches)));
+        }
+        Ok(Flow::Spread(branches))
+    }
+
+    /// Runs an operator that has no key to split by in one task.
+    fn gather(
+        &mut self,
+        inputs: Vec<Flow>,
+        build: impl FnOnce(Vec<LogicalPlan>) -> Result<LogicalPlan>,
+    ) -> Result<Flow> {
+        let inputs = match <[Flow; 1]>::try_from(inputs) {
+            Ok([Flow::Keyed(keyed)]) if keyed.is_in_one_place() => {
+                let plan = build(vec![keyed.plan.clone()])?;
+                return Ok(Flow::Keyed(keyed.with_plan(plan)));
+            }
+            Ok(input) => input.into(),
+            Err(inputs) => inputs,
+        };
+        let inputs: Vec<Flow> = inputs.into_iter().map(|input| self.settle(input)).try_collect()?;
+        let is_local = inputs.iter().all(|input| matches!(input, Flow::Local(_)));
+        let inputs: Vec<Vec<Branch>> = inputs.into_iter().map(|input| self.branches(input)).try_collect()?;
+        if is_local {
+            return Ok(Flow::Local(build(inputs.into_iter().map(flow::union).collect())?));
+        }
+        let ports = inputs.into_iter().map(|branches| (branches, Vec::new())).collect();
+        Ok(Flow::Keyed(Keyed::meet(ports, build)?))
+    }
+
+    /// Every round of a recursive query reads the one before, so the tables that it reads go to one task.
+    fn recursion(&mut self, node: &LogicalPlan) -> Result<Flow> {
+        let mut inputs = Vec::new();
+        node.clone().transform_down_with_subqueries(|part| {
+            if Leaf::of(&part).is_some() {
+                inputs.push(self.flow(&part)?);
+            }
+            Ok(Transformed::no(part))
+        })?;
+        self.gather(inputs, |plans| {
+            let mut plans = plans.into_iter();
+            let replace = |part: LogicalPlan| match Leaf::of(&part) {
+                Some(_) => Ok(Transformed::yes(plans.next().unwrap_or(part))),
+                None => Ok(Transformed::no(part)),
+            };
+            Ok(node.clone().transform_up_with_subqueries(replace)?.data)
+        })
+    }
+
+    /// Returns the plan that one box finishes with, or nothing if a stage writes the output.
+    fn output(&mut self, flow: Flow, query: &Compiled, format: OutputFormat) -> Result<Option<LogicalPlan>> {
+        let mut branches = self.branches(flow)?;
+        let reads_table = branches.iter().any(|branch| matches!(branch.source, Some(Source::Table(_))));
+        if !self.fits(&branches, if reads_table { SIDE_BYTES_MAX } else { FINISH_BYTES_MAX }) {
+            if format == OutputFormat::Csv {
+                let sample = self.push(ship::sample(&branches, &query.order))?;
+                self.push(ship::ranges(branches, query, sample))?;
+                return Ok(None);
+            }
+            // A Parquet file cannot be joined from pieces, but its writer need not read whole tables.
+            if reads_table {
+                let keys = query.order.iter().map(|key| key.expr.clone()).collect_vec();
+                branches = self.branches(Flow::Keyed(Keyed::shuffle(branches, &keys)?))?;
+            }
+        }
+        Ok(Some(crate::sql::sort(flow::union(branches), query.order.clone(), None)))
+    }
+
+    /// The flow as rows that are stored somewhere. That ends its stage, if it has one.
+    fn branches(&mut self, flow: Flow) -> Result<Vec<Branch>> {
+        match flow {
+            Flow::Local(plan) => Ok(vec![Branch { source: None, plan }]),
+            Flow::Spread(branches) => Ok(branches),
+            Flow::Keyed(keyed) => {
+                let (columns, is_one_row) = (keyed.plan.schema().clone(), keyed.has_few_rows());
+                let source = Source::Stage(self.push(ship::by_hash(keyed)?)?);
+                let plan = leaf::scan(Origin::Stored(source.clone()), &columns);
+                Ok(vec![Branch { source: (!is_one_row).then_some(source), plan }])
+            }
+        }
+    }
+
+    fn push(&mut self, mut stage: StageSpec) -> Result<StageId> {
+        if let Some(twin) = self.stages.iter().find(|earlier| earlier.does_the_same_as(&stage)) {
+            return Ok(twin.id);
+        }
+        if self.stages.len() == 1 << ORDINAL_BITS {
+            return plan_err!("the query needs more than {} stages", self.stages.len());
+        }
+        stage.id = self.answers | self.stages.len() as StageId;
+        self.stages.push(stage);
+        Ok(self.stages[self.stages.len() - 1].id)
+    }
+
+    /// The bytes of the tables among the sources, and the stages among them.
+    fn weigh(&self, branches: &[Branch]) -> (u64, Vec<StageId>) {
+        let (mut bytes, mut stages) = (0, Vec::new());
+        for source in branches.iter().flat_map(|branch| &branch.source) {
+            match source {
+                Source::Table(name) => bytes += self.table_bytes[name],
+                Source::Stage(id) => stages.push(*id),
+            }
+        }
+        (bytes, stages)
+    }
+
+    fn fits(&mut self, branches: &[Branch], bytes_max: u64) -> bool {
+        let (table_bytes, stages) = self.weigh(branches);
+        if table_bytes > bytes_max || stages.is_empty() {
+            return table_bytes <= bytes_max;
+        }
+        // Once an id has no room for the answer, "large" is the one that is always safe.
+        let Some(bit) = StageId::checked_shl(1, ORDINAL_BITS + self.questions) else { return false };
+        self.questions += 1;
+        let measured = self.sizes.measured.iter().filter(|(id, _)| stages.contains(id)).map(|(_, bytes)| bytes);
+        let fits = self.sizes.behind & bit == 0 && table_bytes + measured.sum::<u64>() <= bytes_max;
+        self.answers |= if fits { 0 } else { bit };
+        fits
+    }
+}
+
+fn common_partition(window: &Window) -> Vec<Expr> {
+    let partitions = window.window_expr.iter().map(|expr| match expr.clone().unalias_nested().data {
+        Expr::WindowFunction(call) => call.params.partition_by,
+        _ => Vec::new(),
+    });
+    key::common(partitions)
+}

@@ -1,0 +1,92 @@
+//! What the cutter makes: stages, as logical plans.
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
+use xorcast_model::engine::{Source, StageId, StageInfo};
+
+use crate::leaf::{Leaf, Origin, collect_sources};
+
+pub struct Cut {
+    pub stages: Vec<StageSpec>,
+    /// Sorts the output on one box. Without it, the last stage writes the output.
+    pub finish: Option<LogicalPlan>,
+}
+
+pub struct StageSpec {
+    pub id: StageId,
+    /// Those with a source come first.
+    pub inputs: Vec<InputSpec>,
+    pub reduce: LogicalPlan,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Role {
+    Rows,
+    /// Its inputs are partial aggregates, and this plan merges some of them into fewer.
+    Combines(LogicalPlan),
+    /// Picks the splitters for a sort.
+    Samples,
+    /// Sorts by the splitters of an earlier stage, and prints this many columns.
+    Writes {
+        splitters: StageId,
+        columns: usize,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct InputSpec {
+    /// Without one, each box works out all the rows for itself, and a task takes those in its ranges.
+    pub source: Option<Source>,
+    /// The leaf of the reduce plan that its rows go to.
+    pub port: usize,
+    pub map: LogicalPlan,
+    pub tokens: Tokens,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Tokens {
+    /// With no expressions, all rows go to the task that has token 0.
+    Hash(Vec<Expr>),
+    Rank(Vec<SortExpr>),
+}
+
+impl StageSpec {
+    pub fn info(&self) -> StageInfo {
+        let mut sides = Vec::new();
+        if let Role::Writes { splitters, .. } = self.role {
+            sides.push(Source::Stage(splitters));
+        }
+        for input in &self.inputs {
+            collect_sources(&input.map, input.source.is_some(), &mut sides);
+        }
+        collect_sources(&self.reduce, true, &mut sides);
+        StageInfo {
+            id: self.id,
+            inputs: self.inputs.iter().filter_map(|input| input.source.clone()).collect(),
+            sides,
+            combines: matches!(self.role, Role::Combines(_)),
+            writes_output: matches!(self.role, Role::Writes { .. }),
+        }
+    }
+
+    pub fn is_gathered(&self) -> bool {
+        self.inputs.iter().all(|input| input.tokens == Tokens::Hash(Vec::new()))
+    }
+
+    /// A CTE that is used twice is planned twice, but need not run twice.
+    pub fn does_the_same_as(&self, other: &Self) -> bool {
+        (&self.inputs, &self.reduce, &self.role) == (&other.inputs, &other.reduce, &other.role)
+            && self.inputs.iter().map(|input| &input.map).chain([&self.reduce]).all(is_told_by_equality)
+    }
+}
+
+/// Plans compare their leaves by name, which says all only of stored and shuffled rows.
+fn is_told_by_equality(plan: &LogicalPlan) -> bool {
+    let walk = plan.apply_with_subqueries(|node| {
+        let is_plain = matches!(Leaf::of(node), Some((Leaf { origin: Origin::Stored(_) | Origin::Port(_), .. }, _)));
+        let is_opaque = matches!(node, LogicalPlan::TableScan(_)) && !is_plain;
+        Ok(if is_opaque { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
+}

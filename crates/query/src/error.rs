@@ -1,0 +1,42 @@
+//! Decides what a DataFusion error means for the job.
+
+use std::error::Error;
+
+use datafusion::error::DataFusionError;
+use xorcast_model::engine::EngineError;
+
+/// Carries one of our errors through DataFusion.
+pub fn external(error: EngineError) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+/// For an error while planning, when nothing has run.
+pub fn invalid(error: DataFusionError) -> EngineError {
+    EngineError::Invalid(message(&error))
+}
+
+/// For an error while running.
+pub fn failed(error: impl Into<DataFusionError>) -> EngineError {
+    let error = error.into();
+    for cause in std::iter::successors(Some(&error as &dyn Error), |cause| (*cause).source()) {
+        match cause.downcast_ref() {
+            Some(EngineError::Invalid(text)) => return EngineError::Invalid(text.clone()),
+            Some(EngineError::Query(text)) => return EngineError::Query(text.clone()),
+            Some(EngineError::Local(text)) => return EngineError::Local(text.clone()),
+            None if cause.is::<std::io::Error>() => return EngineError::Local(cause.to_string()),
+            None => {}
+        }
+    }
+    match error.find_root() {
+        DataFusionError::ResourcesExhausted(text) => EngineError::Local(format!("out of memory: {text}")),
+        _ => EngineError::Query(message(&error)),
+    }
+}
+
+fn message(error: &DataFusionError) -> String {
+    match error.find_root() {
+        DataFusionError::SQL(error, _) => error.to_string(),
+        DataFusionError::NotImplemented(text) => format!("not supported: {text}"),
+        root => root.message().into_owned(),
+    }
+}

@@ -1,0 +1,91 @@
+//! Describes the stages for people.
+
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use itertools::Itertools;
+
+use crate::cut::{Cut, InputSpec, Role, StageSpec, Tokens};
+use crate::leaf::{Leaf, Origin, collect_sources, source_name};
+
+pub fn explain(cut: &Cut) -> String {
+    let mut lines = Vec::new();
+    for (index, stage) in cut.stages.iter().enumerate() {
+        lines.push(format!("Stage {}: {}", index + 1, purpose(stage)));
+        lines.extend(stage.inputs.iter().flat_map(input));
+        let sides = stage.info().sides;
+        if !sides.is_empty() {
+            lines.push(format!("  give every box: {}", sides.iter().map(source_name).join(", ")));
+        }
+        lines.extend(steps("  reduce", &stage.reduce));
+    }
+    if let Some(finish) = &cut.finish {
+        let mut sources = Vec::new();
+        collect_sources(finish, false, &mut sources);
+        let sources =
+            if sources.is_empty() { "nothing".to_owned() } else { sources.iter().map(source_name).join(", ") };
+        lines.push(format!("Finish: one box reads {sources} and writes the output"));
+        lines.extend(steps("  steps", finish));
+        if !cut.stages.is_empty() {
+            lines.push("A stage whose result turns out to be large is followed by further stages.".to_owned());
+        }
+    }
+    lines.iter().map(|line| format!("{line}\n")).collect()
+}
+
+fn purpose(stage: &StageSpec) -> &'static str {
+    match stage.role {
+        Role::Rows if stage.is_gathered() => "gather rows in one task",
+        Role::Rows => "shuffle rows",
+        Role::Combines(_) => "combine before the shuffle, which leaves little for coding to save",
+        Role::Samples => "sample the sort keys",
+        Role::Writes { .. } => "sort, and write the output in parts",
+    }
+}
+
+fn input(input: &InputSpec) -> Vec<String> {
+    let source = input.source.as_ref().map_or("small input".to_owned(), source_name);
+    let key = match &input.tokens {
+        Tokens::Hash(key) if key.is_empty() => "none".to_owned(),
+        Tokens::Hash(key) => names(key),
+        Tokens::Rank(order) => format!("ranges of {}", names(order.iter().map(|key| &key.expr))),
+    };
+    let passes = matches!((&input.tokens, Leaf::of(&input.map)), (Tokens::Hash(_), Some(_)));
+    let map = steps("    map", &input.map).or_else(|| passes.then(|| "    map: pass stored runs through".to_owned()));
+    [format!("  read {source}"), format!("    key: {key}")].into_iter().chain(map).collect()
+}
+
+/// The operators that matter, in the order that they run.
+fn steps(title: &str, plan: &LogicalPlan) -> Option<String> {
+    let mut steps = Vec::new();
+    collect_steps(plan, &mut steps);
+    (!steps.is_empty()).then(|| format!("{title}: {}", steps.join("; ")))
+}
+
+fn collect_steps(plan: &LogicalPlan, steps: &mut Vec<String>) {
+    if let Some((Leaf { origin: Origin::Side(side), .. }, _)) = Leaf::of(plan) {
+        collect_steps(side, steps);
+    }
+    for input in plan.inputs() {
+        collect_steps(input, steps);
+    }
+    steps.push(match plan {
+        LogicalPlan::Filter(_) => "filter".to_owned(),
+        LogicalPlan::Window(_) => "window".to_owned(),
+        LogicalPlan::Aggregate(node) if node.group_expr.is_empty() => "aggregate".to_owned(),
+        LogicalPlan::Aggregate(node) => format!("group by {}", names(&node.group_expr)),
+        LogicalPlan::Join(node) => format!("{} join", node.join_type).to_lowercase(),
+        LogicalPlan::AsOfJoin(_) => "as-of join".to_owned(),
+        LogicalPlan::Sort(node) => node.fetch.map_or("sort".to_owned(), |rows| format!("first {rows}")),
+        LogicalPlan::Unnest(_) => "unnest".to_owned(),
+        LogicalPlan::RecursiveQuery(_) => "recursion".to_owned(),
+        _ => return,
+    });
+}
+
+/// Leaves out the suffixes that keep the planner's own column names apart.
+fn names<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> String {
+    let name = |expr: &Expr| {
+        let text = expr.clone().unalias().human_display().to_string();
+        text.split_once('#').filter(|(name, _)| !name.is_empty()).map_or(text.as_str(), |(name, _)| name).to_owned()
+    };
+    exprs.into_iter().map(name).join(", ")
+}

@@ -1,0 +1,111 @@
+//! A query's plan, as the cluster sees it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use bytes::Bytes;
+use itertools::Itertools;
+use xorcast_model::Blob;
+use xorcast_model::engine::{
+    EngineError, OutputFormat, Plan, Query, Resources, Result, Sink, Source, Stage, StageId, StageInfo, Step,
+};
+use xorcast_table::{ParquetWriter, Table, csv_header};
+
+use crate::cut::{self, Cut, Sizes};
+use crate::error::{failed, invalid};
+use crate::leaf::collect_sources;
+use crate::run::{self, Limits, Sides, SqlStage};
+use crate::sql::{self, Compiled};
+
+pub struct SqlPlan {
+    query: Compiled,
+    format: OutputFormat,
+    table_bytes: BTreeMap<String, u64>,
+    output: SchemaRef,
+}
+
+impl SqlPlan {
+    pub fn new(query: &Query) -> Result<Self> {
+        let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
+        let sizes = tables.iter().zip(&query.tables).map(|(table, pinned)| (table.name().to_owned(), pinned.bytes));
+        let compiled = sql::compile(&query.sql, &tables, query.now_unix_ms).map_err(invalid)?;
+        run::check(&compiled.plan).map_err(invalid)?;
+        let columns = compiled.header.iter().zip(compiled.plan.schema().fields());
+        let fields = columns.map(|(name, field)| Field::new(name, field.data_type().clone(), true)).collect_vec();
+        let plan = Self {
+            query: compiled,
+            format: query.format,
+            table_bytes: sizes.collect(),
+            output: Arc::new(Schema::new(fields)),
+        };
+        plan.cut(Sizes::default())?;
+        Ok(plan)
+    }
+
+    fn cut(&self, sizes: Sizes) -> Result<Cut> {
+        cut::cut(&self.query, self.format, &self.table_bytes, sizes).map_err(invalid)
+    }
+}
+
+fn planned_otherwise() -> EngineError {
+    EngineError::Local("this box plans the query differently: do all boxes run the same version?".into())
+}
+
+impl Plan for SqlPlan {
+    fn tables(&self) -> Vec<String> {
+        let mut sources = Vec::new();
+        collect_sources(&self.query.plan, false, &mut sources);
+        sources.iter().map(crate::leaf::source_name).sorted().collect()
+    }
+
+    fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step> {
+        let cut = self.cut(Sizes { behind: 0, measured: finished })?;
+        if let Some(stage) = cut.stages.get(finished.len()) {
+            return Ok(Step::Run(stage.info()));
+        }
+        let mut sources = Vec::new();
+        collect_sources(&cut.finish.ok_or_else(planned_otherwise)?, false, &mut sources);
+        Ok(Step::Finish(sources))
+    }
+
+    fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
+        let cut = self.cut(Sizes { behind: info.id, measured: &[] })?;
+        let spec = cut.stages.into_iter().nth(cut::ordinal(info.id));
+        let spec = spec.filter(|spec| spec.info() == *info).ok_or_else(planned_otherwise)?;
+        Ok(Arc::new(SqlStage::new(spec, &Sides::new(&info.sides, sides, resources), resources)?))
+    }
+
+    fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()> {
+        let size = |(source, chunks): (&Source, &Vec<Blob>)| match source {
+            Source::Stage(id) => Some((*id, chunks.iter().map(|chunk| chunk.len() as u64).sum())),
+            Source::Table(_) => None,
+        };
+        let measured = sources.iter().zip(&inputs).filter_map(size).collect_vec();
+        let behind = measured.iter().fold(0, |answers, (id, _)| answers | id);
+        let plan = self.cut(Sizes { behind, measured: &measured })?.finish.ok_or_else(planned_otherwise)?;
+        let plan = Sides::new(sources, inputs, resources).bind_all(plan).map_err(failed)?;
+        let (limits, columns) = (Limits::of(resources), self.output.fields().len());
+        match self.format {
+            OutputFormat::Csv => {
+                file(self.output_header())?;
+                run::execute(plan, limits, &mut |batch| file(run::csv_rows(&batch, columns)?))
+            }
+            OutputFormat::Parquet => {
+                let mut writer = ParquetWriter::new(&self.output)?;
+                run::execute(plan, limits, &mut |batch| {
+                    file(writer.write(&run::relabel(&batch, &self.output)?)?.into())
+                })?;
+                file(writer.finish()?.into())
+            }
+        }
+    }
+
+    fn output_header(&self) -> Bytes {
+        csv_header(&self.output).into()
+    }
+
+    fn explain(&self) -> String {
+        self.cut(Sizes::default()).map_or_else(|error| error.to_string(), |cut| crate::explain::explain(&cut))
+    }
+}

@@ -1,0 +1,90 @@
+//! Runs one logical plan to its end, on the caller's thread.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use datafusion::execution::TaskContext;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use futures::StreamExt;
+use xorcast_model::engine::{EngineError, Resources, Result};
+
+use super::Emit;
+use super::feed::{self, Feed};
+use crate::error::failed;
+use crate::sql::SESSION;
+
+const STACK_BYTES: usize = 16 << 20;
+/// With less, DataFusion cannot hold the few batches that it needs in order to spill.
+const POOL_BYTES_MIN: usize = 16 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub struct Limits<'a> {
+    /// Without them nothing spills, so the order of the result depends only on the order of the input.
+    pub resources: Option<&'a Resources>,
+    pub cancelled: Option<&'a AtomicBool>,
+}
+
+impl<'a> Limits<'a> {
+    pub fn of(resources: &'a Resources) -> Self {
+        Self { resources: Some(resources), cancelled: None }
+    }
+
+    pub fn check_cancelled(&self) -> Result<()> {
+        match self.cancelled {
+            Some(cancelled) if cancelled.load(Ordering::Relaxed) => Err(EngineError::Local("cancelled".into())),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Every leaf of `plan` must be bound to its rows.
+pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<()> {
+    let mut runtime = RuntimeEnvBuilder::new();
+    if let Some(resources) = limits.resources {
+        let folder = DiskManagerMode::Directories(vec![resources.scratch.dir().to_owned()]);
+        runtime = runtime
+            .with_memory_pool(Arc::new(FairSpillPool::new(resources.working_bytes_max.max(POOL_BYTES_MIN))))
+            .with_disk_manager_builder(
+                DiskManagerBuilder::default().with_mode(folder).with_max_temp_directory_size(u64::MAX),
+            );
+        plan = xorcast_operators::with_resources(plan, resources).map_err(failed)?;
+    }
+    let context = TaskContext::from(&*SESSION).with_runtime(runtime.build_arc().map_err(failed)?);
+    block_on(async {
+        let physical = physical(&plan).await.map_err(failed)?;
+        let mut batches = execute_stream(physical, Arc::new(context)).map_err(failed)?;
+        while let Some(batch) = batches.next().await {
+            limits.check_cancelled()?;
+            emit(batch.map_err(failed)?)?;
+        }
+        Ok(())
+    })
+}
+
+/// Fails if DataFusion has no operator for some part of `plan`.
+pub fn check(plan: &LogicalPlan) -> datafusion::common::Result<()> {
+    let plan = feed::bind(plan.clone(), &|_, _| Ok(Some(Feed::of_batches(Vec::new()))))?;
+    block_on(async { physical(&plan).await.map(drop) })
+}
+
+/// The plan has been optimized whole. Doing so again could undo the order that breaks its ties.
+async fn physical(plan: &LogicalPlan) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+    DefaultPhysicalPlanner::default().create_physical_plan(plan, &*SESSION).await
+}
+
+fn block_on<T: Send>(work: impl Future<Output = T> + Send) -> T {
+    let run = || tokio::runtime::Builder::new_current_thread().build().expect("it needs no resources").block_on(work);
+    if tokio::runtime::Handle::try_current().is_err() {
+        return run();
+    }
+    // One runtime cannot block inside another.
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, run);
+        thread.expect("a thread can be started").join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}

@@ -1,0 +1,227 @@
+//! Maps one input of a stage.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use itertools::Itertools;
+use xorcast_codec::{Key, MapOutput, TimeGrain, read_chunk};
+use xorcast_model::Scratch;
+use xorcast_model::engine::{Mapped, Result, Token};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::feed::{self, Feed};
+use super::rank::{KEYS, Sampler, Splitters};
+use super::token::{KeyBytes, Tokenizer};
+use super::{Limits, Sides, decoded_bytes, execute, relabel};
+use crate::cut::{InputSpec, Tokens};
+use crate::error::failed;
+use crate::leaf::{self, Leaf};
+
+/// A map holds no more decoded rows than this before it encodes them.
+const PART_BYTES_MAX: usize = 16 << 20;
+/// Makes a join keep the side input in memory, and not the batch.
+const BATCH_WEIGHT_BYTES: usize = 1 << 32;
+
+/// What one map gave.
+#[derive(Default)]
+pub struct Parts(pub Vec<MapOutput>);
+
+impl Mapped for Parts {
+    fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()> {
+        self.0.iter().try_for_each(|part| part.weigh(visit))
+    }
+}
+
+impl Parts {
+    pub fn of(mapped: &dyn Mapped) -> &Self {
+        (mapped as &dyn Any).downcast_ref().expect("a stage is given only what it mapped")
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = &dyn Mapped> {
+        self.0.iter().map(|part| part as &dyn Mapped)
+    }
+}
+
+/// Encodes rows by token, a bounded number at a time.
+pub struct PartsWriter<'a> {
+    input: &'a Input,
+    scratch: &'a Scratch,
+    batches: Vec<RecordBatch>,
+    tokens: Vec<Token>,
+    bytes: usize,
+    parts: Parts,
+}
+
+impl<'a> PartsWriter<'a> {
+    pub fn new(input: &'a Input, scratch: &'a Scratch) -> Self {
+        Self { input, scratch, batches: Vec::new(), tokens: Vec::new(), bytes: 0, parts: Parts::default() }
+    }
+
+    pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.push_with(batch, self.input.tokenizer.tokens(batch)?)
+    }
+
+    pub fn push_with(&mut self, batch: &RecordBatch, tokens: Vec<Token>) -> Result<()> {
+        self.bytes += decoded_bytes(batch) + size_of_val(&tokens[..]);
+        self.tokens.extend(tokens);
+        self.batches.push(relabel(batch, &self.input.schema)?);
+        if self.bytes >= PART_BYTES_MAX { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if !self.tokens.is_empty() {
+            let Input { index, schema, .. } = self.input;
+            self.parts.0.push(MapOutput::from_batches(*index, schema, &self.batches, &self.tokens, self.scratch)?);
+        }
+        self.batches.clear();
+        self.tokens.clear();
+        self.bytes = 0;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Parts> {
+        self.flush()?;
+        Ok(self.parts)
+    }
+}
+
+pub struct Input {
+    pub index: usize,
+    pub port: usize,
+    /// Of the rows in its streams.
+    pub schema: SchemaRef,
+    pub tokenizer: Tokenizer,
+    way: Way,
+}
+
+enum Way {
+    PassThrough(Box<PassThrough>),
+    Compute(LogicalPlan),
+    Sample(LogicalPlan, KeyBytes),
+}
+
+impl Input {
+    /// An input that is ranked but has no splitters is sampled.
+    pub fn new(
+        index: usize,
+        spec: InputSpec,
+        sides: &Sides,
+        splitters: Option<Arc<Splitters>>,
+    ) -> datafusion::common::Result<Self> {
+        let columns = spec.map.schema().clone();
+        let (port, schema) = (spec.port, leaf::stored_schema(&columns));
+        let plan = if spec.source.is_some() { sides.bind(spec.map)? } else { sides.bind_all(spec.map)? };
+        let (schema, tokenizer, way) = match (spec.tokens, splitters) {
+            (Tokens::Hash(key), _) => {
+                let pass = PassThrough::new(&plan, &key)?;
+                let way = pass.map_or(Way::Compute(plan), |pass| Way::PassThrough(Box::new(pass)));
+                (schema, Tokenizer::hash(&key, &columns)?, way)
+            }
+            (Tokens::Rank(order), Some(splitters)) => {
+                (schema, Tokenizer::Rank(KeyBytes::new(&order, &columns)?, splitters), Way::Compute(plan))
+            }
+            (Tokens::Rank(order), None) => {
+                (KEYS.clone(), Tokenizer::Zero, Way::Sample(plan, KeyBytes::new(&order, &columns)?))
+            }
+        };
+        Ok(Self { index, port, schema, tokenizer, way })
+    }
+
+    pub fn map(&self, chunks: &[Bytes], limits: Limits, scratch: &Scratch) -> Result<Parts> {
+        let mut parts = PartsWriter::new(self, scratch);
+        match &self.way {
+            Way::PassThrough(pass) => return Ok(Parts(vec![pass.map(self.index, chunks, scratch)?])),
+            Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
+            Way::Sample(plan, key) => {
+                let mut sampler = Sampler::new(key, chunks.first().map_or(0, |chunk| xxh3_64(chunk)));
+                execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&sampler.sample(&batch)?))?;
+            }
+        }
+        parts.finish()
+    }
+}
+
+fn over_chunks(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<LogicalPlan> {
+    let rows = |leaf: &Leaf, columns: Vec<usize>| {
+        let (schema, chunks) = (leaf.schema.clone(), chunks.to_vec());
+        Ok(Some(Feed::of_stored(BATCH_WEIGHT_BYTES, move || {
+            let (schema, columns) = (schema.clone(), columns.clone());
+            Box::new(chunks.clone().into_iter().map(move |chunk| read_chunk(&schema, &chunk, &columns)))
+        })))
+    };
+    feed::bind(plan.clone(), &rows).map_err(failed)
+}
+
+/// Moves stored runs without decoding more of them than their key.
+struct PassThrough {
+    stored: SchemaRef,
+    projection: Vec<usize>,
+    key_columns: Vec<usize>,
+    time_grain: Option<TimeGrain>,
+    /// Over the key's columns alone.
+    tokenizer: Tokenizer,
+}
+
+impl PassThrough {
+    fn new(plan: &LogicalPlan, key: &[Expr]) -> datafusion::common::Result<Option<Self>> {
+        let Some((leaf, scan)) = Leaf::of(plan) else { return Ok(None) };
+        let (projection, columns) = (leaf::projection(leaf, scan), &scan.projected_schema);
+        let used = key.iter().flat_map(Expr::column_refs).map(|column| columns.index_of_column(column));
+        let used = used.process_results(|used| used.sorted().dedup().collect_vec())?;
+        let fields = used.iter().map(|&index| columns.qualified_field(index));
+        let fields = fields.map(|(table, field)| (table.cloned(), field.clone())).collect();
+        let is_by_minute = |&&index: &&usize| {
+            let column = Expr::from(columns.qualified_field(index));
+            matches!(columns.field(index).data_type(), DataType::Timestamp(_, None))
+                && key.iter().all(|part| sees_only_minutes(part, &column))
+        };
+        Ok(Some(Self {
+            stored: leaf.schema.clone(),
+            key_columns: used.iter().map(|&index| projection[index]).collect(),
+            time_grain: used
+                .iter()
+                .find(is_by_minute)
+                .map(|&index| TimeGrain { column: projection[index], seconds: 60 }),
+            tokenizer: Tokenizer::hash(key, &DFSchema::new_with_metadata(fields, columns.metadata().clone())?)?,
+            projection,
+        }))
+    }
+
+    fn map(&self, input: usize, chunks: &[Bytes], scratch: &Scratch) -> Result<MapOutput> {
+        let key = Key {
+            columns: &self.key_columns,
+            time_grain: self.time_grain,
+            tokens: &|batch| self.tokenizer.tokens(batch),
+        };
+        MapOutput::from_chunks(input, &self.stored, chunks, &self.projection, &key, scratch)
+    }
+}
+
+/// Whether `expr` has one value for all instants of `time` in a minute.
+fn sees_only_minutes(expr: &Expr, time: &Expr) -> bool {
+    let walk = expr.apply(|part| {
+        Ok(match part {
+            Expr::ScalarFunction(call) if call.args.get(1) == Some(time) && call.args.len() == 2 => {
+                let is_coarse = match (call.name(), call.args[0].as_literal()) {
+                    ("date_trunc", Some(unit)) => {
+                        unit.try_as_str().flatten().is_some_and(|unit| !unit.to_lowercase().contains("second"))
+                    }
+                    ("date_bin", Some(ScalarValue::IntervalMonthDayNano(Some(step)))) => {
+                        step.nanoseconds % 60_000_000_000 == 0
+                    }
+                    _ => false,
+                };
+                if is_coarse { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Stop }
+            }
+            _ if part == time => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
+}

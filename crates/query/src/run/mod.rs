@@ -1,0 +1,41 @@
+//! Runs stages on DataFusion.
+
+mod execute;
+mod feed;
+mod map;
+mod rank;
+mod reduce;
+mod sides;
+mod stage;
+mod token;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use itertools::Itertools;
+use xorcast_model::engine::Result;
+
+pub use self::execute::{Limits, check, execute};
+pub use self::sides::Sides;
+pub use self::stage::SqlStage;
+use crate::error::failed;
+
+type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
+
+/// The first columns of `batch`, under the names of `schema`.
+pub fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows())).with_match_field_names(false);
+    let columns = batch.columns()[..schema.fields().len()].to_vec();
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(failed)
+}
+
+pub fn csv_rows(batch: &RecordBatch, columns: usize) -> Result<Bytes> {
+    let mut text = Vec::new();
+    xorcast_table::write_csv_rows(&batch.project(&(0..columns).collect_vec()).map_err(failed)?, &mut text)?;
+    Ok(text.into())
+}
+
+/// Counts only its own part of buffers that it shares with other batches.
+fn decoded_bytes(batch: &RecordBatch) -> usize {
+    batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0)).sum()
+}

@@ -1,0 +1,109 @@
+//! Works out the small parts of a plan, once for a whole stage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, ScalarValue, exec_err, internal_datafusion_err};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use xorcast_codec::{ChunkWriter, read_chunk};
+use xorcast_model::Blob;
+use xorcast_model::engine::{Resources, Source};
+
+use super::feed::{self, Feed};
+use super::{Limits, decoded_bytes, execute, relabel};
+use crate::error::external;
+use crate::leaf::{self, Leaf, Origin};
+use crate::sql::{sort, total_order};
+
+/// A side that decodes to more than this stays in the scratch space, as chunks.
+const HELD_BYTES_MAX: usize = 16 << 20;
+
+/// The sources that this box has whole.
+pub struct Sides<'a> {
+    chunks: BTreeMap<Source, Arc<[Blob]>>,
+    resources: &'a Resources,
+}
+
+impl<'a> Sides<'a> {
+    pub fn new(sources: &[Source], chunks: Vec<Vec<Blob>>, resources: &'a Resources) -> Self {
+        Self { chunks: sources.iter().cloned().zip(chunks.into_iter().map(Arc::from)).collect(), resources }
+    }
+
+    pub fn chunks(&self, source: &Source) -> Result<Arc<[Blob]>> {
+        self.chunks.get(source).cloned().ok_or_else(|| internal_datafusion_err!("{source:?} was not given"))
+    }
+
+    /// Binds a plan that reads nothing but these sources.
+    pub fn bind_all(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        feed::bind(self.bind(plan)?, &|leaf, columns| match &leaf.origin {
+            Origin::Stored(source) => Ok(Some(stored(leaf, self.chunks(source)?, columns))),
+            _ => Ok(None),
+        })
+    }
+
+    /// Replaces scalar subqueries by their values, and side inputs by their rows.
+    pub fn bind(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let plan = plan.transform_up(|node| {
+            let names = NamePreserver::new(&node);
+            node.map_expressions(|expr| {
+                let name = names.save(&expr);
+                let expr = expr.transform_up(|part| match part {
+                    Expr::ScalarSubquery(query) => Ok(Transformed::yes(lit(self.value(&query.subquery)?))),
+                    other => Ok(Transformed::no(other)),
+                })?;
+                Ok(expr.update_data(|expr| name.restore(expr)))
+            })
+        })?;
+        feed::bind(plan.data, &|leaf, _| match &leaf.origin {
+            Origin::Side(plan) => self.rows(leaf, plan).map(Some),
+            _ => Ok(None),
+        })
+    }
+
+    /// They are sorted, so that a map that joins with them gives the same bytes on every box.
+    fn rows(&self, leaf: &Leaf, plan: &LogicalPlan) -> Result<Feed> {
+        let sorted = sort(plan.clone(), total_order(Vec::new(), leaf::columns(plan.schema())), None);
+        let (mut held, mut bytes, mut chunks) = (Vec::new(), 0, Vec::new());
+        let mut keep = |chunk| Ok(self.resources.scratch.keep(chunk).map(|chunk| chunks.push(chunk))?);
+        let mut writer = ChunkWriter::new(leaf.schema.clone());
+        let mut emit = |batch: RecordBatch| {
+            bytes += decoded_bytes(&batch);
+            held.push(relabel(&batch, &leaf.schema)?);
+            if bytes > HELD_BYTES_MAX {
+                held.drain(..).try_for_each(|batch| writer.push(&batch, &mut keep))?;
+            }
+            Ok(())
+        };
+        execute(self.bind_all(sorted)?, Limits::of(self.resources), &mut emit).map_err(external)?;
+        if bytes <= HELD_BYTES_MAX {
+            return Ok(Feed::of_batches(held));
+        }
+        writer.finish(&mut keep).map_err(external)?;
+        Ok(stored(leaf, chunks.into(), (0..leaf.schema.fields().len()).collect()))
+    }
+
+    fn value(&self, subquery: &LogicalPlan) -> Result<ScalarValue> {
+        let mut values = Vec::new();
+        let mut emit = |batch: RecordBatch| {
+            let rows = (0..batch.num_rows()).take(2 - values.len());
+            values.extend(rows.map(|row| ScalarValue::try_from_array(batch.column(0), row)));
+            Ok(())
+        };
+        execute(self.bind_all(subquery.clone())?, Limits::of(self.resources), &mut emit).map_err(external)?;
+        if values.len() > 1 {
+            return exec_err!("a subquery that is used as a value gave more than one row");
+        }
+        values.pop().unwrap_or_else(|| ScalarValue::try_from(subquery.schema().field(0).data_type()))
+    }
+}
+
+fn stored(leaf: &Leaf, chunks: Arc<[Blob]>, columns: Vec<usize>) -> Feed {
+    let schema = leaf.schema.clone();
+    Feed::of_stored(chunks.iter().map(Blob::len).sum(), move || {
+        let (schema, chunks, columns) = (schema.clone(), chunks.clone(), columns.clone());
+        Box::new((0..chunks.len()).map(move |index| read_chunk(&schema, &chunks[index].read_all()?, &columns)))
+    })
+}

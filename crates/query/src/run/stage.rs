@@ -1,0 +1,110 @@
+//! One stage, ready to run on this box.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use xorcast_codec::{ChunkWriter, write_stream};
+use xorcast_model::engine::{Mapped, Resources, Result, Sink, Source, Stage, TokenRange};
+use xorcast_model::{Blob, Scratch};
+
+use super::map::{Input, Parts, PartsWriter};
+use super::rank::{self, KEYS, Splitters};
+use super::reduce::{Reducer, bind_ports, shuffled};
+use super::{Limits, Sides, csv_rows, execute, relabel};
+use crate::cut::{Role, StageSpec};
+use crate::error::failed;
+use crate::leaf::stored_schema;
+
+pub struct SqlStage {
+    inputs: Vec<Input>,
+    /// The rows of the inputs that have no source.
+    local: Parts,
+    reducer: Reducer,
+    role: Role,
+    is_gathered: bool,
+    resources: Resources,
+}
+
+impl SqlStage {
+    pub fn new(spec: StageSpec, sides: &Sides, resources: &Resources) -> Result<Self> {
+        let is_gathered = spec.is_gathered() || spec.role == Role::Samples;
+        let splitters = match spec.role {
+            Role::Writes { splitters, .. } => {
+                Some(Arc::new(Splitters::read(&sides.chunks(&Source::Stage(splitters)).map_err(failed)?)?))
+            }
+            _ => None,
+        };
+        let (mut inputs, mut local) = (Vec::new(), Parts::default());
+        for (index, input) in spec.inputs.into_iter().enumerate() {
+            let is_local = input.source.is_none();
+            let input = Input::new(index, input, sides, splitters.clone()).map_err(failed)?;
+            if is_local {
+                local.0.extend(input.map(&[], Limits::of(resources), &resources.scratch)?.0);
+            }
+            inputs.push(input);
+        }
+        let reducer = Reducer::new(sides.bind(spec.reduce).map_err(failed)?);
+        Ok(Self { inputs, local, reducer, role: spec.role, is_gathered, resources: resources.clone() })
+    }
+}
+
+impl Stage for SqlStage {
+    fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
+        Ok(Arc::new(self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch)?))
+    }
+
+    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+        let parts = mapped.iter().flat_map(|mapped| Parts::of(*mapped).each()).collect_vec();
+        let (Role::Combines(merge), 2..) = (&self.role, mapped.len()) else { return write_stream(&parts, ranges, out) };
+        let mut states = Vec::new();
+        write_stream(&parts, ranges, &mut states)?;
+        if states.is_empty() {
+            return Ok(());
+        }
+        // All inputs of such a stage have the same columns and go to the same port.
+        let scratch = Scratch::unlimited();
+        let states = [scratch.keep(states)?];
+        let plan = bind_ports(merge, &|port| shuffled(&self.inputs, port, &states))?;
+        let mut merged = PartsWriter::new(&self.inputs[0], &scratch);
+        execute(plan, Limits::default(), &mut |batch| merged.push(&batch))?;
+        write_stream(&merged.finish()?.each().collect_vec(), ranges, out)
+    }
+
+    fn reduce(
+        &self,
+        ranges: &[TokenRange],
+        mut streams: Vec<Blob>,
+        cancelled: &AtomicBool,
+        out: Sink<'_>,
+    ) -> Result<()> {
+        let mut local = Vec::new();
+        write_stream(&self.local.each().collect_vec(), ranges, &mut local)?;
+        streams.push(self.resources.scratch.keep(local)?);
+        streams.retain(|stream| !stream.is_empty());
+        // An aggregate of no rows still has a row, and one task must give it.
+        let has_work = if self.is_gathered { ranges.iter().any(|range| range.first == 0) } else { !streams.is_empty() };
+        if !has_work {
+            return Ok(());
+        }
+        match self.role {
+            Role::Writes { columns, .. } => {
+                let limits = Limits { resources: Some(&self.resources), cancelled: Some(cancelled) };
+                self.reducer.run_whole(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))
+            }
+            Role::Samples => {
+                let mut writer = ChunkWriter::new(KEYS.clone());
+                writer.push(&rank::choose(shuffled(&self.inputs, 0, &streams).open())?, out)?;
+                writer.finish(out)
+            }
+            Role::Rows | Role::Combines(_) => {
+                let schema = stored_schema(self.reducer.columns());
+                let mut writer = ChunkWriter::new(schema.clone());
+                let mut emit = |batch| writer.push(&relabel(&batch, &schema)?, out);
+                self.reducer.run(&self.inputs, &streams, &self.resources, cancelled, &mut emit)?;
+                writer.finish(out)
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Arithmetic and casts that fail instead of wrapping, and name their column when they do.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Scalar};
+use arrow::compute::kernels::numeric;
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type};
+use arrow::error::ArrowError;
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_err};
+use datafusion::functions::math::expr_fn::power;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+/// As in DuckDB, `/` and `^` give a DOUBLE, and `//` divides whole numbers.
+#[derive(Debug)]
+pub struct Operators;
+
+impl ExprPlanner for Operators {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{BitwiseXor, Divide, DuckIntegerDivide};
+        let both = |test: fn(&DataType) -> bool| {
+            [&raw.left, &raw.right].iter().all(|side| side.get_type(schema).is_ok_and(|t| test(&t) || t.is_null()))
+        };
+        let double = |expr| datafusion::logical_expr::cast(expr, DataType::Float64);
+        Ok(PlannerResult::Planned(match raw.op {
+            Divide if both(DataType::is_numeric) => double(raw.left) / double(raw.right),
+            BitwiseXor => power(double(raw.left), double(raw.right)),
+            DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
+            DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
+            _ => return Ok(PlannerResult::Original(raw)),
+        }))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Operation {
+    Binary(Operator),
+    Negate,
+    Cast { or_null: bool },
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Checked {
+    operation: Operation,
+    result: DataType,
+    /// Where in the query this is, for the error.
+    place: String,
+    signature: Signature,
+}
+
+/// Replaces the top of `expr`, if it could overflow or would round otherwise than SQL does.
+pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
+    use Operator::{Divide, Minus, Modulo, Multiply, Plus};
+    let is_exact = |expr: &Expr| expr.get_type(schema).is_ok_and(|t| t.is_integer() || t.is_decimal());
+    let is_risky = |from: &Expr, to: &FieldRef| from.get_type(schema).is_ok_and(|t| cast_is_risky(&t, to.data_type()));
+    let (operation, args) = match &expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide | Modulo), right })
+            if is_exact(left) && is_exact(right) =>
+        {
+            (Operation::Binary(*op), vec![*left.clone(), *right.clone()])
+        }
+        Expr::Negative(value) if is_exact(value) => (Operation::Negate, vec![*value.clone()]),
+        Expr::Cast(to) if is_risky(&to.expr, &to.field) => (Operation::Cast { or_null: false }, vec![*to.expr.clone()]),
+        Expr::TryCast(to) if is_risky(&to.expr, &to.field) => {
+            (Operation::Cast { or_null: true }, vec![*to.expr.clone()])
+        }
+        _ => return Ok(expr),
+    };
+    let signature = Signature::variadic_any(Volatility::Immutable);
+    let function = Checked { operation, result: expr.get_type(schema)?, place: place.to_owned(), signature };
+    Ok(ScalarUDF::new_from_impl(function).call(args))
+}
+
+fn cast_is_risky(from: &DataType, to: &DataType) -> bool {
+    let is_narrowing = from.is_numeric() && !(from.is_integer() && from.primitive_width() < to.primitive_width());
+    (from.is_string() && (to.is_numeric() || to.is_temporal()))
+        || (to.is_integer() && is_narrowing && from != to)
+        || (to.is_decimal() && from.is_floating())
+}
+
+impl Checked {
+    fn compute(&self, args: &[ColumnarValue]) -> Result<ArrayRef> {
+        let array = |index: usize| {
+            args[index].to_array(match &args[index] {
+                ColumnarValue::Array(array) => array.len(),
+                ColumnarValue::Scalar(_) => 1,
+            })
+        };
+        let result = match self.operation {
+            Operation::Negate => numeric::neg(&array(0)?)?,
+            Operation::Cast { or_null } => {
+                let options = CastOptions { safe: or_null, ..CastOptions::default() };
+                cast_with_options(&rounded(array(0)?, &self.result)?, &self.result, &options)?
+            }
+            Operation::Binary(operator) => {
+                let kernel = match operator {
+                    Operator::Plus => numeric::add,
+                    Operator::Minus => numeric::sub,
+                    Operator::Multiply => numeric::mul,
+                    Operator::Divide => numeric::div,
+                    _ => numeric::rem,
+                };
+                match args {
+                    [ColumnarValue::Scalar(_), ColumnarValue::Array(right)] => kernel(&Scalar::new(array(0)?), right)?,
+                    [ColumnarValue::Array(left), ColumnarValue::Scalar(_)] => kernel(left, &Scalar::new(array(1)?))?,
+                    _ => kernel(&array(0)?, &array(1)?)?,
+                }
+            }
+        };
+        // Any narrower result type was chosen wide enough for its operands.
+        if let DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) = result.data_type() {
+            result.as_primitive::<Decimal128Type>().validate_decimal_precision(DECIMAL128_MAX_PRECISION)?;
+        }
+        Ok(result)
+    }
+}
+
+/// Arrow would cut the fraction off.
+fn rounded(values: ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+    match values.data_type() {
+        from if from.is_floating() && to.is_integer() => {
+            let doubles = cast(&values, &DataType::Float64)?;
+            Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even)))
+        }
+        from if from.is_decimal() && to.is_integer() => {
+            cast(&values, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))
+        }
+        _ => Ok(values),
+    }
+}
+
+impl ScalarUDFImpl for Checked {
+    fn name(&self) -> &str {
+        match self.operation {
+            Operation::Binary(Operator::Plus) => "add",
+            Operation::Binary(Operator::Minus) => "subtract",
+            Operation::Binary(Operator::Multiply) => "multiply",
+            Operation::Binary(Operator::Divide) => "divide",
+            Operation::Binary(_) => "remainder",
+            Operation::Negate => "negate",
+            Operation::Cast { .. } => "convert",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.result.clone())
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        let nullable = !self.is_strict() || args.arg_fields.iter().any(|field| field.is_nullable());
+        Ok(Arc::new(Field::new(self.name(), self.result.clone(), nullable)))
+    }
+
+    fn is_strict(&self) -> bool {
+        self.operation != Operation::Cast { or_null: true }
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let result =
+            self.compute(&call.args).map_err(|error| exec_datafusion_err!("in {}: {}", self.place, error.message()))?;
+        if call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_))) {
+            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?));
+        }
+        Ok(ColumnarValue::Array(result))
+    }
+}

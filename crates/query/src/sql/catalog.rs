@@ -1,0 +1,148 @@
+//! All that SQL can reach: the job's tables, and a fixed set of functions.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
+use datafusion::catalog::TableFunctionArgs;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::{DFSchema, Result, TableReference, plan_datafusion_err, plan_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::sqlparser::ast;
+use itertools::Itertools;
+use xorcast_model::engine::Source;
+use xorcast_table::Table;
+
+use super::arithmetic::Operators;
+use crate::leaf::{Leaf, Origin};
+
+/// It holds no tables and no data, so all jobs share it.
+pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+    let mut config = SessionConfig::new().with_target_partitions(1).with_create_default_catalog_and_schema(false);
+    let options = config.options_mut();
+    options.sql_parser.parse_float_as_decimal = true;
+    options.sql_parser.default_null_ordering = "nulls_last".into();
+    options.sql_parser.enable_subquery_sort_elimination = false;
+    options.execution.skip_physical_aggregate_schema_check = true;
+    options.execution.sort_spill_reservation_bytes = 1 << 20;
+    options.optimizer.enable_leaf_expression_pushdown = false;
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    config = config.set_str("datafusion.execution.time_zone", "UTC");
+    let mut state = SessionStateBuilder::new().with_config(config).with_default_features().build();
+    for function in xorcast_operators::aggregate_functions() {
+        state.register_udaf(function).expect("a session accepts any function");
+    }
+    for function in super::functions::replacements() {
+        state.register_udf(function).expect("a session accepts any function");
+    }
+    state
+});
+
+pub struct Catalog<'a> {
+    tables: &'a [Table],
+    planners: Vec<Arc<dyn ExprPlanner>>,
+}
+
+impl<'a> Catalog<'a> {
+    pub fn new(tables: &'a [Table]) -> Self {
+        let ours: Arc<dyn ExprPlanner> = Arc::new(Operators);
+        Self { tables, planners: [ours].into_iter().chain(SESSION.expr_planners().iter().cloned()).collect() }
+    }
+}
+
+impl ContextProvider for Catalog<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let is_named = |table: &&Table| name.schema().is_none() && table.name().to_lowercase() == name.table();
+        let Some(table) = self.tables.iter().find(is_named) else {
+            let known = self.tables.iter().map(Table::name).join(", ");
+            return plan_err!("there is no table {name}; the tables are: {known}");
+        };
+        let lower = |field: &FieldRef| Field::clone(field).with_name(field.name().to_lowercase());
+        let schema = Arc::new(Schema::new(table.schema().fields().iter().map(lower).collect_vec()));
+        Ok(Arc::new(Leaf { origin: Origin::Stored(Source::Table(table.name().to_owned())), schema }))
+    }
+
+    fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        let function = SESSION.table_functions().get(name).filter(|_| matches!(name, "generate_series" | "range"));
+        let function = function.ok_or_else(|| plan_datafusion_err!("there is no table function {name}"))?;
+        let simplifier = ExprSimplifier::new(SimplifyContext::default());
+        let fold = |arg| simplifier.simplify(simplifier.coerce(arg, &DFSchema::empty())?);
+        let args: Vec<Expr> = args.into_iter().map(fold).try_collect()?;
+        Ok(provider_as_source(function.create_table_provider_with_args(TableFunctionArgs::new(&args, &*SESSION))?))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &self.planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(Microseconds))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        SESSION.scalar_functions().get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        SESSION.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        SESSION.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        SESSION.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        SESSION.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        SESSION.scalar_functions().keys().cloned().sorted().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        SESSION.higher_order_functions().keys().cloned().sorted().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        SESSION.aggregate_functions().keys().cloned().sorted().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        SESSION.window_functions().keys().cloned().sorted().collect()
+    }
+}
+
+/// Gives times in a query the unit of times in a table, so that comparing them needs no cast.
+#[derive(Debug)]
+struct Microseconds;
+
+impl TypePlanner for Microseconds {
+    fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        let zone = match sql_type {
+            ast::DataType::Timestamp(None, ast::TimezoneInfo::Tz | ast::TimezoneInfo::WithTimeZone) => {
+                Some("UTC".into())
+            }
+            ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => None,
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", DataType::Timestamp(TimeUnit::Microsecond, zone), true))))
+    }
+}

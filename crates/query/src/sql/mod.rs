@@ -1,0 +1,52 @@
+//! Turns SQL into a logical plan whose result does not depend on the order of its input.
+
+mod arithmetic;
+mod catalog;
+mod functions;
+mod order;
+mod semantics;
+mod text;
+mod ties;
+
+use std::sync::Arc;
+
+use chrono::DateTime;
+use datafusion::common::Result;
+use datafusion::logical_expr::{LogicalPlan, SortExpr};
+use datafusion::optimizer::{Optimizer, OptimizerContext};
+use datafusion::sql::planner::{ParserOptions, SqlToRel};
+use xorcast_table::Table;
+
+pub use catalog::SESSION;
+pub use functions::canonical_floats;
+pub use order::{sort, total_order};
+
+/// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
+const RULES_LEFT_OUT: [&str; 2] = ["single_distinct_aggregation_to_group_by", "push_down_limit"];
+
+pub struct Compiled {
+    /// Gives the output's columns, then any that only `order` needs. Its rows are in no order.
+    pub plan: LogicalPlan,
+    /// Rows that it does not tell apart print the same.
+    pub order: Vec<SortExpr>,
+    pub header: Vec<String>,
+}
+
+pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled> {
+    let options = SESSION.config_options();
+    let parsed = text::parse(sql)?;
+    let catalog = catalog::Catalog::new(tables);
+    let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&options.sql_parser))
+        .sql_statement_to_plan(parsed.statement)?;
+    let header = plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), tables)).collect();
+
+    let plan = SESSION.analyzer().execute_and_check(plan, options, |_, _| {})?;
+    let plan = semantics::apply(plan)?;
+    let now = DateTime::from_timestamp_millis(now_unix_ms).unwrap_or_default();
+    let context = OptimizerContext::new_with_config_options(Arc::clone(options)).with_query_execution_start_time(now);
+    let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
+    let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
+
+    let (plan, order) = order::of_output(plan)?;
+    Ok(Compiled { plan, order, header })
+}

@@ -1,0 +1,96 @@
+//! Carries each ORDER BY up to the LIMIT or the output that needs it, and makes it total there.
+//!
+//! Afterwards the only sorts in a plan are those that pick the first rows for a LIMIT.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr};
+
+use super::ties;
+use crate::leaf::{aliased, columns, project, renamed};
+
+/// The plan may gain columns at its end, for the order's sake.
+pub fn of_output(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let width = plan.schema().fields().len();
+    let (plan, keys) = lift(plan)?;
+    let order = total_order(keys, columns(plan.schema()).into_iter().take(width));
+    Ok((plan, order))
+}
+
+/// Breaks the ties of `keys` by `columns`, ascending with NULLs last.
+pub fn total_order(mut keys: Vec<SortExpr>, columns: impl IntoIterator<Item = Expr>) -> Vec<SortExpr> {
+    for column in columns {
+        if keys.iter().all(|key| key.expr != column) {
+            keys.push(column.sort(true, false));
+        }
+    }
+    keys
+}
+
+pub fn sort(input: LogicalPlan, order: Vec<SortExpr>, fetch: Option<usize>) -> LogicalPlan {
+    if order.is_empty() {
+        return input;
+    }
+    LogicalPlan::Sort(Sort { expr: order, input: Arc::new(input), fetch })
+}
+
+fn unordered(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = plan.schema().clone();
+    match plan {
+        LogicalPlan::Subquery(_) => Ok(plan.map_children(|input| unordered(input).map(Transformed::yes))?.data),
+        plan => renamed(lift(plan)?.0, &schema),
+    }
+}
+
+/// Returns the plan without its ORDER BY, and the keys of that.
+fn lift(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let plan = plan.map_subqueries(|subquery| unordered(subquery).map(Transformed::yes))?.data;
+    match plan {
+        LogicalPlan::Sort(node) => {
+            let input = unordered(Arc::unwrap_or_clone(node.input))?;
+            let exprs = columns(input.schema());
+            if node.expr.iter().all(|key| exprs.contains(&key.expr)) {
+                return Ok((input, node.expr));
+            }
+            carry(input, exprs, node.expr)
+        }
+        LogicalPlan::Projection(node) => {
+            let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
+            carry(input, node.expr, keys)
+        }
+        LogicalPlan::SubqueryAlias(node) => {
+            let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
+            let exprs = aliased(columns(input.schema()), &node.schema);
+            carry(input, exprs, keys)
+        }
+        LogicalPlan::Limit(node) => {
+            let (SkipType::Literal(skip), FetchType::Literal(fetch)) = (node.get_skip_type()?, node.get_fetch_type()?)
+            else {
+                return plan_err!("LIMIT and OFFSET must be constants");
+            };
+            let (input, order) = of_output(Arc::unwrap_or_clone(node.input))?;
+            let input = Arc::new(sort(input, order.clone(), fetch.map(|fetch| fetch.saturating_add(skip))));
+            Ok((LogicalPlan::Limit(Limit { input, ..node }), order))
+        }
+        other => {
+            let node = other.map_children(|input| unordered(input).map(Transformed::yes))?.data;
+            Ok((ties::break_all(node)?, Vec::new()))
+        }
+    }
+}
+
+/// Projects `exprs`, and after them whichever keys they lack.
+fn carry(input: LogicalPlan, mut exprs: Vec<Expr>, keys: Vec<SortExpr>) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let mut places = Vec::new();
+    for key in &keys {
+        places.push(exprs.iter().position(|expr| expr.clone().unalias() == key.expr).unwrap_or_else(|| {
+            exprs.push(key.expr.clone().alias(format!("#order{}", exprs.len())));
+            exprs.len() - 1
+        }));
+    }
+    let plan = project(input, exprs)?;
+    let outputs = columns(plan.schema());
+    Ok((plan, keys.iter().zip(places).map(|(key, place)| key.with_expr(outputs[place].clone())).collect()))
+}

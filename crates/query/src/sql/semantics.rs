@@ -1,0 +1,88 @@
+//! Refuses what cannot be repeated, and makes arithmetic exact. It runs before constants are folded.
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, WindowFunctionDefinition};
+
+use super::arithmetic::checked;
+use super::functions::canonical;
+use crate::leaf::{aliased, columns, project};
+
+pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewritten = plan.transform_up_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let names = NamePreserver::new(&node);
+        let node = node.map_expressions(|expr| {
+            let (name, place) = (names.save(&expr), place(&expr));
+            let expr = expr.transform_up(|expr| rewrite(expr, &schema, &place).map(Transformed::yes))?;
+            Ok(expr.update_data(|expr| name.restore(expr)))
+        })?;
+        canonical_results(node.data).map(Transformed::yes)
+    })?;
+    Ok(rewritten.data)
+}
+
+fn place(expr: &Expr) -> String {
+    match expr {
+        Expr::Alias(alias) if alias.name.starts_with('#') => place(&alias.expr),
+        Expr::Alias(alias) => format!("column {}", alias.name),
+        other => other.human_display().to_string(),
+    }
+}
+
+fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
+    refuse_unrepeatable(&expr)?;
+    let makes_a_value = matches!(
+        expr,
+        Expr::BinaryExpr(_) | Expr::Negative(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_)
+    );
+    let is_from_exact = matches!(&expr, Expr::Cast(cast)
+        if cast.expr.get_type(schema).is_ok_and(|from| from.is_integer() || from.is_decimal()));
+    let is_new_float = makes_a_value && !is_from_exact && expr.get_type(schema).is_ok_and(|t| t.is_floating());
+    let expr = checked(expr, schema, place)?;
+    Ok(if is_new_float { canonical(expr) } else { expr })
+}
+
+fn refuse_unrepeatable(expr: &Expr) -> Result<()> {
+    let aggregate = match expr {
+        Expr::ScalarFunction(call)
+            if call.func.signature().volatility == Volatility::Volatile || call.name() == "version" =>
+        {
+            return plan_err!("{}() is refused, because it would not give the same answer twice", call.name());
+        }
+        Expr::Placeholder(parameter) => return plan_err!("the parameter {} has no value", parameter.id),
+        Expr::AggregateFunction(call) => &call.func,
+        Expr::WindowFunction(call) => match &call.fun {
+            WindowFunctionDefinition::AggregateUDF(function) => function,
+            WindowFunctionDefinition::WindowUDF(_) => return Ok(()),
+        },
+        _ => return Ok(()),
+    };
+    match aggregate.name() {
+        name if name.starts_with("approx_") => plan_err!(
+            "{name}() is refused, because its answer depends on the order of the rows: \
+             count(DISTINCT ...), median and percentile_cont are exact"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// An aggregate can make a NaN or a negative zero too.
+fn canonical_results(node: LogicalPlan) -> Result<LogicalPlan> {
+    let results = match &node {
+        LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.len(),
+        LogicalPlan::Window(window) => window.window_expr.len(),
+        _ => 0,
+    };
+    let schema = node.schema().clone();
+    let first = schema.fields().len() - results;
+    let is_float = |index: usize| index >= first && schema.field(index).data_type().is_floating();
+    if !(first..first + results).any(is_float) {
+        return Ok(node);
+    }
+    let exprs = columns(&schema).into_iter().enumerate();
+    let exprs = exprs.map(|(index, column)| if is_float(index) { canonical(column) } else { column });
+    project(node, aliased(exprs.collect(), &schema))
+}

@@ -1,0 +1,213 @@
+//! Parses a query within limits, and gives its columns the names that DuckDB would.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast::{
+    self, CastKind, DataType, ExactNumberInfo, Expr, Ident, SelectItem, SetExpr, Statement, Value, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use xorcast_table::Table;
+
+const SQL_BYTES_MAX: usize = 256 << 10;
+const NESTING_LEVELS_MAX: usize = 100;
+/// A chain such as `a + b + c` nests without brackets, and costs time with the square of its length.
+const OPERATORS_MAX: usize = 2000;
+const SELECTS_AND_JOINS_MAX: usize = 200;
+/// Marks a column name that we made up, and is followed by an index into `Spellings::made_up`.
+const MADE_UP: &str = "#column";
+
+pub struct Parsed {
+    pub statement: Statement,
+    pub spellings: Spellings,
+}
+
+/// Names match whatever their case, so the planner sees them in lower case. The header shows them as written.
+#[derive(Default)]
+pub struct Spellings {
+    aliases: BTreeMap<String, String>,
+    made_up: Vec<String>,
+}
+
+impl Spellings {
+    pub fn header(&self, name: &str, tables: &[Table]) -> String {
+        let made_up = name.strip_prefix(MADE_UP).and_then(|index| self.made_up.get(index.parse::<usize>().ok()?));
+        let name = made_up.map_or(name, String::as_str);
+        let declared = || {
+            let fields = tables.iter().flat_map(|table| table.schema().fields().to_vec());
+            fields.map(|field| field.name().clone()).find(|declared| declared.to_lowercase() == name)
+        };
+        self.aliases.get(name).cloned().or_else(declared).unwrap_or_else(|| name.to_owned())
+    }
+
+    /// Names each column that has no name, or the same name as one before it.
+    fn name_columns(&mut self, body: &mut SetExpr) {
+        match body {
+            SetExpr::Query(query) => self.name_columns(&mut query.body),
+            SetExpr::SetOperation { left, .. } => self.name_columns(left),
+            SetExpr::Select(select) => {
+                let mut taken = BTreeSet::new();
+                for item in &mut select.projection {
+                    let (expr, name) = match &*item {
+                        SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias)),
+                        SelectItem::UnnamedExpr(expr @ Expr::Identifier(name)) => (expr, Some(name)),
+                        SelectItem::UnnamedExpr(expr @ Expr::CompoundIdentifier(path)) => (expr, path.last()),
+                        SelectItem::UnnamedExpr(expr) => (expr, None),
+                        _ => continue,
+                    };
+                    let name = name.map(|name| name.value.to_lowercase());
+                    if name.clone().is_none_or(|name| !taken.insert(name)) {
+                        let alias = Ident::with_quote('"', format!("{MADE_UP}{}", self.made_up.len()));
+                        self.made_up.push(name.unwrap_or_else(|| default_name(expr)));
+                        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn default_name(expr: &Expr) -> String {
+    match expr {
+        Expr::Nested(inner) => default_name(inner),
+        Expr::BinaryOp { left, op, right } => format!("({} {op} {})", default_name(left), default_name(right)),
+        Expr::Function(function) => {
+            let mut function = function.clone();
+            function.name = Ident::new(function.name.to_string().to_lowercase()).into();
+            function.to_string().replace("count(*)", "count_star()")
+        }
+        other => other.to_string(),
+    }
+}
+
+pub fn parse(sql: &str) -> Result<Parsed> {
+    if sql.len() > SQL_BYTES_MAX {
+        return plan_err!("the SQL has {} bytes, and the limit is {SQL_BYTES_MAX}", sql.len());
+    }
+    let sql = sql.trim_start_matches('\u{feff}');
+    let mut tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    check_size(&tokens)?;
+    let mut spellings = Spellings::default();
+    lower_quoted_names(&mut tokens, &mut spellings);
+
+    let parser = Parser::new(&DuckDbDialect).with_recursion_limit(NESTING_LEVELS_MAX);
+    let statements = match parser.with_tokens_with_locations(tokens).parse_statements() {
+        Err(ParserError::RecursionLimitExceeded) => return too_deep(),
+        statements => statements?,
+    };
+    let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
+        return plan_err!("a job is one SELECT statement");
+    };
+    spellings.name_columns(&mut query.body);
+    if let ControlFlow::Break(refusal) = query.visit(&mut Dialect) {
+        return plan_err!("{refusal}");
+    }
+    Ok(Parsed { statement: Statement::Query(query), spellings })
+}
+
+fn too_deep<T>() -> Result<T> {
+    plan_err!("the SQL nests more than {NESTING_LEVELS_MAX} levels deep")
+}
+
+fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
+    let (mut depth, mut operators, mut relations) = (0_usize, 0, 0);
+    for token in tokens {
+        match &token.token {
+            Token::LParen | Token::LBracket => depth += 1,
+            Token::RParen | Token::RBracket => depth = depth.saturating_sub(1),
+            Token::Word(word) => match word.keyword {
+                Keyword::SELECT | Keyword::JOIN | Keyword::VALUES => relations += 1,
+                Keyword::AND | Keyword::OR | Keyword::IS | Keyword::LIKE | Keyword::IN | Keyword::AT => operators += 1,
+                _ => {}
+            },
+            Token::Whitespace(_) | Token::Comma | Token::Period | Token::Number(..) | Token::SingleQuotedString(_) => {}
+            _ => operators += 1,
+        }
+        if depth > NESTING_LEVELS_MAX {
+            return too_deep();
+        }
+    }
+    if operators > OPERATORS_MAX {
+        return plan_err!("the SQL has {operators} operators, and the limit is {OPERATORS_MAX}");
+    }
+    if relations > SELECTS_AND_JOINS_MAX {
+        return plan_err!("the SQL has {relations} SELECTs and JOINs, and the limit is {SELECTS_AND_JOINS_MAX}");
+    }
+    Ok(())
+}
+
+fn lower_quoted_names(tokens: &mut [TokenWithSpan], spellings: &mut Spellings) {
+    let mut follows_as = false;
+    for token in tokens {
+        match &mut token.token {
+            Token::Whitespace(_) => {}
+            Token::Word(word) => {
+                let lower = word.value.to_lowercase();
+                if follows_as {
+                    spellings.aliases.insert(lower.clone(), word.value.clone());
+                }
+                if word.quote_style.is_some() || !word.value.is_ascii() {
+                    word.value = lower;
+                }
+                follows_as = word.keyword == Keyword::AS;
+            }
+            _ => follows_as = false,
+        }
+    }
+}
+
+struct Dialect;
+
+impl VisitorMut for Dialect {
+    type Break = &'static str;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
+        // MATERIALIZED is only a hint, and would hide the stages inside it.
+        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            cte.materialized = None;
+        }
+        match &*query.body {
+            SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_) => {
+                ControlFlow::Break("a job is one SELECT statement")
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Self::Break> {
+        match select.into {
+            Some(_) => ControlFlow::Break("SELECT INTO is not supported: a job cannot make a table"),
+            None => ControlFlow::Continue(()),
+        }
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Self::Break> {
+        match factor {
+            ast::TableFactor::Table { sample: Some(_), .. } => {
+                ControlFlow::Break("TABLESAMPLE is refused, because it would not give the same answer twice")
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        // 1.5 is a decimal, but 1.5e0 is a float.
+        if let Expr::Value(value) = expr
+            && let Value::Number(digits, _) = &value.value
+            && digits.contains(['e', 'E'])
+        {
+            *expr = Expr::Cast {
+                kind: CastKind::Cast,
+                expr: Box::new(Expr::value(Value::SingleQuotedString(digits.clone()))),
+                data_type: DataType::Double(ExactNumberInfo::None),
+                format: None,
+            };
+        }
+        ControlFlow::Continue(())
+    }
+}
