@@ -77,6 +77,23 @@ impl Limbs {
         self.limbs.capacity() * size_of::<i128>()
     }
 
+    /// The float nearest to `self / divisor`, if 128 bits hold the value, as they do for ordinary data.
+    pub fn try_over(&self, divisor: u64) -> Option<f64> {
+        let push = |high: i128, &limb: &i128| high.checked_mul(1 << LIMB_BITS)?.checked_add(limb);
+        let value = self.limbs.iter().rev().try_fold(0, push)?;
+        if value == 0 {
+            return Some(0.0);
+        }
+        let raised = value.unsigned_abs().leading_zeros();
+        let top = value.unsigned_abs() << raised;
+        let quotient = top / u128::from(divisor);
+        let lowered = 64 - quotient.leading_zeros();
+        let inexact = (quotient >> lowered << lowered) * u128::from(divisor) != top;
+        let exponent = self.first * LIMB_BITS - raised as i32 + lowered as i32;
+        let magnitude = round((quotient >> lowered) as u64 | u64::from(inexact), exponent);
+        Some(if value < 0 { -magnitude + 0.0 } else { magnitude })
+    }
+
     pub fn value(&self) -> Dyadic {
         let mantissa = self.limbs.iter().rev().fold(BigInt::ZERO, |high, &limb| (high << LIMB_BITS) + limb);
         Dyadic { mantissa, exponent: self.first * LIMB_BITS }
@@ -173,11 +190,15 @@ mod tests {
     use super::*;
 
     fn exact(values: &[f64]) -> Dyadic {
+        sum(values).value()
+    }
+
+    fn sum(values: &[f64]) -> Limbs {
         let mut sum = Limbs::default();
         for (mantissa, exponent) in values.iter().copied().map(split_float) {
             sum.add(mantissa, exponent);
         }
-        sum.value()
+        sum
     }
 
     /// The hardware rounds one addition, product or division correctly, so it is the twin.
@@ -186,13 +207,16 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(1);
         let one = Dyadic::whole(1);
         for _ in 0..200_000 {
-            let a = f64::from_bits(rng.random::<u64>() >> rng.random_range(0..2) * 11);
+            let a = f64::from_bits(rng.random::<u64>() >> (rng.random_range(0..2) * 11));
             let near = f64::from_bits(a.to_bits() ^ rng.random::<u64>() >> rng.random_range(0..64));
             let b = if rng.random() { near } else { -near };
             if a.is_finite() && b.is_finite() && b != 0.0 {
                 assert_eq!(exact(&[a, b]).over(&one), a + b, "{a:e} + {b:e}");
                 assert_eq!((&exact(&[a]) * &exact(&[b])).over(&one), a * b, "{a:e} * {b:e}");
                 assert_eq!(exact(&[a]).over(&exact(&[b.abs()])), a / b.abs(), "{a:e} / {b:e}");
+                let count = (rng.random::<u64>() >> rng.random_range(1..64)) + 1;
+                let mean = exact(&[a, b]).over(&Dyadic::whole(count));
+                assert!(sum(&[a, b]).try_over(count).is_none_or(|quick| quick == mean), "({a:e} + {b:e}) / {count}");
             }
         }
     }

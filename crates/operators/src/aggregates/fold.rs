@@ -13,6 +13,8 @@ use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::moving::valid_rows;
+
 /// An aggregate that skips rows with a NULL argument, and whose result depends on neither order nor grouping of its
 /// calls.
 pub trait Fold: Debug + Send + Sync + 'static {
@@ -85,9 +87,8 @@ impl<F: Fold> Accumulators for F {
 
 /// Visits the stretches of rows that pass the filter and have no NULL argument.
 fn for_each_stretch(args: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(Range<usize>)) {
-    let passed = filter.into_iter().flat_map(|filter| [Some(filter.values().clone().into()), filter.nulls().cloned()]);
-    let masks = args.iter().map(|arg| arg.logical_nulls()).chain(passed);
-    match masks.fold(None, |all, mask| NullBuffer::union(all.as_ref(), mask.as_ref())) {
+    let passed = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
+    match NullBuffer::union(valid_rows(args).as_ref(), passed.as_ref()) {
         Some(valid) => valid.valid_slices().for_each(|(start, end)| visit(start..end)),
         None => visit(0..args[0].len()),
     }

@@ -1,6 +1,7 @@
 //! The aggregates as DataFusion sees them: names, types, and which fold serves which arguments.
 
 use std::any::Any;
+use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use super::fold::{Accumulators, Fold};
 use super::holistic::{CountDistinct, Distinct, Holistic, Percentile, Summary};
 use super::key::{Key, RowKey};
 use super::moments::{Moments, Statistic};
+use super::moving::{Moving, MovingCount, MovingFold};
 use super::sum::Sum;
 use crate::narrow;
 
@@ -94,6 +96,23 @@ impl Function {
             _ => true,
         };
         self.builtin.as_deref().filter(|_| !is_ours)
+    }
+
+    /// The call as a window function that takes constant time a row, if it can be one.
+    pub fn moving(&self, input: &DataType, output: &DataType, column: &str) -> Option<Box<dyn Moving>> {
+        let (input, output, column) = (input.clone(), output.clone(), column.to_owned());
+        Some(match self.kind {
+            Kind::Count => Box::new(MovingCount),
+            Kind::Sum { is_mean } if !matches!(input, DataType::Interval(_)) => {
+                Box::new(MovingFold(Sum { is_mean, input, output, column }, Clone::clone))
+            }
+            Kind::Extreme { is_max } if narrow::fits(&input) => {
+                let best = |candidates: &VecDeque<i64>| candidates.front().copied().into_iter().collect();
+                Box::new(MovingFold(MovingExtreme(Extreme { is_max, output }), best))
+            }
+            Kind::Statistic(statistic) => Box::new(MovingFold(Moments { statistic, column }, Clone::clone)),
+            _ => return None,
+        })
     }
 
     fn fold(&self, args: &AccumulatorArgs) -> Result<Box<dyn Accumulators>> {

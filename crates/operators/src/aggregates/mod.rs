@@ -8,6 +8,7 @@ mod function;
 mod holistic;
 mod key;
 mod moments;
+mod moving;
 mod sum;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use xorcast_model::engine::Resources;
 pub(crate) use function::Function;
 use function::Kind;
 use moments::Statistic;
+pub(crate) use moving::Moving;
 
 /// Register these after DataFusion's own, which they replace by name.
 ///

@@ -40,7 +40,7 @@ pub struct Moments {
     pub column: String,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
     count: i64,
     not_finite: i64,

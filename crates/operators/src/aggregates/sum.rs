@@ -31,14 +31,14 @@ pub enum Terms {
 }
 
 /// The sum is `whole` plus `rest`. Terms of 64 bits never need `rest`.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Total {
     count: i64,
     whole: i128,
     rest: Option<Box<Rest>>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Rest {
     limbs: Limbs,
     /// How many terms were +∞ and how many -∞. A NaN counts as both.
@@ -125,7 +125,9 @@ impl Sum {
             return Some(total.whole as i64 as f64 / divisor as f64);
         }
         let power = |digits: i8| BigInt::from(10).pow(digits.max(0) as u32);
-        let quotient = (&total.exact() * &Dyadic::whole(power(-scale))).over(&Dyadic::whole(power(scale) * count));
+        let slowly = || (&total.exact() * &Dyadic::whole(power(-scale))).over(&Dyadic::whole(power(scale) * count));
+        let floats = total.rest.as_ref().filter(|_| self.input == DataType::Float64);
+        let quotient = floats.and_then(|floats| floats.limbs.try_over(count as u64)).unwrap_or_else(slowly);
         quotient.is_finite().then_some(quotient)
     }
 

@@ -8,7 +8,9 @@ use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{self as logical, Expr, LogicalPlan, SortExpr, WindowFunctionDefinition, lit};
+use datafusion::logical_expr::{
+    self as logical, Expr, ExprSchemable, LogicalPlan, SortExpr, WindowFunctionDefinition, lit,
+};
 use datafusion::physical_planner::create_window_expr;
 use itertools::Itertools;
 
@@ -20,6 +22,8 @@ use super::measure::Measure;
 use super::ordered_window::{Call, OrderedWindow};
 use super::task::{Operator, Step};
 use super::whole_window::WholeWindow;
+use super::window_frame::Bounds;
+use crate::aggregates::Function;
 
 /// The steps of `chain`, which lists its nodes from the first to the last. The first one's input has columns of these
 /// shapes, in this many runs.
@@ -148,6 +152,18 @@ impl Compiler<'_> {
         if is_row_number(call) {
             return Ok(Call::RowNumber);
         }
+        let (params, schema) = (&call.params, &self.columns.schema);
+        let args = self.columns.compile_all(&params.args)?;
+        let key = params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
+        if let (WindowFunctionDefinition::AggregateUDF(function), [arg, ..]) = (&call.fun, &args[..])
+            && params.filter.is_none()
+            && !params.distinct
+            && let Some(bounds) = Bounds::new(&params.window_frame, key.as_ref())
+            && let output = Expr::from(call.clone()).get_type(schema)?
+            && let Some(moving) = Function::of(function).and_then(|ours| ours.moving(&arg.data_type, &output, name))
+        {
+            return Ok(Call::Moving(moving, args, bounds));
+        }
         // It is given one sorted partition, so it need not read the columns that say how to make one.
         let mut call = call.clone();
         call.params.partition_by.clear();
@@ -204,8 +220,7 @@ fn order_of_first_value(call: &AggregateFunction) -> Option<Vec<SortExpr>> {
 fn over_whole_partition(call: &WindowFunction) -> Option<AggregateFunction> {
     let (WindowFunctionDefinition::AggregateUDF(function), params) = (&call.fun, &call.params) else { return None };
     let is_whole = params.window_frame.start_bound.is_unbounded() && params.window_frame.end_bound.is_unbounded();
-    let ignores_order =
-        function.order_sensitivity().is_insensitive() || crate::aggregates::Function::of(function).is_some();
+    let ignores_order = function.order_sensitivity().is_insensitive() || Function::of(function).is_some();
     (is_whole && ignores_order).then(|| {
         let (args, filter) = (params.args.clone(), params.filter.clone());
         AggregateFunction::new_udf(function.clone(), args, params.distinct, filter, Vec::new(), params.null_treatment)

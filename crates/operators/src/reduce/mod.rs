@@ -24,6 +24,7 @@ mod source;
 mod streams;
 mod task;
 mod whole_window;
+mod window_frame;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -9,14 +9,16 @@ use datafusion::common::Result;
 use datafusion::physical_expr::window::WindowExpr;
 use itertools::Itertools;
 
-use super::expression::Inputs;
+use super::expression::{Expression, Inputs};
 use super::frame::{Column, Frame, concat_arrays};
 use super::grouper::{Grouper, Keys};
-use super::order::{Entry, Order, merge_runs};
+use super::order::{Entry, Order, RowOrder, merge_runs};
 use super::task::{Frames, Input, Operator, single, sorted_by};
+use super::window_frame::Bounds;
+use crate::aggregates::Moving;
 
-/// For each row: its group, its sort entry, and its place before and after.
-const SORT_ROW_BYTES: usize = 48;
+/// For each row: its group, its sort entry, its place before and after, and its frame.
+const SORT_ROW_BYTES: usize = 64;
 
 #[derive(Debug)]
 pub struct OrderedWindow {
@@ -28,6 +30,7 @@ pub struct OrderedWindow {
 #[derive(Debug)]
 pub enum Call {
     RowNumber,
+    Moving(Box<dyn Moving>, Vec<Expression>, Bounds),
     /// DataFusion evaluates it, one sorted partition at a time.
     Other(Inputs, Arc<dyn WindowExpr>),
 }
@@ -42,21 +45,28 @@ impl Operator for OrderedWindow {
             frames.push(frame);
         }
         let Some(mut frame) = Frame::concat(frames)? else { return Ok(single(None)) };
-        let (sorted, partitions) = self.sort(&frame)?;
-        let mut places = vec![0; sorted.len()];
-        sorted.values().iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
+        let sorted = self.sort(&frame)?;
+        let mut places = vec![0; frame.rows()];
+        sorted.rows.values().iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
         let places = UInt32Array::from(places);
         for call in &self.calls {
-            let results = call.evaluate(&frame, &sorted, &partitions)?;
+            let results = call.evaluate(&frame, &sorted)?;
             frame.columns.push(Column::Rows(take(&results, &places, None)?));
         }
         Ok(single(Some(frame)))
     }
 }
 
+struct Sorted {
+    entries: Vec<Entry>,
+    /// The entries' rows.
+    rows: UInt32Array,
+    partitions: Vec<Range<usize>>,
+    order: RowOrder,
+}
+
 impl OrderedWindow {
-    /// The rows in order, and where each partition lies in that order.
-    fn sort(&self, frame: &Frame) -> Result<(UInt32Array, Vec<Range<usize>>)> {
+    fn sort(&self, frame: &Frame) -> Result<Sorted> {
         let (groups, order) = (Grouper::new(&self.keys).group(frame)?, self.order.over(frame)?);
         let group = |row: u32| groups.of_rows[row as usize];
         let leads = order.leads()?;
@@ -71,21 +81,31 @@ impl OrderedWindow {
             let start = partitions.last().map_or(0, |last| last.end);
             partitions.push(start..start + partition.len());
         }
-        Ok((UInt32Array::from_iter_values(entries.into_iter().map(|entry| entry.1)), partitions))
+        Ok(Sorted {
+            rows: UInt32Array::from_iter_values(entries.iter().map(|entry| entry.1)),
+            entries,
+            partitions,
+            order,
+        })
     }
 }
 
 impl Call {
     /// The results, in sorted order.
-    fn evaluate(&self, frame: &Frame, sorted: &UInt32Array, partitions: &[Range<usize>]) -> Result<ArrayRef> {
+    fn evaluate(&self, frame: &Frame, sorted: &Sorted) -> Result<ArrayRef> {
+        let Sorted { entries, rows, partitions, order } = sorted;
         match self {
             Self::RowNumber => {
                 let numbers = partitions.iter().flat_map(|rows| 1..rows.len() as u64 + 1);
                 Ok(Arc::new(UInt64Array::from(numbers.collect_vec())))
             }
+            Self::Moving(function, args, bounds) => {
+                let args = args.iter().map(|arg| Ok(take(&arg.array(frame)?, rows, None)?));
+                function.over(&args.collect::<Result<Vec<_>>>()?, &bounds.frames(entries, partitions, order))
+            }
             Self::Other(inputs, function) => {
-                let column = |index: usize| Ok(take(&frame.array(&frame.columns[index])?, sorted, None)?);
-                let batch = inputs.batch(column, sorted.len())?;
+                let column = |index: usize| Ok(take(&frame.array(&frame.columns[index])?, rows, None)?);
+                let batch = inputs.batch(column, rows.len())?;
                 let results = partitions.iter().map(|rows| function.evaluate(&batch.slice(rows.start, rows.len())));
                 concat_arrays(&results.collect::<Result<Vec<_>>>()?)
             }

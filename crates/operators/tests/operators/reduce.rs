@@ -117,13 +117,30 @@ fn step(rng: &mut StdRng, input: &str) -> String {
         "CASE WHEN rev <> 0 THEN 1 / rev = 1 END",
         "id < 0",
     ];
-    match rng.random_range(0..9) {
+    match rng.random_range(0..11) {
         0 => format!("SELECT * FROM ({input}) WHERE {}", tests.choose(rng).unwrap()),
         1 => format!("SELECT {COLUMNS}, w FROM (SELECT *, {numbered} AS n FROM ({input})) WHERE n = 1"),
         2 => format!("SELECT * FROM ({input}) QUALIFY {numbered} {}", ["= 1", "< 2", "<= 2"].choose(rng).unwrap()),
         3 => format!("SELECT DISTINCT ON ({keys}) * FROM ({input}) ORDER BY {keys}, {order}"),
         4 | 5 => format!("SELECT {COLUMNS}, {call} OVER (PARTITION BY {keys}) AS w FROM ({input})"),
         6 => format!("SELECT {COLUMNS}, {ordered}) AS w FROM ({input})"),
+        9 | 10 => {
+            let frames = [
+                "RANGE UNBOUNDED PRECEDING",
+                "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+                "RANGE INTERVAL '90 seconds' PRECEDING",
+                "RANGE BETWEEN INTERVAL '5 seconds' PRECEDING AND INTERVAL '2 seconds' PRECEDING",
+                "RANGE BETWEEN CURRENT ROW AND INTERVAL '1 day' FOLLOWING",
+                "GROUPS BETWEEN CURRENT ROW AND CURRENT ROW",
+                "GROUPS 2 PRECEDING",
+                ", id ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING",
+            ];
+            let calls = ["count(kw)", "avg(volts)", "sum(kw)", "min(kw)", "max(volts)", "var_pop(rev)"];
+            let [call, direction, frame] = [&calls[..], &["", "DESC"], &frames].map(|all| all.choose(rng).unwrap());
+            format!(
+                "SELECT {COLUMNS}, {call} OVER (PARTITION BY {keys} ORDER BY ts {direction} {frame}) AS w FROM ({input})"
+            )
+        }
         7 => format!("SELECT {COLUMNS}, {ordered} ROWS BETWEEN 3 PRECEDING AND 1 FOLLOWING) AS w FROM ({input})"),
         _ => {
             let firsts = "min(id) AS id, ts, meter, max(feeder) AS feeder, min(rev) AS rev, max(kw) AS kw";
