@@ -45,11 +45,6 @@ impl Limits<'_> {
         let is_cancelled = self.cancelled.load(Ordering::Relaxed);
         if is_cancelled { Err(external(EngineError::Local("cancelled".into()))) } else { Ok(()) }
     }
-
-    /// For the codec's list of runs. The heads and the order made from it take as much again.
-    fn index_bytes_max(&self) -> usize {
-        self.resources.working_bytes_max / 4
-    }
 }
 
 fn external(error: EngineError) -> DataFusionError {

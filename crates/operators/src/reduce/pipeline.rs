@@ -24,6 +24,9 @@ use super::task::Task;
 use super::{Limits, external};
 use crate::with_resources;
 
+/// What the codec's list, the heads and the order together take for each run.
+const RUN_BYTES: usize = 128;
+
 pub type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
 
 /// Has DataFusion run some of a pipeline's nodes, first to last, over these rows.
@@ -201,10 +204,9 @@ fn has_partitions(node: &LogicalPlan) -> bool {
 }
 
 fn runs_of(rows: &Streams, limits: Limits) -> Result<Option<Source<'static>>> {
-    if rows.blobs.iter().map(Blob::len).sum::<usize>() > limits.index_bytes_max() {
-        return Ok(None);
-    }
-    let runs = Some(RunSet::read_as_cut(rows.input, &rows.schema, &rows.blobs).map_err(external)?);
+    let loaded_bytes = rows.blobs.iter().filter(|blob| blob.in_memory().is_none()).map(Blob::len).sum();
+    let Some(index_bytes_max) = (limits.resources.working_bytes_max / 2).checked_sub(loaded_bytes) else { return Ok(None) };
+    let runs = RunSet::read(rows.input, &rows.schema, &rows.blobs, index_bytes_max / RUN_BYTES).map_err(external)?;
     let runs = runs.filter(|runs| runs.heads().num_columns() > 0);
     runs.map(|runs| Source::of_runs(runs, &rows.schema, 0..rows.schema.fields().len())).transpose()
 }

@@ -238,7 +238,7 @@ fn check(rows: &RecordBatch, sql: &str, working_bytes_max: usize, cancelled: boo
     let [ours, twin] = [batches, twin].map(|batches| lines(&batches).into_iter().sorted().collect_vec());
     let difference = ours.iter().zip_longest(&twin).find(|pair| pair.clone().both().is_none_or(|(a, b)| a != b));
     assert_eq!(difference, None, "{sql}\n{}", plan.display_indent());
-    let runs = RunSet::read_as_cut(0, &streams.schema, &streams.blobs).unwrap();
+    let runs = RunSet::read(0, &streams.schema, &streams.blobs, usize::MAX).unwrap().unwrap();
     let had_series = !runs.constant().is_empty() && runs.time().is_some();
     Ok(Some(Outcome { had_series, spilled: resources.scratch.spilled_bytes() > 0, fell_back: fell_back.get() }))
 }
