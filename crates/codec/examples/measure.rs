@@ -117,7 +117,7 @@ fn shuffle(
     stream.clear();
     let tried = Vec::from_iter((0..NARROW_TASKS).take(NARROW_TASKS_TRIED).map(|task| task_ranges(task, NARROW_TASKS)));
     narrow.time(|| tried.iter().try_for_each(|ranges| write_stream(&mapped, ranges, &mut stream)))?;
-    let sent = RunSet::read_as_cut(0, schema, &[scratch.keep(stream.clone())?])?;
+    let sent = RunSet::read(0, schema, &[scratch.keep(stream.clone())?], usize::MAX)?.ok_or("too many runs")?;
     let sent_rows: usize = (0..sent.len()).map(|run| sent.rows(run)).sum();
     narrow.bytes = stream.len() * rows / sent_rows.max(1);
     narrow.print(&format!("{} streams of all batches, {} bytes each", tried.len(), stream.len() / tried.len()), rows);
@@ -140,7 +140,7 @@ fn reduce(schema: &SchemaRef, tasks: &[Blob], rows: usize) -> Result<()> {
     let mut lanes = vec![Lane::default(); schema.fields().len()];
     for task in tasks.chunks(1) {
         arrow.time(|| StreamReader::new(0, schema.clone(), task.to_vec()).try_for_each(|batch| batch.map(drop)))?;
-        let runs = index.time(|| RunSet::read_as_cut(0, schema, task))?;
+        let runs = index.time(|| RunSet::read(0, schema, task, usize::MAX))?.ok_or("too many runs")?;
         decode.time(|| {
             (0..runs.len()).try_for_each(|run| {
                 if run % 64 == 0 {

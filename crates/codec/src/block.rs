@@ -79,7 +79,13 @@ impl BlockWriter {
                 self.out.count(decimals + 1);
                 self.present = digits;
             }
-            None => self.out.count(0),
+            None => {
+                // A float that was once narrower ends in zeros.
+                let zeros = self.present.iter().fold(i64::MIN, |all, bits| all | bits).trailing_zeros();
+                self.out.count(0);
+                self.out.count(zeros as usize);
+                self.present.iter_mut().for_each(|bits| *bits >>= zeros);
+            }
         }
     }
 }
@@ -103,11 +109,9 @@ pub fn read(bits: &mut BitReader<'_>, kind: Kind, len: usize, lane: &mut Lane) -
     let present = len - nulls.len();
     lane.values.resize(start + len, 0);
     let values = &mut lane.values[start..];
-    let is_float = matches!(kind, Kind::Float32 | Kind::Float64);
-    let decimals = if is_float { bits.count(POWERS_OF_TEN.len())?.checked_sub(1) } else { None };
-    integers::read(bits, &mut values[..present])?;
-    if let Some(decimals) = decimals {
-        values[..present].iter_mut().for_each(|value| *value = float_bits(kind, *value, decimals));
+    match kind {
+        Kind::Float32 | Kind::Float64 => read_floats(bits, kind, &mut values[..present])?,
+        _ => integers::read(bits, &mut values[..present])?,
     }
     spread(values, nulls, start);
     if kind == Kind::Bytes {
@@ -121,6 +125,16 @@ pub fn read(bits: &mut BitReader<'_>, kind: Kind, len: usize, lane: &mut Lane) -
         lane.high.resize(start + len, 0);
         integers::read(bits, &mut lane.high[start..][..present])?;
         spread(&mut lane.high[start..], nulls, start);
+    }
+    Ok(())
+}
+
+fn read_floats(bits: &mut BitReader<'_>, kind: Kind, values: &mut [i64]) -> Decoded<()> {
+    let decimals = bits.count(POWERS_OF_TEN.len())?.checked_sub(1);
+    let zeros = if decimals.is_none() { bits.count(63)? } else { 0 };
+    integers::read(bits, values)?;
+    for value in values {
+        *value = decimals.map_or(*value << zeros, |decimals| float_bits(kind, *value, decimals));
     }
     Ok(())
 }

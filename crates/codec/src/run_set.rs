@@ -56,11 +56,6 @@ impl RunSet {
         Self::collect(schema, frames, runs_max)
     }
 
-    /// The same with no limit.
-    pub fn read_as_cut(input: usize, schema: &SchemaRef, blobs: &[Blob]) -> Result<Self> {
-        Ok(Self::read(input, schema, blobs, usize::MAX)?.expect("no limit"))
-    }
-
     /// The same for a few chunks. Columns are then numbered as in `projection`.
     pub fn from_chunks_as_cut(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
         let (projected, kinds) = (project(schema, projection)?, Kind::all(schema));

@@ -176,7 +176,7 @@ proptest! {
         let all = arrow::compute::concat_batches(&rows.schema(), [&odd, &rows, &rows]).unwrap();
         let projection = [pick(&projection, &rows), vec![0]].concat();
         for (runs, rows) in [
-            (RunSet::read_as_cut(0, &rows.schema(), &blobs(&mixed)).unwrap(), all),
+            (RunSet::read(0, &rows.schema(), &blobs(&mixed), usize::MAX).unwrap().unwrap(), all),
             (RunSet::from_chunks_as_cut(&rows.schema(), &chunks_of(&rows), &projection).unwrap(), rows.project(&projection).unwrap()),
         ] {
             let rebuild = |run| rows_of_run(&runs, run, &rows.schema(), runs.constant(), runs.time());
@@ -207,7 +207,7 @@ proptest! {
                 write_stream(&[&mapped], &[TokenRange::ALL], &mut Vec::new()).unwrap();
             }
             StreamReader::new(0, schema.clone(), blobs(&hit(&stream))).for_each(drop);
-            if let Ok(runs) = RunSet::read_as_cut(0, &schema, &blobs(&hit(&stream))) {
+            if let Ok(Some(runs)) = RunSet::read(0, &schema, &blobs(&hit(&stream)), usize::MAX) {
                 (0..runs.len()).for_each(|run| _ = runs.decode(run, &mut vec![Lane::default(); all.len()]));
             }
         }

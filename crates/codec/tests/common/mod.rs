@@ -114,7 +114,7 @@ fn any_array(rng: &mut StdRng, len: usize) -> ArrayRef {
             values.map(|value| value.map($convert)).collect::<$array>()
         };
     }
-    match rng.random_range(0..28) {
+    match rng.random_range(0..29) {
         0 => Arc::new(array!(Int64Array, |v| v)),
         1 => Arc::new(array!(UInt64Array, |v| v as u64)),
         2 => Arc::new(array!(Int8Array, |v| v as i8)),
@@ -144,6 +144,7 @@ fn any_array(rng: &mut StdRng, len: usize) -> ArrayRef {
         24 => Arc::new(array!(Decimal256Array, |v| i256::from_parts(v as u128, v.into()))),
         25 => Arc::new(array!(IntervalMonthDayNanoArray, |v| IntervalMonthDayNano::new(1, v as i32, v))),
         26 => Arc::new(array!(StringArray, |v| "long ".repeat(50 + v as usize % 2 * 10))),
+        27 => Arc::new(array!(Float64Array, |v| f64::from(v as f32 / 7.0))),
         _ => Arc::new(NullArray::new(len)),
     }
 }

@@ -1,0 +1,114 @@
+# The column codec
+
+**Chosen:** runs of one series and one minute, with Rice-coded bodies that pass through the map undecoded. The format
+and today's figures are in [docs/formats.md](../docs/formats.md).
+
+## The problem
+
+Airtime is bytes a row, so the codec sets the job's time. But every holder of a batch must produce the same streams, so
+whatever the map does is paid r times, out of 0.5 µs a row for everything. And streams are short: with r=5 a batch
+gives a reducer 1 to 8 kB, drawn from dozens of keys with one or two meters each.
+
+So a codec has to be small in pieces of about 60 rows, or quick enough to compress each stream anew five times over.
+
+All sizes below repeat exactly. Times do not: the machine was shared with builds, and one program varied threefold
+between runs, so they are the best of several and only large gaps mean anything.
+
+## Against pco and zstd
+
+One file of the main job, 372,769 rows, sorted by meter and time beforehand. The rivals were given meter and feeder
+names as integers, no NULLs, and the sort for free. zstd got byte planes of deltas. (`examples/rivals.rs`.)
+
+| Rows in a block | pco, bytes a row | pco, ns a row | zstd, bytes a row | zstd, ns a row |
+|---|---|---|---|---|
+| 4,000, a chunk | 2.50 | 210 | 2.90 | 274 |
+| 1,000, a stream | 2.92 | 385 | 3.28 | 344 |
+| 60, a run | 7.71 | 1,648 | 6.63 | 1,472 |
+
+Ours takes 2.40 bytes a row of that file, in chunks and in streams alike. Over 60 files, the map and all streams take
+12 ns a row for each holder. With pco, five holders would spend 1.9 µs a row on compression alone, to send a fifth more.
+A run that carries its own pco header triples in size.
+
+Our own encoder is no way out either. The general path, which takes Arrow rows and cuts new runs, costs 123 ns a row:
+0.6 µs at r=5. It is the copying that makes r=5 affordable, so a filter before the shuffle costs real time.
+
+## Where the bytes go
+
+For each meter and minute there is a main run, and about as many runs of late rows and corrections, which belong to an
+earlier minute and so to another key. Mean bits a run, in the same file, counted while a jump began at quotient 8:
+
+| Run | Rows | Count | Time | rev | kw | kvar | volts |
+|---|---|---|---|---|---|---|---|
+| main | 58.3 | 11.0 | 20.3 | 6.0 | 399 | 344 | 194 |
+| late | 1.4 | 1.6 | 14.2 | 3.8 | 20.0 | 16.6 | 20.2 |
+
+The rest, about 5.5 bytes a run, is heads. So late rows are 2% of the rows and 11% of the bytes. They cannot join a
+main run, because they go to another reducer.
+
+| Change, over 60 files | Chunks | Streams |
+|---|---|---|
+| As chosen | 2.383 | 2.413 |
+| Plain deltas in place of the moving average | 2.494 | 2.528 |
+| Names as text, left to zstd, in place of templates | 2.611 | 2.747 |
+
+(Those two are one-line changes: always memory 0 in `smooth.rs`, and `TEMPLATES_MAX` 0.) Readings are a level plus
+noise, and a delta has the noise of two readings, which is why an average wins.
+
+Heads are not stored with each run. A frame codes them as a small table with the same integer coder, so the feeder and
+minute of a key's later runs cost a bit each. That is why the cross-segment streams, with many runs to a key, are
+smaller (2.37) than chunks.
+
+## What was not worth it
+
+I expected about 2.26 bytes a row from the generator's noise, and looked for the missing 5% in the Rice code. It is not
+there. A NumPy model of the coder, not kept, gave these bits a value on the file's main runs, first values left out:
+
+| | kw | kvar | volts | Row |
+|---|---|---|---|---|
+| Deltas, best Rice parameter for each run | 6.88 | 5.96 | 3.07 | 15.91 |
+| Moving average, best parameters for each run | 6.48 | 5.57 | 2.90 | 14.95 |
+| The same with a new Rice parameter after each jump | 6.44 | 5.53 | 2.90 | 14.87 |
+| The same residuals under ideal static entropy tables | 6.43 | 5.52 | 2.81 | 14.76 |
+
+A row takes 19.1 bits in all, so tables would save 1%, and would have to be shared by all boxes for ever.
+
+The constants hardly matter either. On two files, the quotient at which a jump begins gave 2.436 bytes at 5, 2.418 at
+6, 2.400 at 8, 2.396 at 10 and 2.400 at 12. Other gains for the two averages moved the size by 0.002 at most.
+
+Bodies have no column lengths, which would cost about two bytes a run. Dropping a column reads the body to find it.
+
+## Finding the series
+
+The SQL is unknown at ingest, so the writer follows 48 values of each candidate column through the rows and asks how
+alike successive rows are. The first version (83a98f1) failed two tests that I had expected it to pass:
+
+- In a file already sorted by meter, neighbours are alike whatever column pairs them. It chose a voltage as the name,
+  and took 2.04 bytes a row where under 1.4 were due. It now also compares rows that lie far apart in a series.
+- Where a series has a two-part name, site and channel, the best single column was the power reading: 3.84 bytes a
+  row. Unless the best column is text, it now extends the four best and compares the ends.
+
+It then chose meter and feeder in each of 780 files, which held from about 7 meters each to thousands. That matters beyond
+size, since runs of different layouts cannot share a frame. For the same reason a column that is nearly always zero
+never joins the head: `rev` is constant in the first two files of a window and not in the rest.
+
+## Speed
+
+The first version gathered each run's values from rows in order of arrival, a cache miss for each, and that was a third
+of writing. Scattering each column once writes to a few thousand places that stay in the cache. Its decoder made two
+passes, with a predictor that waited for a multiplication between values. Moving the average by the coded distance
+alone takes that wait out. Best runs went from 183 to 144 ns a row for writing, and from 22.5 to 17.8 for decoding.
+
+Writing misses its goal of 80 ns. The profile is now flat (coding, grouping, parsing names, copying), and ingest happens
+during the window, not after it, so I left it.
+
+zstd on every stream with text took random printable rows from 100.3 to 84.6 bytes, and their streams from 297 to 662
+ns a row, on each holder. Short streams pay mostly for Huffman tables. Streams now use zstd only if a sample shrinks by
+a fifth. That threshold is a judgement, not a measured optimum.
+
+## Where it loses
+
+- Full-precision floats. OpenSTEF's file took 94.6 bytes a row, and 65.7 once the zeros at the end of widened 32-bit
+  floats were dropped. pco takes 25.3. Many of its columns look interpolated, and we have no second differences.
+- Values that switch among a few levels: REFIT takes 2.35 bytes a row against zstd's 2.00.
+- One slow series, shuffled by minute, has runs of 7 rows. REFIT's streams take 4.5 bytes a row.
+- Flat rows are wide in map output, before a stream packs them: 37.7 bytes a row for the UCI file, sent as 4.3.
