@@ -96,7 +96,8 @@ never joins the head: `rev` is constant in the first two files of a window and n
 The first version gathered each run's values from rows in order of arrival, a cache miss for each, and that was a third
 of writing. Scattering each column once writes to a few thousand places that stay in the cache. Its decoder made two
 passes, with a predictor that waited for a multiplication between values. Moving the average by the coded distance
-alone takes that wait out. Best runs went from 183 to 144 ns a row for writing, and from 22.5 to 17.8 for decoding.
+alone takes that wait out. Best runs went from 183 to 144 ns a row for writing, and from 22.5 to 17.8 for decoding,
+though the benchmark also changed to the program's allocator in between.
 
 Writing misses its goal of 80 ns. The profile is now flat (coding, grouping, parsing names, copying), and ingest happens
 during the window, not after it, so I left it.
