@@ -205,7 +205,9 @@ fn has_partitions(node: &LogicalPlan) -> bool {
 
 fn runs_of(rows: &Streams, limits: Limits) -> Result<Option<Source<'static>>> {
     let loaded_bytes = rows.blobs.iter().filter(|blob| blob.in_memory().is_none()).map(Blob::len).sum();
-    let Some(index_bytes_max) = (limits.resources.working_bytes_max / 2).checked_sub(loaded_bytes) else { return Ok(None) };
+    let Some(index_bytes_max) = (limits.resources.working_bytes_max / 2).checked_sub(loaded_bytes) else {
+        return Ok(None);
+    };
     let runs = RunSet::read(rows.input, &rows.schema, &rows.blobs, index_bytes_max / RUN_BYTES).map_err(external)?;
     let runs = runs.filter(|runs| runs.heads().num_columns() > 0);
     runs.map(|runs| Source::of_runs(runs, &rows.schema, 0..rows.schema.fields().len())).transpose()

@@ -15,6 +15,7 @@ use xorcast_model::Scratch;
 use xorcast_model::engine::{Mapped, Result, Token};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::fast::Fast;
 use super::feed::{self, Feed};
 use super::rank::{KEYS, Sampler, Splitters};
 use super::token::{KeyBytes, Tokenizer};
@@ -102,6 +103,7 @@ pub struct Input {
 
 enum Way {
     PassThrough(Box<PassThrough>),
+    Fast(Box<Fast>),
     Compute(LogicalPlan),
     Sample(LogicalPlan, KeyBytes),
 }
@@ -120,7 +122,11 @@ impl Input {
         let (schema, tokenizer, way) = match (spec.tokens, splitters) {
             (Tokens::Hash(key), _) => {
                 let pass = PassThrough::new(&plan, &key)?;
-                let way = pass.map_or(Way::Compute(plan), |pass| Way::PassThrough(Box::new(pass)));
+                let way = match (pass, Fast::for_map(&plan)) {
+                    (Some(pass), _) => Way::PassThrough(Box::new(pass)),
+                    (None, Some(fast)) => Way::Fast(Box::new(fast)),
+                    (None, None) => Way::Compute(plan),
+                };
                 (schema, Tokenizer::hash(&key, &columns)?, way)
             }
             (Tokens::Rank(order), Some(splitters)) => {
@@ -137,6 +143,7 @@ impl Input {
         let mut parts = PartsWriter::new(self, scratch);
         match &self.way {
             Way::PassThrough(pass) => return Ok(Parts(vec![pass.map(self.index, chunks, scratch)?])),
+            Way::Fast(fast) => fast.map(chunks, &mut |batch| parts.push(&batch))?,
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
             Way::Sample(plan, key) => {
                 let mut sampler = Sampler::new(key, chunks.first().map_or(0, |chunk| xxh3_64(chunk)));

@@ -1,6 +1,7 @@
 //! Runs stages on DataFusion.
 
 mod execute;
+mod fast;
 mod feed;
 mod map;
 mod rank;

@@ -10,6 +10,7 @@ use xorcast_codec::{StreamReader, write_stream};
 use xorcast_model::Blob;
 use xorcast_model::engine::{Resources, Result, Token, TokenRange};
 
+use super::fast::Fast;
 use super::feed::{self, Feed};
 use super::map::{Input, PartsWriter};
 use super::token::Tokenizer;
@@ -26,6 +27,7 @@ pub struct Reducer {
     plan: LogicalPlan,
     /// DataFusion's joins and windows do not spill, so a large task is given to them a few keys at a time.
     holds_its_rows: bool,
+    fast: Option<Fast>,
 }
 
 impl Reducer {
@@ -33,7 +35,7 @@ impl Reducer {
         let holds = |node: &LogicalPlan| {
             Ok(matches!(node, LogicalPlan::Window(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_)))
         };
-        Self { holds_its_rows: plan.exists(holds).unwrap_or(true), plan }
+        Self { holds_its_rows: plan.exists(holds).unwrap_or(true), fast: Fast::new(&plan), plan }
     }
 
     pub fn columns(&self) -> &DFSchema {
@@ -49,6 +51,9 @@ impl Reducer {
         cancelled: &AtomicBool,
         emit: Emit<'_>,
     ) -> Result<()> {
+        if let (Some(fast), [input]) = (&self.fast, inputs) {
+            return fast.reduce(input, streams, resources, cancelled, emit);
+        }
         let limits = Limits { resources: Some(resources), cancelled: Some(cancelled) };
         if !self.holds_its_rows || matches!(inputs[0].tokenizer, Tokenizer::Zero) {
             return self.run_whole(inputs, streams, limits, emit);
