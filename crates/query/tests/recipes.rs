@@ -1,0 +1,161 @@
+//! The recipes in `examples/recipes`, each against values that are worked out in its comments.
+
+use xorcast_model::engine::OutputFormat;
+use xorcast_query::{Reference, TableFiles, reference};
+
+macro_rules! example {
+    ($name:literal) => {
+        include_str!(concat!("../../../examples/", $name, ".sql"))
+    };
+}
+
+const DAY: &str = "2027-01-05T";
+
+/// The output's lines. All times are on one day, which `rows` and the result leave out.
+fn run(definition: &str, header: &str, rows: &[&str], sql: &str) -> Vec<String> {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("rows.csv");
+    let lines: String = rows.iter().map(|row| format!("{DAY}{row}\n")).collect();
+    std::fs::write(&path, format!("{header}\n{lines}")).unwrap();
+    let job = Reference {
+        tables: vec![TableFiles { definition: definition.into(), files: vec![path] }],
+        sql: sql.into(),
+        now_unix_ms: 0,
+        format: OutputFormat::Csv,
+        scratch_dir: dir.path().into(),
+        memory_bytes_max: 256 << 20,
+    };
+    let mut output = Vec::new();
+    let mut keep = |bytes| {
+        output.push(bytes);
+        Ok(())
+    };
+    reference(&job, &|_| (), &mut keep).unwrap();
+    String::from_utf8(output.concat()).unwrap().replace(DAY, "").lines().map(String::from).collect()
+}
+
+fn on_readings(sql: &str, rows: &[&str]) -> Vec<String> {
+    run(example!("schema"), "ts,meter_id,feeder_id,rev,kw,kvar,volts", rows, sql)
+}
+
+#[test]
+fn an_echo_counts_once_and_a_correction_wins() {
+    let rows = [
+        "10:15:00,M1,F1,0,1,0.5,240",
+        "10:15:00,M1,F1,0,1,0.5,240",
+        "10:15:01,M1,F1,1,2,,241", // the correction arrives first
+        "10:15:01,M1,F1,0,9,0.5,240",
+        "10:15:00,M2,F1,0,,0.1,239", // one of the two boxes lost a value
+        "10:15:00,M2,F1,0,3,0.1,239",
+    ];
+    let expected = [
+        "feeder_id,meter_id,ts,kw,kvar,volts",
+        "F1,M1,10:15:00Z,1.000,0.500,240.0",
+        "F1,M1,10:15:01Z,2.000,,241.0",
+        "F1,M2,10:15:00Z,3.000,0.100,239.0",
+    ];
+    assert_eq!(on_readings(example!("recipes/deduplicate"), &rows), expected);
+}
+
+#[test]
+fn a_moved_reading_leaves_its_old_feeder() {
+    let rows = ["10:15:00,M1,F1,0,5,,", "10:15:00,M1,F2,1,6,,", "10:15:01,M1,F1,0,1,,", "10:15:00,M2,F2,0,2,,"];
+    let expected = ["feeder_id,minute,readings,kw_sum", "F1,10:15:00Z,1,1.000", "F2,10:15:00Z,2,8.000"];
+    assert_eq!(on_readings(example!("recipes/deduplicate_moved"), &rows), expected);
+}
+
+#[test]
+fn energy_weighs_each_reading_by_how_long_it_held() {
+    let rows = [
+        // First quarter: 2 kW x 450.5 s + 20 kW x 4.5 s + 1 kW x 445 s = 1,436 kJ.
+        // Second: 1 kW x 300 s + 4 kW x 600 s = 2,700 kJ.
+        "10:00:00,fast,F1,0,2,,",
+        "10:07:30.5,fast,F1,0,20,,",
+        "10:07:30.5,fast,F1,0,20,,",
+        "10:07:35,fast,F1,0,1,,",
+        "10:20:00,fast,F1,0,4,,",
+        // First quarter: 6 kW x 450 s = 2,700 kJ, a mean of 6 kW. Second: the same, as a NULL then ends it.
+        "10:07:30,slow,F1,0,6,,",
+        "10:22:30,slow,F1,0,,,",
+        // Silent for 50 minutes, of which the reading holds 15: 4 kW x 300 s, then 4 kW x 600 s.
+        "10:10:00,quiet,F2,0,4,,",
+        "11:00:00,quiet,F2,0,-2,,",
+    ];
+    let expected = [
+        "feeder_id,quarter,meters,mean_kw,kwh,coverage",
+        "F1,10:00:00Z,2,7.596,1.149,0.75", // 1,436 / 900 + 6, and 4,136 / 3,600
+        "F1,10:15:00Z,2,9.0,1.5,0.75",
+        "F2,10:00:00Z,1,4.0,0.333,0.333",
+        "F2,10:15:00Z,1,4.0,0.667,0.667",
+        "F2,11:00:00Z,1,-2.0,-0.5,1.0",
+    ];
+    assert_eq!(on_readings(example!("recipes/energy"), &rows), expected);
+}
+
+#[test]
+fn a_register_that_resets_or_blinks_gives_only_what_was_used() {
+    let rows = [
+        // 1.5 + 0.5, and not 5,002 for the rise from zero.
+        "10:00,blinks,F1,0,5000",
+        "10:01,blinks,F1,0,5001.5",
+        "10:02,blinks,F1,0,0",
+        "10:03,blinks,F1,0,5002",
+        // 1 before the reset and 0.25 + 2 after it.
+        "10:00,resets,F1,0,700",
+        "10:01,resets,F1,0,701",
+        "10:02,resets,F1,0,0",
+        "10:03,resets,F1,0,0.25",
+        "10:04,resets,F1,0,2.25",
+        // -0.001 + 1.001; the 999 is corrected.
+        "10:00,wavers,F1,0,80",
+        "10:01,wavers,F1,0,79.999",
+        "10:02,wavers,F1,0,999",
+        "10:02,wavers,F1,1,81",
+        "10:03,wavers,F1,0,",
+    ];
+    let (table, sql) = (example!("recipes/registers_schema"), example!("recipes/register_energy"));
+    let expected = ["meter_id,kwh,resets", "blinks,2.000,0", "resets,3.250,1", "wavers,1.000,0"];
+    assert_eq!(run(table, "ts,meter_id,feeder_id,rev,kwh", &rows, sql), expected);
+}
+
+#[test]
+fn the_coincident_peak_is_below_the_sum_of_the_peaks() {
+    let rows = [
+        // The feeder's load is 5, 7, 3, 9, 9 and 8.
+        "10:00:00,M1,F1,0,5,,",
+        "10:00:00.4,M2,F1,0,2,,",
+        "10:00:10,M1,F1,0,1,,",
+        "10:00:12.5,M2,F1,0,8,,",
+        "10:00:15,M1,F1,0,,,",
+        "10:00:16,M1,F1,0,1,,",
+        "10:00:20,M1,F1,0,6,,", // at the same instant as the next row, so the load is never 14
+        "10:00:20,M2,F1,0,2,,",
+        "10:00:00,M3,F2,0,-3,,",
+    ];
+    let expected =
+        ["feeder_id,peak_at,peak_kw,own_peaks_kw", "F1,10:00:12.500000Z,9.000,14.000", "F2,10:00:00Z,-3.000,-3.000"];
+    assert_eq!(on_readings(example!("recipes/coincident_peak"), &rows), expected);
+}
+
+#[test]
+fn an_excursion_lasts_until_the_first_reading_outside_it() {
+    let rows = [
+        "10:00:00,M1,F1,0,,,228", // the limit itself is normal
+        "10:00:01,M1,F1,0,,,227.9",
+        "10:00:02,M1,F1,0,,,", // a missing value does not end it
+        "10:00:03,M1,F1,0,,,210",
+        "10:00:04,M1,F1,0,,,255",
+        "10:00:05,M1,F1,0,,,240",
+        "10:00:06,M1,F1,0,,,220",
+        "10:00:07,M1,F1,0,,,221",
+        "10:00:00,M2,F1,0,,,300", // corrected
+        "10:00:00,M2,F1,1,,,240",
+    ];
+    let expected = [
+        "feeder_id,meter_id,kind,started,ended,readings,worst_volts",
+        "F1,M1,sag,10:00:01Z,10:00:04Z,2,210.0",
+        "F1,M1,swell,10:00:04Z,10:00:05Z,1,255.0",
+        "F1,M1,sag,10:00:06Z,,2,220.0",
+    ];
+    assert_eq!(on_readings(example!("recipes/voltage_excursions"), &rows), expected);
+}
