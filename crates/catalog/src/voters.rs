@@ -30,3 +30,33 @@ pub fn choose(grid: &Grid, s: u16, current: &BTreeSet<NodeId>, is_fit: impl Fn(N
     ranked.sort();
     ranked.into_iter().take(count(grid, s)).map(|(.., node)| node).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ids<const N: usize>(ids: [u16; N]) -> BTreeSet<NodeId> {
+        ids.map(NodeId).into()
+    }
+
+    #[test]
+    fn voters_spread_to_a_new_segment_and_leave_with_their_boxes() {
+        let mut grid = Grid::uniform(2, 5);
+        assert_eq!(choose(&grid, 2, &ids([0, 1, 2, 3, 4]), |_| true), ids([0, 1, 2, 5, 6]));
+        grid.members.remove(&NodeId(1));
+        assert_eq!(choose(&grid, 2, &ids([0, 1, 4, 8, 9]), |_| true), ids([0, 2, 4, 8, 9]));
+    }
+
+    #[test]
+    fn a_sound_choice_is_left_alone() {
+        let current = ids([3, 4, 7, 8, 9]);
+        assert_eq!(choose(&Grid::uniform(2, 5), 2, &current, |_| true), current);
+    }
+
+    #[test]
+    fn an_absent_voter_stays_unless_a_fit_box_can_take_its_place() {
+        let grid = Grid::uniform(1, 5);
+        assert_eq!(choose(&grid, 1, &ids([0, 1, 2]), |node| [0, 1].contains(&node.0)), ids([0, 1, 2]));
+        assert_eq!(choose(&grid, 1, &ids([0, 1, 2]), |node| [0, 1, 4].contains(&node.0)), ids([0, 1, 4]));
+    }
+}

@@ -243,3 +243,23 @@ fn a_setting_changes_only_from_the_version_that_was_read() {
     let mut state = after([set(0), set(1)]);
     assert_eq!(state.apply(set(1)), Err(Refusal::SettingChanged { name: "inventory".into(), version: 2 }));
 }
+
+#[test]
+fn an_old_job_keeps_its_result_in_little_room_and_can_still_be_repaired() {
+    let sql = "select ".repeat(300);
+    let mut state = after([add(file(0, 0))]);
+    let mut run = |id: u64| {
+        state.apply(Command::Submit(Submission { sql: sql.clone(), ..submission(&id.to_string()) })).unwrap();
+        let Command::Commit { output, stats, .. } = commit(1, id) else { unreachable!() };
+        let committed = job(&mut state, Command::Commit { job: id.to_string(), attempt: 1, output, stats, unix_ms: 0 });
+        (committed, id.is_multiple_of(1_000).then(|| wire::encode(&state).len()))
+    };
+    let runs: Vec<_> = (1..=3_000).map(&mut run).collect();
+    assert!(runs[2_999].1.unwrap() - runs[1_999].1.unwrap() < 300_000, "300 bytes a job");
+    assert_eq!(job(&mut state, Command::Submit(Submission { sql, ..submission("1") })), runs[0].0);
+
+    let new = Object { id: ObjectId(9_999), ..object(1) };
+    let owner = Owner::Output { job: "1".into() };
+    state.apply(Command::ReplaceObject { owner, old: object(1), new: new.clone() }).unwrap();
+    assert_eq!(state.job("1").unwrap().output().unwrap().parts[0].object, new);
+}

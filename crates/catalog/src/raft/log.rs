@@ -69,7 +69,7 @@ impl Content {
         let head = self.vote.map(Change::Vote).into_iter().chain(self.purged.map(Change::PurgeThrough));
         let mut bytes = Vec::new();
         for change in head.chain(self.entries.iter().cloned().map(Change::Append)) {
-            record::push(&wire::encode(&change), &mut bytes);
+            bytes.extend_from_slice(&record::frame(wire::encode(&change)));
         }
         bytes
     }
@@ -188,7 +188,7 @@ impl Log {
         let inner = &mut *self.inner.lock();
         for change in changes {
             inner.must_rewrite |= matches!(change, Change::PurgeThrough(_));
-            record::push(&wire::encode(&change), &mut inner.unwritten);
+            inner.unwritten.extend_from_slice(&record::frame(wire::encode(&change)));
             inner.content.apply(change);
         }
         inner.callbacks.extend(callback);

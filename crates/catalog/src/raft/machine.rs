@@ -36,7 +36,7 @@ pub struct Replica {
 
 impl Replica {
     /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
-    fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
+    pub fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
         let job = match &command {
             Command::AddFile { .. }
             | Command::Mark { .. }
@@ -89,10 +89,7 @@ impl Machine {
     }
 
     /// Waits out a full disk, because an error would stop Raft.
-    async fn save(&self, meta: &SnapshotMeta, content: &[u8]) -> io::Result<()> {
-        let mut file = Vec::new();
-        record::push(content, &mut file);
-        let file = Bytes::from(file);
+    async fn save(&self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let mut saved = self.saved.lock().await;
         if saved.as_ref().is_some_and(|saved| saved.last_log_id > meta.last_log_id) {
             return Ok(());
@@ -160,9 +157,9 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, content: Bytes) -> io::Result<()> {
-        let encoded = content.clone();
-        let replica = self.cpu.brief(move || record::decode(&encoded)).await?;
-        self.save(meta, &content).await?;
+        let (replica, file) = self.cpu.brief(move || (record::decode(&content), record::frame(content))).await;
+        let replica = replica?;
+        self.save(meta, file).await?;
         self.replica.send_replace(replica);
         Ok(())
     }
@@ -187,8 +184,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let replica = self.replica.borrow().clone();
         let meta = replica.meta.clone();
-        let snapshot = self.cpu.heavy(move || wire::encode(&replica)).await;
-        self.save(&meta, &snapshot).await?;
-        Ok(Snapshot { meta, snapshot })
+        let file = self.cpu.heavy(move || record::frame(wire::encode(&replica))).await;
+        self.save(&meta, file.clone()).await?;
+        Ok(Snapshot { meta, snapshot: file.slice(record::HEADER_BYTES..) })
     }
 }

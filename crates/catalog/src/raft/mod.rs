@@ -6,6 +6,8 @@ pub mod machine;
 pub mod peer;
 mod record;
 pub mod standing;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 

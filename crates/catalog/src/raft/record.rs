@@ -2,20 +2,22 @@
 
 use std::io;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use xorcast_model::{Digest, wire};
 
 const VERSION: u8 = 1;
+pub const HEADER_BYTES: usize = 21;
 
-pub fn push(content: &[u8], out: &mut Vec<u8>) {
-    out.put_u32_le(u32::try_from(content.len() + 1).expect("a record fits in a box's memory"));
-    let digest_at = out.len();
-    out.put_bytes(0, 16);
-    out.put_u8(VERSION);
-    out.put_slice(content);
-    let digest = Digest::of(&out[digest_at + 16..]);
-    out[digest_at..][..16].copy_from_slice(&digest.0);
+/// Works in place if `content` is not shared, since a snapshot is tens of megabytes.
+pub fn frame(content: Bytes) -> Bytes {
+    let mut record = Vec::from(content);
+    let length = u32::try_from(record.len() + 1).expect("a record fits in a box's memory");
+    record.reserve_exact(HEADER_BYTES);
+    record.splice(..0, length.to_le_bytes().into_iter().chain([0; 16]).chain([VERSION]));
+    let digest = Digest::of(&record[HEADER_BYTES - 1..]);
+    record[4..][..16].copy_from_slice(&digest.0);
+    record.into()
 }
 
 /// Takes one record's content from the front of `bytes`, or gives `None` if it is torn or damaged. A sound record of
@@ -27,7 +29,7 @@ pub fn take(bytes: &mut Bytes) -> io::Result<Option<Bytes>> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     let length = body.len();
-    Ok(Some(bytes.split_to(20 + length).slice(21..)))
+    Ok(Some(bytes.split_to(HEADER_BYTES - 1 + length).slice(HEADER_BYTES..)))
 }
 
 fn sound_body(bytes: &[u8]) -> Option<&[u8]> {

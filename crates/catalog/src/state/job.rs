@@ -75,7 +75,7 @@ pub struct Running {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committed {
     pub output: Output,
-    /// Emptied once the job is no longer among the latest thousand to commit.
+    /// Emptied once the job is no longer among the latest thousand to end.
     pub stats: JobStats,
     pub unix_ms: i64,
 }

@@ -1,10 +1,10 @@
 //! A job's life, from pinning its input to its only commit.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
+use xorcast_model::Window;
 use xorcast_model::engine::QueryTable;
-use xorcast_model::{JobStats, Window};
 
 use super::tables::TableData;
 use super::{
@@ -12,28 +12,31 @@ use super::{
     Submission, Totals, Verdict, check_name,
 };
 
-/// Results are kept for ever, but their timelines would outgrow a box's memory.
-const JOBS_WITH_STATS_MAX: usize = 1_000;
 const RUNNING_JOBS_MAX: usize = 10_000;
 
 impl State {
     pub fn job(&self, id: &str) -> Option<Job> {
-        self.jobs.get(id).map(|job| Job::clone(job))
+        self.jobs.get(id).map(Cow::into_owned)
     }
 
     pub fn is_running(&self, id: &str) -> bool {
-        self.jobs.get(id).is_some_and(|job| job.is_running())
+        self.jobs.is_running(id)
     }
 
     /// Newest first. For the next page, pass the last job's `pin.position`.
     pub fn jobs(&self, filter: &JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> {
-        let older = self.job_ids.range(..before.unwrap_or(Position::MAX)).rev().map(|(_, id)| &*self.jobs[id]);
-        older.filter(|job| filter.takes(job)).take(limit.min(PAGE_ITEMS_MAX)).cloned().collect()
+        let before = before.unwrap_or(Position::MAX);
+        let older: &mut dyn Iterator<Item = Cow<'_, Job>> = if filter.only_running {
+            &mut self.jobs.running().rev().filter(|job| job.pin.position < before).map(Cow::Borrowed)
+        } else {
+            &mut self.jobs.before(before)
+        };
+        older.filter(|job| filter.takes(job)).take(limit.min(PAGE_ITEMS_MAX)).map(Cow::into_owned).collect()
     }
 
     /// In the order of their first submission.
     pub fn running_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.running.iter().map(|position| &*self.jobs[&self.job_ids[position]])
+        self.jobs.running()
     }
 
     /// What a job over these tables and windows would lack now.
@@ -69,13 +72,13 @@ impl State {
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
             files.insert(name.clone(), pinned);
         }
-        Ok(PinnedInput::new(job, tables, files))
+        Ok(PinnedInput::new(&job, tables, files))
     }
 
     pub(super) fn submit(&mut self, submission: Submission) -> Verdict {
         check_name("a job's ID", &submission.id)?;
         let running = JobState::Running(Running { since_unix_ms: submission.by.unix_ms });
-        let job = match self.jobs.get(&submission.id) {
+        let job = match self.job(&submission.id) {
             Some(job) => {
                 if (&job.sql, &job.windows, job.format) != (&submission.sql, &submission.windows, submission.format) {
                     return Err(Refusal::JobIdTaken(submission.id));
@@ -84,10 +87,10 @@ impl State {
                     return Err(Refusal::Incomplete(job.pin.gaps.clone()));
                 }
                 if matches!(job.state, JobState::Running(_) | JobState::Committed(_)) {
-                    return Ok(Applied::Job(Box::new(Job::clone(job))));
+                    return Ok(Applied::Job(Box::new(job)));
                 }
                 self.pinned_input(&job.id)?;
-                Job { attempt: job.attempt + 1, options: submission.options, state: running, ..Job::clone(job) }
+                Job { attempt: job.attempt + 1, options: submission.options, state: running, ..job }
             }
             None => Job {
                 pin: self.pin(&submission)?,
@@ -102,13 +105,11 @@ impl State {
                 state: running,
             },
         };
-        if self.running.len() >= RUNNING_JOBS_MAX {
+        if self.jobs.running_count() >= RUNNING_JOBS_MAX {
             return Err(Refusal::Invalid(format!("{RUNNING_JOBS_MAX} jobs are waiting already")));
         }
         self.record(submission.by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));
-        self.running.insert(job.pin.position);
-        self.job_ids.insert(job.pin.position, job.id.clone());
-        self.jobs.insert(job.id.clone(), Arc::new(job.clone()));
+        self.jobs.put(job.clone());
         Ok(Applied::Job(Box::new(job)))
     }
 
@@ -149,30 +150,21 @@ impl State {
 
     /// Ends the job if it is running, and on the given attempt if there is one. Returns the job either way.
     pub(super) fn end_job(&mut self, id: &str, attempt: Option<u32>, end: JobState) -> Verdict {
-        let job = self.jobs.get_mut(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
+        let mut job = self.job(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
         if job.is_running() && attempt.is_none_or(|attempt| attempt == job.attempt) {
-            self.running.remove(&job.pin.position);
-            Arc::make_mut(job).state = end.clone();
-            match end {
+            match &end {
                 JobState::Committed(committed) => {
-                    self.objects.list(committed.output.parts.iter().map(|part| &part.object));
-                    self.keep_stats_of(id);
+                    let objects = || committed.output.parts.iter().map(|part| &part.object);
+                    self.condemned.check(objects())?;
+                    self.objects.list(objects());
                 }
-                JobState::Cancelled(cancelled) => self.record(cancelled.by, format!("cancelled job {id:?}")),
+                JobState::Cancelled(cancelled) => self.record(cancelled.by.clone(), format!("cancelled job {id:?}")),
                 JobState::Running(_) | JobState::Failed(_) => {}
             }
+            job.state = end;
+            self.jobs.put(job.clone());
         }
-        Ok(Applied::Job(Box::new(Job::clone(&self.jobs[id]))))
-    }
-
-    fn keep_stats_of(&mut self, id: &str) {
-        self.jobs_with_stats.push_back(id.to_owned());
-        if self.jobs_with_stats.len() > JOBS_WITH_STATS_MAX
-            && let Some(oldest) = self.jobs_with_stats.pop_front().and_then(|id| self.jobs.get_mut(&id))
-            && let JobState::Committed(committed) = &mut Arc::make_mut(oldest).state
-        {
-            committed.stats = JobStats::default();
-        }
+        Ok(Applied::Job(Box::new(job)))
     }
 }
 

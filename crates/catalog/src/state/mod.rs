@@ -3,12 +3,12 @@
 mod command;
 mod files;
 mod job;
+mod job_book;
 mod jobs;
 mod objects;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use files::{File, RefusedFile, Totals};
@@ -66,11 +66,7 @@ pub struct State {
     tables: BTreeMap<String, tables::TableData>,
     objects: objects::ObjectIndex,
     condemned: objects::Condemned,
-    jobs: BTreeMap<String, Arc<Job>>,
-    /// By the position of their pins, as is `running`.
-    job_ids: BTreeMap<Position, String>,
-    running: BTreeSet<Position>,
-    jobs_with_stats: VecDeque<String>,
+    jobs: job_book::JobBook,
     schedules: BTreeMap<String, Schedule>,
     settings: BTreeMap<String, Setting>,
     audit: VecDeque<AuditEntry>,
@@ -123,9 +119,6 @@ impl State {
             }
             Command::Submit(submission) => self.submit(submission),
             Command::Commit { job, attempt, output, stats, unix_ms } => {
-                if self.is_running(&job) {
-                    self.condemned.check(output.parts.iter().map(|part| &part.object))?;
-                }
                 self.end_job(&job, Some(attempt), JobState::Committed(Committed { output, stats, unix_ms }))
             }
             Command::Fail { job, attempt, error, unix_ms } => {

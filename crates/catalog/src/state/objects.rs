@@ -1,7 +1,6 @@
 //! Every stored object that the catalog lists: what repair looks after, and what a sweep must leave alone.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Object, ObjectId, Window};
@@ -71,9 +70,9 @@ impl State {
 
     /// Outputs, then each table from its newest window back. This unpacks every window, so walk a clone of the state.
     pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
-        let outputs = self.jobs.values().flat_map(|job| {
-            let parts = job.output().into_iter().flat_map(|output| &output.parts);
-            parts.map(|part| (Owner::Output { job: job.id.clone() }, part.object.clone()))
+        let outputs = self.jobs.before(Position::MAX).flat_map(|job| {
+            let parts = job.output().map(|output| output.parts.clone()).unwrap_or_default();
+            parts.into_iter().map(move |part| (Owner::Output { job: job.id.clone() }, part.object))
         });
         let inputs = self.tables.iter().flat_map(|(table, data)| {
             let lookups = data.versions.iter().flat_map(move |(&version, loaded)| {
@@ -101,35 +100,36 @@ impl State {
         if (old.digest, old.chunks, old.bytes) != (new.digest, new.chunks, new.bytes) {
             return Err(Refusal::Invalid("an object can be moved, but not changed".into()));
         }
-        let slot = self.objects_of(owner).unwrap_or_default().into_iter().find(|it| **it == old || **it == new);
-        let verdict = match slot {
-            None => Err(Refusal::ObjectMoved),
-            Some(slot) if *slot == new => Ok(Applied::Unchanged),
-            Some(slot) => {
-                slot.clone_from(&new);
-                self.objects.unlist([&old]);
-                self.objects.list([&new]);
-                Ok(Applied::Changed)
-            }
-        };
+        let applied = self.swap(owner, &old, &new);
         self.pack_idle_windows();
-        verdict
+        if applied == Some(Applied::Changed) {
+            self.objects.unlist([&old]);
+            self.objects.list([&new]);
+        }
+        applied.ok_or(Refusal::ObjectMoved)
     }
 
-    fn objects_of(&mut self, owner: Owner) -> Option<Vec<&mut Object>> {
-        Some(match owner {
+    fn swap(&mut self, owner: Owner, old: &Object, new: &Object) -> Option<Applied> {
+        let swap = |mut objects: &mut dyn Iterator<Item = &mut Object>| {
+            let slot = Iterator::find(&mut objects, |object| *object == old || *object == new)?;
+            Some(if std::mem::replace(slot, new.clone()) == *new { Applied::Unchanged } else { Applied::Changed })
+        };
+        match owner {
             Owner::File { table, window, node, name } => {
                 let files = self.tables.get_mut(&table)?.windows.get_mut(&window)?.open(self.position);
-                files.get_mut(&(node, name))?.file.objects.iter_mut().collect()
+                swap(&mut files.get_mut(&(node, name))?.file.objects.iter_mut())
             }
             Owner::Lookup { table, version } => {
                 let files = &mut self.tables.get_mut(&table)?.versions.get_mut(&version)?.files;
-                files.iter_mut().flat_map(|file| &mut file.objects).collect()
+                swap(&mut files.iter_mut().flat_map(|file| &mut file.objects))
             }
-            Owner::Output { job } => match &mut Arc::make_mut(self.jobs.get_mut(&job)?).state {
-                JobState::Committed(done) => done.output.parts.iter_mut().map(|part| &mut part.object).collect(),
-                _ => return None,
-            },
-        })
+            Owner::Output { job } => {
+                let mut job = self.job(&job)?;
+                let JobState::Committed(committed) = &mut job.state else { return None };
+                let applied = swap(&mut committed.output.parts.iter_mut().map(|part| &mut part.object));
+                self.jobs.put(job);
+                applied
+            }
+        }
     }
 }

@@ -83,3 +83,27 @@ async fn no_task_outlives_its_catalog() {
     wait(5).await;
     assert_eq!(tokio::runtime::Handle::current().metrics().num_alive_tasks(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_voter_takes_a_large_snapshot_in_parts() {
+    let mut cluster = Cluster::up(1, 4, Config { compaction_entries: 2, ..Config::new(1, 1) }).await;
+    let set = |name: u8| Command::SetSetting {
+        name: name.to_string(),
+        replaces_version: 0,
+        value: vec![name; 1 << 20],
+        by: Stamp::default(),
+    };
+    for name in 0..16 {
+        cluster.client().propose(set(name), within(10)).await.unwrap();
+    }
+    for node in cluster.nodes().into_iter().take(3) {
+        cluster.crash(&[node]);
+        cluster.disks[&node].wipe();
+        cluster.start(&[node]);
+        wait(10).await;
+    }
+    for name in 0..16u8 {
+        let setting = cluster.client().setting(name.to_string(), within(10)).await.unwrap();
+        assert!(setting.unwrap().value == vec![name; 1 << 20]);
+    }
+}

@@ -1,0 +1,68 @@
+//! The storage under damage, and the parts of Raft that need no cluster.
+
+use openraft::RaftLogReader;
+use openraft::entry::RaftEntry;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use tokio_util::task::AbortOnDropHandle;
+use xorcast_store::MemoryDisk;
+
+use super::election::{Support, Tally};
+use super::log::Log;
+use super::*;
+
+async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
+    let disk = disk.mount();
+    let log = Log::load(&*disk, None).await.unwrap();
+    let writer = log.clone();
+    (AbortOnDropHandle::new(tokio::spawn(async move { writer.write_for_ever(&*disk).await })), log)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_anywhere_leaves_a_prefix_of_the_log() {
+    let disk = MemoryDisk::new(0);
+    let (_writer, mut log) = open(&disk).await;
+    let vote = Vote::new(1, NodeId(0));
+    let ids: Vec<_> = (0..5).map(|index| LogId::new(vote.leader_id, index)).collect();
+    log.save_vote(&vote).await.unwrap();
+    log.blocking_append(ids.iter().copied().map(Entry::new_blank)).await.unwrap();
+    let image = disk.snapshot();
+    for offset in 0..=disk.used_bytes() as usize {
+        disk.roll_back(&image);
+        let is_damaged = disk.corrupt("catalog/log", Some(offset));
+        let entries = open(&disk).await.1.try_get_log_entries(..).await.unwrap();
+        assert!(ids.starts_with(&entries.iter().map(|entry| entry.log_id).collect::<Vec<_>>()));
+        assert_eq!(entries.len() < ids.len(), is_damaged);
+    }
+}
+
+#[test]
+fn a_record_of_a_later_version_is_an_error_and_not_damage() {
+    let body = [2, 0];
+    let file = [&2u32.to_le_bytes()[..], &Digest::of(&body).0, &body].concat();
+    assert!(record::take(&mut file.into()).unwrap_err().to_string().contains("format version 2"));
+}
+
+#[test]
+fn a_late_retry_does_not_undo_what_followed_it() {
+    let by = crate::Stamp::default;
+    let create = Command::CreateTable { name: "t".into(), definition: String::new(), is_lookup: false, by: by() };
+    let mut replica = machine::Replica::default();
+    replica.apply_once(1, create.clone()).unwrap();
+    replica.apply_once(2, Command::DropTable { name: "t".into(), by: by() }).unwrap();
+    assert_eq!(replica.apply_once(1, create), Ok(crate::Applied::Changed));
+    assert_eq!(replica.state.tables(), []);
+}
+
+#[test]
+fn an_election_is_won_only_by_voters_that_granted_and_then_confirmed() {
+    let proven = Support::Proven { run: 1 };
+    let voters = |nodes: std::ops::Range<u16>| nodes.map(NodeId).collect();
+    let mut tally = Tally::new(vec![voters(0..3), voters(2..5)], false, NodeId(0), proven);
+    tally.grant(NodeId(2), proven);
+    assert!(!tally.is_granted(), "a change of voters needs both majorities");
+    [3, 4].into_iter().for_each(|node| tally.grant(NodeId(node), proven));
+    [2, 4].into_iter().for_each(|node| tally.confirm(NodeId(node)));
+    assert!(tally.is_granted() && !tally.is_won(), "n004 granted too late to stand in for n003");
+    tally.confirm(NodeId(3));
+    assert!(tally.was_won_with(NodeId(3), 1) && !tally.was_won_with(NodeId(3), 2));
+}
