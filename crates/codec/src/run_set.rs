@@ -143,6 +143,16 @@ impl RunSet {
         &self.heads
     }
 
+    /// Brings these runs into the cache. Their misses overlap here, while decoding would wait for each in turn.
+    pub fn prefetch(&self, runs: impl Iterator<Item = usize>) {
+        let touch = |sum: u8, run: usize| {
+            let place = self.places[run];
+            let body = self.frames[place.frame as usize].body(place.start as usize);
+            body.iter().step_by(64).chain(body.last()).fold(sum, |sum, &byte| sum ^ byte)
+        };
+        std::hint::black_box(runs.fold(0, touch));
+    }
+
     /// Appends a run to `lanes`, one for each column of the schema, but for the `constant` ones. Returns its length.
     pub fn decode(&self, run: usize, lanes: &mut [Lane]) -> Result<usize> {
         assert_eq!(lanes.len(), self.varying.len(), "one lane for each column");

@@ -39,6 +39,13 @@ impl Fold for Extreme {
         *best = self.best(*best, &values[rows]);
     }
 
+    fn scatter(&self, bests: &mut [Option<i64>], values: &Self::Values, groups: &[usize], rows: Range<usize>) -> bool {
+        for (&group, &value) in groups[rows.clone()].iter().zip(&values[rows]) {
+            bests[group] = self.best(bests[group], &[value]);
+        }
+        true
+    }
+
     fn encode(&self, best: &mut Option<i64>) -> Result<Vec<u8>> {
         to_bytes(best)
     }

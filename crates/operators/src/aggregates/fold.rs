@@ -28,6 +28,17 @@ pub trait Fold: Debug + Send + Sync + 'static {
 
     fn add(&self, state: &mut Self::State, values: &Self::Values, rows: Range<usize>);
 
+    /// Adds each row to its own group's state, and says so, if that is quicker than `add` and touches no heap.
+    fn scatter(
+        &self,
+        _states: &mut [Self::State],
+        _values: &Self::Values,
+        _groups: &[usize],
+        _rows: Range<usize>,
+    ) -> bool {
+        false
+    }
+
     /// Undoes `add`. Called only if `CAN_REMOVE`.
     fn remove(&self, _state: &mut Self::State, _values: &Self::Values, _rows: Range<usize>) {}
 
@@ -149,9 +160,13 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
     ) -> Result<()> {
         self.states.resize_with(group_count, F::State::default);
         let values = self.fold.read(args)?;
+        let is_mixed = groups.windows(2).step_by(groups.len() / 16 + 1).filter(|pair| pair[0] != pair[1]).count() > 3;
         for_each_stretch(args, filter, |rows| {
             if group_count == 1 {
                 return self.change(0, |fold, state| fold.add(state, &values, rows));
+            }
+            if is_mixed && self.fold.scatter(&mut self.states, &values, groups, rows.clone()) {
+                return;
             }
             let mut start = rows.start;
             for same in groups[rows].chunk_by(|a, b| a == b) {

@@ -86,6 +86,11 @@ impl Function {
         is_distinct || matches!(self.kind, Kind::Median | Kind::Percentile { .. })
     }
 
+    /// A percentile's second argument is a constant, which its accumulators have already.
+    pub fn columns_read_max(&self) -> usize {
+        if matches!(self.kind, Kind::Percentile { .. }) { 1 } else { usize::MAX }
+    }
+
     /// The function to leave this call to, if it is not ours.
     pub fn delegate(&self, args: &[FieldRef], is_distinct: bool) -> Option<&AggregateUDF> {
         let is_ours = match (self.kind, args) {

@@ -85,6 +85,35 @@ impl Key for i64 {
         keys.into_iter().for_each(|key| counts[(key - low) as usize] += 1);
         (low..=high).zip(counts).filter(|&(_, count)| count > 0).map(|(key, count)| (key, count.into())).collect()
     }
+
+    /// A sample gives two keys that lie close on either side of the wanted one. One pass then counts the keys below
+    /// them and copies out the few between, which moves far less than partitioning all of them.
+    fn select(keys: &mut [Self], rank: usize) -> Self {
+        const SAMPLE: usize = 1024;
+        /// Three standard deviations of a rank in the sample.
+        const MARGIN: usize = 48;
+        if keys.len() >= 8 * SAMPLE {
+            let mut sample = (0..SAMPLE).map(|place| keys[place * keys.len() / SAMPLE]).collect_vec();
+            let place = rank * SAMPLE / keys.len();
+            let mut bound = |place: usize| *sample.select_nth_unstable(place).1;
+            let low = place.checked_sub(MARGIN).map_or(i64::MIN, &mut bound);
+            let high = if place + MARGIN < SAMPLE { bound(place + MARGIN) } else { i64::MAX };
+            let (mut below, mut between, mut block) = (0, Vec::new(), [0; 256]);
+            for keys in keys.chunks(block.len()) {
+                let mut count = 0;
+                for &key in keys {
+                    below += usize::from(key < low);
+                    block[count % block.len()] = key;
+                    count += usize::from(key.wrapping_sub(low) as u64 <= high.abs_diff(low));
+                }
+                between.extend_from_slice(&block[..count]);
+            }
+            if let Some(rank) = rank.checked_sub(below).filter(|&rank| rank < between.len()) {
+                return *between.select_nth_unstable(rank).1;
+            }
+        }
+        *keys.select_nth_unstable(rank).1
+    }
 }
 
 /// A value in Arrow's row format.
@@ -114,5 +143,30 @@ impl Key for RowKey {
 
     fn heap_bytes(&self) -> usize {
         self.len().next_multiple_of(16)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn selecting_and_tallying_agree_with_sorting() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let shift = rng.random_range(0..64);
+            let mut keys = (0..rng.random_range(1..30_000)).map(|_| rng.random::<i64>() >> shift).collect_vec();
+            if rng.random_bool(0.2) {
+                // A pattern that hides from the sample.
+                (0..1024).map(|place| place * keys.len() / 1024).collect_vec().into_iter().for_each(|at| keys[at] = 0);
+            }
+            let sorted = keys.iter().copied().sorted().collect_vec();
+            for rank in [0, rng.random_range(0..keys.len()), keys.len() - 1] {
+                assert_eq!(i64::select(&mut keys.clone(), rank), sorted[rank]);
+            }
+            assert_eq!(i64::tally(keys), tally_by_sorting(sorted));
+        }
     }
 }

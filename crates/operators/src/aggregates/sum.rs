@@ -167,6 +167,16 @@ impl Fold for Sum {
         total.add(terms, rows, 1);
     }
 
+    fn scatter(&self, totals: &mut [Total], terms: &Terms, groups: &[usize], rows: Range<usize>) -> bool {
+        let Terms::Narrow(terms) = terms else { return false };
+        for (&group, &term) in groups[rows.clone()].iter().zip(&terms[rows]) {
+            let total = &mut totals[group];
+            total.count += 1;
+            total.add_whole(term.into());
+        }
+        true
+    }
+
     fn remove(&self, total: &mut Total, terms: &Terms, rows: Range<usize>) {
         total.add(terms, rows, -1);
     }

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, UInt32Array};
 use datafusion::common::Result;
-use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use itertools::Itertools;
 
 use super::frame::{Frame, concat_arrays};
 use super::grouper::{Grouper, Groups, Keys};
 use super::head::first_of_each;
-use super::measure::Measure;
+use super::measure::{Measure, Measuring};
 use super::task::{Frames, Input, Operator, single};
 
 #[derive(Debug)]
@@ -51,33 +50,32 @@ impl Operator for Aggregate {
 
 impl Aggregate {
     pub fn table(&self) -> Result<Table<'_>> {
-        let accumulators = self.measures.iter().map(Measure::accumulator).try_collect()?;
-        Ok(Table { measures: &self.measures, grouper: Grouper::new(&self.keys), accumulators })
+        Ok(Table {
+            grouper: Grouper::new(&self.keys),
+            measures: self.measures.iter().map(Measure::start).try_collect()?,
+        })
     }
 }
 
 /// The groups so far.
 pub struct Table<'a> {
-    measures: &'a [Measure],
     pub grouper: Grouper,
-    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    measures: Vec<Measuring<'a>>,
 }
 
 impl Table<'_> {
     pub fn add(&mut self, frame: &Frame) -> Result<Groups> {
         let groups = self.grouper.group(frame)?;
-        for (measure, accumulator) in self.measures.iter().zip(&mut self.accumulators) {
-            measure.update(accumulator.as_mut(), frame, &groups)?;
-        }
+        self.measures.iter_mut().try_for_each(|measure| measure.add(frame, &groups))?;
         Ok(groups)
     }
 
     pub fn bytes(&self) -> usize {
-        self.grouper.bytes() + self.accumulators.iter().map(|accumulator| accumulator.size()).sum::<usize>()
+        self.grouper.bytes() + self.measures.iter().map(Measuring::bytes).sum::<usize>()
     }
 
     /// Each measure's result for each group.
     pub fn finish(&mut self) -> Result<Vec<ArrayRef>> {
-        self.accumulators.iter_mut().map(|accumulator| accumulator.evaluate(EmitTo::All)).collect()
+        self.measures.iter_mut().map(|measure| measure.finish(self.grouper.count())).collect()
     }
 }

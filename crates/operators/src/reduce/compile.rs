@@ -15,6 +15,7 @@ use datafusion::physical_planner::create_window_expr;
 use itertools::Itertools;
 
 use super::aggregate::Aggregate;
+use super::deferred::{DeferredWindow, Totals, can_defer};
 use super::expression::{Columns, Expression, Shape};
 use super::first_row::FirstRow;
 use super::grouper::Keys;
@@ -137,7 +138,16 @@ impl Compiler<'_> {
             let measure =
                 |(call, name): &(_, String)| Some(Measure::compile(&over_whole_partition(call)?, name, &self.columns));
             if let Some(measures) = alike.iter().map(measure).collect::<Option<Result<_>>>() {
-                self.operate(&keys, WholeWindow(Aggregate { keys: keys.clone(), measures: measures? }));
+                let aggregate = Aggregate { keys: keys.clone(), measures: measures? };
+                let width = self.columns.shapes.len();
+                if alike.len() == calls.len() && can_defer((width..width + calls.len()).collect(), later) {
+                    let ledger = Arc::default();
+                    let shape = |function| Shape::Deferred(Totals { ledger: Arc::clone(&ledger), function });
+                    self.columns.shapes.extend((0..calls.len()).map(shape));
+                    self.operate(&keys, DeferredWindow { aggregate, ledger });
+                    return Ok(());
+                }
+                self.operate(&keys, WholeWindow(aggregate));
             } else {
                 let order = self.columns.compile_order(&alike[0].0.params.order_by)?;
                 let calls = alike.iter().map(|(call, name)| self.ordered_call(call, name)).try_collect()?;

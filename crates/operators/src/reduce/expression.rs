@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use itertools::Itertools;
 
+use super::deferred::Totals;
 use super::frame::{Column, Frame, truths, typed};
 use super::head::{Classes, Head};
 use super::order::Order;
@@ -26,6 +27,8 @@ pub enum Shape {
     Time(Arc<Head>),
     /// Rows with equal values stem from runs of one class of the head.
     Within(Arc<Head>),
+    /// The number of the partition whose total belongs here.
+    Deferred(Totals),
     Unknown,
 }
 
@@ -33,7 +36,7 @@ impl Shape {
     pub fn head(&self) -> Option<&Arc<Head>> {
         match self {
             Self::Head(head) | Self::Time(head) | Self::Within(head) => Some(head),
-            Self::Unknown => None,
+            Self::Deferred(_) | Self::Unknown => None,
         }
     }
 }

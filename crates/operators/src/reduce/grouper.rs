@@ -63,9 +63,13 @@ impl Grouper {
     }
 
     pub fn group(&mut self, frame: &Frame) -> Result<Groups> {
+        let mut last = (u32::MAX, 0);
         let mut number = |run: u32| {
-            let next = self.classes.len();
-            *self.classes.entry(self.keys.classes.of_run[run as usize]).or_insert(next)
+            let (class, next) = (self.keys.classes.of_run[run as usize], self.classes.len());
+            if class != last.0 {
+                last = (class, *self.classes.entry(class).or_insert(next));
+            }
+            last.1
         };
         let of_runs: Vec<_> = frame.run_ids().map(&mut number).collect();
         let mut of_rows = frame.spread(of_runs.iter().copied());

@@ -133,6 +133,12 @@ impl Head {
         Ok(take(&self.values, &classes, None)?)
     }
 
+    /// Integers that are equal, and NULL, where the values are.
+    pub fn numbers(&self) -> Arc<Self> {
+        let values = Arc::new(Int64Array::new((0..self.values.len() as i64).collect(), self.values.logical_nulls()));
+        Arc::new(Self { classes: self.classes.clone(), values })
+    }
+
     /// For each class, its place when the values are sorted.
     pub fn sorted_classes(&self, options: SortOptions) -> Result<Vec<u32>> {
         let mut ranks = vec![0; self.values.len()];

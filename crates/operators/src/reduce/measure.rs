@@ -6,12 +6,13 @@ use arrow::array::{ArrayRef, BooleanArray};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{DistinctHandling, Expr, GroupsAccumulator};
+use datafusion::logical_expr::{DistinctHandling, EmitTo, Expr, GroupsAccumulator, lit};
 use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::{AggregateFunctionExpr, LoweredAggregateBuilder};
 use itertools::Itertools;
 
-use super::expression::{Columns, Expression};
+use super::deferred::{Ledger, Meetings, Totals};
+use super::expression::{Columns, Expression, Shape};
 use super::frame::{Frame, truths};
 use super::grouper::Groups;
 use crate::aggregates::Function;
@@ -27,17 +28,31 @@ pub struct Measure {
 
 impl Measure {
     pub fn compile(call: &AggregateFunction, name: &str, columns: &Columns) -> Result<Self> {
+        let (mut call, ours) = (call.clone(), Function::of(&call.func));
+        let mut args = columns.compile_all(&call.params.args)?;
+        if args.is_empty() {
+            return not_impl_err!("{name} has no argument");
+        }
+        args.truncate(ours.map_or(usize::MAX, Function::columns_read_max));
+        // Which names there are makes no difference to how many, and numbers are quicker to count.
+        if let (Some(head), 1, true) = (args[0].as_head(), args.len(), call.params.distinct)
+            && call.func.name() == "count"
+        {
+            args = vec![Expression::of_head(head.numbers())];
+            call.params.args = vec![lit(0_i64)];
+        }
         let (expr, context) = (Expr::AggregateFunction(call.clone()), PhysicalPlanningContext::default());
-        let builder =
-            LoweredAggregateBuilder::new(&expr, &columns.schema, columns.schema.inner(), columns.props, &context);
+        let schema = &columns.schema;
+        let builder = LoweredAggregateBuilder::new(&expr, schema, schema.inner(), columns.props, &context);
         let function = builder.with_name(name).build()?.aggregate;
         if function.order_sensitivity().hard_requires() {
             return not_impl_err!("{name} needs its rows sorted");
         }
-        let order = call.params.order_by.iter().take(function.order_bys().len()).map(|sort| &sort.expr);
-        let args: Vec<_> = call.params.args.iter().chain(order).map(|arg| columns.compile(arg)).try_collect()?;
+        for sort in call.params.order_by.iter().take(function.order_bys().len()) {
+            args.push(columns.compile(&sort.expr)?);
+        }
         Ok(Self {
-            reads_narrow: Function::of(&call.func).is_some() && (call.params.args.len() == 1 || !call.params.distinct),
+            reads_narrow: ours.is_some() && (args.len() == 1 || !call.params.distinct),
             ignores_repeats: call.params.distinct || call.func.distinct_handling() == DistinctHandling::Insensitive,
             filter: call.params.filter.as_ref().map(|filter| columns.compile(filter)).transpose()?,
             function,
@@ -45,31 +60,62 @@ impl Measure {
         })
     }
 
-    pub fn accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
-        if self.function.groups_accumulator_supported() {
-            return self.function.create_groups_accumulator();
-        }
+    pub fn start(&self) -> Result<Measuring<'_>> {
         let function = self.function.clone();
-        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
+        let accumulator = if function.groups_accumulator_supported() {
+            function.create_groups_accumulator()?
+        } else {
+            Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator()))
+        };
+        let totals = if let Shape::Deferred(totals) = &self.args[0].shape { Some(totals) } else { None };
+        let deferred = totals
+            .inspect(|totals| *totals.ledger.lock() = Ledger::default())
+            .map(|totals| (totals, Meetings::default()));
+        Ok(Measuring { measure: self, accumulator, deferred })
     }
 
     pub fn of_no_rows(&self) -> Result<ArrayRef> {
         self.function.create_accumulator()?.evaluate()?.to_array()
     }
+}
 
-    pub fn update(&self, accumulator: &mut dyn GroupsAccumulator, frame: &Frame, groups: &Groups) -> Result<()> {
-        if self.ignores_repeats
-            && self.filter.is_none()
+pub struct Measuring<'a> {
+    measure: &'a Measure,
+    accumulator: Box<dyn GroupsAccumulator>,
+    deferred: Option<(&'a Totals, Meetings)>,
+}
+
+impl Measuring<'_> {
+    pub fn add(&mut self, frame: &Frame, groups: &Groups) -> Result<()> {
+        let Measure { args, filter, reads_narrow, ignores_repeats, .. } = self.measure;
+        if let Some((_, meetings)) = &mut self.deferred {
+            meetings.add(&args[0].array(frame)?, &groups.of_rows);
+            return Ok(());
+        }
+        if *ignores_repeats
+            && filter.is_none()
             && let Some(of_runs) = &groups.of_runs
-            && let Some(heads) = self.args.iter().map(Expression::as_head).collect::<Option<Vec<_>>>()
+            && let Some(heads) = args.iter().map(Expression::as_head).collect::<Option<Vec<_>>>()
         {
             let args: Vec<_> = heads.iter().map(|head| head.of_runs(frame.run_ids())).try_collect()?;
-            return accumulator.update_batch(&args, of_runs, None, groups.count);
+            return self.accumulator.update_batch(&args, of_runs, None, groups.count);
         }
-        let read = |arg: &Expression| if self.reads_narrow { arg.array(frame) } else { arg.typed_array(frame) };
-        let args: Vec<ArrayRef> = self.args.iter().map(read).try_collect()?;
-        let filter = self.filter.as_ref().map(|filter| filter.typed_array(frame)).transpose()?;
+        let read = |arg: &Expression| if *reads_narrow { arg.array(frame) } else { arg.typed_array(frame) };
+        let args: Vec<ArrayRef> = args.iter().map(read).try_collect()?;
+        let filter = filter.as_ref().map(|filter| filter.typed_array(frame)).transpose()?;
         let filter = filter.map(|filter| BooleanArray::new(truths(&filter), None));
-        accumulator.update_batch(&args, &groups.of_rows, filter.as_ref(), groups.count)
+        self.accumulator.update_batch(&args, &groups.of_rows, filter.as_ref(), groups.count)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.accumulator.size() + self.deferred.as_ref().map_or(0, |(_, meetings)| meetings.bytes())
+    }
+
+    pub fn finish(&mut self, group_count: usize) -> Result<ArrayRef> {
+        if let Some((totals, meetings)) = &self.deferred {
+            let (values, groups) = meetings.resolve(totals)?;
+            self.accumulator.update_batch(&[values], &groups, None, group_count)?;
+        }
+        self.accumulator.evaluate(EmitTo::All)
     }
 }

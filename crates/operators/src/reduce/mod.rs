@@ -11,6 +11,7 @@
 
 mod aggregate;
 mod compile;
+mod deferred;
 mod expression;
 mod first_row;
 mod frame;

@@ -100,6 +100,7 @@ impl Runs {
         for column in self.columns.iter().filter(|column| column.head.is_none()) {
             lanes[column.index].values.reserve(end as usize);
         }
+        self.set.prefetch(ids.iter().map(|&id| id as usize));
         for &id in ids {
             self.set.decode(id as usize, &mut lanes).map_err(external)?;
         }

@@ -21,7 +21,7 @@ pub type Frames<'a> = Box<dyn Iterator<Item = Result<Frame>> + 'a>;
 
 /// An operator that has partitions or groups.
 pub trait Operator: Debug {
-    /// `input` holds whole partitions. All of it is read before this returns.
+    /// `input` holds whole partitions. The last operator of a chain reads all of it before it returns.
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>>;
 }
 

@@ -150,6 +150,15 @@ fn step(rng: &mut StdRng, input: &str) -> String {
 }
 
 fn random_query(rng: &mut StdRng) -> String {
+    if rng.random_bool(0.1) {
+        let (partition, group, input) =
+            (keys(rng).join(", "), keys(rng).join(", "), step(rng, "SELECT *, kw AS w FROM t"));
+        let totals =
+            format!("sum(kw) OVER (PARTITION BY {partition}) AS a, avg(rev) OVER (PARTITION BY {partition}) AS b");
+        let select =
+            pick(rng, &["max(a)", "min(a)", "count(DISTINCT b)", "sum(DISTINCT a)", "sum(kw)"], 1..=3).join(", ");
+        return format!("SELECT {select} FROM (SELECT *, {totals} FROM ({input})) WHERE rev < 2 GROUP BY {group}");
+    }
     let input = (0..rng.random_range(0..4)).fold("SELECT *, kw AS w FROM t".to_owned(), |input, _| step(rng, &input));
     if rng.random_bool(0.3) {
         return input;
