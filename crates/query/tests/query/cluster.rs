@@ -1,0 +1,185 @@
+//! Stands in for the cluster. A seed picks the batches, the tasks, the order of streams and what counts as large.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use rand::prelude::*;
+use xorcast_model::engine::{
+    Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step, Token, TokenRange,
+};
+use xorcast_model::{Blob, MemoryBudget, Scratch};
+use xorcast_query::engine;
+
+pub const NOW_UNIX_MS: i64 = 1_799_145_000_000;
+const LARGE_BYTES: u64 = 1 << 40;
+
+#[derive(Clone, Default)]
+pub struct Tables(BTreeMap<String, (String, Vec<Bytes>)>);
+
+impl Tables {
+    /// Deals the rows over `files` files.
+    pub fn add(&mut self, definition: &str, csv: &str, files: usize, rng: &mut StdRng) {
+        let (header, rows) = csv.split_once('\n').unwrap();
+        let mut parts = vec![format!("{header}\n"); files];
+        for row in rows.split_inclusive('\n') {
+            parts.choose_mut(rng).unwrap().push_str(row);
+        }
+        for part in parts {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, part).unwrap();
+            self.add_file(definition, file.path());
+        }
+    }
+
+    pub fn add_file(&mut self, definition: &str, path: &Path) {
+        let name = engine().parse_table(definition).unwrap().name;
+        let (_, chunks) = self.0.entry(name).or_insert_with(|| (definition.to_owned(), Vec::new()));
+        let mut keep = |chunk| {
+            chunks.push(chunk);
+            Ok(())
+        };
+        engine().read_file(definition, path, "rows.csv", &mut keep).unwrap();
+    }
+
+    pub fn plan(&self, sql: &str, format: OutputFormat, mut is_large: impl FnMut(&str) -> bool) -> Result<Arc<dyn Plan>> {
+        let table = |(name, (definition, chunks)): (&String, &(String, Vec<Bytes>))| {
+            let bytes = if is_large(name) { LARGE_BYTES } else { total_bytes(chunks) };
+            QueryTable { name: name.clone(), definition: definition.clone(), bytes }
+        };
+        engine().plan(&Query { sql: sql.into(), tables: self.0.iter().map(table).collect(), now_unix_ms: NOW_UNIX_MS, format })
+    }
+}
+
+fn total_bytes(chunks: &[Bytes]) -> u64 {
+    chunks.iter().map(|chunk| chunk.len() as u64).sum()
+}
+
+pub struct Cluster {
+    rng: StdRng,
+    stored: BTreeMap<Source, Vec<Bytes>>,
+    /// The chance that the planner is told that a table or a result is huge.
+    pub large_share: f64,
+    pub format: OutputFormat,
+    pub resources: Resources,
+    pub stages: Vec<StageInfo>,
+    pub shuffled_bytes: usize,
+}
+
+/// The output as text, from a cluster that the seed shapes.
+pub fn run(tables: &Tables, sql: &str, seed: u64) -> Result<String> {
+    Ok(String::from_utf8(Cluster::new(seed).run(tables, sql)?).unwrap())
+}
+
+impl Cluster {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let scratch = Scratch::new(MemoryBudget::new(*[0, 1 << 30].choose(&mut rng).unwrap()), std::env::temp_dir());
+        Self {
+            resources: Resources { scratch, working_bytes_max: *[64 << 10, 128 << 20].choose(&mut rng).unwrap() },
+            large_share: [0.0, 1.0, 0.5, 0.5][seed as usize % 4],
+            format: OutputFormat::Csv,
+            stored: BTreeMap::new(),
+            stages: Vec::new(),
+            shuffled_bytes: 0,
+            rng,
+        }
+    }
+
+    pub fn run(&mut self, tables: &Tables, sql: &str) -> Result<Vec<u8>> {
+        self.stored = tables.0.iter().map(|(name, (_, chunks))| (Source::Table(name.clone()), chunks.clone())).collect();
+        let large = tables.0.keys().filter(|_| self.rng.random_bool(self.large_share)).collect_vec();
+        // Each box plans for itself.
+        let plan = || tables.plan(sql, self.format, |name| large.iter().any(|large| *large == name));
+        let (coordinator, worker) = (plan()?, plan()?);
+        let (mut finished, mut file) = (Vec::new(), Vec::new());
+        loop {
+            let info = match coordinator.next_step(&finished)? {
+                Step::Run(info) => info,
+                Step::Finish(sources) => {
+                    let mut write = |piece: Bytes| {
+                        file.extend(piece);
+                        Ok(())
+                    };
+                    worker.finish(&sources, self.whole(&sources), &self.resources, &mut write)?;
+                    return Ok(file);
+                }
+            };
+            self.stages.push(info.clone());
+            let sides = self.whole(&info.sides);
+            let holder = coordinator.stage(&info, sides.clone(), &self.resources)?;
+            let result = self.run_stage(&info, &*worker.stage(&info, sides, &self.resources)?, &*holder)?;
+            if info.writes_output {
+                return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());
+            }
+            finished.push((info.id, if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { total_bytes(&result) }));
+            self.stored.insert(Source::Stage(info.id), result);
+        }
+    }
+
+    fn whole(&mut self, sources: &[Source]) -> Vec<Vec<Blob>> {
+        let keep = |chunk: Bytes| self.resources.scratch.keep(chunk).unwrap();
+        let mut shuffled = |source: &Source| {
+            let mut chunks = self.stored[source].clone();
+            chunks.shuffle(&mut self.rng);
+            chunks.into_iter().map(keep).collect()
+        };
+        sources.iter().map(&mut shuffled).collect()
+    }
+
+    /// `other` is the same stage on a second holder, whose streams must match for XOR to work.
+    fn run_stage(&mut self, info: &StageInfo, stage: &dyn Stage, other: &dyn Stage) -> Result<Vec<Bytes>> {
+        let (mut mapped, mut tokens) = (Vec::new(), Vec::new());
+        for (input, source) in info.inputs.iter().enumerate() {
+            let mut chunks = self.stored[source].clone();
+            chunks.shuffle(&mut self.rng);
+            for batch in chunks.chunks(self.rng.random_range(1..=4).max(chunks.len() / 8)) {
+                let pair = [stage.map(input, batch)?, other.map(input, batch)?];
+                pair[0].weigh(&mut |token, _| tokens.push(token))?;
+                mapped.push(pair);
+            }
+        }
+        let mut result = Vec::new();
+        for ranges in self.tasks(&tokens, info.writes_output) {
+            mapped.shuffle(&mut self.rng);
+            let (mut streams, mut bytes) = (Vec::new(), Vec::new());
+            for group in mapped.chunks(self.rng.random_range(1..=3)) {
+                let copy = |holder: usize| group.iter().map(|pair| &*pair[holder] as &dyn Mapped).collect_vec();
+                let (start, mut twin) = (bytes.len(), Vec::new());
+                stage.stream(&copy(0), &ranges, &mut bytes)?;
+                other.stream(&copy(1), &ranges, &mut twin)?;
+                assert!(bytes[start..] == twin, "two holders gave different streams");
+                self.shuffled_bytes += twin.len();
+                if self.rng.random() {
+                    streams.push(self.resources.scratch.keep(std::mem::take(&mut bytes))?);
+                }
+            }
+            streams.push(self.resources.scratch.keep(bytes)?);
+            let mut keep = |chunk| {
+                result.push(chunk);
+                Ok(())
+            };
+            stage.reduce(&ranges, streams, &AtomicBool::new(false), &mut keep)?;
+        }
+        Ok(result)
+    }
+
+    /// Cuts at tokens that have rows, just after them, and anywhere.
+    fn tasks(&mut self, tokens: &[Token], in_order: bool) -> Vec<Vec<TokenRange>> {
+        let mut firsts = vec![0];
+        for _ in 0..self.rng.random_range(0..12) {
+            let used = tokens.choose(&mut self.rng).copied().unwrap_or(0);
+            firsts.push([used, used.wrapping_add(1), self.rng.random()][self.rng.random_range(0..3)]);
+        }
+        let firsts = firsts.into_iter().sorted().dedup().collect_vec();
+        let ranges = firsts.iter().circular_tuple_windows().map(|(&first, next)| TokenRange { first, last: next.wrapping_sub(1) });
+        let mut tasks = BTreeMap::<usize, Vec<TokenRange>>::new();
+        for (index, range) in ranges.enumerate() {
+            tasks.entry(if in_order { index } else { self.rng.random_range(0..5) }).or_default().push(range);
+        }
+        tasks.into_values().collect()
+    }
+}

@@ -1,0 +1,1 @@
+CREATE TABLE registers (ts TIMESTAMP NOT NULL, meter_id VARCHAR NOT NULL, wh BIGINT);

@@ -1,0 +1,1 @@
+CREATE TABLE samples (id INTEGER NOT NULL, grp SMALLINT, x DOUBLE, odd DOUBLE, big BIGINT, words VARCHAR);
