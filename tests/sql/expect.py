@@ -83,15 +83,11 @@ def text(value: object) -> str:
     match value:
         case None:
             return ""
-        case bool():
-            return str(value).lower()
-        case float():
-            return "NaN" if math.isnan(value) else repr(value)
         case Decimal():
             return f"{value:f}"
         case datetime():
             utc = value.astimezone(UTC) if value.tzinfo else value
-            return utc.strftime("%Y-%m-%dT%H:%M:%S.%f").rstrip("0").rstrip(".") + "Z"
+            return utc.replace(tzinfo=None).isoformat() + "Z"
         case _:
             return str(value)
 

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Scalar};
 use arrow::compute::kernels::numeric;
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type, TimeUnit};
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_err};
-use datafusion::functions::math::expr_fn::power;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
@@ -16,20 +15,26 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-/// As in DuckDB, `/` and `^` give a DOUBLE, and `//` divides whole numbers.
+/// As in DuckDB, `/` and `^` give a DOUBLE, `//` divides whole numbers, and a date plus an interval is a time.
 #[derive(Debug)]
 pub struct Operators;
 
 impl ExprPlanner for Operators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{BitwiseXor, Divide, DuckIntegerDivide};
+        use BinaryOperator::{BitwiseXor, Divide, DuckIntegerDivide, Minus, Plus};
         let both = |test: fn(&DataType) -> bool| {
             [&raw.left, &raw.right].iter().all(|side| side.get_type(schema).is_ok_and(|t| test(&t) || t.is_null()))
         };
         let double = |expr| datafusion::logical_expr::cast(expr, DataType::Float64);
+        if let (Plus | Minus, Ok(DataType::Date32), Ok(DataType::Interval(_))) =
+            (&raw.op, raw.left.get_type(schema), raw.right.get_type(schema))
+        {
+            let left = datafusion::logical_expr::cast(raw.left, DataType::Timestamp(TimeUnit::Microsecond, None));
+            return Ok(PlannerResult::Original(RawBinaryExpr { left, ..raw }));
+        }
         Ok(PlannerResult::Planned(match raw.op {
             Divide if both(DataType::is_numeric) => double(raw.left) / double(raw.right),
-            BitwiseXor => power(double(raw.left), double(raw.right)),
+            BitwiseXor => super::SESSION.scalar_functions()["power"].call(vec![double(raw.left), double(raw.right)]),
             DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
             DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
             _ => return Ok(PlannerResult::Original(raw)),

@@ -38,21 +38,27 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     for function in xorcast_operators::aggregate_functions() {
         state.register_udaf(function).expect("a session accepts any function");
     }
-    for function in super::functions::replacements() {
-        state.register_udf(function).expect("a session accepts any function");
+    for function in super::functions::portable_maths() {
+        state.register_udf(Arc::new(function)).expect("a session accepts any function");
     }
     state
 });
 
 pub struct Catalog<'a> {
     tables: &'a [Table],
+    /// A recursive query checks that no NULL can reach a NOT NULL column, and shuffled rows carry no such promise.
+    all_nullable: bool,
     planners: Vec<Arc<dyn ExprPlanner>>,
 }
 
 impl<'a> Catalog<'a> {
-    pub fn new(tables: &'a [Table]) -> Self {
+    pub fn new(tables: &'a [Table], all_nullable: bool) -> Self {
         let ours: Arc<dyn ExprPlanner> = Arc::new(Operators);
-        Self { tables, planners: [ours].into_iter().chain(SESSION.expr_planners().iter().cloned()).collect() }
+        Self {
+            tables,
+            all_nullable,
+            planners: [ours].into_iter().chain(SESSION.expr_planners().iter().cloned()).collect(),
+        }
     }
 }
 
@@ -63,7 +69,9 @@ impl ContextProvider for Catalog<'_> {
             let known = self.tables.iter().map(Table::name).join(", ");
             return plan_err!("there is no table {name}; the tables are: {known}");
         };
-        let lower = |field: &FieldRef| Field::clone(field).with_name(field.name().to_lowercase());
+        let lower = |field: &FieldRef| {
+            Field::new(field.name().to_lowercase(), field.data_type().clone(), field.is_nullable() || self.all_nullable)
+        };
         let schema = Arc::new(Schema::new(table.schema().fields().iter().map(lower).collect_vec()));
         Ok(Arc::new(Leaf { origin: Origin::Stored(Source::Table(table.name().to_owned())), schema }))
     }

@@ -1,17 +1,109 @@
 //! Scalar functions of our own.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use datafusion::functions::utils::make_scalar_function;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
 };
 
-pub fn replacements() -> Vec<Arc<ScalarUDF>> {
-    Vec::new()
+type Unary = fn(f64) -> f64;
+
+/// The system's maths library differs in the last digit from one processor to another. These do not.
+pub fn portable_maths() -> Vec<ScalarUDF> {
+    let unary: [(&str, Unary); 18] = [
+        ("acos", libm::acos),
+        ("acosh", libm::acosh),
+        ("asin", libm::asin),
+        ("asinh", libm::asinh),
+        ("atan", libm::atan),
+        ("atanh", libm::atanh),
+        ("cbrt", libm::cbrt),
+        ("cos", libm::cos),
+        ("cosh", libm::cosh),
+        ("cot", |x| 1.0 / libm::tan(x)),
+        ("exp", libm::exp),
+        ("ln", libm::log),
+        ("log2", libm::log2),
+        ("log10", libm::log10),
+        ("sin", libm::sin),
+        ("sinh", libm::sinh),
+        ("tan", libm::tan),
+        ("tanh", libm::tanh),
+    ];
+    let maths = |name, counts: &[usize], compute| {
+        let signatures = counts.iter().map(|&count| TypeSignature::Uniform(count, vec![DataType::Float64])).collect();
+        ScalarUDF::new_from_impl(Maths {
+            name,
+            compute,
+            signature: Signature::one_of(signatures, Volatility::Immutable),
+        })
+    };
+    let log = Compute { one: Some(libm::log10), two: Some(|base, x| libm::log10(x) / libm::log10(base)) };
+    let mut functions = unary.map(|(name, one)| maths(name, &[1], Compute { one: Some(one), two: None })).to_vec();
+    functions.push(maths("log", &[1, 2], log));
+    functions.push(maths("atan2", &[2], Compute { one: None, two: Some(libm::atan2) }));
+    functions.push(maths("power", &[2], Compute { one: None, two: Some(libm::pow) }).with_aliases(["pow"]));
+    functions
+}
+
+#[derive(Debug)]
+struct Compute {
+    one: Option<Unary>,
+    two: Option<fn(f64, f64) -> f64>,
+}
+
+#[derive(Debug)]
+struct Maths {
+    name: &'static str,
+    compute: Compute,
+    signature: Signature,
+}
+
+impl PartialEq for Maths {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Maths {}
+
+impl Hash for Maths {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}
+
+impl ScalarUDFImpl for Maths {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Float64)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let compute = |args: &[ArrayRef]| {
+            let arg = |index: usize| args[index].as_primitive::<Float64Type>();
+            let result: Float64Array = match (args.len(), self.compute.one, self.compute.two) {
+                (1, Some(one), _) => arg(0).unary(one),
+                (2, _, Some(two)) => arrow::compute::binary(arg(0), arg(1), two)?,
+                _ => return internal_err!("{} was given {} arguments", self.name, args.len()),
+            };
+            Ok(Arc::new(result) as ArrayRef)
+        };
+        make_scalar_function(compute, Vec::new())(&call.args)
+    }
 }
 
 /// Leaves one zero and one NaN. Arrow compares floats by their bits, and the sign of a NaN depends on the processor.

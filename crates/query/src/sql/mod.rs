@@ -2,18 +2,23 @@
 
 mod arithmetic;
 mod catalog;
+mod dialect;
 mod functions;
 mod order;
+mod repairs;
 mod semantics;
 mod text;
 mod ties;
 
 use std::sync::Arc;
 
-use chrono::DateTime;
+use chrono::{DateTime, Utc};
 use datafusion::common::Result;
+use datafusion::common::alias::AliasGenerator;
+use datafusion::common::config::ConfigOptions;
+use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
-use datafusion::optimizer::{Optimizer, OptimizerContext};
+use datafusion::optimizer::{Optimizer, OptimizerConfig};
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use xorcast_table::Table;
 
@@ -35,18 +40,42 @@ pub struct Compiled {
 pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled> {
     let options = SESSION.config_options();
     let parsed = text::parse(sql)?;
-    let catalog = catalog::Catalog::new(tables);
+    let catalog = catalog::Catalog::new(tables, parsed.is_recursive);
     let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&options.sql_parser))
         .sql_statement_to_plan(parsed.statement)?;
     let header = plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), tables)).collect();
 
-    let plan = SESSION.analyzer().execute_and_check(plan, options, |_, _| {})?;
+    let plan = SESSION.analyzer().execute_and_check(repairs::apply(plan)?, options, |_, _| {})?;
     let plan = semantics::apply(plan)?;
     let now = DateTime::from_timestamp_millis(now_unix_ms).unwrap_or_default();
-    let context = OptimizerContext::new_with_config_options(Arc::clone(options)).with_query_execution_start_time(now);
+    let context = Context { now, aliases: Arc::default() };
     let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
     let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
 
     let (plan, order) = order::of_output(plan)?;
     Ok(Compiled { plan, order, header })
+}
+
+/// The shared session would number aliases across jobs, and boxes would then plan differently.
+struct Context {
+    now: DateTime<Utc>,
+    aliases: Arc<AliasGenerator>,
+}
+
+impl OptimizerConfig for Context {
+    fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
+        Some(self.now)
+    }
+
+    fn alias_generator(&self) -> &Arc<AliasGenerator> {
+        &self.aliases
+    }
+
+    fn options(&self) -> Arc<ConfigOptions> {
+        SESSION.config_options().clone()
+    }
+
+    fn function_registry(&self) -> Option<&dyn FunctionRegistry> {
+        Some(&*SESSION)
+    }
 }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{
-    self, CastKind, DataType, ExactNumberInfo, Expr, Ident, SelectItem, SetExpr, Statement, Value, VisitMut, VisitorMut,
-};
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::ast::{Expr, Ident, SelectItem, SetExpr, Statement, VisitMut};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use xorcast_table::Table;
+
+use super::dialect::Dialect;
 
 const SQL_BYTES_MAX: usize = 256 << 10;
 const NESTING_LEVELS_MAX: usize = 100;
@@ -24,6 +24,7 @@ const MADE_UP: &str = "#column";
 pub struct Parsed {
     pub statement: Statement,
     pub spellings: Spellings,
+    pub is_recursive: bool,
 }
 
 /// Names match whatever their case, so the planner sees them in lower case. The header shows them as written.
@@ -90,12 +91,15 @@ pub fn parse(sql: &str) -> Result<Parsed> {
         return plan_err!("the SQL has {} bytes, and the limit is {SQL_BYTES_MAX}", sql.len());
     }
     let sql = sql.trim_start_matches('\u{feff}');
-    let mut tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    let mut tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_size(&tokens)?;
+    drop_hints(&mut tokens);
+    let is_recursive = tokens.iter().any(|token| is(token, Keyword::RECURSIVE));
     let mut spellings = Spellings::default();
     lower_quoted_names(&mut tokens, &mut spellings);
 
-    let parser = Parser::new(&DuckDbDialect).with_recursion_limit(NESTING_LEVELS_MAX);
+    let parser = Parser::new(&GenericDialect).with_recursion_limit(NESTING_LEVELS_MAX);
     let statements = match parser.with_tokens_with_locations(tokens).parse_statements() {
         Err(ParserError::RecursionLimitExceeded) => return too_deep(),
         statements => statements?,
@@ -107,7 +111,7 @@ pub fn parse(sql: &str) -> Result<Parsed> {
     if let ControlFlow::Break(refusal) = query.visit(&mut Dialect) {
         return plan_err!("{refusal}");
     }
-    Ok(Parsed { statement: Statement::Query(query), spellings })
+    Ok(Parsed { statement: Statement::Query(query), spellings, is_recursive })
 }
 
 fn too_deep<T>() -> Result<T> {
@@ -125,7 +129,7 @@ fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
                 Keyword::AND | Keyword::OR | Keyword::IS | Keyword::LIKE | Keyword::IN | Keyword::AT => operators += 1,
                 _ => {}
             },
-            Token::Whitespace(_) | Token::Comma | Token::Period | Token::Number(..) | Token::SingleQuotedString(_) => {}
+            Token::Comma | Token::Period | Token::Number(..) | Token::SingleQuotedString(_) => {}
             _ => operators += 1,
         }
         if depth > NESTING_LEVELS_MAX {
@@ -141,11 +145,25 @@ fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
+fn is(token: &TokenWithSpan, keyword: Keyword) -> bool {
+    matches!(&token.token, Token::Word(word) if word.keyword == keyword)
+}
+
+/// Drops the hint from `AS [NOT] MATERIALIZED (`. Stages that do the same are shared anyway.
+fn drop_hints(tokens: &mut Vec<TokenWithSpan>) {
+    for end in (0..tokens.len()).rev() {
+        let Some([before @ .., hint, bracket]) = tokens.get(..=end) else { continue };
+        if is(hint, Keyword::MATERIALIZED) && bracket.token == Token::LParen {
+            let start = before.len() - usize::from(before.last().is_some_and(|token| is(token, Keyword::NOT)));
+            tokens.drain(start..end);
+        }
+    }
+}
+
 fn lower_quoted_names(tokens: &mut [TokenWithSpan], spellings: &mut Spellings) {
     let mut follows_as = false;
     for token in tokens {
         match &mut token.token {
-            Token::Whitespace(_) => {}
             Token::Word(word) => {
                 let lower = word.value.to_lowercase();
                 if follows_as {
@@ -158,56 +176,5 @@ fn lower_quoted_names(tokens: &mut [TokenWithSpan], spellings: &mut Spellings) {
             }
             _ => follows_as = false,
         }
-    }
-}
-
-struct Dialect;
-
-impl VisitorMut for Dialect {
-    type Break = &'static str;
-
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
-        // MATERIALIZED is only a hint, and would hide the stages inside it.
-        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
-            cte.materialized = None;
-        }
-        match &*query.body {
-            SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_) => {
-                ControlFlow::Break("a job is one SELECT statement")
-            }
-            _ => ControlFlow::Continue(()),
-        }
-    }
-
-    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Self::Break> {
-        match select.into {
-            Some(_) => ControlFlow::Break("SELECT INTO is not supported: a job cannot make a table"),
-            None => ControlFlow::Continue(()),
-        }
-    }
-
-    fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Self::Break> {
-        match factor {
-            ast::TableFactor::Table { sample: Some(_), .. } => {
-                ControlFlow::Break("TABLESAMPLE is refused, because it would not give the same answer twice")
-            }
-            _ => ControlFlow::Continue(()),
-        }
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        // 1.5 is a decimal, but 1.5e0 is a float.
-        if let Expr::Value(value) = expr
-            && let Value::Number(digits, _) = &value.value
-            && digits.contains(['e', 'E'])
-        {
-            *expr = Expr::Cast {
-                kind: CastKind::Cast,
-                expr: Box::new(Expr::value(Value::SingleQuotedString(digits.clone()))),
-                data_type: DataType::Double(ExactNumberInfo::None),
-                format: None,
-            };
-        }
-        ControlFlow::Continue(())
     }
 }

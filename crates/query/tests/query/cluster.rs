@@ -45,12 +45,22 @@ impl Tables {
         engine().read_file(definition, path, "rows.csv", &mut keep).unwrap();
     }
 
-    pub fn plan(&self, sql: &str, format: OutputFormat, mut is_large: impl FnMut(&str) -> bool) -> Result<Arc<dyn Plan>> {
+    pub fn plan(
+        &self,
+        sql: &str,
+        format: OutputFormat,
+        mut is_large: impl FnMut(&str) -> bool,
+    ) -> Result<Arc<dyn Plan>> {
         let table = |(name, (definition, chunks)): (&String, &(String, Vec<Bytes>))| {
             let bytes = if is_large(name) { LARGE_BYTES } else { total_bytes(chunks) };
             QueryTable { name: name.clone(), definition: definition.clone(), bytes }
         };
-        engine().plan(&Query { sql: sql.into(), tables: self.0.iter().map(table).collect(), now_unix_ms: NOW_UNIX_MS, format })
+        engine().plan(&Query {
+            sql: sql.into(),
+            tables: self.0.iter().map(table).collect(),
+            now_unix_ms: NOW_UNIX_MS,
+            format,
+        })
     }
 }
 
@@ -90,7 +100,8 @@ impl Cluster {
     }
 
     pub fn run(&mut self, tables: &Tables, sql: &str) -> Result<Vec<u8>> {
-        self.stored = tables.0.iter().map(|(name, (_, chunks))| (Source::Table(name.clone()), chunks.clone())).collect();
+        self.stored =
+            tables.0.iter().map(|(name, (_, chunks))| (Source::Table(name.clone()), chunks.clone())).collect();
         let large = tables.0.keys().filter(|_| self.rng.random_bool(self.large_share)).collect_vec();
         // Each box plans for itself.
         let plan = || tables.plan(sql, self.format, |name| large.iter().any(|large| *large == name));
@@ -115,7 +126,10 @@ impl Cluster {
             if info.writes_output {
                 return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());
             }
-            finished.push((info.id, if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { total_bytes(&result) }));
+            finished.push((
+                info.id,
+                if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { total_bytes(&result) },
+            ));
             self.stored.insert(Source::Stage(info.id), result);
         }
     }
@@ -175,7 +189,10 @@ impl Cluster {
             firsts.push([used, used.wrapping_add(1), self.rng.random()][self.rng.random_range(0..3)]);
         }
         let firsts = firsts.into_iter().sorted().dedup().collect_vec();
-        let ranges = firsts.iter().circular_tuple_windows().map(|(&first, next)| TokenRange { first, last: next.wrapping_sub(1) });
+        let ranges = firsts
+            .iter()
+            .circular_tuple_windows()
+            .map(|(&first, next)| TokenRange { first, last: next.wrapping_sub(1) });
         let mut tasks = BTreeMap::<usize, Vec<TokenRange>>::new();
         for (index, range) in ranges.enumerate() {
             tasks.entry(if in_order { index } else { self.rng.random_range(0..5) }).or_default().push(range);

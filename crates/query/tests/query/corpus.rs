@@ -65,8 +65,11 @@ fn any_cluster_agrees_with_duckdb() {
     let seeds = std::env::var("SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
     let (cases, tables) = (cases(), (0..seeds).map(tables).collect_vec());
     assert!(cases.len() >= 100);
+    let only = std::env::var("CASE").unwrap_or_default();
+    let cases = cases.into_iter().filter(|case| case.name.contains(&only)).collect_vec();
     let check = |case: &Case| {
-        let at = |(seed, tables)| Some(format!("seed {seed}, {}", complaint(case, cluster::run(tables, &case.sql, seed))?));
+        let at =
+            |(seed, tables)| Some(format!("seed {seed}, {}", complaint(case, cluster::run(tables, &case.sql, seed))?));
         (0..).zip(&tables).find_map(at)
     };
     let complaints: Vec<String> = cases.par_iter().filter_map(check).collect();

@@ -1,0 +1,117 @@
+//! Corrects plans for which DataFusion would give a wrong answer. It runs before types are coerced.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, NullEquality, Result};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Union, Window, cast};
+use itertools::Itertools;
+
+use crate::leaf::{aliased, columns, named, project};
+
+/// Their arguments are brought to one type.
+const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
+
+pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let repaired = plan.transform_up_with_subqueries(|node| {
+        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+        let node = node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let expr = expr.transform_up(|expr| floats_win(expr, &schema).map(Transformed::yes))?;
+            Ok(expr.update_data(|expr| name.restore(expr)))
+        })?;
+        Ok(Transformed::yes(match node.data {
+            LogicalPlan::Union(union) => floats_win_in_union(union)?,
+            LogicalPlan::Join(mut join) => {
+                join.on.iter_mut().for_each(|(left, right)| widen(vec![left, right], &schema));
+                count_duplicates(join)?
+            }
+            node => node.recompute_schema()?,
+        }))
+    })?;
+    Ok(repaired.data)
+}
+
+/// Where a float meets a decimal, DataFusion would cut the float to 15 places and fail on a large one.
+fn floats_win(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    match &mut expr {
+        Expr::BinaryExpr(binary) => widen(vec![&mut binary.left, &mut binary.right], schema),
+        Expr::Between(between) => widen(vec![&mut between.expr, &mut between.low, &mut between.high], schema),
+        Expr::InList(test) => widen(test.list.iter_mut().chain([&mut *test.expr]).collect(), schema),
+        Expr::ScalarFunction(call) if UNIFY_ARGUMENTS.contains(&call.name()) => {
+            widen(call.args.iter_mut().collect(), schema)
+        }
+        Expr::Case(case) => {
+            let (whens, thens): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            widen(whens.into_iter().chain(case.expr.as_deref_mut()).collect(), schema);
+            widen(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), schema);
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            let inner = subquery.subquery.schema().field(0).data_type();
+            if inner.is_floating() {
+                widen_decimal(expr, schema);
+            } else if inner.is_decimal() && is_float(expr, schema) {
+                subquery.subquery = Arc::new(widen_columns(&subquery.subquery, &[true])?);
+            }
+        }
+        _ => {}
+    }
+    Ok(expr)
+}
+
+fn is_float(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.get_type(schema).is_ok_and(|data_type| data_type.is_floating())
+}
+
+fn widen(exprs: Vec<&mut Expr>, schema: &DFSchema) {
+    if exprs.iter().any(|expr| is_float(expr, schema)) {
+        exprs.into_iter().for_each(|expr| widen_decimal(expr, schema));
+    }
+}
+
+fn widen_decimal(expr: &mut Expr, schema: &DFSchema) {
+    if expr.get_type(schema).is_ok_and(|data_type| data_type.is_decimal()) {
+        *expr = cast(std::mem::take(expr), DataType::Float64);
+    }
+}
+
+fn widen_columns(plan: &LogicalPlan, meets_float: &[bool]) -> Result<LogicalPlan> {
+    let mut exprs = columns(plan.schema());
+    for (expr, _) in exprs.iter_mut().zip(meets_float).filter(|(_, meets)| **meets) {
+        widen_decimal(expr, plan.schema());
+    }
+    project(plan.clone(), aliased(exprs, plan.schema()))
+}
+
+fn floats_win_in_union(union: Union) -> Result<LogicalPlan> {
+    let has_float = |index| union.inputs.iter().any(|input| input.schema().field(index).data_type().is_floating());
+    let meets_float = (0..union.schema.fields().len()).map(has_float).collect_vec();
+    if !meets_float.contains(&true) {
+        return Ok(LogicalPlan::Union(union));
+    }
+    let inputs = union.inputs.iter().map(|input| widen_columns(input, &meets_float).map(Arc::new)).try_collect()?;
+    Union::try_new_with_loose_types(inputs).map(LogicalPlan::Union)
+}
+
+/// DataFusion plans EXCEPT ALL and INTERSECT ALL as if one row on the right matched all its twins on the left.
+/// Numbering the twins pairs them off.
+fn count_duplicates(mut join: Join) -> Result<LogicalPlan> {
+    // Before the optimizer has run, only those operators make a join in which NULLs are equal.
+    if join.null_equality != NullEquality::NullEqualsNull || matches!(*join.left, LogicalPlan::Distinct(_)) {
+        return LogicalPlan::Join(join).recompute_schema();
+    }
+    let output = columns(&join.schema);
+    for (side, name) in [(&mut join.left, "#left_twin"), (&mut join.right, "#right_twin")] {
+        let number = row_number().partition_by(columns(side.schema())).build()?.alias(name);
+        *side = Arc::new(LogicalPlan::Window(Window::try_new(vec![number], side.clone())?));
+    }
+    join.on.push((named("#left_twin"), named("#right_twin")));
+    project(LogicalPlan::Join(join).recompute_schema()?, output)
+}
