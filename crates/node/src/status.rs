@@ -1,13 +1,18 @@
 //! The grid as this box sees it, and the way out when it cannot mend itself.
 
-use xorcast_catalog::Command;
+use xorcast_catalog::{Command, Role};
 
-use crate::{Node, Result, api};
+use crate::{Error, Node, Result, api};
 
 impl Node {
-    /// Succeeds if this box can reach a leader that has a majority.
+    /// Succeeds if this box can reach a leader that has a majority, and no longer counts among the faults itself.
     pub async fn ready(&self) -> Result<()> {
-        self.tables().await.map(drop)
+        self.tables().await?;
+        let log = self.catalog.status();
+        if log.role == Role::Recovering || log.voters.is_empty() {
+            return Err(Error::unavailable("this box is catching up with the log"));
+        }
+        Ok(())
     }
 
     /// Takes an operator's word that no box that is away has a newer log. It does nothing while there is a leader.

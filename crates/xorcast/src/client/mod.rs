@@ -93,7 +93,7 @@ impl Client {
         let give_up = Instant::now() + patience;
         let (mut asked, mut is_asked) = (FuturesUnordered::new(), vec![false; nodes.len()]);
         let (mut turns, mut next_turn) = ((0..nodes.len()).cycle(), Instant::now());
-        let (mut refusals_in_a_row, mut reason) = (0, None);
+        let (mut refusals_in_a_row, mut was_unauthorized, mut reason) = (0, false, None);
         loop {
             tokio::select! {
                 () = sleep_until(give_up) => break,
@@ -110,6 +110,10 @@ impl Client {
                         Ok(answer) => {
                             self.prefer(&nodes[turn].name);
                             return Ok(answer);
+                        }
+                        // The port of a dead box may have gone to another cluster, so one such answer is not final.
+                        Err(Miss::Said(error)) if error.kind == ErrorKind::Unauthorized && !was_unauthorized => {
+                            (was_unauthorized, next_turn) = (true, Instant::now());
                         }
                         Err(Miss::Said(error)) if error.kind != ErrorKind::Unavailable => return Err(error),
                         Err(Miss::Refused) => {

@@ -1,15 +1,19 @@
 //! Breaks and mends boxes of a local cluster.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::ValueEnum;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use xorcast_net::EmulatorControl;
 
 use super::Cluster;
 use super::process::{Process, kill_all};
+
+const REJOIN_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -62,7 +66,9 @@ impl Cluster {
                 }
                 self.kill(positions)?;
                 self.start_nodes(positions)?;
-                self.wait_for(positions, "/health").await
+                self.wait_for(positions, "/health").await?;
+                // A script's next fault should find them back. But they may be cut off, or lack a majority.
+                timeout(REJOIN_WAIT_MAX, self.wait_for(positions, "/ready")).await.unwrap_or(Ok(()))
             }
             Fault::Wipe => {
                 self.kill(positions)?;

@@ -1,0 +1,77 @@
+//! The HTTP API, as a client other than ours meets it.
+
+use std::os::unix::fs::PermissionsExt;
+
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+
+use crate::harness::{Site, WINDOW};
+
+struct Caller {
+    api: String,
+    token: String,
+}
+
+impl Caller {
+    fn new(site: &Site, token: &str) -> Self {
+        Self { api: site.node(3)["api"].as_str().unwrap().to_owned(), token: token.trim().to_owned() }
+    }
+
+    async fn call(&self, method: Method, path: &str, body: impl ToString) -> (StatusCode, String) {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let request = client.request(method, format!("{}{path}", self.api)).bearer_auth(&self.token);
+        let response = request.body(body.to_string()).send().await.unwrap();
+        (response.status(), response.text().await.unwrap())
+    }
+}
+
+#[tokio::test]
+async fn tokens_decide_who_may_read_and_who_may_change() {
+    let site = Site::with_small_table();
+    let tokens = ["c/admin.token", "c/read.token"].map(|name| site.read(name));
+    let (reader, stranger) = (Caller::new(&site, &tokens[1]), Caller::new(&site, "guess"));
+    assert_eq!(stranger.call(Method::GET, "/health", "").await.0, StatusCode::OK);
+    for path in ["/v1/status", "/v1/tables", "/v1/windows?table=t", "/v1/jobs"] {
+        assert_eq!(stranger.call(Method::GET, path, "").await.0, StatusCode::UNAUTHORIZED);
+        assert_eq!(reader.call(Method::GET, path, "").await.0, StatusCode::OK);
+    }
+    for path in ["/v1/tables", "/v1/ingest", "/v1/jobs", "/v1/job/cancel?id=j", "/v1/recover"] {
+        assert_eq!(stranger.call(Method::POST, path, "{}").await.0, StatusCode::UNAUTHORIZED);
+        assert_eq!(reader.call(Method::POST, path, "{}").await.0, StatusCode::FORBIDDEN);
+    }
+    assert_eq!(reader.call(Method::PUT, "/v1/upload?key=k", "").await.0, StatusCode::FORBIDDEN);
+    for secret in ["c/admin.token", "c/read.token", "c/keys.toml"] {
+        assert_eq!(site.path(secret).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    for public in ["c/grid.toml", "c/cluster.json", "c/logs/n003.log"] {
+        assert!(tokens.iter().all(|token| !site.read(public).contains(token.trim())));
+    }
+}
+
+#[tokio::test]
+async fn a_remote_client_uploads_submits_and_resumes_a_download() {
+    let site = Site::with_small_table();
+    let admin = Caller::new(&site, &site.read("c/admin.token"));
+    let ingest = |key: &str| json!({ "table": "t", "window": WINDOW, "files": [{ "name": "b.csv", "key": key }] });
+    assert_eq!(admin.call(Method::PUT, "/v1/upload?key=k1", "k,v\nz,9\n").await.0, StatusCode::OK);
+    let (_, acknowledged) = admin.call(Method::POST, "/v1/ingest", ingest("k1")).await;
+    assert_eq!(acknowledged, r#"[{"name":"b.csv","rows":1,"is_new":true}]"#);
+    for key in ["k1", "../../../../a.csv", site.path("a.csv").to_str().unwrap()] {
+        assert_eq!(admin.call(Method::POST, "/v1/ingest", ingest(key)).await.0, StatusCode::BAD_REQUEST);
+    }
+    assert!(site.path("a.csv").exists());
+
+    let submit = json!({ "job_id": "j", "sql": site.read("sum.sql"), "windows": [WINDOW] });
+    assert_eq!(admin.call(Method::POST, "/v1/jobs", submit).await.0, StatusCode::OK);
+    let job: Value = serde_json::from_str(&admin.call(Method::GET, "/v1/job?id=j&wait_ms=60000", "").await.1).unwrap();
+    assert_eq!((&job["state"], &job["submitted_by"]), (&"committed".into(), &"admin".into()));
+    let whole = "k,v\nx,4\ny,2\nz,9\n";
+    for offset in 0..=whole.len() {
+        assert_eq!(
+            admin.call(Method::GET, &format!("/v1/job/output?id=j&offset={offset}"), "").await.1,
+            whole[offset..]
+        );
+    }
+    let (status, error) = admin.call(Method::POST, "/v1/jobs", "not JSON").await;
+    assert!(status == StatusCode::BAD_REQUEST && error.contains(r#""kind":"invalid""#));
+}

@@ -1,0 +1,8 @@
+//! Tests of the program as users run it, with real processes, sockets and disks.
+
+mod api;
+mod commands;
+mod faults;
+mod harness;
+mod one_shot;
+mod several_machines;
