@@ -67,6 +67,9 @@ pub async fn strike(world: &World<'_>, images: &Images) {
     if world.chance(0.05) {
         return block_multicast(world).await;
     }
+    if regime == Regime::Storm && world.chance(0.1) {
+        return hide_a_commit(world, images).await;
+    }
     let fault = match regime {
         // An old disk that no one can detect is only safe up to a limit.
         Regime::Beyond => world.pick(&[Crash, Crash, Pause, Cut, Partition, FullDisk, Wipe, Wipe]),
@@ -87,6 +90,33 @@ pub async fn strike(world: &World<'_>, images: &Images) {
         sleep(world.up_to(Duration::from_secs(8)).max(world.up_to(Duration::from_secs(8)))).await;
         relieve(world, fault, &victims).await;
     }
+}
+
+/// Lets a bare majority commit, puts old disks into some of it and takes away the rest. The voters that are then left
+/// are a majority too, and none of them knows of the commit. Random blows almost never add up to this.
+async fn hide_a_commit(world: &World<'_>, images: &Images) {
+    let s = world.scenario.s();
+    let mut voters = [world.with_role(Role::Leader), world.with_role(Role::Follower)].concat();
+    if s == 0 || voters.len() != 2 * s + 1 || world.healthy().len() != world.disks.len() {
+        return;
+    }
+    let unaware = voters.split_off(s + 1);
+    inflict(world, Fault::Cut, &unaware, false, images);
+    sleep(Duration::from_millis(800)).await;
+
+    voters.retain(|node| world.healthy().contains(node));
+    world.random(|rng| voters.shuffle(rng));
+    let spare = old_disks_max(s).saturating_sub(world.faults.borrow().disk_lost.len());
+    let spare = spare.min(s - world.faults.borrow().lost().len());
+    let (forgetful, aware) = voters.split_at(spare.min(voters.len()));
+    let absence = world.pick(&[Fault::Cut, Fault::Crash]);
+    world.history.count("commits hidden behind old disks");
+    inflict(world, Fault::RollBack, forgetful, false, images);
+    inflict(world, absence, aware, false, images);
+    relieve(world, Fault::Cut, &unaware).await;
+    relieve(world, Fault::RollBack, forgetful).await;
+    sleep(Duration::from_secs(4)).await;
+    relieve(world, absence, aware).await;
 }
 
 async fn block_multicast(world: &World<'_>) {

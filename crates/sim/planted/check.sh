@@ -1,0 +1,28 @@
+#!/bin/sh
+# Plants each bug in turn in a copy of the source, and fails unless the simulator reports the promise that it breaks.
+# Usage: crates/sim/planted/check.sh [SEEDS [PATCH...]]
+set -eu
+here=$(cd "$(dirname "$0")" && pwd)
+root=$(cd "$here/../../.." && pwd)
+seeds=${1:-500}
+if [ $# -gt 1 ]; then shift; else set -- "$here"/*.patch; fi
+
+copy=$root/target/planted
+rm -rf "$copy/source"
+mkdir -p "$copy/source"
+(cd "$root" && git ls-files -z | xargs -0 tar -cf -) | tar -xmf - -C "$copy/source"
+
+missed=0
+for bug in "$@"; do
+    log=$copy/$(basename "$bug" .patch).log
+    patch --silent --no-backup-if-mismatch -p1 -d "$copy/source" <"$bug"
+    (cd "$copy/source" && cargo build --quiet --release --package xorcast-sim --target-dir "$copy/target" 2>"$copy/build.log") ||
+        { cat "$copy/build.log"; exit 2; }
+    "$copy/target/release/xorcast-sim" --seeds "$seeds" >"$log" || true
+    caught=$(grep -cE "^  ($(sed -n 's/^Expect: //p' "$bug")):" "$log" || true)
+    failed=$(grep -c '^FAILED' "$log" || true)
+    printf '%-24s %4d of %d seeds fail, %d as expected\n' "$(basename "$bug" .patch)" "$failed" "$seeds" "$caught"
+    [ "$caught" -gt 0 ] || missed=1
+    patch --silent --no-backup-if-mismatch --reverse -p1 -d "$copy/source" <"$bug"
+done
+exit $missed
