@@ -25,8 +25,17 @@ impl Channel {
 
     /// Returns when the datagram leaves the queue, or `None` if the queue is full.
     pub fn admit(&mut self, now: Time, datagram: &[u8]) -> Option<Time> {
+        self.admit_late(now, now, datagram)
+    }
+
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.free_at > now
+    }
+
+    /// For a datagram that may have been waiting `since` some time, because we were kept from running.
+    pub fn admit_late(&mut self, since: Time, now: Time, datagram: &[u8]) -> Option<Time> {
         let bytes = (datagram.len() + FRAMING_BYTES) as u64;
-        let free_at = self.free_at.max(now) + Duration::from_nanos(bytes * 8_000_000_000 / self.bits_per_second);
+        let free_at = self.free_at.max(since) + Duration::from_nanos(bytes * 8_000_000_000 / self.bits_per_second);
         if free_at > now + BURST_TIME + QUEUE_TIME {
             self.traffic.queue_drops += 1;
             return None;

@@ -19,7 +19,7 @@ use tokio::net::unix::OwnedWriteHalf;
 use tokio::net::{UdpSocket, UnixListener, UnixStream};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use xorcast_model::{NodeId, SegmentId, wire};
 
 use self::record::{COMMAND_V1, RECORDS_V1};
@@ -31,6 +31,7 @@ use crate::{ConfigError, Medium, NetworkConfig};
 const BATCH_TIME: Duration = Duration::from_millis(1);
 /// How often we look whether a box that has stopped reading has started again.
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
+const NICENESS: i32 = -10;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const READ_BYTES: usize = 64 << 10;
 
@@ -52,9 +53,11 @@ fn emulator_address(config: &NetworkConfig, segment: SegmentId) -> Result<Socket
 
 /// Runs one segment's emulator until the future is dropped.
 ///
-/// It is a test rig, and takes commands from whoever can reach its address.
+/// It is a test rig, and takes commands from whoever can reach its address. A wire does not wait for a processor, so
+/// it raises the priority of the calling thread, if it is allowed to.
 pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Result<()> {
     config.validate()?;
+    _ = rustix::process::setpriority_process(None, NICENESS);
     let Medium::Emulated { address, wire_bits_per_second, loss } = config.segment(segment)?.medium else {
         return Err(ConfigError(format!("segment {} is not emulated", segment.0)).into());
     };
@@ -122,19 +125,18 @@ impl Emulator {
 
     async fn deliver(self: Arc<Self>) {
         loop {
-            let (next_departure, stalled) = self.flush();
-            match next_departure {
-                Some(at) => sleep_until((self.started + at).max(Instant::now() + BATCH_TIME)).await,
-                None if stalled => {
+            match self.flush() {
+                (true, _) => sleep(BATCH_TIME).await,
+                (false, true) => {
                     tokio::select! { () = self.offered.notified() => {}, () = sleep(STALLED_BOX_INTERVAL) => {} }
                 }
-                None => self.offered.notified().await,
+                (false, false) => self.offered.notified().await,
             }
         }
     }
 
-    /// Returns when the next frame leaves the queue, and whether some box has a backlog that it is not reading.
-    fn flush(&self) -> (Option<Duration>, bool) {
+    /// Returns whether the channel is busy, and whether some box has a backlog that it is not reading.
+    fn flush(&self) -> (bool, bool) {
         let mut segment = self.segment.lock();
         let mut writers = self.writers.lock();
         segment.depart(self.started.elapsed());
@@ -153,6 +155,6 @@ impl Emulator {
             }
             true
         });
-        (segment.next_departure(), segment.backlogs.values().any(|backlog| !backlog.is_empty()))
+        (segment.is_busy(), segment.backlogs.values().any(|backlog| !backlog.is_empty()))
     }
 }

@@ -1,6 +1,7 @@
 //! What an emulator does with frames: queue them, charge them, lose some, and sort the rest by where they go.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use rand::rngs::SmallRng;
@@ -18,6 +19,9 @@ const BACKLOG_BYTES_MAX: usize = 2 << 20;
 /// The most that one UDP datagram takes to another emulator.
 const BUNDLE_BYTES_MAX: usize = 32 << 10;
 
+/// With less than this to carry, frames are passed on as they come.
+const BUSY_TIME_MIN: Duration = Duration::from_micros(500);
+
 struct Queued {
     leaves_at: Time,
     from: Option<NodeId>,
@@ -28,6 +32,9 @@ pub struct Segment {
     id: SegmentId,
     channel: Channel,
     queue: VecDeque<Queued>,
+    /// The last two ticks of a busy channel. A wire does not stall when its emulator does, so a frame that is read late
+    /// may use the airtime since then.
+    ticks: Option<[Time; 2]>,
     loss: f64,
     random: SmallRng,
     cut: BTreeSet<NodeId>,
@@ -42,7 +49,7 @@ impl Segment {
     pub fn new(id: SegmentId, bits_per_second: u64, loss: f64) -> Self {
         let (queue, cut, backlogs, bundles) = Default::default();
         let (channel, random) = (Channel::new(bits_per_second), SmallRng::from_os_rng());
-        Self { id, channel, queue, loss, random, cut, multicast_blocked: false, backlogs, bundles }
+        Self { id, channel, queue, ticks: None, loss, random, cut, multicast_blocked: false, backlogs, bundles }
     }
 
     pub fn obey(&mut self, command: Command) -> SegmentTraffic {
@@ -60,18 +67,22 @@ impl Segment {
         let allowed = from.map_or(record.segment == self.id && record.to.is_some(), |node| !self.cut.contains(&node));
         if allowed
             && record.datagram.len() <= DATAGRAM_BYTES_MAX
-            && let Some(leaves_at) = self.channel.admit(now, &record.datagram)
+            && let Some(leaves_at) =
+                self.channel.admit_late(self.ticks.map_or(now, |[before, _]| before), now, &record.datagram)
         {
             self.queue.push_back(Queued { leaves_at, from, record });
         }
     }
 
-    pub fn next_departure(&self) -> Option<Time> {
-        self.queue.front().map(|queued| queued.leaves_at)
+    /// While it is, `depart` must be called every few milliseconds.
+    pub fn is_busy(&self) -> bool {
+        self.ticks.is_some() || !self.queue.is_empty()
     }
 
     /// Moves the frames that have crossed the channel by now to `backlogs` and `bundles`.
     pub fn depart(&mut self, now: Time) {
+        let last = self.ticks.map_or(now, |[_, last]| last);
+        self.ticks = self.channel.is_busy(last + BUSY_TIME_MIN).then_some([last, now]);
         while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {
             let mut deliver = |node: NodeId, backlog: &mut BytesMut| {
                 let lost = self.cut.contains(&node) || self.loss > 0.0 && self.random.random_bool(self.loss);

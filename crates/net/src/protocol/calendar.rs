@@ -6,16 +6,17 @@
 //! is slow or dead, and loss has no bearing on the rate.
 //!
 //! Claims are entered at the time when they were made, not heard, so the copies agree even if a box reads them late.
-//! The difference between those two times is the queueing delay. It matters only when the wire gives us less than
-//! our share: the boxes then book more time for each byte, until the queue is short again.
+//! Silence never means that the segment is free: a box without news assumes that the others go on as they said, and
+//! after a while that all of them are sending.
 
 use rustc_hash::FxHashMap;
 use xorcast_model::NodeId;
 
 use super::clock::Time;
 use super::frame::{Claim, FULL_FRAME_BYTES};
+use super::stretch::Stretch;
 
-type Micros = i64;
+pub type Micros = i64;
 
 /// The rest of the share lets the queue drain after a burst.
 const SHARE_USED: f64 = 0.99;
@@ -30,28 +31,37 @@ const LISTEN: Micros = 3_000;
 const TIE: Micros = 1_500;
 /// A box that has not claimed for this long is not busy.
 const IDLE: Micros = 150_000;
+/// While the segment is in use, its first few boxes make an empty claim this often. That gives a lone sender news,
+/// and everyone a measure of the queue.
+const SOUNDING_INTERVAL: Micros = 25_000;
+pub const SOUNDERS: u8 = 3;
+/// This many are asked when those fail.
+pub const SOUNDERS_MAX: u8 = 16;
+/// With no newer claim than this, we do not know who is sending.
+const NEWS_AGE_MAX: Micros = 70_000;
 /// Unbooked airtime is announced, and unused airtime forgotten, beyond this.
 const SLACK_BYTES: i64 = 8_000;
 /// Clocks may differ in pace by one part in this many.
 const CLOCK_DRIFT: Micros = 5_000;
 
-const SOUNDING_INTERVAL: Micros = 25_000;
-const STEERING_INTERVAL: Micros = 100_000;
-const DELAY_TARGET: Micros = 15_000;
-const STRETCH_MAX: f64 = 10.0;
-
 struct Slot {
     claimed_at: Micros,
     starts_at: Micros,
     bytes: i64,
+    /// When the boxes that want another slot will have had it.
+    turn_at: Micros,
+    /// When it would be our turn if every box were sending.
+    blind_turn_at: Micros,
 }
 
 struct Neighbour {
     /// Our clock less theirs, for the quickest claim so far.
     offset: Micros,
+    /// On their clock.
     claimed_at: Micros,
     total: u32,
-    busy_until: Micros,
+    /// The start and length of its latest slot. When that opens, it will claim again if it has more to send.
+    slot: Option<(Micros, Micros)>,
 }
 
 /// What a box would like to send.
@@ -67,22 +77,24 @@ pub struct Demand {
 pub struct Calendar {
     me: NodeId,
     bytes_per_micro: f64,
+    /// Those of the segment that are up.
     boxes: i64,
     full_until: Micros,
     neighbours: FxHashMap<NodeId, Neighbour>,
+    /// When the newest claim that we have heard was made.
+    news_at: Micros,
     slot: Option<Slot>,
-    /// The bytes of all our slots that have opened. Less our cost so far, it is what we may still send.
+    /// All that we have booked and may use by now. Less our cost so far, it is what we may still send.
     paid_bytes: i64,
     total: u32,
     claimed_at: Micros,
     slot_opened_at: Micros,
-    /// The longest slot that we may claim. It starts short, in case all boxes start at once.
-    slot_micros: Micros,
+    /// Since when we have always had more to send than our slot holds.
+    backlog_since: Option<Micros>,
+    busy_boxes: i64,
     /// A small allowance for sending without a slot, and when it was last topped up.
     spare: (f64, Micros),
-    stretch: f64,
-    least_delay: Option<Micros>,
-    steered_at: Micros,
+    stretch: Stretch,
 }
 
 fn micros(time: Time) -> Micros {
@@ -90,106 +102,111 @@ fn micros(time: Time) -> Micros {
 }
 
 impl Calendar {
-    pub fn new(me: NodeId, share_bits_per_second: u64, boxes: usize) -> Self {
-        let mut calendar = Self {
+    pub fn new(me: NodeId) -> Self {
+        Self {
             me,
-            bytes_per_micro: 0.0,
-            boxes: 0,
+            bytes_per_micro: 1.0,
+            boxes: 1,
             full_until: 0,
             neighbours: FxHashMap::default(),
+            news_at: -IDLE,
             slot: None,
             paid_bytes: 0,
             total: 0,
             claimed_at: -IDLE,
             slot_opened_at: -IDLE,
-            slot_micros: 0,
+            backlog_since: None,
+            busy_boxes: 1,
             spare: (f64::MAX, 0),
-            stretch: 1.0,
-            least_delay: None,
-            steered_at: 0,
-        };
-        calendar.reconfigure(share_bits_per_second, boxes);
-        calendar
+            stretch: Stretch::default(),
+        }
     }
 
-    pub fn reconfigure(&mut self, share_bits_per_second: u64, boxes: usize) {
+    pub fn configure(&mut self, share_bits_per_second: u64, boxes_up: usize) {
         self.bytes_per_micro = share_bits_per_second as f64 * SHARE_USED / 8e6;
-        self.boxes = boxes as i64;
+        self.boxes = boxes_up as i64;
     }
 
     pub fn forget(&mut self, node: NodeId) {
         self.neighbours.remove(&node);
     }
 
-    fn bytes_in(&self, time: Micros) -> i64 {
-        (time as f64 * self.bytes_per_micro / self.stretch) as i64
+    fn bytes_in(&self, time: Micros) -> usize {
+        ((time as f64 * self.bytes_per_micro / self.stretch.factor()) as usize).max(2 * FULL_FRAME_BYTES)
+    }
+
+    fn airtime_of(&self, bytes: i64) -> Micros {
+        (bytes as f64 * self.stretch.factor() / self.bytes_per_micro).ceil() as Micros
     }
 
     /// What this box can expect to send, or to have sent to it, in one turn.
     pub fn slot_bytes(&self) -> usize {
-        self.bytes_in(self.slot_micros).max(2 * FULL_FRAME_BYTES as i64) as usize
+        self.bytes_in((ROUND / self.busy_boxes).min(SLOT_MAX))
+    }
+
+    /// The most that is worth counting when asking for a slot.
+    pub fn demand_bytes_max(&self) -> usize {
+        if self.has_slot() { 0 } else { self.bytes_in(SLOT_MAX) + 1 }
+    }
+
+    pub fn has_slot(&self) -> bool {
+        self.slot.is_some()
     }
 
     /// Enters a neighbour's claim. `sounding` says that its delay is a fair measure of the queue.
     pub fn hear(&mut self, now: Time, from: NodeId, claim: Claim, sounding: bool) {
-        let (now, airtime) = (micros(now), Micros::from(claim.airtime));
+        let (now, airtime, ahead) = (micros(now), Micros::from(claim.airtime), Micros::from(claim.ahead));
         let their_clock = claim.at.min(1 << 60) as Micros;
         let neighbour = self.neighbours.entry(from).or_insert(Neighbour {
             offset: now - their_clock,
             claimed_at: their_clock,
             total: claim.total.wrapping_sub(claim.airtime),
-            busy_until: 0,
+            slot: None,
         });
         let (elapsed, unheard) = (their_clock - neighbour.claimed_at, claim.total.wrapping_sub(neighbour.total));
-        if elapsed < 0 || (unheard as i32) < 0 {
+        if elapsed < 0 || elapsed < 3 * IDLE && (unheard as i32) < 0 {
             return;
         }
         neighbour.offset = (neighbour.offset + elapsed / CLOCK_DRIFT).min(now - their_clock);
         (neighbour.claimed_at, neighbour.total) = (their_clock, claim.total);
         let at = their_clock + neighbour.offset;
-        if airtime > 0 {
-            neighbour.busy_until = at + IDLE;
+        self.news_at = self.news_at.max(at);
+        if claim.is_for_slot {
+            neighbour.slot = Some((at + ahead, airtime));
         }
         // What we missed long ago has long been sent.
         let booked = if elapsed < 3 * IDLE { Micros::from(unheard).min(airtime + ROUND) } else { airtime };
 
         // A copy that is far fuller than the others would starve its box.
-        let excess = self.full_until - at - Micros::from(claim.ahead) - ROUND;
-        self.full_until = (self.full_until - excess.max(0) / 8).max(at) + booked;
+        let excess = (self.full_until - at - ahead - 2 * ROUND).max(0);
+        self.full_until = (self.full_until - excess / 8).max(at) + booked;
         if let Some(slot) = &mut self.slot {
-            let tied = (at - slot.claimed_at).abs() < TIE;
-            if if tied { from < self.me } else { at < slot.claimed_at } {
-                slot.starts_at += booked;
-            }
+            let precedes = if (at - slot.claimed_at).abs() < TIE { from < self.me } else { at < slot.claimed_at };
+            slot.starts_at += if precedes { booked } else { 0 };
         }
         if sounding {
-            self.least_delay = Some(self.least_delay.map_or(now - at, |least| least.min(now - at)));
-        }
-        self.steer(now);
-    }
-
-    /// Uses the least delay of an interval, since a busy processor only ever adds to it.
-    fn steer(&mut self, now: Micros) {
-        let elapsed = now - self.steered_at;
-        if elapsed < STEERING_INTERVAL {
-            return;
-        }
-        self.steered_at = now;
-        if let Some(delay) = self.least_delay.take().filter(|_| elapsed < 2 * STEERING_INTERVAL) {
-            let error = (delay - DELAY_TARGET).min(ROUND) as f64 / STEERING_INTERVAL as f64;
-            self.stretch = (self.stretch * (1.0 + error / 2.0)).clamp(1.0, STRETCH_MAX);
+            self.stretch.observe(now, now - at);
         }
     }
 
-    /// An empty claim, by which a lone sender can measure the queue.
-    pub fn sound(&mut self, now: Time) -> Option<Claim> {
-        let now = micros(now);
-        (now - self.claimed_at >= SOUNDING_INTERVAL).then(|| self.book(now, 0))
+    /// Our answer to a neighbour's claim, given our rank among the boxes that are up.
+    pub fn sound(&mut self, now: Time, heard: Claim, rank: u8) -> Option<Claim> {
+        let (now, is_sounder) = (micros(now), rank < SOUNDERS && heard.is_for_slot);
+        let quiet_for = now - self.claimed_at;
+        (rank < heard.asked && quiet_for >= LISTEN || is_sounder && quiet_for >= SOUNDING_INTERVAL)
+            .then(|| self.book(now, 0))
+    }
+
+    /// Claims arrive in order, so one that was made after our first shows that we have heard of all who began with us.
+    fn has_news(&self, at: Micros) -> bool {
+        self.boxes == 1
+            || self.backlog_since.is_none_or(|since| self.news_at >= since) && at - self.news_at < NEWS_AGE_MAX
     }
 
     pub fn opens_at(&self) -> Option<Time> {
-        let opens_at = |slot: &Slot| (slot.starts_at - LEAD).max(slot.claimed_at + LISTEN);
-        self.slot.as_ref().map(|slot| Time::from_micros(opens_at(slot) as u64))
+        let slot = self.slot.as_ref()?;
+        let turn_at = if self.has_news(slot.claimed_at) { slot.turn_at } else { slot.blind_turn_at };
+        Some(Time::from_micros((slot.starts_at - LEAD).max(slot.claimed_at + LISTEN).max(turn_at) as u64))
     }
 
     /// How many bytes our slots allow now, given all that we have cost so far.
@@ -214,43 +231,60 @@ impl Calendar {
         self.spare.0 -= bytes as f64;
     }
 
-    pub fn has_slot(&self) -> bool {
-        self.slot.is_some()
-    }
-
-    /// The most that is worth counting when asking for a slot.
-    pub fn demand_bytes_max(&self) -> usize {
-        self.bytes_in(SLOT_MAX).max(2 * FULL_FRAME_BYTES as i64) as usize
-    }
-
     /// Books a slot for `demand`, and any airtime that we have used without one.
     pub fn claim(&mut self, now: Time, cost_bytes: i64, demand: Demand) -> Option<Claim> {
-        let now = micros(now);
+        let (now, claim_bytes) = (micros(now), demand.claim_bytes as i64);
         self.paid_bytes = self.paid_bytes.min(cost_bytes + SLACK_BYTES);
-        let debt = (cost_bytes - self.paid_bytes).max(0);
-        if demand.bytes == 0 || self.slot.is_some() {
-            let overdue = debt
-                > SLACK_BYTES.max(10 * demand.claim_bytes as i64) + self.slot.as_ref().map_or(0, |slot| slot.bytes);
-            self.paid_bytes += if overdue { debt } else { 0 };
-            return overdue.then(|| self.book(now, debt));
+        let debt = (cost_bytes - self.paid_bytes).max(0) + claim_bytes;
+        if demand.bytes == 0 {
+            self.backlog_since = self.backlog_since.filter(|_| self.slot.is_some());
+            let is_overdue =
+                debt >= SLACK_BYTES.max(10 * claim_bytes) + self.slot.as_ref().map_or(0, |slot| slot.bytes);
+            self.paid_bytes += if is_overdue { debt } else { 0 };
+            return is_overdue.then(|| self.book(now, debt));
         }
-        let busy = 1 + self.neighbours.values().filter(|neighbour| neighbour.busy_until > now).count() as i64;
-        let start = ROUND / 2 / self.boxes;
-        let grown = if now - self.slot_opened_at < IDLE { 2 * self.slot_micros } else { 0 };
-        self.slot_micros = grown.max(start).min(ROUND / busy).min(SLOT_MAX);
-        let bytes_max = self.slot_bytes().max(10 * demand.claim_bytes).max(demand.control_bytes);
-        let bytes = demand.bytes.min(bytes_max) as i64;
-        self.slot = Some(Slot { claimed_at: now, starts_at: self.full_until.max(now), bytes });
-        self.paid_bytes += debt + demand.claim_bytes as i64;
-        Some(self.book(now, debt + demand.claim_bytes as i64 + bytes))
+        let slot = self.next_slot(now, demand);
+        let backlog_since = self.backlog_since.unwrap_or(now);
+        self.backlog_since = (slot.bytes < demand.bytes as i64).then_some(backlog_since);
+        let asked = match self.backlog_since {
+            Some(since) if since == now => SOUNDERS,
+            Some(_) if !self.has_news(now + SOUNDING_INTERVAL) => SOUNDERS_MAX,
+            _ => 0,
+        };
+        self.paid_bytes += debt;
+        let claim = Claim { is_for_slot: true, asked, ..self.book(now, debt + slot.bytes) };
+        self.slot = Some(slot);
+        Some(claim)
+    }
+
+    fn next_slot(&mut self, now: Micros, demand: Demand) -> Slot {
+        let is_busy = |neighbour: &&Neighbour| neighbour.slot.is_some_and(|(at, _)| now < at + ROUND);
+        self.busy_boxes = 1 + self.neighbours.values().filter(is_busy).count() as i64;
+        // Until we know who else has just begun to send, we assume that everyone has.
+        let bytes_max = match self.backlog_since {
+            Some(_) if self.has_news(now) => self.slot_bytes().max(demand.control_bytes),
+            _ => self.bytes_in((ROUND / 2 / self.boxes).min(SLOT_MAX)),
+        };
+        let bytes = demand.bytes.min(bytes_max.max(10 * demand.claim_bytes)) as i64;
+
+        // A box whose slot is past without a new claim, although others have come through, is done, slow or dead.
+        let slots = self.neighbours.values().filter_map(|neighbour| neighbour.slot);
+        let others: Micros = slots.filter(|&(at, _)| at > self.news_at - LEAD / 2).map(|(_, airtime)| airtime).sum();
+        Slot {
+            claimed_at: now,
+            starts_at: self.full_until.max(now),
+            bytes,
+            turn_at: self.slot_opened_at + others * 7 / 8,
+            blind_turn_at: self.slot_opened_at + (self.airtime_of(bytes) * self.boxes).min(IDLE),
+        }
     }
 
     fn book(&mut self, now: Micros, bytes: i64) -> Claim {
-        let airtime = (bytes as f64 * self.stretch / self.bytes_per_micro).ceil() as u32;
-        let ahead = (self.full_until - now).max(0);
-        self.full_until = now + ahead + Micros::from(airtime);
-        self.total = self.total.wrapping_add(airtime);
+        let (airtime, ahead) = (self.airtime_of(bytes), (self.full_until - now).max(0));
+        self.full_until = now + ahead + airtime;
+        self.total = self.total.wrapping_add(airtime as u32);
         self.claimed_at = now;
-        Claim { at: now as u64, airtime, total: self.total, ahead: ahead.try_into().unwrap_or(u32::MAX) }
+        let ahead = ahead.try_into().unwrap_or(u32::MAX);
+        Claim { at: now as u64, airtime: airtime as u32, total: self.total, ahead, is_for_slot: false, asked: 0 }
     }
 }

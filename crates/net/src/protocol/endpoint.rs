@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use xorcast_model::NodeId;
 
-use super::calendar::{Calendar, Demand};
+use super::calendar::{Calendar, Demand, SOUNDERS, SOUNDERS_MAX};
 use super::callee::{Callee, RequestId};
 use super::caller::{Caller, Order, Ticket};
 use super::clock::Time;
@@ -32,8 +32,6 @@ const CLAIM_BYTES: usize = 104;
 /// The other side's part of a call is dropped when it has not been mentioned for this long.
 const CALL_EXPIRY: Duration = Duration::from_secs(7);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// The first boxes of a segment that are up send claims all the time while it is busy, to measure its queue by.
-const SOUNDERS: usize = 2;
 
 pub struct Output {
     pub datagrams: Vec<Datagram>,
@@ -54,20 +52,26 @@ pub struct Endpoint {
 impl Endpoint {
     pub fn new(identity: Identity, topology: Arc<Topology>, keys: &KeyRing) -> Result<Self, ConfigError> {
         let courier = Courier::new(identity, topology, keys)?;
-        let segment = courier.own_segment();
-        let calendar = Calendar::new(courier.me, segment.share_bits_per_second, segment.members.len());
+        let calendar = Calendar::new(courier.me);
         let (sending, receiving, schedule, events) = Default::default();
         let context = Context { health: Watch::new(&courier), courier, sending, receiving, schedule, events };
         let (caller, callee, sprays, sweep_at, plain) = Default::default();
-        Ok(Self { context, calendar, caller, callee, sprays, sweep_at, plain })
+        let mut endpoint = Self { context, calendar, caller, callee, sprays, sweep_at, plain };
+        endpoint.configure_calendar();
+        Ok(endpoint)
     }
 
     pub fn reconfigure(&mut self, topology: Arc<Topology>, keys: &KeyRing) -> Result<(), ConfigError> {
         self.context.courier.reconfigure(topology, keys)?;
-        let segment = self.context.courier.own_segment();
-        self.calendar.reconfigure(segment.share_bits_per_second, segment.members.len());
+        self.configure_calendar();
         self.apply_changes();
         Ok(())
+    }
+
+    fn configure_calendar(&mut self) {
+        let segment = self.context.courier.own_segment();
+        let up = segment.members.iter().filter(|&&node| !self.context.health.is_down(node));
+        self.calendar.configure(segment.share_bits_per_second, up.count());
     }
 
     pub fn counters(&self) -> Counters {
@@ -174,12 +178,12 @@ impl Endpoint {
 
     fn handle_claim(&mut self, from: NodeId, claim: Claim) {
         let Context { courier, health, .. } = &mut self.context;
-        let sounders = || courier.own_segment().members.iter().filter(|&&node| !health.is_down(node)).take(SOUNDERS);
-        self.calendar.hear(courier.clock.real, from, claim, sounders().any(|&node| node == from));
-        if claim.airtime > 0
-            && sounders().any(|&node| node == courier.me)
-            && let Some(claim) = self.calendar.sound(courier.clock.real)
-        {
+        let rank_of = |wanted| {
+            let up = courier.own_segment().members.iter().filter(|&&node| !health.is_down(node));
+            up.take(SOUNDERS_MAX.into()).take_while(|&&node| node != wanted).count() as u8
+        };
+        self.calendar.hear(courier.clock.real, from, claim, rank_of(from) < SOUNDERS);
+        if let Some(claim) = self.calendar.sound(courier.clock.real, claim, rank_of(courier.me)) {
             health.broadcast(&Frame::Claim(claim), courier);
         }
     }
@@ -217,7 +221,9 @@ impl Endpoint {
         if let Some((health, fallen)) = context.health.take_change(&context.courier) {
             context.events.push(Event::Health(health));
             context.sending.suspect(&fallen, now);
+            self.configure_calendar();
         }
+        let context = &mut self.context;
         if self.caller.next_timer().is_some_and(|at| at <= now) {
             self.caller.resume(context);
         }
@@ -256,10 +262,13 @@ impl Endpoint {
                 self.calendar.spend_spare(self.context.courier.cost_bytes - cost_bytes);
             }
         }
-        let demand = self.demand(if self.calendar.has_slot() { 0 } else { self.calendar.demand_bytes_max() });
+        let demand = self.demand(self.calendar.demand_bytes_max());
         let Context { courier, health, .. } = &mut self.context;
         if let Some(claim) = self.calendar.claim(now, courier.cost_bytes, demand) {
+            // It goes ahead of the burst, which would delay it, and at worst leave no room for it in the queue.
+            let burst = courier.outbox.len();
             health.broadcast(&Frame::Claim(claim), courier);
+            courier.outbox.rotate_left(burst);
         }
     }
 

@@ -132,6 +132,10 @@ pub struct Claim {
     pub total: u32,
     /// How far ahead the calendar was full, in the sender's view.
     pub ahead: u32,
+    /// Otherwise the airtime has been used already.
+    pub is_for_slot: bool,
+    /// How many of the first boxes of the segment are to answer with a claim, so that the sender has news.
+    pub asked: u8,
 }
 
 /// A segment's monitor calls the roll, and tells what it knows of the grid.

@@ -2,7 +2,7 @@
 //!
 //! - `header`, `session`, `courier`: sealed datagrams between incarnations of boxes
 //! - `frame`: what a datagram says
-//! - `calendar`, `schedule`: when this box may send, and what it sends first
+//! - `calendar`, `stretch`, `schedule`: when this box may send, and what it sends first
 //! - `outgoing`, `incoming`, `parity`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
 //! - `health`, `monitor`, `gossip`: who is up
@@ -28,6 +28,7 @@ mod schedule;
 mod sending;
 mod session;
 mod sprays;
+mod stretch;
 mod topology;
 
 pub use callee::RequestId;

@@ -64,6 +64,7 @@ pub struct Outgoing {
     message: Message,
     /// The counter of the frame that last carried each fragment so far.
     stamps: Vec<u64>,
+    last_stamp: u64,
     limit: usize,
     repairs: VecDeque<Repair>,
     parity: BTreeMap<usize, BlockParity>,
@@ -77,7 +78,17 @@ impl Outgoing {
     pub fn new(id: MessageId, class: Class, message: Message, limit: usize) -> Self {
         let len = message.len();
         let limit = limit.min(fragments_in(len));
-        Self { id, class, len, message, stamps: Vec::new(), limit, repairs: VecDeque::new(), parity: BTreeMap::new() }
+        Self {
+            id,
+            class,
+            len,
+            message,
+            stamps: Vec::new(),
+            last_stamp: 0,
+            limit,
+            repairs: VecDeque::new(),
+            parity: BTreeMap::new(),
+        }
     }
 
     /// The same message, for a receiver that multicast has not served.
@@ -98,6 +109,12 @@ impl Outgoing {
         !self.stamps.is_empty()
     }
 
+    /// The first fragment that this receiver has lost, and how many it wants, if all have been sent and no repair waits.
+    pub fn losses(&self, status: &Status) -> Option<(u16, usize)> {
+        let is_settled = self.backlog_bytes() == 0 && was_overtaken(self.last_stamp, status.seen);
+        status.wanted.iter().next().filter(|_| is_settled).map(|first| (first, status.wanted.iter().count()))
+    }
+
     pub fn repairs_waiting(&self) -> usize {
         self.repairs.len()
     }
@@ -115,10 +132,11 @@ impl Outgoing {
         let (message, len, class) = (self.id, self.len as u32, self.class);
         let mut send = |kind: fn(Fragment) -> Frame, index: usize, payload: [&[u8]; 2]| {
             let frame = kind(Fragment { message, len, index: index as u16 });
-            match target {
+            self.last_stamp = match target {
                 Target::One(node) => courier.send_with(node, class, &frame, payload),
                 Target::Many(audience) => courier.multicast(audience, class, &frame, payload),
-            }
+            };
+            self.last_stamp
         };
         let next = self.stamps.len();
         match self.repairs.pop_front() {
@@ -148,17 +166,25 @@ impl Outgoing {
     /// Takes the status of the only receiver.
     pub fn repair_by_resending(&mut self, status: &Status) {
         self.limit = self.limit.max(status.limit.into()).min(fragments_in(self.message.len()));
-        for index in status.wanted.iter().map(usize::from) {
-            match self.stamps.get(index) {
-                Some(&stamp) if was_overtaken(stamp, status.seen) => self.resend(index),
-                Some(_) => {}
-                None => break,
+        self.resend_lost(status, 0..self.stamps.len());
+    }
+
+    fn resend_lost(&mut self, status: &Status, among: Range<usize>) {
+        for index in status
+            .wanted
+            .iter()
+            .map(usize::from)
+            .skip_while(|&index| index < among.start)
+            .take_while(|&index| index < among.end)
+        {
+            if was_overtaken(self.stamps[index], status.seen) {
+                self.resend(index);
             }
         }
     }
 
-    /// Takes the status of one receiver of many. Returns false if it had better be served by itself from now on.
-    pub fn repair_by_parity(&mut self, status: &Status) -> bool {
+    /// Takes the status of one receiver of many. Where there is too little parity, it resends for all to hear.
+    pub fn repair_by_parity(&mut self, status: &Status) {
         let fragments = fragments_in(self.len);
         let mut needs = BTreeMap::<usize, usize>::new();
         status.wanted.iter().for_each(|index| *needs.entry(usize::from(index) / BLOCK_FRAGMENTS).or_default() += 1);
@@ -172,15 +198,15 @@ impl Outgoing {
             let under_way = sent.iter().filter(|&&stamp| !was_overtaken(stamp, status.seen)).count();
             let (extra, left) = (need.saturating_sub(under_way), parity_count(range.len()) - sent.len());
             if extra > left {
-                // Until the first pass is over, it may as well go on listening.
-                return self.stamps.len() < fragments;
-            }
-            if extra > 0 {
+                // Such a receiver is slow, and must not keep the others waiting for what they have yet to be sent.
+                if self.stamps.len() == fragments {
+                    self.resend_lost(status, range);
+                }
+            } else if extra > 0 {
                 // Parity is lost at the same rate as data was.
                 self.queue_parity(block, (extra + need * need / range.len()).min(left));
             }
         }
-        true
     }
 
     fn queue_parity(&mut self, block: usize, count: usize) {

@@ -16,9 +16,9 @@ use super::schedule::{Lane, Schedule, Work};
 use crate::Class;
 
 /// About a round trip on a busy segment. Between segments it is doubled, and for bulk, which waits for slots, again.
-const POLL_AFTER: Duration = Duration::from_millis(40);
+const POLL_AFTER: Duration = Duration::from_millis(25);
 /// The first polls are quiet, since most often the handler is merely still at work.
-const QUIET_POLLS: u32 = 2;
+const QUIET_POLLS: u32 = 3;
 const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
 /// For a receiver that answers, but has no credit or memory for us yet.
 const WAITING_POLL_INTERVAL_MAX: Duration = Duration::from_millis(500);
@@ -27,12 +27,16 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// A peer is silent after this many polls without any frame from it: most of a second.
 const UNANSWERED_POLLS_MAX: u32 = 11;
 /// For a peer that the health service reports as down.
-const PROBES_MAX: u32 = 5;
+const PROBES_MAX: u32 = 6;
+const PROBE_INTERVAL: Duration = Duration::from_millis(35);
+/// After this many rounds of multicast repair that bring it nothing, a receiver is served by unicast.
+const FRUITLESS_REPAIRS_MAX: u32 = 2;
 
 /// A message and its receiver, which is `None` for multicast.
 pub type OutgoingKey = (MessageId, Option<NodeId>);
 
 /// One receiver of a message. The leg of a request lasts until the reply, to watch over the callee.
+#[derive(Default)]
 struct Leg {
     delivered: bool,
     poll_at: Time,
@@ -40,6 +44,8 @@ struct Leg {
     polls: u32,
     /// When we last polled, and how many polls in a row have brought no sign of life.
     unanswered: Option<(Time, u32)>,
+    /// Its losses after the last round of multicast repair, and for how many rounds they have been the same.
+    stuck: ((u16, usize), u32),
 }
 
 struct Transfer {
@@ -56,11 +62,18 @@ struct Transfer {
 
 impl Transfer {
     fn patience(&self) -> Duration {
-        POLL_AFTER * if self.remote { 2 + u32::from(self.outgoing.class != Class::Control) } else { 1 }
+        POLL_AFTER * if self.remote { 2 + 2 * u32::from(self.outgoing.class != Class::Control) } else { 1 }
     }
 
     fn waiting(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.legs.iter().filter(|(_, leg)| !leg.delivered).map(|(&node, _)| node)
+    }
+
+    /// Giving up on multicast multiplies the airtime, so mere loss, however heavy, must not look like this.
+    fn multicast_fails_for(&mut self, node: NodeId, status: &Status) -> bool {
+        let Some((leg, losses)) = self.legs.get_mut(&node).zip(self.outgoing.losses(status)) else { return false };
+        leg.stuck = (losses, if losses == leg.stuck.0 { leg.stuck.1 + 1 } else { 0 });
+        leg.stuck.1 >= FRUITLESS_REPAIRS_MAX
     }
 
     fn poll(&self, quiet: bool) -> Frame {
@@ -103,7 +116,7 @@ impl Sending {
         };
         let (poll_at, polls) =
             if doubtful { (courier.now(), QUIET_POLLS) } else { (courier.now() + KEEPALIVE_INTERVAL, 0) };
-        let legs = to.iter().map(|&node| (node, Leg { delivered: false, poll_at, polls, unanswered: None })).collect();
+        let legs = to.iter().map(|&node| (node, Leg { poll_at, polls, ..Leg::default() })).collect();
         let unacknowledged = id.is_reply() && message.len() <= FRAGMENT_BYTES;
         let outgoing = Outgoing::new(id, class, message, limit);
         let transfer =
@@ -151,7 +164,7 @@ impl Sending {
     /// The request has reached this box. From now on we only keep an eye on it.
     pub fn mark_delivered(&mut self, id: MessageId, node: NodeId, now: Time) {
         if let Some((key, transfer)) = self.find(id, node) {
-            let leg = Leg { delivered: true, poll_at: now + KEEPALIVE_INTERVAL, polls: QUIET_POLLS, unanswered: None };
+            let leg = Leg { delivered: true, poll_at: now + KEEPALIVE_INTERVAL, polls: QUIET_POLLS, ..Leg::default() };
             transfer.legs.insert(node, leg);
             self.settle(key);
         }
@@ -194,7 +207,9 @@ impl Sending {
         }
         if key.1.is_some() {
             transfer.outgoing.repair_by_resending(status);
-        } else if !transfer.outgoing.repair_by_parity(status) {
+        } else if !transfer.multicast_fails_for(from, status) {
+            transfer.outgoing.repair_by_parity(status);
+        } else {
             let legs = transfer.legs.remove_entry(&from).into_iter().collect();
             let fork =
                 Transfer { outgoing: transfer.outgoing.fork(), legs, scheduled: false, timer: None, ..*transfer };
@@ -280,7 +295,7 @@ impl Sending {
                 let is_silent = unanswered >= if down { PROBES_MAX } else { UNANSWERED_POLLS_MAX };
                 leg.unanswered = Some((now, unanswered + 1));
                 // A reply waits for a caller that may only be paused, until its call expires.
-                let interval = if down { POLL_AFTER } else { UNANSWERED_POLL_INTERVAL };
+                let interval = if down { PROBE_INTERVAL } else { UNANSWERED_POLL_INTERVAL };
                 leg.poll_at = now + if is_silent { KEEPALIVE_INTERVAL } else { interval };
                 if is_silent && !key.0.is_reply() {
                     silent.push((key.0, node));
