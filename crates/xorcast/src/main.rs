@@ -20,9 +20,6 @@ use clap::{Parser, Subcommand};
 use commands::{cluster as cluster_command, demo, job, reference, run, serve, submit, table};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A batch SQL engine for edge boxes on slow broadcast segments, with a coded shuffle.
 #[derive(Parser)]
 #[command(version, after_help = exit::CODES)]
