@@ -18,8 +18,8 @@ use crate::protocol::*;
 
 /// Once half of the members have answered, the others get as long again, and this much more.
 const ANSWER_GRACE: Duration = Duration::from_millis(200);
-/// Giving up on a sender means repairing its share without XOR, so senders get longer.
-const SENDING_GRACE: Duration = Duration::from_millis(600);
+/// Giving up on a sender means repairing its share without XOR, and meanwhile the next wave keeps the segment busy.
+const SENDING_GRACE: Duration = Duration::from_secs(3);
 const CLOSING_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell) -> Outcome<Prepared> {
