@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use xorcast_model::Blob;
 use xorcast_model::engine::Result;
@@ -141,6 +141,11 @@ impl RunSet {
     /// A row for each run: the `constant` columns in their order and then, with `time`, the start of the run's minute.
     pub fn heads(&self) -> &RecordBatch {
         &self.heads
+    }
+
+    /// The columns of [`heads`](Self::heads), which then has none and takes no memory.
+    pub fn take_heads(&mut self) -> Vec<ArrayRef> {
+        std::mem::replace(&mut self.heads, RecordBatch::new_empty(Schema::empty().into())).into_parts().1
     }
 
     /// Brings these runs into the cache. Their misses overlap here, while decoding would wait for each in turn.

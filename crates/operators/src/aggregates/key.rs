@@ -14,6 +14,10 @@ use serde::de::DeserializeOwned;
 
 use crate::narrow::{narrow, widen};
 
+const SAMPLE: usize = 1024;
+/// So many stay in a core's own cache.
+const COUNTERS_MAX: usize = 1 << 17;
+
 pub trait Key: Clone + Debug + Default + Ord + Send + Serialize + DeserializeOwned + Sync + 'static {
     type Column: Debug + Send + Sync;
 
@@ -52,6 +56,10 @@ fn tally_by_sorting<K: Ord>(mut keys: Vec<K>) -> Vec<(K, u64)> {
     keys.into_iter().dedup_with_count().map(|(count, key)| (key, count as u64)).collect()
 }
 
+fn sample_of(keys: &[i64]) -> impl Iterator<Item = i64> {
+    (0..SAMPLE).map(|place| keys[place * keys.len() / SAMPLE])
+}
+
 impl Key for i64 {
     type Column = ScalarBuffer<i64>;
 
@@ -76,24 +84,33 @@ impl Key for i64 {
         self.wrapping_add(gap)
     }
 
-    fn tally(keys: Vec<Self>) -> Vec<(Self, u64)> {
-        let (low, high) = keys.iter().fold((i64::MAX, i64::MIN), |(low, high), &key| (low.min(key), high.max(key)));
-        if high.abs_diff(low) / 2 >= keys.len() as u64 || keys.len() > u32::MAX as usize {
+    /// Measurements mostly lie in a narrow range, which is counted in an array. Only the others are sorted.
+    fn tally(mut keys: Vec<Self>) -> Vec<(Self, u64)> {
+        if !(4 * SAMPLE..=u32::MAX as usize).contains(&keys.len()) {
             return tally_by_sorting(keys);
         }
+        let (span, sample) = (keys.len().min(COUNTERS_MAX) as u64, sample_of(&keys).sorted_unstable().collect_vec());
+        let reach = |start: usize| sample[start..].partition_point(|key| key.abs_diff(sample[start]) < span);
+        let start = (0..SAMPLE).max_by_key(|&start| reach(start)).unwrap_or(0);
+        let (low, high) = (sample[start], sample[start + reach(start) - 1]);
         let mut counts = vec![0_u32; high.abs_diff(low) as usize + 1];
-        keys.into_iter().for_each(|key| counts[(key - low) as usize] += 1);
-        (low..=high).zip(counts).filter(|&(_, count)| count > 0).map(|(key, count)| (key, count.into())).collect()
+        keys.retain(|key| {
+            counts
+                .get_mut(usize::try_from(key.wrapping_sub(low) as u64).unwrap_or(usize::MAX))
+                .map(|count| *count += 1)
+                .is_none()
+        });
+        let counted = (low..=high).zip(counts).filter(|&(_, count)| count > 0).map(|(key, count)| (key, count.into()));
+        tally_by_sorting(keys).into_iter().merge(counted).collect()
     }
 
     /// A sample gives two keys that lie close on either side of the wanted one. One pass then counts the keys below
     /// them and copies out the few between, which moves far less than partitioning all of them.
     fn select(keys: &mut [Self], rank: usize) -> Self {
-        const SAMPLE: usize = 1024;
         /// Three standard deviations of a rank in the sample.
         const MARGIN: usize = 48;
         if keys.len() >= 8 * SAMPLE {
-            let mut sample = (0..SAMPLE).map(|place| keys[place * keys.len() / SAMPLE]).collect_vec();
+            let mut sample = sample_of(keys).collect_vec();
             let place = rank * SAMPLE / keys.len();
             let mut bound = |place: usize| *sample.select_nth_unstable(place).1;
             let low = place.checked_sub(MARGIN).map_or(i64::MIN, &mut bound);

@@ -78,8 +78,8 @@ pub fn with_resources(plan: LogicalPlan, resources: &Resources) -> Result<Logica
         takers += usize::from(function.keeps_values(is_distinct));
         function.clone()
     })?;
-    // Counting a full buffer briefly takes three times its size, and the operator has needs of its own.
-    let heap_bytes_max = resources.working_bytes_max / 4 / takers.max(2);
+    // A buffer grows to twice this, counting it takes as much again, and the operator has needs of its own.
+    let heap_bytes_max = resources.working_bytes_max / 8 / takers.max(2);
     replace_functions(plan, |function, _| function.with_room(resources.scratch.clone(), heap_bytes_max))
 }
 

@@ -26,7 +26,7 @@ impl Operator for Aggregate {
             let (frame, known) = (frame?, table.grouper.count());
             let groups = table.add(&frame)?;
             if groups.count > known {
-                let firsts = UInt32Array::from(first_of_each(groups.of_rows.iter().copied(), known));
+                let firsts = UInt32Array::from(first_of_each(groups.of_rows.iter().copied(), known..groups.count));
                 for (parts, key) in keys.iter_mut().zip(&self.keys.all) {
                     let part = frame.pick(&key.column(&frame)?, &firsts)?;
                     keys_bytes += part.get_buffer_memory_size();

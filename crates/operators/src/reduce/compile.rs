@@ -19,6 +19,7 @@ use super::deferred::{DeferredWindow, Totals, can_defer};
 use super::expression::{Columns, Expression, Shape};
 use super::first_row::FirstRow;
 use super::grouper::Keys;
+use super::head::Classes;
 use super::measure::Measure;
 use super::ordered_window::{Call, OrderedWindow};
 use super::task::{Operator, Step};
@@ -29,7 +30,7 @@ use crate::aggregates::Function;
 /// The steps of `chain`, which lists its nodes from the first to the last. The first one's input has columns of these
 /// shapes, in this many runs.
 pub fn compile(chain: &[LogicalPlan], shapes: Vec<Shape>, runs: usize, props: &ExecutionProps) -> Result<Vec<Step>> {
-    let columns = Columns { schema: chain[0].inputs()[0].schema().clone(), shapes, runs, props };
+    let columns = Columns { schema: chain[0].inputs()[0].schema().clone(), shapes, runs: Classes::one(runs), props };
     let mut compiler = Compiler { columns, steps: Vec::new() };
     for (place, node) in chain.iter().enumerate() {
         if node.expressions().iter().any(has_subquery) {
@@ -76,7 +77,7 @@ impl Compiler<'_> {
     }
 
     fn keys(&self, exprs: &[Expr]) -> Result<Arc<Keys>> {
-        Ok(Keys::new(self.columns.compile_all(exprs)?, self.columns.runs))
+        Ok(Keys::new(self.columns.compile_all(exprs)?, &self.columns.runs))
     }
 
     fn operate(&mut self, keys: &Keys, operator: impl Operator + 'static) {

@@ -109,7 +109,8 @@ impl Inputs {
 pub struct Columns<'a> {
     pub schema: DFSchemaRef,
     pub shapes: Vec<Shape>,
-    pub runs: usize,
+    /// All in one class.
+    pub runs: Classes,
     pub props: &'a ExecutionProps,
 }
 
@@ -224,11 +225,11 @@ impl Columns<'_> {
         let Some(heads) = inputs.indices.iter().map(|&index| head(index)).collect::<Option<Vec<_>>>() else {
             return Ok(None);
         };
-        let classes = Classes::meet(self.runs, heads.iter().map(|head| &head.classes));
+        let classes = self.runs.meet(heads.iter().map(|head| &head.classes));
         let examples = classes.examples();
         let array =
             |index| heads[inputs.indices.partition_point(|&other| other < index)].of_runs(examples.iter().copied());
         let values = physical.evaluate(&inputs.batch(array, classes.count)?)?.into_array(classes.count)?;
-        Head::from_codes(classes.of_run.iter().map(|&class| class as usize), &values).map(Some)
+        Head::new(classes, &values).map(Some)
     }
 }

@@ -21,8 +21,8 @@ pub struct Keys {
 }
 
 impl Keys {
-    pub fn new(all: Vec<Expression>, runs: usize) -> Arc<Self> {
-        let classes = Classes::meet(runs, all.iter().filter_map(Expression::as_head).map(|head| &head.classes));
+    pub fn new(all: Vec<Expression>, runs: &Classes) -> Arc<Self> {
+        let classes = runs.meet(all.iter().filter_map(Expression::as_head).map(|head| &head.classes));
         Arc::new(Self { all, classes })
     }
 
@@ -33,7 +33,7 @@ impl Keys {
     /// Classes of runs such that no partition has rows in two of them.
     pub fn reach(&self) -> Classes {
         let others = self.by_row().filter_map(|key| key.shape.head()).map(|head| &head.classes);
-        Classes::meet(self.classes.of_run.len(), others.chain([&self.classes]))
+        self.classes.meet(others)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Columns that have one value for each run. They are worked on once for a whole task, never row by row.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
@@ -10,16 +11,22 @@ use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group
 use datafusion::physical_plan::aggregates::order::GroupClustering;
 use rustc_hash::FxHashMap;
 
+const NUMBERED_AT_ONCE_MAX: usize = 4096;
+
 /// A split of a task's runs into classes, which are numbered from 0 in order of first appearance.
 #[derive(Clone, Debug)]
 pub struct Classes {
-    pub of_run: Vec<u32>,
+    pub of_run: Arc<[u32]>,
     pub count: usize,
 }
 
 impl Classes {
     pub fn one(runs: usize) -> Self {
-        Self { of_run: vec![0; runs], count: runs.min(1) }
+        Self { of_run: vec![0; runs].into(), count: runs.min(1) }
+    }
+
+    pub fn each_apart(runs: usize) -> Self {
+        Self { of_run: (0..runs as u32).collect(), count: runs }
     }
 
     /// Runs are alike if their labels are. All labels are below `label_count`.
@@ -41,17 +48,17 @@ impl Classes {
         Self { of_run, count: count as usize }
     }
 
-    /// Runs are alike if they are in every one of these.
-    pub fn meet<'a>(runs: usize, all: impl IntoIterator<Item = &'a Self>) -> Self {
+    /// Runs are alike if they are here and in every one of the others.
+    pub fn meet<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> Self {
         let meet = |a: Self, b: &Self| match (a.count, b.count) {
             (_, ..=1) => a,
             (..=1, _) => b.clone(),
             _ => {
-                let pairs = a.of_run.iter().zip(&b.of_run);
+                let pairs = a.of_run.iter().zip(b.of_run.iter());
                 Self::by(pairs.map(|(&x, &y)| u64::from(x) * b.count as u64 + u64::from(y)), (a.count * b.count) as u64)
             }
         };
-        all.into_iter().fold(Self::one(runs), meet)
+        others.into_iter().fold(self.clone(), meet)
     }
 
     /// The finest split in which no class of either is cut.
@@ -63,9 +70,12 @@ impl Classes {
             }
             class
         }
+        if other.count <= 1 {
+            return other.clone();
+        }
         let mut parents: Vec<u32> = (0..other.count as u32).collect();
         let mut partners = vec![None; self.count];
-        for (&ours, &theirs) in self.of_run.iter().zip(&other.of_run) {
+        for (&ours, &theirs) in self.of_run.iter().zip(other.of_run.iter()) {
             let partner = *partners[ours as usize].get_or_insert(theirs);
             if partner != theirs {
                 let (a, b) = (root(&mut parents, partner), root(&mut parents, theirs));
@@ -77,19 +87,14 @@ impl Classes {
 
     /// The first run of each class.
     pub fn examples(&self) -> Vec<u32> {
-        first_of_each(self.of_run.iter().map(|&class| class as usize), 0)
+        first_of_each(self.of_run.iter().map(|&class| class as usize), 0..self.count)
     }
 }
 
-/// Where each number from `next` up first appears, given that they appear in order.
-pub fn first_of_each(numbers: impl Iterator<Item = usize>, next: usize) -> Vec<u32> {
-    let mut places = vec![];
-    for (place, number) in numbers.enumerate() {
-        if number == next + places.len() {
-            places.push(place as u32);
-        }
-    }
-    places
+/// Where each of the `wanted` numbers first appears, given that they do so in order.
+pub fn first_of_each(numbers: impl Iterator<Item = usize>, wanted: Range<usize>) -> Vec<u32> {
+    let mut numbers = numbers.enumerate();
+    wanted.filter_map(|wanted| numbers.find(|&(_, number)| number == wanted)).map(|(place, _)| place as u32).collect()
 }
 
 /// DataFusion's table of distinct values, for one column like this.
@@ -98,7 +103,7 @@ pub fn value_numbering(like: &dyn Array) -> Result<Box<dyn GroupValues>> {
     new_group_values(Arc::new(schema), &GroupClustering::None)
 }
 
-/// Two runs are in one class exactly when their values are equal.
+/// A value for each run. `new` puts two runs in one class exactly when their values are equal.
 #[derive(Debug)]
 pub struct Head {
     pub classes: Classes,
@@ -107,25 +112,21 @@ pub struct Head {
 }
 
 impl Head {
-    /// From one value for each run.
-    pub fn new(values: &ArrayRef) -> Result<Arc<Self>> {
-        Self::from_codes(0..values.len(), values)
-    }
-
-    /// With each run in a class of its own, which suits it for holding values but not for being a key.
-    pub fn apart(values: &ArrayRef) -> Arc<Self> {
-        let classes = Classes { of_run: (0..values.len() as u32).collect(), count: values.len() };
-        Arc::new(Self { classes, values: values.clone() })
-    }
-
-    /// From each run's place in `values`, which may repeat.
-    pub fn from_codes(codes: impl Iterator<Item = usize> + Clone, values: &ArrayRef) -> Result<Arc<Self>> {
-        let mut numbers = vec![];
-        value_numbering(values)?.intern(std::slice::from_ref(values), &mut numbers)?;
-        let classes = Classes::by(codes.clone().map(|code| numbers[code] as u64), values.len() as u64);
-        let codes: Vec<_> = codes.map(|code| code as u32).collect();
-        let places = UInt32Array::from_iter_values(classes.examples().into_iter().map(|run| codes[run as usize]));
-        Ok(Arc::new(Self { values: take(values, &places, None)?, classes }))
+    /// From one value for each of these classes. Classes with equal values become one.
+    pub fn new(classes: Classes, values: &ArrayRef) -> Result<Arc<Self>> {
+        let (mut numbering, mut numbers, mut some) =
+            (value_numbering(values)?, Vec::with_capacity(values.len()), vec![]);
+        for start in (0..values.len()).step_by(NUMBERED_AT_ONCE_MAX) {
+            numbering.intern(&[values.slice(start, NUMBERED_AT_ONCE_MAX.min(values.len() - start))], &mut some)?;
+            numbers.extend(some.iter().map(|&number| number as u32));
+        }
+        if numbering.len() == values.len() {
+            return Ok(Arc::new(Self { classes, values: values.clone() }));
+        }
+        let merged = Classes::by(numbers.into_iter().map(u64::from), numbering.len() as u64);
+        let of_run = classes.of_run.iter().map(|&class| merged.of_run[class as usize]).collect();
+        let values = take(values, &UInt32Array::from(merged.examples()), None)?;
+        Ok(Arc::new(Self { classes: Classes { of_run, count: merged.count }, values }))
     }
 
     pub fn of_runs(&self, runs: impl Iterator<Item = u32>) -> Result<ArrayRef> {

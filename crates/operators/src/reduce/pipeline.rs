@@ -11,21 +11,18 @@ use datafusion::execution::context::ExecutionProps;
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use itertools::Itertools;
-use xorcast_codec::RunSet;
+use xorcast_model::Scratch;
 use xorcast_model::engine::Resources;
-use xorcast_model::{Blob, Scratch};
 
+use super::Limits;
 use super::compile::compile;
 use super::expression::{Columns, Shape};
 use super::frame::{Frame, typed};
+use super::head::Classes;
 use super::source::Source;
 use super::streams::{Spool, Streams};
 use super::task::Task;
-use super::{Limits, external};
 use crate::with_resources;
-
-/// What the codec's list, the heads and the order together take for each run.
-const RUN_BYTES: usize = 128;
 
 pub type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
 
@@ -72,12 +69,9 @@ impl Pipeline {
     /// The same for a whole plan, over some columns of a few stored chunks. The rows and their order depend on the chunks alone, and
     /// not on this box's memory.
     pub fn run_chunks(&self, schema: &SchemaRef, chunks: &[Bytes], projection: &[usize], emit: Emit<'_>) -> Result<()> {
-        // Leaving columns out here would only mean reading each run twice.
-        let all = (0..schema.fields().len()).collect_vec();
-        let runs = RunSet::from_chunks_as_cut(schema, chunks, &all).map_err(external)?;
         let resources = Resources { scratch: Scratch::unlimited(), working_bytes_max: usize::MAX };
         let limits = Limits { resources: &resources, cancelled: &AtomicBool::new(false) };
-        self.execute(&self.chain, Source::of_runs(runs, schema, projection.iter().copied())?, limits, emit).map(drop)
+        self.execute(&self.chain, Source::of_chunks(schema, chunks, projection)?, limits, emit).map(drop)
     }
 
     fn run_chain(
@@ -90,7 +84,7 @@ impl Pipeline {
     ) -> Result<()> {
         // Without runs there is nothing to gain on a plain GROUP BY, which DataFusion can also spill.
         let has_window = chain.iter().any(|node| matches!(node, LogicalPlan::Window(_)));
-        let rest = match runs_of(rows, limits)? {
+        let rest = match Source::of_streams(rows, limits.resources)? {
             Some(runs) => self.execute(chain, runs, limits, emit)?,
             None if has_window => self.execute(chain, Source::Plain(rows), limits, emit)?,
             None => Some(rows.clone()),
@@ -119,7 +113,7 @@ impl Pipeline {
         let columns = Columns {
             schema: input.clone(),
             shapes: vec![Shape::Unknown; input.fields().len()],
-            runs: 1,
+            runs: Classes::one(1),
             props: &self.props,
         };
         let key = columns.compile_all(&section_key(&chain[first])?)?;
@@ -138,7 +132,7 @@ impl Pipeline {
         let run_sections = |emit: Emit<'_>| -> Result<()> {
             for section in spool.into_sections()? {
                 let section = section?;
-                let source = runs_of(&section, limits)?.unwrap_or(Source::Plain(&section));
+                let source = Source::of_streams(&section, limits.resources)?.unwrap_or(Source::Plain(&section));
                 if let Some(rest) = self.execute(operator, source, limits, emit)? {
                     fallback(operator, &rest, emit)?;
                 }
@@ -152,13 +146,16 @@ impl Pipeline {
     }
 
     /// Gives back the rows of the partitions that did not fit in memory, of which nothing was emitted.
-    fn execute<'a>(
+    fn execute(
         &self,
         chain: &[LogicalPlan],
-        source: Source<'a>,
-        limits: Limits<'a>,
+        source: Source,
+        limits: Limits,
         emit: Emit<'_>,
     ) -> Result<Option<Streams>> {
+        let working_bytes_max = limits.resources.working_bytes_max.saturating_sub(source.bytes());
+        let resources = Resources { working_bytes_max, ..limits.resources.clone() };
+        let limits = Limits { resources: &resources, ..limits };
         let last = with_resources(chain[chain.len() - 1].clone(), limits.resources)?;
         let mut nodes = spine(&last);
         let chain = nodes.split_off(nodes.len() - chain.len());
@@ -201,16 +198,6 @@ fn spooled(chain: &[LogicalPlan], limits: Limits, run: impl FnOnce(Emit<'_>) -> 
 
 fn has_partitions(node: &LogicalPlan) -> bool {
     matches!(node, LogicalPlan::Window(_) | LogicalPlan::Aggregate(_))
-}
-
-fn runs_of(rows: &Streams, limits: Limits) -> Result<Option<Source<'static>>> {
-    let loaded_bytes = rows.blobs.iter().filter(|blob| blob.in_memory().is_none()).map(Blob::len).sum();
-    let Some(index_bytes_max) = (limits.resources.working_bytes_max / 2).checked_sub(loaded_bytes) else {
-        return Ok(None);
-    };
-    let runs = RunSet::read(rows.input, &rows.schema, &rows.blobs, index_bytes_max / RUN_BYTES).map_err(external)?;
-    let runs = runs.filter(|runs| runs.heads().num_columns() > 0);
-    runs.map(|runs| Source::of_runs(runs, &rows.schema, 0..rows.schema.fields().len())).transpose()
 }
 
 /// What all of the node's partitions or groups agree on. Beside other keys a time counts only by its minute, so that

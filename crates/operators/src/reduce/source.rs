@@ -5,18 +5,24 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::common::float_semantics::has_float_leaf;
 use itertools::Itertools;
 use xorcast_codec::{Lane, RunSet};
+use xorcast_model::Blob;
+use xorcast_model::engine::Resources;
 
 use super::expression::Shape;
 use super::external;
 use super::frame::{Column, Frame, Run};
-use super::head::Head;
+use super::head::{Classes, Head};
 use super::streams::Streams;
 use super::task::Frames;
 use crate::narrow;
+
+/// What the codec's list, the heads and the order together take for each run.
+const RUN_BYTES: usize = 96;
 
 pub enum Source<'a> {
     Runs(Runs),
@@ -28,6 +34,8 @@ pub struct Runs {
     set: RunSet,
     schema: SchemaRef,
     columns: Vec<Wanted>,
+    /// Of streams that were on disk.
+    loaded_bytes: usize,
 }
 
 struct Wanted {
@@ -38,22 +46,58 @@ struct Wanted {
 }
 
 impl Source<'_> {
-    pub fn of_runs(set: RunSet, schema: &SchemaRef, projection: impl Iterator<Item = usize>) -> Result<Self> {
-        let heads = set.heads().columns();
+    /// Unless the rows form no series, or the list of their runs would leave the operators too little memory.
+    pub fn of_streams(rows: &Streams, resources: &Resources) -> Result<Option<Self>> {
+        let loaded_bytes = rows.blobs.iter().filter(|blob| blob.in_memory().is_none()).map(Blob::len).sum();
+        let Some(room_bytes) = (resources.working_bytes_max / 4 * 3).checked_sub(loaded_bytes) else { return Ok(None) };
+        let set = RunSet::read(rows.input, &rows.schema, &rows.blobs, room_bytes / RUN_BYTES).map_err(external)?;
+        let set = set.filter(|set| !set.constant().is_empty() || set.time().is_some());
+        set.map(|set| Self::new(set, &rows.schema, 0..rows.schema.fields().len(), loaded_bytes)).transpose()
+    }
+
+    pub fn of_chunks(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
+        // Having the codec leave columns out would only mean reading each run twice.
+        let all = (0..schema.fields().len()).collect_vec();
+        Self::new(
+            RunSet::from_chunks_as_cut(schema, chunks, &all).map_err(external)?,
+            schema,
+            projection.iter().copied(),
+            0,
+        )
+    }
+
+    fn new(
+        mut set: RunSet,
+        schema: &SchemaRef,
+        projection: impl Iterator<Item = usize>,
+        loaded_bytes: usize,
+    ) -> Result<Self> {
+        let (heads, apart) = (set.take_heads(), Classes::each_apart(set.len()));
         let column = |index: usize| -> Result<Wanted> {
             let (shape, head) = match set.constant().iter().position(|&other| other == index) {
                 // Floats that are equal may still differ, as 0.0 and -0.0 do.
                 Some(place) if has_float_leaf(heads[place].data_type()) => {
-                    (Shape::Unknown, Some(Head::apart(&heads[place])))
+                    (Shape::Unknown, Some(Arc::new(Head { classes: apart.clone(), values: heads[place].clone() })))
                 }
-                Some(place) => Head::new(&heads[place]).map(|head| (Shape::Head(head.clone()), Some(head)))?,
-                None if set.time() == Some(index) => (Shape::Time(Head::new(&heads[set.constant().len()])?), None),
+                Some(place) => {
+                    Head::new(apart.clone(), &heads[place]).map(|head| (Shape::Head(head.clone()), Some(head)))?
+                }
+                None if set.time() == Some(index) => {
+                    (Shape::Time(Head::new(apart.clone(), &heads[set.constant().len()])?), None)
+                }
                 None => (Shape::Unknown, None),
             };
             Ok(Wanted { index, shape, head })
         };
         let columns = projection.map(column).try_collect()?;
-        Ok(Self::Runs(Runs { set, schema: schema.clone(), columns }))
+        Ok(Self::Runs(Runs { set, schema: schema.clone(), columns, loaded_bytes }))
+    }
+
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Runs(runs) => runs.loaded_bytes + runs.set.len() * RUN_BYTES,
+            Self::Plain(_) => 0,
+        }
     }
 
     pub fn run_count(&self) -> usize {

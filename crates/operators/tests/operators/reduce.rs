@@ -1,26 +1,17 @@
 //! The operators on runs against DataFusion's own, on random readings and random queries.
 
-use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use arrow::array::{
     Decimal128Array, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
-use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::datasource::{MemTable, provider_as_source};
-use datafusion::logical_expr::{LogicalPlan, TableScan};
-use datafusion::prelude::SessionContext;
 use itertools::Itertools;
 use rand::prelude::*;
 use rayon::prelude::*;
-use xorcast_codec::{MapOutput, RunSet, write_stream};
-use xorcast_model::engine::{Resources, TokenRange};
-use xorcast_model::{MemoryBudget, Scratch};
-use xorcast_operators::{Emit, Limits, Pipeline, Streams};
+use xorcast_codec::RunSet;
 
-use crate::session::{lines, plan, session, table};
+use crate::harness::Case;
+use crate::session::table;
 
 /// Readings with gaps, repeats and NULLs in every column but `id`, which breaks all ties.
 fn readings(rng: &mut StdRng, count: usize) -> RecordBatch {
@@ -166,45 +157,13 @@ fn random_query(rng: &mut StdRng) -> String {
     if rng.random_bool(0.1) {
         return format!("SELECT {} FROM ({input})", pick(rng, &CALLS, 1..=5).join(", "));
     }
+    if rng.random_bool(0.1) {
+        return format!("SELECT meter, count(*) FROM ({input}) GROUP BY 1 LIMIT 1000");
+    }
     let keys = keys(rng);
     let select = [keys.clone(), pick(rng, &CALLS, 0..=5)].concat();
     let select = select.iter().enumerate().map(|(place, expr)| format!("{expr} AS c{place}")).join(", ");
     format!("SELECT {select} FROM ({input}) GROUP BY {}", keys.join(", "))
-}
-
-/// DISTINCT ON leaves a sort behind, which does not change which rows there are.
-async fn unsorted_plan(session: &SessionContext, sql: &str) -> Result<LogicalPlan> {
-    let unsort = |node| match node {
-        LogicalPlan::Sort(sort) => Ok(Transformed::yes(Arc::unwrap_or_clone(sort.input))),
-        other => Ok(Transformed::no(other)),
-    };
-    Ok(plan(session, sql).await?.transform_up(unsort)?.data)
-}
-
-fn run_datafusion(session: &SessionContext, plan: &LogicalPlan) -> Result<Vec<RecordBatch>> {
-    let state = session.state();
-    block_on(async {
-        let physical = state.query_planner().create_physical_plan(plan, &state).await?;
-        datafusion::physical_plan::collect(physical, state.task_ctx()).await
-    })
-}
-
-fn block_on<T>(work: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work)
-}
-
-/// In three parts, as if from three files, so that a series comes in several runs.
-fn streams_of(rows: &RecordBatch) -> Streams {
-    let (scratch, part_rows) = (Scratch::unlimited(), rows.num_rows() / 3 + 1);
-    let blob = |start: usize| {
-        let part = rows.slice(start, part_rows.min(rows.num_rows() - start));
-        let tokens = vec![0; part.num_rows()];
-        let mapped = MapOutput::from_batches(0, &rows.schema(), &[part], &tokens, &scratch).unwrap();
-        let mut stream = vec![];
-        write_stream(&[&mapped], &[TokenRange::ALL], &mut stream).unwrap();
-        scratch.keep(stream).unwrap()
-    };
-    Streams { input: 0, schema: rows.schema(), blobs: (0..rows.num_rows()).step_by(part_rows).map(blob).collect() }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -212,44 +171,6 @@ struct Outcome {
     had_series: bool,
     spilled: bool,
     fell_back: bool,
-}
-
-/// Compares the pipeline's answer with DataFusion's, if the query has a pipeline.
-fn check(rows: &RecordBatch, sql: &str, working_bytes_max: usize, cancelled: bool) -> Result<Option<Outcome>> {
-    let session = session(rows, 1);
-    let plan = block_on(unsorted_plan(&session, sql))?;
-    let Some(pipeline) = Pipeline::new(&plan, session.state().execution_props()) else { return Ok(None) };
-    let leaf = std::iter::successors(Some(&plan), |node| node.inputs().first().copied()).last().unwrap();
-    let projection = leaf.schema().fields().iter().map(|field| rows.schema().index_of(field.name()).unwrap());
-    let streams = streams_of(&rows.project(&projection.collect_vec())?);
-
-    let fell_back = Cell::new(false);
-    let fallback = |chain: &[LogicalPlan], rest: &Streams, emit: Emit<'_>| {
-        fell_back.set(true);
-        let table = MemTable::try_new(rest.schema.clone(), vec![rest.batches().try_collect()?])?;
-        let LogicalPlan::TableScan(scan) = leaf.clone() else { panic!("the leaf is a scan") };
-        let (source, projected_schema) = (provider_as_source(Arc::new(table)), chain[0].inputs()[0].schema().clone());
-        let mut plan = LogicalPlan::TableScan(TableScan { source, projected_schema, projection: None, ..scan });
-        for node in chain {
-            plan = node.clone().map_children(|_| Ok(Transformed::yes(plan.clone())))?.data;
-        }
-        run_datafusion(&session, &plan)?.into_iter().try_for_each(emit)
-    };
-    let resources = Resources { scratch: Scratch::new(MemoryBudget::new(0), std::env::temp_dir()), working_bytes_max };
-    let mut batches = vec![];
-    let limits = Limits { resources: &resources, cancelled: &AtomicBool::new(cancelled) };
-    pipeline.run(&streams, limits, &fallback, &mut |batch| {
-        batches.push(batch);
-        Ok(())
-    })?;
-
-    let twin = run_datafusion(&session, &plan)?;
-    let [ours, twin] = [batches, twin].map(|batches| lines(&batches).into_iter().sorted().collect_vec());
-    let difference = ours.iter().zip_longest(&twin).find(|pair| pair.clone().both().is_none_or(|(a, b)| a != b));
-    assert_eq!(difference, None, "{sql}\n{}", plan.display_indent());
-    let runs = RunSet::read(0, &streams.schema, &streams.blobs, usize::MAX).unwrap().unwrap();
-    let had_series = !runs.constant().is_empty() && runs.time().is_some();
-    Ok(Some(Outcome { had_series, spilled: resources.scratch.spilled_bytes() > 0, fell_back: fell_back.get() }))
 }
 
 /// Set `XORCAST_SEEDS` for a longer search.
@@ -261,7 +182,15 @@ fn random_queries_agree_with_datafusion() {
         let count = *[0, 3, 300, 2000, 2000, 2000, 20_000].choose(rng).unwrap();
         let (rows, sql) = (readings(rng, count), random_query(rng));
         let working_bytes_max = *[1 << 17, 1 << 20, 1 << 27, 1 << 27].choose(rng).unwrap();
-        check(&rows, &sql, working_bytes_max, false).unwrap_or_else(|error| panic!("seed {seed}, {sql}: {error}"))
+        let case = Case::new(&rows, &sql, working_bytes_max)?;
+        case.check(&case.ours().unwrap_or_else(|error| panic!("seed {seed}, {sql}: {error}")));
+        let runs = RunSet::read(0, &case.streams.schema, &case.streams.blobs, usize::MAX).unwrap().unwrap();
+        let had_series = !runs.constant().is_empty() && runs.time().is_some();
+        Some(Outcome {
+            had_series,
+            spilled: case.resources.scratch.spilled_bytes() > 0,
+            fell_back: case.fell_back.get(),
+        })
     };
     let outcomes: Vec<_> = (0..seeds).into_par_iter().filter_map(run).collect();
     let share = |is: fn(&Outcome) -> bool| outcomes.iter().filter(|outcome| is(outcome)).count() as f64 / seeds as f64;
