@@ -14,12 +14,13 @@ pub struct Stretch {
     least_delay: Micros,
     /// What it was in the interval before.
     last_delay: Micros,
+    empty_intervals: u8,
     steered_at: Micros,
 }
 
 impl Default for Stretch {
     fn default() -> Self {
-        Self { factor: 1.0, least_delay: 0, last_delay: 0, steered_at: 0 }
+        Self { factor: 1.0, least_delay: 0, last_delay: 0, empty_intervals: 0, steered_at: 0 }
     }
 }
 
@@ -38,8 +39,10 @@ impl Stretch {
                 let delay = self.least_delay.min(DELAY_MAX);
                 let (growth, excess) = ((delay - self.last_delay) as f64, (delay - DELAY_TARGET) as f64);
                 if excess > 0.0 || self.factor > 1.0 {
-                    // A queue that is full or empty hides how far off we are.
-                    let urgency = if (DELAY_TARGET / 4..2 * DELAY_TARGET).contains(&delay) { 0.3 } else { 0.7 };
+                    // A queue that is full, or stays empty, hides how far off we are.
+                    self.empty_intervals =
+                        if delay < DELAY_TARGET / 4 { self.empty_intervals.saturating_add(1) } else { 0 };
+                    let urgency = if delay > 2 * DELAY_TARGET || self.empty_intervals > 2 { 0.7 } else { 0.2 };
                     let correction = (0.7 * growth + urgency * excess) / STEERING_INTERVAL as f64;
                     self.factor = (self.factor * (1.0 + correction)).clamp(1.0, FACTOR_MAX);
                 }
