@@ -258,18 +258,17 @@ impl Calendar {
     }
 
     fn next_slot(&mut self, now: Micros, demand: Demand) -> Slot {
-        let is_busy = |neighbour: &&Neighbour| neighbour.slot.is_some_and(|(at, _)| now < at + ROUND);
-        self.busy_boxes = 1 + self.neighbours.values().filter(is_busy).count() as i64;
+        // A box is done, slow or dead only if claims from well after its slot have come through, and none of its own.
+        let slots = self.neighbours.values().filter_map(|neighbour| neighbour.slot);
+        let busy = slots.filter(|&(at, _)| self.news_at < at + ROUND / 2 && now < at + IDLE);
+        let others: Micros = busy.clone().map(|(_, airtime)| airtime).sum();
+        self.busy_boxes = 1 + busy.count() as i64;
         // Until we know who else has just begun to send, we assume that everyone has.
         let bytes_max = match self.backlog_since {
             Some(_) if self.has_news(now) => self.slot_bytes().max(demand.control_bytes),
             _ => self.bytes_in((ROUND / 2 / self.boxes).min(SLOT_MAX)),
         };
         let bytes = demand.bytes.min(bytes_max.max(10 * demand.claim_bytes)) as i64;
-
-        // A box whose slot is past without a new claim, although others have come through, is done, slow or dead.
-        let slots = self.neighbours.values().filter_map(|neighbour| neighbour.slot);
-        let others: Micros = slots.filter(|&(at, _)| at > self.news_at - LEAD / 2).map(|(_, airtime)| airtime).sum();
         Slot {
             claimed_at: now,
             starts_at: self.full_until.max(now),
