@@ -27,6 +27,7 @@ async fn main() {
             let at = |percent: usize| times[(times.len() - 1) * percent / 100];
             println!("loss {loss}, {gone} voters gone: median {:?}, 90% {:?}, worst {:?}", at(50), at(90), at(100));
         }
+        println!("loss {loss}: a restarted voter counts again after at worst {:?}", rejoining(loss).await);
         full_grid(loss).await;
     }
 }
@@ -52,6 +53,25 @@ async fn failover(seed: u64, loss: f64, gone: usize) -> Duration {
     let elapsed = struck.elapsed();
     cluster.crash(&cluster.nodes());
     elapsed
+}
+
+async fn rejoining(loss: f64) -> Duration {
+    let mut cluster = Cluster::up(2, 15, Config::new(12, 1)).await;
+    cluster.network.set_conditions(conditions(loss));
+    let mut worst = Duration::ZERO;
+    for (round, node) in (0..).zip(cluster.with_role(Role::Follower)) {
+        cluster.crash(&[node]);
+        cluster.write(&node.to_string()).await.unwrap();
+        sleep(Duration::from_millis(3_000 + 37 * round)).await;
+        cluster.start(&[node]);
+        let began = Instant::now();
+        while !cluster.with_role(Role::Follower).contains(&node) {
+            sleep(Duration::from_millis(5)).await;
+        }
+        worst = worst.max(began.elapsed());
+    }
+    cluster.crash(&cluster.nodes());
+    worst
 }
 
 async fn full_grid(loss: f64) {

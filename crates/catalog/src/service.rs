@@ -113,6 +113,8 @@ async fn admit(shared: &Shared, from: NodeId, run: u64) -> Answer<Admission> {
     if !voter.peers.was_elected_with(&leader, from, run) {
         voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NoAnswer::TooFewVoters)?;
     }
+    // Replication to a box that was away has backed off, and the box counts as a fault until it has caught up.
+    _ = voter.raft.trigger().reset_backoff([from]).await;
     let last = voter.log.last();
     (voter.log.vote() == Some(leader)).then_some(Admission { leader, last }).ok_or(NoAnswer::NotLeader)
 }
