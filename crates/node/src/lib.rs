@@ -6,6 +6,7 @@ mod explain;
 pub mod http;
 mod ingest;
 mod jobs;
+pub mod monitor;
 mod node;
 mod output;
 mod policy;

@@ -64,6 +64,7 @@ impl Node {
         let ingesting = Arc::new(Semaphore::new(ingest::FILES_AT_ONCE_MAX));
         let node = Self { link, vault, catalog, worker, cpu, engine, scratch, policy, clock, ingesting, stop };
         runner::serve_phases(&node);
+        crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
         crate::upkeep::start(&node);
         Ok(node)

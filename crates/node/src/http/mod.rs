@@ -1,7 +1,10 @@
 //! The HTTP API. Users' text, such as a job's ID, travels in JSON or the query string, never in a path.
 
 mod auth;
+mod console;
 mod inbox;
+mod monitor;
+mod openapi;
 
 use std::io;
 use std::path::Path;
@@ -39,8 +42,8 @@ struct Api {
 
 pub fn router(node: Node, tokens: &[TokenDigest], data_dir: &Path) -> io::Result<Router> {
     let api = Api { node, tokens: tokens.into(), inbox: Inbox::open(data_dir)? };
-    let open = Router::new().route("/health", get(async || "up\n")).route("/ready", get(ready));
-    let read = Router::new()
+    let open = console::routes().route("/health", get(async || "up\n")).route("/ready", get(ready));
+    let read = monitor::routes()
         .route("/v1/status", get(status))
         .route("/v1/tables", get(tables))
         .route("/v1/windows", get(windows))

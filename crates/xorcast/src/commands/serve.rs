@@ -41,6 +41,9 @@ pub struct NodeArgs {
     /// Standard input is a listening socket, on which to serve the API
     #[arg(long)]
     api_on_stdin: bool,
+    /// Log one JSON object on each line
+    #[arg(long)]
+    json_logs: bool,
 }
 
 #[derive(Args)]
@@ -52,7 +55,7 @@ pub struct EmulatorArgs {
 }
 
 pub async fn node(args: NodeArgs) -> Result<()> {
-    start_logging();
+    start_logging(args.json_logs);
     let config = Config::load(&args.config)?;
     let id = config.network.grid().find(&args.name);
     let id = id.ok_or_else(|| bad_input(format!("{} has no box {:?}", args.config.display(), args.name)))?;
@@ -89,7 +92,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
 }
 
 pub async fn emulator(args: EmulatorArgs) -> Result<()> {
-    start_logging();
+    start_logging(false);
     Ok(xorcast_net::run_emulator(Config::load(&args.config)?.network, SegmentId(args.segment)).await?)
 }
 
@@ -111,7 +114,8 @@ fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }
 
-fn start_logging() {
+fn start_logging(as_json: bool) {
     let filter = EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr);
+    if as_json { logs.json().flatten_event(true).init() } else { logs.init() }
 }

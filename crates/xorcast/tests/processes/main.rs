@@ -5,4 +5,5 @@ mod commands;
 mod faults;
 mod harness;
 mod one_shot;
+mod openapi;
 mod several_machines;

@@ -1,0 +1,81 @@
+// The box's API, as /openapi.json describes it, and the token that opens it.
+
+/** @typedef {{name: string, segment: number, is_up: boolean, is_voter: boolean}} Box */
+/** @typedef {{name: string, leader: string | null, faults_max: number, boxes: Box[]}} Status */
+/** @typedef {{at_s: number, kind: string, boxes: string[], detail: string}} JobEvent */
+/**
+ * @typedef {object} Job
+ * @property {string} job_id
+ * @property {"running" | "committed" | "failed" | "cancelled"} state
+ * @property {string | null} phase
+ * @property {string | null} reason
+ * @property {string} sql
+ * @property {string[]} windows
+ * @property {"csv" | "parquet"} format
+ * @property {string} submitted_by
+ * @property {number} submitted_unix_ms
+ * @property {number | null} ended_unix_ms
+ * @property {Record<string, {files: number, rows: number, bytes: number}>} input
+ * @property {boolean} provisional
+ * @property {string[]} missing_boxes
+ * @property {number | null} output_bytes
+ * @property {string[]} output_copies
+ * @property {Record<string, number>} seconds
+ * @property {Record<string, number>} bytes
+ * @property {Record<string, number>} counts
+ * @property {JobEvent[]} timeline
+ */
+/**
+ * @typedef {object} Slot
+ * @property {string} schedule
+ * @property {string} window
+ * @property {string} state
+ * @property {string | null} job_id
+ * @property {number} elapsed_s
+ * @property {number} slot_s
+ */
+
+const TOKEN_KEY = "xorcast-token";
+const ANSWER_WAIT_MS_MAX = 20_000;
+
+export class Unauthorized extends Error {}
+
+/** It lasts as long as the tab, and never appears in a URL or a cookie. */
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN_KEY),
+  set: (/** @type {string} */ value) => sessionStorage.setItem(TOKEN_KEY, value.trim()),
+  forget: () => sessionStorage.removeItem(TOKEN_KEY),
+};
+
+/**
+ * @param {string} path
+ * @param {Record<string, string>} query
+ * @param {AbortSignal | null} signal
+ * @returns {Promise<Response>}
+ */
+async function request(path, query, signal) {
+  const headers = { authorization: `Bearer ${token.get()}` };
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal, cache: "no-store" });
+  if (response.status === 401) throw new Unauthorized("That token is not valid here.");
+  if (!response.ok) throw new Error((await response.json()).message);
+  return response;
+}
+
+/**
+ * @param {string} path
+ * @param {Record<string, string>} query
+ */
+async function json(path, query = {}) {
+  return (await request(path, query, AbortSignal.timeout(ANSWER_WAIT_MS_MAX))).json();
+}
+
+/** @type {() => Promise<Status>} */
+export const status = () => json("/v1/status");
+/** @type {() => Promise<Slot[]>} */
+export const slots = () => json("/v1/slots");
+/** @type {(limit: number) => Promise<Job[]>} */
+export const jobs = (limit) => json("/v1/jobs", { limit: String(limit) });
+/** @type {(id: string) => Promise<Job>} */
+export const job = (id) => json("/v1/job", { id });
+/** @type {(job: Job) => Promise<Response>} */
+export const output = ({ job_id }) => request("/v1/job/output", { id: job_id }, null);

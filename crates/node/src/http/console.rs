@@ -1,0 +1,37 @@
+//! The web console and the API's description. They hold no data, so they need no token.
+
+use axum::http::header;
+use axum::routing::get;
+use axum::{Json, Router};
+
+use super::{Api, openapi};
+
+/// Nothing loads from elsewhere, no string can become markup, and no other site can frame the page.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+const FILES: [(&str, &str, &str); 8] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
+    ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
+    ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
+    ("/console/dom.js", SCRIPT, include_str!("../../console/dom.js")),
+    ("/console/job.js", SCRIPT, include_str!("../../console/job.js")),
+    ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
+    ("/console/overview.js", SCRIPT, include_str!("../../console/overview.js")),
+    ("/console/result.js", SCRIPT, include_str!("../../console/result.js")),
+];
+
+pub(super) fn routes() -> Router<Api> {
+    let mut router = Router::new().route("/openapi.json", get(async || Json(openapi::document())));
+    for (path, content_type, text) in FILES {
+        let headers = [
+            (header::CONTENT_TYPE, content_type),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router = router.route(path, get(async move || (headers, text)));
+    }
+    router
+}

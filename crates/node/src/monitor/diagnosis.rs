@@ -1,0 +1,38 @@
+//! What one box knows of its own condition. It costs no traffic and needs no leader.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Node, Result};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnosis {
+    pub name: String,
+    pub version: String,
+    pub unix_ms: i64,
+    pub leader: Option<String>,
+    /// The boxes that it does not hear from.
+    pub down: Vec<String>,
+    /// Some boxes of its segment hear unicast but not multicast.
+    pub multicast_is_failing: bool,
+    pub disk_is_failing: bool,
+    pub disk_bytes: u64,
+    pub disk_free_bytes: u64,
+}
+
+impl Node {
+    pub fn diagnosis(&self) -> Result<Diagnosis> {
+        let disk = rustix::fs::statvfs(self.scratch.dir()).map_err(std::io::Error::from)?;
+        let (grid, log) = (self.link.grid(), self.catalog.status());
+        Ok(Diagnosis {
+            name: grid.name(self.link.id()),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            unix_ms: (self.clock)(),
+            leader: log.leader.map(|leader| grid.name(leader)),
+            down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
+            multicast_is_failing: self.link.multicast_is_failing(),
+            disk_is_failing: log.disk_is_failing,
+            disk_bytes: disk.f_blocks * disk.f_frsize,
+            disk_free_bytes: disk.f_bavail * disk.f_frsize,
+        })
+    }
+}

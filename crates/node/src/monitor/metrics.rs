@@ -1,0 +1,121 @@
+//! Prometheus's text format. A scrape sends nothing over the link, so only the leader reports on jobs and slots.
+
+use std::collections::BTreeMap;
+
+use xorcast_catalog::{JobFilter, Role, State};
+use xorcast_net::Class;
+
+use super::{Slot, SlotState, slots};
+use crate::{Node, Result};
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    /// A name that ends in `_total` is a counter's. `samples` are the values of `label`, each with its number.
+    fn family<L: ToString>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (L, f64)>,
+    ) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        self.0 += &format!("# HELP xorcast_{name} {help}\n# TYPE xorcast_{name} {kind}\n");
+        for (value, number) in samples {
+            let value = value.to_string().replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            let labels = if label.is_empty() { String::new() } else { format!("{{{label}=\"{value}\"}}") };
+            self.0 += &format!("xorcast_{name}{labels} {number}\n");
+        }
+    }
+
+    fn single(&mut self, name: &str, help: &str, number: u64) {
+        self.family(name, help, "", [("", number as f64)]);
+    }
+}
+
+impl Node {
+    pub fn metrics(&self) -> Result<String> {
+        let mut page = Page::default();
+        self.write_own(&mut page)?;
+        self.if_leading(|state| {
+            self.write_grid(&mut page);
+            write_jobs(&mut page, state);
+            write_slots(&mut page, &slots::recent(state, (self.clock)()));
+        });
+        Ok(page.0)
+    }
+
+    fn write_own(&self, page: &mut Page) -> Result<()> {
+        let (own, link, memory) = (self.diagnosis()?, self.link.counters(), self.scratch.budget());
+        page.family("build_info", "The program's version.", "version", [(&own.version, 1.0)]);
+        page.single("has_leader", "Whether this box knows a leader.", own.leader.is_some().into());
+        page.single("is_leader", "Whether this box leads.", (self.catalog.status().role == Role::Leader).into());
+        let sent = Class::ALL.map(|class| (class.name(), link.sent[class] as f64));
+        page.family("sent_bytes_total", "Airtime that this box has used, with framing.", "class", sent);
+        let causes =
+            [("late", link.late), ("repeated", link.repeated), ("damaged", link.damaged), ("forged", link.forged)];
+        page.family(
+            "dropped_frames_total",
+            "Frames received and dropped.",
+            "cause",
+            causes.map(|(cause, n)| (cause, n as f64)),
+        );
+        let is_deaf = own.multicast_is_failing;
+        page.single("multicast_failing", "Whether some boxes of this segment miss multicast.", is_deaf.into());
+        page.single("disk_failing", "Whether the log cannot be written to this disk.", own.disk_is_failing.into());
+        page.single("disk_size_bytes", "The size of the data folder's file system.", own.disk_bytes);
+        page.single("disk_free_bytes", "Its free space.", own.disk_free_bytes);
+        let stored = self.vault.packs().iter().map(|pack| pack.bytes).sum();
+        page.single("stored_bytes", "Input and results that this box keeps.", stored);
+        page.single("job_memory_bytes", "Memory that jobs hold.", memory.used_bytes() as u64);
+        page.single("job_memory_limit_bytes", "What they may hold before they spill.", memory.limit_bytes() as u64);
+        Ok(())
+    }
+
+    fn write_grid(&self, page: &mut Page) {
+        let status = self.status();
+        let (mut all, mut down) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+        for member in &status.boxes {
+            *all.entry(member.segment).or_default() += 1.0;
+            *down.entry(member.segment).or_default() += f64::from(!member.is_up);
+        }
+        page.family("boxes", "Boxes in the grid.", "segment", all);
+        page.family("boxes_down", "Boxes that the leader does not hear from.", "segment", down);
+        page.single("faults_max", "The faulty boxes that the cluster survives.", status.faults_max.into());
+    }
+}
+
+fn write_jobs(page: &mut Page, state: &State) {
+    page.single("jobs_running", "Jobs that run or wait their turn.", state.running_jobs().count() as u64);
+    let newest = state.jobs(&JobFilter { only_committed: true, ..JobFilter::default() }, None, 1).pop();
+    let Some(xorcast_catalog::JobState::Committed(committed)) = newest.map(|job| job.state) else { return };
+    let stats = committed.stats;
+    page.family("last_job_seconds", "The newest committed job's time.", "phase", stats.seconds);
+    let bytes = stats.bytes.into_iter().map(|(kind, bytes)| (kind, bytes as f64));
+    page.family("last_job_bytes", "Its payload.", "kind", bytes);
+    let moved = stats.counts.get("tasks_moved").copied().unwrap_or(0);
+    page.single("last_job_tasks_moved", "Its tasks that were taken from slow or dead boxes.", moved);
+}
+
+fn write_slots(page: &mut Page, slots: &[Slot]) {
+    let mut schedules = BTreeMap::<_, Vec<_>>::new();
+    slots.iter().for_each(|slot| schedules.entry(&slot.schedule).or_default().push(slot));
+    let mut family = |name, help, number: fn(&[&Slot]) -> Option<f64>| {
+        let samples = schedules.iter().filter_map(|(name, slots)| Some((name, number(slots)?)));
+        page.family(name, help, "schedule", samples);
+    };
+    fn newest_result<'a>(slots: &[&'a Slot]) -> Option<&'a Slot> {
+        slots.iter().copied().find(|slot| slot.has_result())
+    }
+    family("slot_seconds", "The length of a slot.", |slots| Some(slots[0].slot_s.into()));
+    family("slot_overdue_seconds", "Since the first window after the newest result closed, or 0.", |slots| {
+        Some(slots.iter().take_while(|slot| !slot.has_result()).last().map_or(0.0, |slot| slot.elapsed_s))
+    });
+    family("result_seconds", "From the close to the first result, for the newest window that has one.", |slots| {
+        Some(newest_result(slots)?.elapsed_s)
+    });
+    family("result_provisional", "Whether that window's result is still provisional.", |slots| {
+        Some((newest_result(slots)?.state == SlotState::Provisional).into())
+    });
+}

@@ -1,0 +1,65 @@
+//! How a box and its cluster are doing. The leader works out what needs the whole log, and sends only the answer.
+
+mod diagnosis;
+mod metrics;
+mod redundancy;
+mod slots;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout_at;
+use xorcast_catalog::State;
+use xorcast_model::wire;
+use xorcast_net::{Class, Service};
+
+pub use self::diagnosis::Diagnosis;
+pub use self::redundancy::Redundancy;
+pub use self::slots::{Slot, SlotState};
+use crate::{Error, Node, Result};
+
+const SLOTS: Service = Service(80);
+const REDUNDANCY: Service = Service(81);
+
+pub(crate) fn serve(node: &Node) {
+    let own = node.clone();
+    node.link.serve(SLOTS, move |_, _| {
+        std::future::ready(wire::encode(&own.if_leading(|state| slots::recent(state, (own.clock)()))))
+    });
+    let own = node.clone();
+    node.link.serve(REDUNDANCY, move |_, _| {
+        let own = own.clone();
+        async move {
+            let (state, judge) = (own.if_leading(State::clone), own.clone());
+            wire::encode(&own.cpu.brief(move || state.map(|state| redundancy::count(&judge, &state))).await)
+        }
+    });
+}
+
+impl Node {
+    /// The latest closed windows of every schedule, newest first.
+    pub async fn slots(&self) -> Result<Vec<Slot>> {
+        self.ask_leader(SLOTS).await
+    }
+
+    /// Walks every stored object, so it is for operators and not for scraping.
+    pub async fn redundancy(&self) -> Result<Redundancy> {
+        self.ask_leader(REDUNDANCY).await
+    }
+
+    fn if_leading<T>(&self, read: impl FnOnce(&State) -> T) -> Option<T> {
+        self.catalog.lead().now_or_never().map(|lead| lead.state(read))
+    }
+
+    async fn ask_leader<T: DeserializeOwned>(&self, service: Service) -> Result<T> {
+        // This waits out an election, or says who is away.
+        self.catalog.tables(self.deadline()).await?;
+        let leader = *self.catalog.leader().borrow();
+        let ask = async {
+            let answer = self.link.call(leader?, service, Class::Control, Bytes::new()).await.ok()?;
+            wire::decode::<Option<T>>(&answer).ok()?
+        };
+        let answer = timeout_at(self.deadline(), ask).await.ok().flatten();
+        answer.ok_or_else(|| Error::unavailable("the leader did not answer"))
+    }
+}

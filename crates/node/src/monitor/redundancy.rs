@@ -1,0 +1,25 @@
+//! Whether what is stored would still survive s more faults, without the boxes that are down or gone.
+
+use serde::{Deserialize, Serialize};
+use xorcast_catalog::{Owner, State};
+use xorcast_vault::Protection;
+
+use crate::Node;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redundancy {
+    pub objects: u64,
+    /// Short of copies, by the log's lists. It does not ask the boxes whether they still have theirs.
+    pub exposed: u64,
+}
+
+pub(super) fn count(node: &Node, state: &State) -> Redundancy {
+    let mut redundancy = Redundancy::default();
+    for (owner, mut object) in state.objects() {
+        let protection = if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards };
+        object.placement.keepers.retain(|keeper| node.link.is_up(keeper.node));
+        redundancy.objects += 1;
+        redundancy.exposed += u64::from(!node.vault.is_protected(&object, protection, |_| false));
+    }
+    redundancy
+}

@@ -1,0 +1,99 @@
+//! `/openapi.json` says what the router does, and what the answers hold.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+
+use crate::harness::{SUBMIT, Site, WINDOW, entries};
+
+async fn call(site: &Site, role: &str, method: &str, path: &str, body: &Value) -> (StatusCode, String) {
+    let url = format!("{}{path}", site.node(0)["api"].as_str().unwrap());
+    let method = Method::from_bytes(method.to_uppercase().as_bytes()).unwrap();
+    let mut request = reqwest::Client::builder().no_proxy().build().unwrap().request(method, url).json(body);
+    if !role.is_empty() {
+        request = request.bearer_auth(site.read(&format!("c/{role}.token")).trim());
+    }
+    let response = request.send().await.unwrap();
+    (response.status(), response.text().await.unwrap())
+}
+
+/// A router cannot list its paths, so they are read from the calls of `route` in its source.
+fn routed_paths() -> BTreeSet<String> {
+    let sources = entries(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../node/src/http"));
+    let text: String = sources.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
+    let literals = text.split(".route(").skip(1).filter_map(|call| call.trim_start().strip_prefix('"'));
+    literals.map(|rest| rest.split('"').next().unwrap().to_owned()).collect()
+}
+
+/// Stricter than JSON Schema: a field that is not described does not fit.
+fn fits(value: &Value, schema: &Value, document: &Value) -> bool {
+    if let Some(reference) = schema["$ref"].as_str() {
+        return fits(value, document.pointer(&reference[1..]).unwrap(), document);
+    }
+    if let Some(choices) = schema["anyOf"].as_array() {
+        return choices.iter().any(|choice| fits(value, choice, document));
+    }
+    match (value, schema["type"].as_str().unwrap_or_default()) {
+        (Value::Object(fields), "object") => {
+            let of = |name: &str| schema["properties"].get(name).unwrap_or(&schema["additionalProperties"]);
+            let mut required = schema["required"].as_array().into_iter().flatten();
+            fields.iter().all(|(name, field)| fits(field, of(name), document))
+                && required.all(|name| fields.contains_key(name.as_str().unwrap()))
+        }
+        (Value::Array(items), "array") => items.iter().all(|item| fits(item, &schema["items"], document)),
+        (Value::String(_), "string") => schema["enum"].as_array().is_none_or(|words| words.contains(value)),
+        (Value::Number(number), "integer") => !number.is_f64(),
+        (Value::Number(_), "number") | (Value::Bool(_), "boolean") | (Value::Null, "null") => true,
+        _ => false,
+    }
+}
+
+#[tokio::test]
+async fn the_description_matches_the_router_and_its_answers() {
+    let site = Site::with_small_table();
+    site.ok(&format!("{SUBMIT} --job-id j --sql sum.sql --output out.csv"));
+    let document: Value = serde_json::from_str(&call(&site, "", "get", "/openapi.json", &Value::Null).await.1).unwrap();
+    let paths = document["paths"].as_object().unwrap();
+    assert_eq!(paths.keys().cloned().collect::<BTreeSet<_>>(), routed_paths());
+
+    let sql = site.read("sum.sql");
+    let example = |name: &str| match name {
+        "id" | "job_id" => json!("j"),
+        "table" => json!("t"),
+        "key" => json!("k"),
+        "statement" => json!(site.read("t.sql")),
+        "sql" => json!(sql),
+        "windows" => json!([WINDOW]),
+        "window" => json!(WINDOW),
+        "files" => json!([]),
+        _ => Value::Null,
+    };
+    for (path, operations) in paths {
+        for method in ["get", "post", "put", "delete", "patch"] {
+            let Some(operation) = operations.get(method) else {
+                let status = call(&site, "admin", method, path, &Value::Null).await.0;
+                assert_eq!(status, StatusCode::METHOD_NOT_ALLOWED, "{method} {path} is not described");
+                continue;
+            };
+            let role = operation["security"][0]["token"][0].as_str().unwrap_or("");
+            for lesser in ["", "read", "admin"].into_iter().take_while(|&lesser| lesser != role) {
+                let status = call(&site, lesser, method, path, &Value::Null).await.0;
+                assert!([401, 403].contains(&status.as_u16()), "{method} {path} lets in {lesser:?}");
+            }
+            let required = operation["parameters"].as_array().unwrap().iter().filter(|it| it["required"] == true);
+            let pair = |name: &str| format!("{name}={}&", example(name).as_str().unwrap());
+            let query: String = required.map(|parameter| pair(parameter["name"].as_str().unwrap())).collect();
+            let body = operation["requestBody"]["content"]["application/json"]["schema"]["$ref"].as_str();
+            let fields = body.and_then(|name| document.pointer(&name[1..])?["properties"].as_object());
+            let fields = fields.into_iter().flatten().map(|(name, _)| (name.clone(), example(name)));
+            let body = fields.filter(|(_, value)| !value.is_null()).collect();
+            let (status, answer) = call(&site, role, method, &format!("{path}?{query}"), &body).await;
+            assert_eq!(status, StatusCode::OK, "{method} {path}: {answer}");
+            if let Some(schema) = operation["responses"]["200"]["content"]["application/json"].get("schema") {
+                assert!(fits(&serde_json::from_str(&answer).unwrap(), schema, &document), "{method} {path}: {answer}");
+            }
+        }
+    }
+}
