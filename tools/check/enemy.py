@@ -1,0 +1,64 @@
+"""An enemy chooses s boxes, a kind of fault and a moment. The job must give the reference bytes without them."""
+
+import time
+
+from packs import holders_by_chunk, pack_names
+from product import Json
+from trial import NAMES, SEGMENT_BOXES, Phases, S, Trial, spin_until
+
+CHOICES = ["holders", "segment", "voters", "output"]
+KINDS = ["kill", "pause", "slow", "cut", "wipe"]
+MOMENTS = ["before", "map", "shuffle", "reduce", "commit"]
+
+
+def all_holders_of_batches(trial: Trial) -> list[str]:
+    """Greedily, the s boxes whose loss leaves the most chunks with no whole copy."""
+    chunks = list(holders_by_chunk(trial.boxes().values()).values())
+    victims = set(trial.dice.choice(chunks))
+    while len(victims) < S:
+        candidates = trial.pick(len(NAMES) - len(victims), but=victims)
+        victims.add(max(candidates, key=lambda box: sum(3 ** -len(held - victims - {box}) for held in chunks)))
+    return sorted(victims)
+
+
+def fresh_output_holders(trial: Trial, before: dict[str, set[str]]) -> list[str]:
+    return [box.name for box in trial.boxes().values() if any("-" not in n for n in pack_names(box) - before[box.name])]
+
+
+def attack(trial: Trial, choice: str, kind: str, moment: str) -> Json:
+    trial.up()
+    trial.load()
+    leader, voters = trial.roles()
+    if choice == "holders":
+        names = all_holders_of_batches(trial)
+    elif choice == "segment":
+        names = trial.pick(S, trial.dice.choice([NAMES[:SEGMENT_BOXES], NAMES[SEGMENT_BOXES:]]))
+    elif choice == "voters":
+        names = [leader, *voters[: S - 1]]
+    else:
+        # Until a job writes its output nobody holds it, so the enemy takes the holders of an earlier one.
+        names = trial.pick(S, trial.complete("earlier")["output_copies"])
+    victims, phases = trial.named(names), Phases(trial.log(leader))
+    packs_before = {box.name: pack_names(box) for box in trial.boxes().values()}
+
+    if moment == "before":
+        trial.fault(kind, names)
+        phase, struck_at = "before", time.time()
+        job = trial.submit("job")
+    else:
+        job = trial.submit("job")
+        phases.wait_for("output" if moment == "commit" else moment, job)
+        if moment == "shuffle":
+            time.sleep(trial.dice.uniform(0, 0.3))
+        if (choice, moment) == ("output", "commit"):
+            spin_until(lambda: len(fresh_output_holders(trial, packs_before)) >= S, job)
+            victims = trial.named(fresh_output_holders(trial, packs_before)[:S])
+        phase, struck_at = trial.strike(kind, victims, lambda: (phases.current(), time.time()))
+    report = trial.expect_reference("job", job)
+    seconds = time.time() - struck_at
+    if choice == "output":
+        trial.fetch("earlier")
+    if phase == "output":
+        phase = "commit" if report["ended_unix_ms"] / 1000 > struck_at else "proposed"
+    gain = report["bytes"].get("shuffle_delivered", 0) / max(1, report["bytes"].get("shuffle_sent", 0))
+    return {"hit": phase, "seconds": round(seconds, 1), "gain": round(gain, 2), "victims": [v.name for v in victims]}
