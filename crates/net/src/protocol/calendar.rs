@@ -206,7 +206,9 @@ impl Calendar {
     pub fn opens_at(&self) -> Option<Time> {
         let slot = self.slot.as_ref()?;
         let turn_at = if self.has_news(slot.claimed_at) { slot.turn_at } else { slot.blind_turn_at };
-        Some(Time::from_micros((slot.starts_at - LEAD).max(slot.claimed_at + LISTEN).max(turn_at) as u64))
+        // Claims that precede ours may still be on their way.
+        let unheard = (slot.claimed_at - self.news_at).clamp(0, ROUND) * (self.busy_boxes - 1) / self.busy_boxes;
+        Some(Time::from_micros((slot.starts_at + unheard - LEAD).max(slot.claimed_at + LISTEN).max(turn_at) as u64))
     }
 
     /// How many bytes our slots allow now, given all that we have cost so far.

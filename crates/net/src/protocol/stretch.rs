@@ -1,54 +1,42 @@
 //! For a wire that gives us less than our share: the boxes book more time for each byte, until its queue is short.
+//!
+//! This is a proportional-integral controller on the delay of claims. It does nothing while the wire keeps up.
 
 use super::calendar::Micros;
 
-const STEERING_INTERVAL: Micros = 100_000;
 /// Above what the calendar's own bursts cause, and well below a queue of 50 ms.
 const DELAY_TARGET: Micros = 15_000;
 const DELAY_MAX: Micros = 55_000;
+/// A delay this far above the target halves our rate at once.
+const PROPORTIONAL_SPAN: f64 = 80_000.0;
+/// An error that lasts this long has as much effect again, for good.
+const INTEGRAL_TIME: f64 = 400_000.0;
+/// A longer gap between measurements is idleness.
+const STEP_MAX: Micros = 50_000;
 const FACTOR_MAX: f64 = 10.0;
 
+#[derive(Default)]
 pub struct Stretch {
-    factor: f64,
-    /// The least of an interval, since a busy processor only ever adds to the delay.
-    least_delay: Micros,
-    /// What it was in the interval before.
-    last_delay: Micros,
-    empty_intervals: u8,
-    steered_at: Micros,
-}
-
-impl Default for Stretch {
-    fn default() -> Self {
-        Self { factor: 1.0, least_delay: 0, last_delay: 0, empty_intervals: 0, steered_at: 0 }
-    }
+    /// The least of these counts, since a busy processor only ever adds to a delay.
+    delays: [Micros; 4],
+    observed_at: Micros,
+    /// The logarithm of the lasting part of the factor.
+    integral: f64,
 }
 
 impl Stretch {
+    fn error(&self) -> f64 {
+        (self.delays.into_iter().fold(DELAY_MAX, Micros::min) - DELAY_TARGET) as f64 / PROPORTIONAL_SPAN
+    }
+
     pub fn factor(&self) -> f64 {
-        self.factor
+        (self.integral.exp() * (1.0 + self.error())).max(1.0)
     }
 
     pub fn observe(&mut self, now: Micros, delay: Micros) {
-        self.least_delay = self.least_delay.min(delay);
-        let elapsed = now - self.steered_at;
-        if elapsed >= STEERING_INTERVAL {
-            // After a gap there is too little to go by.
-            if elapsed < 2 * STEERING_INTERVAL {
-                // The growth of the queue says how much too fast we are, and its length how much there is to drain.
-                let delay = self.least_delay.min(DELAY_MAX);
-                let (growth, excess) = ((delay - self.last_delay) as f64, (delay - DELAY_TARGET) as f64);
-                if excess > 0.0 || self.factor > 1.0 {
-                    // A queue that is full, or stays empty, hides how far off we are.
-                    self.empty_intervals =
-                        if delay < DELAY_TARGET / 4 { self.empty_intervals.saturating_add(1) } else { 0 };
-                    let urgency = if delay > 2 * DELAY_TARGET || self.empty_intervals > 2 { 0.7 } else { 0.2 };
-                    let correction = (0.7 * growth + urgency * excess) / STEERING_INTERVAL as f64;
-                    self.factor = (self.factor * (1.0 + correction)).clamp(1.0, FACTOR_MAX);
-                }
-                self.last_delay = delay;
-            }
-            (self.least_delay, self.steered_at) = (Micros::MAX, now);
-        }
+        self.delays.rotate_left(1);
+        self.delays[0] = delay;
+        let step = (now - std::mem::replace(&mut self.observed_at, now)).min(STEP_MAX);
+        self.integral = (self.integral + self.error() * step as f64 / INTEGRAL_TIME).clamp(0.0, FACTOR_MAX.ln());
     }
 }
