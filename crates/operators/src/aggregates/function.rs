@@ -22,7 +22,7 @@ use super::fold::{Accumulators, Fold};
 use super::holistic::{CountDistinct, Distinct, Holistic, Percentile, Summary};
 use super::key::{Key, RowKey};
 use super::moments::{Moments, Statistic};
-use super::moving::{Moving, MovingCount, MovingFold};
+use super::moving::{Moving, MovingCount, MovingDistinctCount, MovingFold};
 use super::sum::Sum;
 use crate::narrow;
 
@@ -104,9 +104,18 @@ impl Function {
     }
 
     /// The call as a window function that takes constant time a row, if it can be one.
-    pub fn moving(&self, input: &DataType, output: &DataType, column: &str) -> Option<Box<dyn Moving>> {
+    pub fn moving(
+        &self,
+        input: &DataType,
+        output: &DataType,
+        is_distinct: bool,
+        column: &str,
+    ) -> Option<Box<dyn Moving>> {
         let (input, output, column) = (input.clone(), output.clone(), column.to_owned());
         Some(match self.kind {
+            Kind::Count if is_distinct && narrow::fits(&input) => Box::new(MovingDistinctCount::<i64>(PhantomData)),
+            Kind::Count if is_distinct => Box::new(MovingDistinctCount::<RowKey>(PhantomData)),
+            _ if is_distinct => return None,
             Kind::Count => Box::new(MovingCount),
             Kind::Sum { is_mean } if !matches!(input, DataType::Interval(_)) => {
                 Box::new(MovingFold(Sum { is_mean, input, output, column }, Clone::clone))

@@ -1,6 +1,7 @@
 //! Values of any type, in a form that sorts.
 
 use std::fmt::Debug;
+use std::hash::Hash;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
@@ -18,7 +19,7 @@ const SAMPLE: usize = 1024;
 /// So many stay in a core's own cache.
 const COUNTERS_MAX: usize = 1 << 17;
 
-pub trait Key: Clone + Debug + Default + Ord + Send + Serialize + DeserializeOwned + Sync + 'static {
+pub trait Key: Clone + Debug + Default + Hash + Ord + Send + Serialize + DeserializeOwned + Sync + 'static {
     type Column: Debug + Send + Sync;
 
     fn read(array: &ArrayRef) -> Result<Self::Column>;

@@ -1,6 +1,7 @@
 //! An aggregate over each row's window frame, for all rows in one call.
 
 use std::fmt::Debug;
+use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,8 +10,10 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::concat;
 use datafusion::common::Result;
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 
 use super::fold::Fold;
+use super::key::Key;
 
 const STATES_MAX: usize = 1024;
 
@@ -58,6 +61,32 @@ impl Moving for MovingCount {
         }
         let count = |frame: &Range<usize>| (frame.len() + nulls_before[frame.start] - nulls_before[frame.end]) as i64;
         Ok(Arc::new(Int64Array::from_iter_values(frames.iter().map(count))))
+    }
+}
+
+#[derive(Debug)]
+pub struct MovingDistinctCount<K>(pub PhantomData<K>);
+
+impl<K: Key> Moving for MovingDistinctCount<K> {
+    fn over(&self, args: &[ArrayRef], frames: &[Range<usize>]) -> Result<ArrayRef> {
+        let (column, valid) = (K::read(&args[0])?, valid_rows(args));
+        let keys = |rows: Range<usize>| {
+            let is_valid = |&row: &usize| valid.as_ref().is_none_or(|valid| valid.is_valid(row));
+            rows.filter(is_valid).flat_map(|row| K::of(&column, row..row + 1))
+        };
+        let (mut counts, mut held) = (FxHashMap::<K, usize>::default(), 0..0);
+        let advance = |frame: &Range<usize>| {
+            keys(held.end..frame.end).for_each(|key| *counts.entry(key).or_default() += 1);
+            for key in keys(held.start..frame.start) {
+                match counts.get_mut(&key) {
+                    Some(count @ 2..) => *count -= 1,
+                    _ => drop(counts.remove(&key)),
+                }
+            }
+            held = frame.clone();
+            counts.len() as i64
+        };
+        Ok(Arc::new(Int64Array::from_iter_values(frames.iter().map(advance))))
     }
 }
 

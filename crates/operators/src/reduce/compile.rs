@@ -123,7 +123,7 @@ impl Compiler<'_> {
         };
         let calls: Vec<_> = window.window_expr.iter().map(call).try_collect()?;
         if let [(call, _)] = &calls[..]
-            && is_row_number(call)
+            && call.fun.name() == "row_number"
             && only_one_passes(self.columns.shapes.len(), later)
         {
             let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
@@ -160,18 +160,21 @@ impl Compiler<'_> {
     }
 
     fn ordered_call(&self, call: &WindowFunction, name: &str) -> Result<Call> {
-        if is_row_number(call) {
-            return Ok(Call::RowNumber);
+        match call.fun.name() {
+            "row_number" => return Ok(Call::RowNumber),
+            name @ ("rank" | "dense_rank") => return Ok(Call::Rank { is_dense: name == "dense_rank" }),
+            _ => {}
         }
         let (params, schema) = (&call.params, &self.columns.schema);
         let args = self.columns.compile_all(&params.args)?;
         let key = params.order_by.first().map(|sort| sort.expr.get_type(schema)).transpose()?;
         if let (WindowFunctionDefinition::AggregateUDF(function), [arg, ..]) = (&call.fun, &args[..])
             && params.filter.is_none()
-            && !params.distinct
+            && (!params.distinct || args.len() == 1)
             && let Some(bounds) = Bounds::new(&params.window_frame, key.as_ref())
             && let output = Expr::from(call.clone()).get_type(schema)?
-            && let Some(moving) = Function::of(function).and_then(|ours| ours.moving(&arg.data_type, &output, name))
+            && let Some(moving) =
+                Function::of(function).and_then(|ours| ours.moving(&arg.data_type, &output, params.distinct, name))
         {
             return Ok(Call::Moving(moving, args, bounds));
         }
@@ -213,10 +216,6 @@ fn only_one_passes(mut column: usize, later: &[LogicalPlan]) -> bool {
         }
     }
     false
-}
-
-fn is_row_number(call: &WindowFunction) -> bool {
-    call.fun.name() == "row_number"
 }
 
 /// DataFusion writes DISTINCT ON as `first_value` of every column.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -14,7 +14,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use itertools::Itertools;
 
 use super::deferred::Totals;
-use super::frame::{Column, Frame, truths, typed};
+use super::frame::{Column, Frame, nullable, relabel, truths, typed};
 use super::head::{Classes, Head};
 use super::order::Order;
 use crate::narrow::{narrow, widen};
@@ -100,8 +100,7 @@ impl Inputs {
     pub fn batch(&self, array: impl Fn(usize) -> Result<ArrayRef>, rows: usize) -> Result<RecordBatch> {
         let fields = self.indices.iter().zip(self.schema.fields());
         let arrays = fields.map(|(&index, field)| typed(array(index)?, field.data_type())).try_collect()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?)
+        relabel(arrays, rows, &self.schema)
     }
 }
 
@@ -157,7 +156,7 @@ impl Columns<'_> {
         let fields = indices.iter().map(|&index| self.schema.qualified_field(index));
         let fields = fields.map(|(table, field)| (table.cloned(), field.clone())).collect();
         let schema = DFSchema::new_with_metadata(fields, std::collections::HashMap::new())?;
-        Ok((Inputs { indices, schema: schema.inner().clone() }, schema))
+        Ok((Inputs { indices, schema: nullable(&schema) }, schema))
     }
 
     fn lower(&self, expr: &Expr) -> Result<(Inputs, Arc<dyn PhysicalExpr>)> {
@@ -181,10 +180,10 @@ impl Columns<'_> {
         !expr.is_volatile() && expr.apply(visit).is_ok_and(|end| end != TreeNodeRecursion::Stop)
     }
 
-    /// Whether this is a function of the time that cannot come back to a value within a minute, and has one value at
-    /// both ends of each of the task's minutes. Asking the function spares us knowing units, origins and time zones.
+    /// Whether this is a stepped function of the time that has one value at both ends of each of the task's minutes.
+    /// Asking the function spares us knowing units, origins and time zones.
     fn is_constant_in_minutes(&self, expr: &Expr) -> Result<bool> {
-        let Some(Shape::Time(minutes)) = self.stepped_time(expr, true) else { return Ok(false) };
+        let Some(Shape::Time(minutes)) = self.stepped_time(expr) else { return Ok(false) };
         let data_type = minutes.values.data_type();
         let per_second = match data_type {
             DataType::Timestamp(TimeUnit::Second, _) => 1,
@@ -201,23 +200,26 @@ impl Columns<'_> {
         Ok(at(minutes.values.clone())? == at(widen(&ends, data_type)?)?)
     }
 
-    /// The column of which this is a monotone function. A part of a date is one only for a minute at a time, so it
-    /// counts only as the outermost step.
-    fn stepped_time(&self, expr: &Expr, is_outermost: bool) -> Option<&Shape> {
-        let inner = match expr {
-            Expr::Column(_) => return self.shape_of(expr),
+    /// The column of which this is a function that, within one minute, never returns to a value it has left.
+    fn stepped_time(&self, expr: &Expr) -> Option<&Shape> {
+        let Some(mut time) = time_argument(expr, &["date_part"]) else { return self.monotone_time(expr) };
+        // A part wraps around, so it must see the minute as it is: rounding could carry one end into the next.
+        if let Expr::Cast(cast) = time
+            && let DataType::Timestamp(TimeUnit::Nanosecond, _) = cast.field.data_type()
+        {
+            time = &cast.expr;
+        }
+        self.shape_of(time)
+    }
+
+    fn monotone_time(&self, expr: &Expr) -> Option<&Shape> {
+        match expr {
+            Expr::Column(_) => self.shape_of(expr),
             Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::Timestamp(..) | DataType::Date32) => {
-                &cast.expr
+                self.monotone_time(&cast.expr)
             }
-            Expr::ScalarFunction(call)
-                if matches!(call.name(), "date_trunc" | "date_bin") || (call.name() == "date_part" && is_outermost) =>
-            {
-                let is_literal = |(place, arg): (usize, &Expr)| place == 1 || matches!(arg, Expr::Literal(..));
-                call.args.get(1).filter(|_| call.args.iter().enumerate().all(is_literal))?
-            }
-            _ => return None,
-        };
-        self.stepped_time(inner, false)
+            _ => self.monotone_time(time_argument(expr, &["date_trunc", "date_bin"])?),
+        }
     }
 
     fn evaluate_heads(&self, inputs: &Inputs, physical: &dyn PhysicalExpr) -> Result<Option<Arc<Head>>> {
@@ -232,4 +234,11 @@ impl Columns<'_> {
         let values = physical.evaluate(&inputs.batch(array, classes.count)?)?.into_array(classes.count)?;
         Head::new(classes, &values).map(Some)
     }
+}
+
+/// The second argument of a call to one of these functions, if the others are constants.
+fn time_argument<'a>(expr: &'a Expr, names: &[&str]) -> Option<&'a Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let is_fixed = |(place, arg): (usize, &Expr)| place == 1 || matches!(arg, Expr::Literal(..));
+    call.args.get(1).filter(|_| names.contains(&call.name()) && call.args.iter().enumerate().all(is_fixed))
 }

@@ -3,15 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, concat, take};
-use arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::Result;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
+use datafusion::common::{DFSchema, Result};
 use itertools::Itertools;
 
 use super::head::Head;
-use crate::narrow::widen;
+use crate::narrow::{is_lossless, widen};
 
 #[derive(Clone, Debug)]
 pub enum Column {
@@ -139,13 +139,30 @@ pub fn concat_arrays(arrays: &[ArrayRef]) -> Result<ArrayRef> {
 /// Undoes the narrowing, if there was any.
 pub fn typed(array: ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
     match array.as_primitive_opt::<Int64Type>() {
-        Some(narrow) if *data_type != DataType::Int64 => widen(narrow, data_type),
+        Some(narrow) if is_lossless(data_type) => widen(narrow, data_type),
         _ => Ok(array),
     }
 }
 
 /// A NULL counts as false.
 pub fn truths(array: &ArrayRef) -> BooleanBuffer {
-    let array = array.as_boolean();
+    let Some(array) = array.as_boolean_opt() else { return BooleanBuffer::new_unset(array.len()) };
     array.nulls().map_or_else(|| array.values().clone(), |valid| array.values() & valid.inner())
+}
+
+/// Logical plans are not always right about which columns may be NULL.
+pub fn nullable(schema: &DFSchema) -> SchemaRef {
+    let fields = schema.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
+    Arc::new(Schema::new(fields.collect_vec()))
+}
+
+pub fn batch_of(frame: &Frame, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns = frame.columns.iter().zip(schema.fields());
+    let arrays = columns.map(|(column, field)| typed(frame.array(column)?, field.data_type())).try_collect()?;
+    relabel(arrays, frame.rows(), schema)
+}
+
+pub fn relabel(arrays: Vec<ArrayRef>, rows: usize, schema: &SchemaRef) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
+    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
 }

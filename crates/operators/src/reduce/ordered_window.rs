@@ -30,6 +30,9 @@ pub struct OrderedWindow {
 #[derive(Debug)]
 pub enum Call {
     RowNumber,
+    Rank {
+        is_dense: bool,
+    },
     Moving(Box<dyn Moving>, Vec<Expression>, Bounds),
     /// DataFusion evaluates it, one sorted partition at a time.
     Other(Inputs, Arc<dyn WindowExpr>),
@@ -98,6 +101,19 @@ impl Call {
             Self::RowNumber => {
                 let numbers = partitions.iter().flat_map(|rows| 1..rows.len() as u64 + 1);
                 Ok(Arc::new(UInt64Array::from(numbers.collect_vec())))
+            }
+            Self::Rank { is_dense } => {
+                let mut ranks = Vec::with_capacity(entries.len());
+                for partition in partitions {
+                    let mut rank = 1;
+                    for peers in
+                        entries[partition.clone()].chunk_by(|a, b| a.0 == b.0 && order.compare(a.1, b.1).is_eq())
+                    {
+                        ranks.resize(ranks.len() + peers.len(), rank);
+                        rank += if *is_dense { 1 } else { peers.len() as u64 };
+                    }
+                }
+                Ok(Arc::new(UInt64Array::from(ranks)))
             }
             Self::Moving(function, args, bounds) => {
                 let args = args.iter().map(|arg| Ok(take(&arg.array(frame)?, rows, None)?));

@@ -1,12 +1,11 @@
 //! Finds the part of a plan that the operators can run, and runs it within the memory that it has.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
-use datafusion::common::{DFSchema, DataFusionError, Result};
+use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
@@ -17,7 +16,7 @@ use xorcast_model::engine::Resources;
 use super::Limits;
 use super::compile::compile;
 use super::expression::{Columns, Shape};
-use super::frame::{Frame, typed};
+use super::frame::{Frame, batch_of, nullable, relabel};
 use super::head::Classes;
 use super::source::Source;
 use super::streams::{Spool, Streams};
@@ -221,20 +220,4 @@ fn section_key(node: &LogicalPlan) -> Result<Vec<Expr>> {
         Ok(if is_time && is_fine { date_trunc(lit("minute"), part.unalias()) } else { part })
     };
     key.into_iter().map(coarse).collect()
-}
-
-fn nullable(schema: &DFSchema) -> SchemaRef {
-    let fields = schema.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
-    Arc::new(Schema::new(fields.collect_vec()))
-}
-
-fn batch_of(frame: &Frame, schema: &SchemaRef) -> Result<RecordBatch> {
-    let columns = frame.columns.iter().zip(schema.fields());
-    let arrays = columns.map(|(column, field)| typed(frame.array(column)?, field.data_type())).try_collect()?;
-    relabel(arrays, frame.rows(), schema)
-}
-
-fn relabel(arrays: Vec<ArrayRef>, rows: usize, schema: &SchemaRef) -> Result<RecordBatch> {
-    let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
-    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
 }

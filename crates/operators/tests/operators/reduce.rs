@@ -57,6 +57,8 @@ fn keys(rng: &mut StdRng) -> Vec<String> {
         "date_bin(INTERVAL '1 minute', ts, TIMESTAMP '2000-01-01 00:00:30')",
         "date_part('minute', ts)",
         "date_part('second', ts)",
+        "date_part('second', date_bin(INTERVAL '20 seconds', ts, TIMESTAMP '2000-01-01 00:00:10'))",
+        "date_part('hour', ts AT TIME ZONE 'Asia/Kathmandu')",
         "CAST(ts AS DATE)",
     ];
     let others = ["feeder", "meter", "feeder", "meter", "rev", "volts", "kw > 0", "length(meter)", "feeder || rev"];
@@ -126,7 +128,18 @@ fn step(rng: &mut StdRng, input: &str) -> String {
                 "GROUPS 2 PRECEDING",
                 ", id ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING",
             ];
-            let calls = ["count(kw)", "avg(volts)", "sum(kw)", "min(kw)", "max(volts)", "var_pop(rev)"];
+            let calls = [
+                "count(kw)",
+                "avg(volts)",
+                "sum(kw)",
+                "min(kw)",
+                "max(volts)",
+                "var_pop(rev)",
+                "rank()",
+                "dense_rank()",
+                "count(DISTINCT rev)",
+                "count(DISTINCT meter)",
+            ];
             let [call, direction, frame] = [&calls[..], &["", "DESC"], &frames].map(|all| all.choose(rng).unwrap());
             format!(
                 "SELECT {COLUMNS}, {call} OVER (PARTITION BY {keys} ORDER BY ts {direction} {frame}) AS w FROM ({input})"
