@@ -180,7 +180,7 @@ fn interpolate(from: &ArrayRef, to: &ArrayRef, weights: impl Iterator<Item = f64
     let values = if data_type.is_floating() {
         let between = |from, to, weight: f64| match (float_of(from), float_of(to)) {
             (value, _) if from == to => value,
-            (from, to) => from * (1.0 - weight) + to * weight,
+            (from, to) => from.mul_add(1.0 - weight, to * weight),
         };
         narrow(&each::<_, _, arrow::array::Float64Array>(ends, weights, between))?
     } else {
