@@ -5,14 +5,16 @@
 //! orphans for the sweep.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Refusal, Table};
 use xorcast_model::engine::EngineError;
 use xorcast_model::{Blob, Digest, Object, Scratch, Window};
-use xorcast_vault::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Purpose};
+use xorcast_vault::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Purpose, VaultError};
 
 use crate::api::Acknowledged;
 use crate::{Error, ErrorKind, Node, Result};
@@ -22,6 +24,7 @@ pub(crate) const FILES_AT_ONCE_MAX: usize = 4;
 /// With the two limits around it, this keeps 32 MiB in flight. The rest waits in scratch, and spills if it must.
 const OBJECT_BYTES: usize = OBJECT_BYTES_MAX / 4;
 const PUTS_AT_ONCE_MAX: usize = 2;
+const PUT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const REFUSALS_NAMED_MAX: usize = 10;
 /// Picks the cell for a lookup table, which has no window of its own.
 const LOOKUP_WINDOW: Window = Window { start_unix_s: 0 };
@@ -53,7 +56,12 @@ impl Node {
         }
         let window = window.ok_or_else(|| Error::invalid(format!("files of table {:?} need a window", table.name)))?;
         let outcomes = stream::iter(deliveries).map(|delivery| self.add_file(table, window, delivery));
-        all_or_refusals(outcomes.buffered(FILES_AT_ONCE_MAX).collect().await)
+        // A bad file holds back no other. A box that is cut off says so once, not after a wait for each file.
+        let verdicts = outcomes.buffered(FILES_AT_ONCE_MAX).map(|outcome| match outcome {
+            Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
+            verdict => Ok(verdict),
+        });
+        all_or_refusals(verdicts.try_collect().await?)
     }
 
     async fn add_file(&self, table: &Table, window: Window, delivery: Delivery) -> Result<Acknowledged> {
@@ -112,7 +120,14 @@ impl Node {
 
     async fn put(&self, blobs: Vec<Blob>, window: Window) -> Result<Object> {
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
-        Ok(self.vault.put(chunks, Purpose::Input { window }).await?)
+        // A segment that stalls for a second makes all its boxes look dead, and then they are back.
+        let deadline = self.deadline();
+        loop {
+            match self.vault.put(Vec::clone(&chunks), Purpose::Input { window }).await {
+                Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 }
 
@@ -148,17 +163,14 @@ fn hash(path: &Path) -> std::io::Result<Digest> {
     Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
 }
 
-/// One error that names every refused file. It blames the input if any file was at fault.
+/// One error that names every refused file.
 fn all_or_refusals(outcomes: Vec<Result<Acknowledged>>) -> Result<Vec<Acknowledged>> {
     let errors: Vec<&Error> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     if errors.is_empty() || outcomes.len() == 1 {
         return outcomes.into_iter().collect();
     }
-    let is_invalid = errors.iter().any(|error| error.kind == ErrorKind::Invalid);
-    let mut lines: Vec<_> = errors.iter().map(|error| error.message.as_str()).collect();
-    lines.dedup();
-    lines.truncate(REFUSALS_NAMED_MAX);
+    let lines: Vec<_> = errors.iter().take(REFUSALS_NAMED_MAX).map(|error| error.message.as_str()).collect();
     let (refused, all) = (errors.len(), outcomes.len());
-    let message = format!("{refused} of {all} files were not acknowledged:\n{}", lines.join("\n"));
-    Err(Error::new(if is_invalid { ErrorKind::Invalid } else { errors[0].kind }, message))
+    let message = format!("{refused} of {all} files were refused, and the rest acknowledged:\n{}", lines.join("\n"));
+    Err(Error::new(errors[0].kind, message))
 }

@@ -109,3 +109,20 @@ async fn a_box_that_is_cut_off_says_so_even_if_it_led() {
     network.heal(leader);
     assert_eq!(output(cut, "j", 0).await, xorcast_toy::reference("group", &rows(100)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn ingest_sits_out_a_short_silence_whenever_it_begins() {
+    let (network, nodes) = start(usize::MAX).await;
+    let rows = rows(20_000);
+    for after_ms in [0, 2, 5, 10, 20, 50] {
+        let silence = async {
+            tokio::time::sleep(Duration::from_millis(after_ms)).await;
+            network.cut(NodeId(4));
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            network.heal(NodeId(4));
+        };
+        let name = after_ms.to_string();
+        assert!(tokio::join!(ingest(&nodes[4], &name, &rows), silence).0.unwrap().is_new);
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+}

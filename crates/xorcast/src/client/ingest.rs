@@ -6,9 +6,9 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 use xorcast_model::{NodeId, Window};
-use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, Upload};
 use xorcast_node::http::INBOX_FOLDER;
+use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, json};
 use crate::cluster::NodeState;
@@ -16,6 +16,8 @@ use crate::exit::{bad_file, bad_input};
 use crate::input::InputFile;
 
 const LIVENESS_PERIOD: Duration = Duration::from_secs(2);
+/// A box waits for 10 s before it gives up, so these last about a minute.
+const TRIES_MAX: usize = 6;
 /// Each takes a socket or two.
 const BOXES_AT_ONCE_MAX: usize = 1000;
 
@@ -53,7 +55,7 @@ impl Client {
         let bytes_of = |files: &[InputFile]| files.iter().map(|file| file.bytes).sum::<u64>();
         let bytes_total = dealt.iter().map(|files| bytes_of(files)).sum();
         let ingest = async |(id, files): (u16, &Vec<InputFile>)| {
-            let acknowledged = self.ingest(&NodeId(id).to_string(), table, Some(window), files).await?;
+            let acknowledged = self.insist(&NodeId(id).to_string(), table, window, files).await?;
             anyhow::Ok((bytes_of(files), acknowledged.iter().map(|file| file.rows).sum::<u64>()))
         };
         let boxes = stream::iter((0..).zip(dealt).filter(|(_, files)| !files.is_empty()));
@@ -64,6 +66,18 @@ impl Client {
             progress(bytes_done, bytes_total);
         }
         Ok(rows_done)
+    }
+
+    /// Hands the files over again while the box cannot take them, as a user of `xorcast ingest` would.
+    async fn insist(&self, name: &str, table: &str, window: Window, files: &[InputFile]) -> Result<Vec<Acknowledged>> {
+        let is_passing = |error: &Error| error.kind == ErrorKind::Unavailable;
+        for _ in 1..TRIES_MAX {
+            match self.ingest(name, table, Some(window), files).await {
+                Err(error) if error.downcast_ref().is_some_and(is_passing) => {}
+                outcome => return outcome,
+            }
+        }
+        self.ingest(name, table, Some(window), files).await
     }
 
     /// A box that this machine started reads the file where it is. Any other is sent a copy.
