@@ -17,6 +17,7 @@ use super::token::Tokenizer;
 use super::{Emit, Limits, decoded_bytes, execute};
 use crate::error::failed;
 use crate::leaf::Origin;
+use crate::sql::relies_on_row_order;
 
 /// A join or a window needs a few times the memory of its rows.
 const WORKING_BYTES_PER_ROW_BYTE: usize = 4;
@@ -35,7 +36,11 @@ impl Reducer {
         let holds = |node: &LogicalPlan| {
             Ok(matches!(node, LogicalPlan::Window(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_)))
         };
-        Self { holds_its_rows: plan.exists(holds).unwrap_or(true), fast: Fast::new(&plan), plan }
+        Self {
+            holds_its_rows: plan.exists(holds).unwrap_or(true),
+            fast: Fast::new(&plan).filter(|_| !relies_on_row_order(&plan)),
+            plan,
+        }
     }
 
     pub fn columns(&self) -> &DFSchema {

@@ -25,6 +25,7 @@ use xorcast_table::Table;
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use order::{sort, total_order};
+pub use ties::relies_on_row_order;
 
 /// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
 const RULES_LEFT_OUT: [&str; 2] = ["single_distinct_aggregation_to_group_by", "push_down_limit"];
@@ -52,7 +53,7 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
     let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
 
-    let (plan, order) = order::of_output(plan)?;
+    let (plan, order) = order::of_output(semantics::guard_conditions(plan)?)?;
     Ok(Compiled { plan, order, header })
 }
 

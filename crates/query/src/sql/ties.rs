@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
@@ -77,6 +78,10 @@ fn in_window(window: Window) -> Result<LogicalPlan> {
             call.params.window_frame = rows_so_far();
         }
         let frame = &call.params.window_frame;
+        if SEE_ORDER.contains(&name.as_str()) && frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() {
+            call.params.window_frame = WindowFrame::new(None);
+        }
+        let frame = &call.params.window_frame;
         let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
         if frame.units == WindowFrameUnits::Rows && (sees_order || !is_whole) && !RANK_PEERS.contains(&name.as_str()) {
             total.push(make_total(call, expr.schema_name().to_string()));
@@ -99,6 +104,16 @@ fn in_window(window: Window) -> Result<LogicalPlan> {
         plan = LogicalPlan::Window(Window::try_new(exprs, Arc::new(plan))?);
     }
     if plan.schema().columns() == window.schema.columns() { Ok(plan) } else { project(plan, columns(&window.schema)) }
+}
+
+/// Whether a window of `plan` needs its rows in the order that the window below it left them in.
+pub fn relies_on_row_order(plan: &LogicalPlan) -> bool {
+    let relies = |expr: &Expr| {
+        matches!(expr.clone().unalias_nested().data, Expr::WindowFunction(call)
+            if SEE_ORDER.contains(&call.fun.name()) && call.params.window_frame.units != WindowFrameUnits::Rows)
+    };
+    plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(window) if window.window_expr.iter().any(relies))))
+        .unwrap_or(true)
 }
 
 fn rows_so_far() -> WindowFrame {
