@@ -1,10 +1,11 @@
 //! Describes the stages for people.
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 
 use crate::cut::{Cut, InputSpec, Role, StageSpec, Tokens};
-use crate::leaf::{Leaf, Origin, collect_sources, source_name};
+use crate::leaf::{Leaf, Origin, collect_sources, named, source_name};
 
 pub fn explain(cut: &Cut) -> String {
     let mut lines = Vec::new();
@@ -48,7 +49,7 @@ fn input(input: &InputSpec) -> Vec<String> {
         Tokens::Hash(key) => names(key),
         Tokens::Rank(order) => format!("ranges of {}", names(order.iter().map(|key| &key.expr))),
     };
-    let passes = matches!((&input.tokens, Leaf::of(&input.map)), (Tokens::Hash(_), Some(_)));
+    let passes = matches!((&input.tokens, Leaf::of(&input.map)), (Tokens::Hash(_), Some(_))) && input.source.is_some();
     let map = steps("    map", &input.map).or_else(|| passes.then(|| "    map: pass stored runs through".to_owned()));
     [format!("  read {source}"), format!("    key: {key}")].into_iter().chain(map).collect()
 }
@@ -81,11 +82,24 @@ fn collect_steps(plan: &LogicalPlan, steps: &mut Vec<String>) {
     });
 }
 
-/// Leaves out the suffixes that keep the planner's own column names apart.
 fn names<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> String {
-    let name = |expr: &Expr| {
-        let text = expr.clone().unalias().human_display().to_string();
-        text.split_once('#').filter(|(name, _)| !name.is_empty()).map_or(text.as_str(), |(name, _)| name).to_owned()
-    };
-    exprs.into_iter().map(name).join(", ")
+    exprs.into_iter().map(text).join(", ")
+}
+
+/// `expr` much as it was written, without the marks that keep the planner's own column names apart.
+pub fn text(expr: &Expr) -> String {
+    let plain = expr.clone().unalias_nested().data.transform_up(|part| {
+        Ok(Transformed::yes(match &part {
+            Expr::Column(column) => named(
+                column
+                    .name
+                    .rsplit_once('#')
+                    .map_or(column.name.as_str(), |(name, rest)| if name.is_empty() { rest } else { name }),
+            ),
+            Expr::Literal(value, _) if value.data_type().is_numeric() => named(value.to_string()),
+            Expr::Literal(value, _) => named(format!("'{value}'")),
+            _ => part,
+        }))
+    });
+    plain.map_or_else(|_| expr.to_string(), |plain| plain.data.human_display().to_string())
 }

@@ -20,7 +20,7 @@ impl Cutter<'_> {
         self.aggregate_over(input, aggregate)
     }
 
-    fn aggregate_over(&mut self, input: Flow, aggregate: &Aggregate) -> Result<Flow> {
+    pub(super) fn aggregate_over(&mut self, input: Flow, aggregate: &Aggregate) -> Result<Flow> {
         let node = LogicalPlan::Aggregate(aggregate.clone());
         let shared = shared_by_all_sets(&aggregate.group_expr);
         match &input {
@@ -81,7 +81,7 @@ impl Cutter<'_> {
 
 /// Unique, and readable in an explanation.
 fn group_name(index: usize, expr: &Expr) -> String {
-    format!("{}#{index}", expr.clone().unalias().human_display())
+    format!("{}#{index}", crate::explain::text(expr))
 }
 
 fn as_columns_of(new: Aggregate, original: &Aggregate) -> Result<LogicalPlan> {

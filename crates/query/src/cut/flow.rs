@@ -30,6 +30,7 @@ pub struct Branch {
     pub plan: LogicalPlan,
 }
 
+#[derive(Clone)]
 pub struct Keyed {
     pub ports: Vec<Port>,
     /// The reduce plan so far.
@@ -41,6 +42,7 @@ pub struct Keyed {
     pub merge: Option<LogicalPlan>,
 }
 
+#[derive(Clone)]
 pub struct Port {
     pub branches: Vec<Branch>,
     /// What each of the key's variables is in these rows.
@@ -112,6 +114,16 @@ impl Keyed {
 
     pub fn is_in_one_place(&self) -> bool {
         self.key.is_empty()
+    }
+
+    /// Takes off the last projections, if they only rename. Two uses of one CTE differ in nothing else.
+    pub fn without_renaming(mut self) -> Self {
+        while let LogicalPlan::Projection(last) = &self.plan
+            && last.expr.iter().map(|expr| expr.clone().unalias_nested().data).eq(leaf::columns(last.input.schema()))
+        {
+            self.plan = LogicalPlan::clone(&last.input);
+        }
+        self
     }
 
     pub fn has_few_rows(&self) -> bool {

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
+use xorcast_model::engine::Source;
 
 use super::flow::{self, Flow, Keyed};
 use super::key::{self, Lineage};
 use super::{Cutter, SIDE_BYTES_MAX};
-use crate::leaf::{self, with_inputs};
+use crate::leaf::{self, named, with_inputs};
+use crate::sql::SESSION;
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -39,16 +41,55 @@ impl Cutter<'_> {
             let branches = self.branches(sides.remove(side))?;
             if self.fits(&branches, SIDE_BYTES_MAX) {
                 let small = leaf::side(flow::union(branches));
+                let large = self.reuse(sides.remove(0))?;
                 let build = |large| {
                     let mut inputs = vec![large];
                     inputs.insert(side, small.clone());
                     with_inputs(node, inputs)
                 };
-                return sides.remove(0).map(build, Lineage::clone);
+                return large.map(build, Lineage::clone);
             }
             sides.insert(side, Flow::Spread(branches));
         }
 
+        if let LogicalPlan::Join(join) = node
+            && join.null_aware
+            && kind == JoinType::LeftAnti
+            && join.on.len() == 1
+            && join.filter.is_none()
+        {
+            return self.not_in(sides, join);
+        }
+        self.by_keys(node, kind, on, sides)
+    }
+
+    /// `x NOT IN (ys)` is a plain anti join, for the rows where there are no ys or where nothing is NULL.
+    fn not_in(&mut self, mut sides: Vec<Flow>, join: &Join) -> Result<Flow> {
+        let (x, y) = join.on[0].clone();
+        let count = |value| SESSION.aggregate_functions()["count"].call(vec![value]);
+        let counts = Aggregate::try_new(
+            join.right.clone(),
+            Vec::new(),
+            vec![count(lit(1)).alias("#all"), count(y).alias("#known")],
+        )?;
+        let right = self.branches(sides.remove(RIGHT))?;
+        let counts = self.aggregate_over(Flow::Spread(right.clone()), &counts)?;
+        let counts = leaf::side(flow::union(self.branches(counts)?));
+        sides.push(Flow::Spread(right));
+
+        let plain = LogicalPlan::Join(Join { null_aware: false, null_aware_value_keys: 0, ..join.clone() });
+        let keeps = named("#all").eq(lit(0_i64)).or(named("#all").eq(named("#known")).and(x.is_not_null()));
+        let build = |rows| {
+            LogicalPlanBuilder::from(rows)
+                .cross_join(counts.clone())?
+                .filter(keeps.clone())?
+                .project(leaf::columns(&join.schema))?
+                .build()
+        };
+        self.by_keys(&plain, JoinType::LeftAnti, &join.on, sides)?.map(build, Lineage::clone)
+    }
+
+    fn by_keys(&mut self, node: &LogicalPlan, kind: JoinType, on: &[(Expr, Expr)], sides: Vec<Flow>) -> Result<Flow> {
         let has_subquery =
             |expr: &Expr| expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).unwrap_or(true);
         let on = on.iter().filter(|(left, right)| !has_subquery(left) && !has_subquery(right));
@@ -83,16 +124,19 @@ impl Cutter<'_> {
     fn is_better_distinct(&self, join: &Join) -> bool {
         let mut sources = Vec::new();
         leaf::collect_sources(&join.right, false, &mut sources);
-        let is_large = |source: &_| matches!(source, xorcast_model::engine::Source::Table(name) if self.table_bytes[name] > SIDE_BYTES_MAX);
+        let is_large = |source: &_| matches!(source, Source::Table(name) if self.table_bytes[name] > SIDE_BYTES_MAX);
         matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark)
-            && join.filter.is_none()
-            && !join.right.schema().fields().is_empty()
+            && (join.filter.is_none() || join.on.is_empty())
             && sources.iter().any(is_large)
     }
 }
 
 fn distinct(input: &Arc<LogicalPlan>) -> Result<LogicalPlan> {
-    Aggregate::try_new(input.clone(), leaf::columns(input.schema()), Vec::new()).map(LogicalPlan::Aggregate)
+    let mut groups = leaf::columns(input.schema());
+    if groups.is_empty() {
+        groups.push(lit(true));
+    }
+    Aggregate::try_new(input.clone(), groups, Vec::new()).map(LogicalPlan::Aggregate)
 }
 
 /// A side can be copied to every box unless its rows appear in the output on their own account.

@@ -209,11 +209,18 @@ impl Cutter<'_> {
             Flow::Spread(branches) => Ok(branches),
             Flow::Keyed(keyed) => {
                 let (columns, is_one_row) = (keyed.plan.schema().clone(), keyed.has_few_rows());
-                let source = Source::Stage(self.push(ship::by_hash(keyed)?)?);
+                let source = Source::Stage(self.push(ship::by_hash(keyed.without_renaming())?)?);
                 let plan = leaf::scan(Origin::Stored(source.clone()), &columns);
                 Ok(vec![Branch { source: (!is_one_row).then_some(source), plan }])
             }
         }
+    }
+
+    /// Reads the result of an earlier stage, if that did all that the open one has done so far.
+    fn reuse(&mut self, flow: Flow) -> Result<Flow> {
+        let Flow::Keyed(keyed) = &flow else { return Ok(flow) };
+        let stage = ship::by_hash(keyed.clone().without_renaming())?;
+        if self.stages.iter().any(|earlier| earlier.does_the_same_as(&stage)) { self.settle(flow) } else { Ok(flow) }
     }
 
     fn push(&mut self, mut stage: StageSpec) -> Result<StageId> {

@@ -22,7 +22,8 @@ pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
         let key: Option<Vec<Expr>> = keyed.key.iter().map(|part| values.trace(part)).collect();
         let key = key.ok_or_else(|| internal_datafusion_err!("a key has a variable that its port lacks"))?;
         // All ports must coarsen alike, so the first decides.
-        let shape = shape.get_or_insert_with(|| run_keeping_shape(&key, port.branches[0].plan.schema()));
+        let shape =
+            shape.get_or_insert_with(|| run_keeping_shape(&key, port.branches[0].plan.schema(), keyed.merge.is_none()));
         let key = key.into_iter().zip(shape).filter_map(|(part, grain)| grain.apply(part)).collect_vec();
 
         if let [Branch { source: source @ Some(_), plan }] = &port.branches[..]
@@ -87,11 +88,11 @@ impl Grain {
 
 /// Chunks hold runs of one series' minute. A key with a name and an instant in it is fine enough without its seconds
 /// and its measurements, and then leaves those runs whole.
-fn run_keeping_shape(key: &[Expr], schema: &DFSchema) -> Vec<Grain> {
+fn run_keeping_shape(key: &[Expr], schema: &DFSchema, has_runs: bool) -> Vec<Grain> {
     let types = key.iter().map(|part| part.get_type(schema).unwrap_or(DataType::Null)).collect_vec();
     let is_instant =
         |index: usize| matches!((&key[index], &types[index]), (Expr::Column(_), DataType::Timestamp(_, None)));
-    let has_series = (0..key.len()).any(is_instant) && types.iter().any(DataType::is_string);
+    let has_series = has_runs && (0..key.len()).any(is_instant) && types.iter().any(DataType::is_string);
     let grain = |index: usize| match &types[index] {
         _ if has_series && is_instant(index) => Grain::Minute,
         measure if has_series && (measure.is_floating() || measure.is_decimal()) => Grain::Dropped,

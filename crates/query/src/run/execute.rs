@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use datafusion::execution::TaskContext;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::memory_pool::FairSpillPool;
+
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
@@ -15,12 +15,11 @@ use xorcast_model::engine::{EngineError, Resources, Result};
 
 use super::Emit;
 use super::feed::{self, Feed};
+use super::pool::Pool;
 use crate::error::failed;
 use crate::sql::SESSION;
 
 const STACK_BYTES: usize = 16 << 20;
-/// With less, DataFusion cannot hold the few batches that it needs in order to spill.
-const POOL_BYTES_MIN: usize = 16 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub struct Limits<'a> {
@@ -47,11 +46,9 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
     let mut runtime = RuntimeEnvBuilder::new();
     if let Some(resources) = limits.resources {
         let folder = DiskManagerMode::Directories(vec![resources.scratch.dir().to_owned()]);
-        runtime = runtime
-            .with_memory_pool(Arc::new(FairSpillPool::new(resources.working_bytes_max.max(POOL_BYTES_MIN))))
-            .with_disk_manager_builder(
-                DiskManagerBuilder::default().with_mode(folder).with_max_temp_directory_size(u64::MAX),
-            );
+        runtime = runtime.with_memory_pool(Arc::new(Pool::new(resources.working_bytes_max))).with_disk_manager_builder(
+            DiskManagerBuilder::default().with_mode(folder).with_max_temp_directory_size(u64::MAX),
+        );
         plan = xorcast_operators::with_resources(plan, resources).map_err(failed)?;
     }
     let context = TaskContext::from(&*SESSION).with_runtime(runtime.build_arc().map_err(failed)?);

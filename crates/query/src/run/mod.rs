@@ -4,6 +4,7 @@ mod execute;
 mod fast;
 mod feed;
 mod map;
+mod pool;
 mod rank;
 mod reduce;
 mod sides;

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-/// As in DuckDB, `/` and `^` give a DOUBLE, `//` divides whole numbers, and a date plus an interval is a time.
+/// As in DuckDB, `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a time.
 #[derive(Debug)]
 pub struct Operators;
 
@@ -35,7 +35,7 @@ impl ExprPlanner for Operators {
         }
         Ok(PlannerResult::Planned(match raw.op {
             Divide if both(DataType::is_numeric) => double(raw.left) / double(raw.right),
-            BitwiseXor => super::SESSION.scalar_functions()["power"].call(vec![double(raw.left), double(raw.right)]),
+            BitwiseXor => return plan_err!("^ means different things in different dialects: use power(a, b)"),
             DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
             DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
             _ => return Ok(PlannerResult::Original(raw)),
@@ -88,10 +88,20 @@ pub fn can_fail(expr: &Expr) -> bool {
 }
 
 fn cast_is_risky(from: &DataType, to: &DataType) -> bool {
-    let is_narrowing = from.is_numeric() && !(from.is_integer() && from.primitive_width() < to.primitive_width());
+    let is_narrowing = from.is_numeric() && !(from.is_integer() && from.primitive_width() <= to.primitive_width());
     (from.is_string() && (to.is_numeric() || to.is_temporal()))
         || (to.is_integer() && is_narrowing && from != to)
-        || (to.is_decimal() && from.is_floating())
+        || (to.is_decimal() && (from.is_floating() || whole_digits(from) > whole_digits(to)))
+}
+
+fn whole_digits(data_type: &DataType) -> i16 {
+    match data_type {
+        DataType::Decimal128(precision, scale) => i16::from(*precision) - i16::from(*scale),
+        DataType::Int8 => 3,
+        DataType::Int16 => 5,
+        DataType::Int32 => 10,
+        _ => 19,
+    }
 }
 
 impl Checked {

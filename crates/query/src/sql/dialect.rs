@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArguments, Ident,
-    Join, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
-    SetExpr, TableAlias, TableFactor, TableWithJoins, Value, VisitorMut, WildcardAdditionalOptions,
+    Join, JoinConstraint, JoinOperator, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    TableAlias, TableFactor, TableWithJoins, Value, VisitorMut, WildcardAdditionalOptions,
 };
 
 /// Each `part(time)` is `date_part('part', time)`.
@@ -24,11 +24,27 @@ const DATE_PARTS: [(&str, &str); 13] = [
     ("second", "second"),
     ("epoch", "epoch"),
 ];
+/// DataFusion gives these no sign, which would make `row_number() - 1` a decimal.
+const UNSIGNED: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
 const OTHER_NAMES: [(&str, &str); 1] = [("strftime", "to_char")];
 
 type Verdict = ControlFlow<&'static str>;
 
-pub struct Dialect;
+#[derive(Default)]
+pub struct Dialect {
+    unnamed_tables: usize,
+}
+
+impl Dialect {
+    /// DataFusion confuses the columns of a subquery that has no name with those of others.
+    fn name(&mut self, table: &mut TableFactor) {
+        if let TableFactor::Derived { alias: alias @ None, .. } = table {
+            self.unnamed_tables += 1;
+            let name = Ident::with_quote('"', format!("subquery {}", self.unnamed_tables));
+            *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        }
+    }
+}
 
 impl VisitorMut for Dialect {
     type Break = &'static str;
@@ -42,6 +58,10 @@ impl VisitorMut for Dialect {
     fn pre_visit_select(&mut self, select: &mut Select) -> Verdict {
         refuse_if(select.into.is_some(), "SELECT INTO is not supported: a job cannot make a table")?;
         select.from.iter().try_for_each(check_joins)?;
+        for from in &mut select.from {
+            self.name(&mut from.relation);
+            from.joins.iter_mut().for_each(|join| self.name(&mut join.relation));
+        }
         expand_star(select)
     }
 
@@ -57,14 +77,18 @@ impl VisitorMut for Dialect {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Verdict {
         match expr {
+            Expr::Function(call)
+                if call.over.is_some() && UNSIGNED.contains(&call.name.to_string().to_lowercase().as_str()) =>
+            {
+                *expr = cast(expr.clone(), DataType::BigInt(None));
+            }
             Expr::Function(call) => respell(call),
             // 1.5 is a decimal, but 1.5e0 is a float.
             Expr::Value(value) => {
                 if let Value::Number(digits, _) = &value.value
                     && digits.contains(['e', 'E'])
                 {
-                    let data_type = DataType::Double(ExactNumberInfo::None);
-                    *expr = Expr::Cast { kind: CastKind::Cast, expr: Box::new(text(digits)), data_type, format: None };
+                    *expr = cast(text(digits), DataType::Double(ExactNumberInfo::None));
                 }
             }
             _ => {}
@@ -75,6 +99,10 @@ impl VisitorMut for Dialect {
 
 fn refuse_if(condition: bool, refusal: &'static str) -> Verdict {
     if condition { ControlFlow::Break(refusal) } else { ControlFlow::Continue(()) }
+}
+
+fn cast(expr: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, format: None }
 }
 
 fn text(text: &str) -> Expr {
@@ -113,15 +141,12 @@ fn expand_star(select: &mut Select) -> Verdict {
     if !merges_columns || !select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
         return ControlFlow::Continue(());
     }
-    let mut stars = Vec::new();
-    for from in &mut select.from {
-        stars.push(star_of(&mut from.relation, None, stars.len()));
-        for join in &mut from.joins {
-            let on = constraint(join).cloned();
-            stars.push(star_of(&mut join.relation, on, stars.len()));
-        }
-    }
-    let stars: Option<Vec<SelectItem>> = stars.into_iter().collect();
+    let stars = select.from.iter().flat_map(|from| {
+        [star_of(&from.relation, None)]
+            .into_iter()
+            .chain(from.joins.iter().map(|join| star_of(&join.relation, constraint(join))))
+    });
+    let stars: Option<Vec<SelectItem>> = stars.collect();
     for item in std::mem::take(&mut select.projection) {
         match (item, &stars) {
             (SelectItem::Wildcard(options), Some(stars)) if options.to_string().is_empty() => {
@@ -145,21 +170,16 @@ fn constraint(join: &Join) -> Option<&JoinConstraint> {
 }
 
 /// `table.*`, without the columns that it shares with the tables before it.
-fn star_of(table: &mut TableFactor, on: Option<JoinConstraint>, place: usize) -> Option<SelectItem> {
+fn star_of(table: &TableFactor, on: Option<&JoinConstraint>) -> Option<SelectItem> {
     let name = match table {
         TableFactor::Table { name, alias, .. } => {
             alias.as_ref().map_or(name.clone(), |alias| alias.name.clone().into())
         }
-        TableFactor::Derived { alias, .. } => {
-            let name = Ident::with_quote('"', format!("#table{place}"));
-            ObjectName::from(
-                alias.get_or_insert(TableAlias { explicit: true, name, columns: Vec::new(), at: None }).name.clone(),
-            )
-        }
+        TableFactor::Derived { alias, .. } => alias.as_ref()?.name.clone().into(),
         _ => return None,
     };
     let opt_exclude = match on {
-        Some(JoinConstraint::Using(shared)) => Some(ExcludeSelectItem::Multiple(shared)),
+        Some(JoinConstraint::Using(shared)) => Some(ExcludeSelectItem::Multiple(shared.clone())),
         Some(JoinConstraint::Natural) => return None,
         _ => None,
     };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr};
+use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
 
 use super::ties;
 use crate::leaf::{aliased, columns, project, renamed};
@@ -71,7 +71,9 @@ fn lift(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
                 return plan_err!("LIMIT and OFFSET must be constants");
             };
             let (input, order) = of_output(Arc::unwrap_or_clone(node.input))?;
-            let input = Arc::new(sort(input, order.clone(), fetch.map(|fetch| fetch.saturating_add(skip))));
+            // Rows with no columns are all alike, but each task should still keep only the first few.
+            let by = if order.is_empty() { vec![lit(true).sort(true, false)] } else { order.clone() };
+            let input = Arc::new(sort(input, by, fetch.map(|fetch| fetch.saturating_add(skip))));
             Ok((LogicalPlan::Limit(Limit { input, ..node }), order))
         }
         other => {

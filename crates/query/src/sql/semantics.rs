@@ -1,5 +1,6 @@
 //! Refuses what cannot be repeated, and makes arithmetic exact.
 
+use arrow::array::timezone::Tz;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -57,12 +58,12 @@ fn place(expr: &Expr) -> String {
     match expr {
         Expr::Alias(alias) if alias.name.starts_with('#') => place(&alias.expr),
         Expr::Alias(alias) => format!("column {}", alias.name),
-        other => other.human_display().to_string(),
+        other => crate::explain::text(other),
     }
 }
 
 fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
-    refuse_unrepeatable(&expr)?;
+    check(&expr)?;
     let makes_a_value = matches!(
         expr,
         Expr::BinaryExpr(_) | Expr::Negative(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_)
@@ -74,12 +75,16 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     Ok(if is_new_float { canonical(expr) } else { expr })
 }
 
-fn refuse_unrepeatable(expr: &Expr) -> Result<()> {
+fn check(expr: &Expr) -> Result<()> {
     let aggregate = match expr {
         Expr::ScalarFunction(call)
             if call.func.signature().volatility == Volatility::Volatile || call.name() == "version" =>
         {
             return plan_err!("{}() is refused, because it would not give the same answer twice", call.name());
+        }
+        Expr::ScalarFunction(call) if call.name() == "timezone" => {
+            let zone = call.args[0].as_literal().and_then(|zone| zone.try_as_str().flatten());
+            return Ok(zone.map(str::parse::<Tz>).transpose().map(drop)?);
         }
         Expr::Placeholder(parameter) => return plan_err!("the parameter {} has no value", parameter.id),
         Expr::AggregateFunction(call) => &call.func,

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{Expr, Ident, SelectItem, SetExpr, Statement, VisitMut};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, ObjectName, Query, SelectItem, SetExpr, Statement, VisitMut, VisitorMut,
+};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -18,6 +20,7 @@ const NESTING_LEVELS_MAX: usize = 100;
 /// A chain such as `a + b + c` nests without brackets, and costs time with the square of its length.
 const OPERATORS_MAX: usize = 2000;
 const SELECTS_AND_JOINS_MAX: usize = 200;
+const READS_MAX: usize = 1000;
 /// Marks a column name that we made up, and is followed by an index into `Spellings::made_up`.
 const MADE_UP: &str = "#column";
 
@@ -108,8 +111,11 @@ pub fn parse(sql: &str) -> Result<Parsed> {
         return plan_err!("a job is one SELECT statement");
     };
     spellings.name_columns(&mut query.body);
-    if let ControlFlow::Break(refusal) = query.visit(&mut Dialect) {
+    if let ControlFlow::Break(refusal) = query.visit(&mut Dialect::default()) {
         return plan_err!("{refusal}");
+    }
+    if query.visit(&mut Reads::default()).is_break() {
+        return plan_err!("the SQL reads tables more than {READS_MAX} times, once its CTEs are written out");
     }
     Ok(Parsed { statement: Statement::Query(query), spellings, is_recursive })
 }
@@ -126,7 +132,9 @@ fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
             Token::RParen | Token::RBracket => depth = depth.saturating_sub(1),
             Token::Word(word) => match word.keyword {
                 Keyword::SELECT | Keyword::JOIN | Keyword::VALUES => relations += 1,
-                Keyword::AND | Keyword::OR | Keyword::IS | Keyword::LIKE | Keyword::IN | Keyword::AT => operators += 1,
+                Keyword::NOT | Keyword::AND | Keyword::OR | Keyword::IS | Keyword::LIKE | Keyword::IN | Keyword::AT => {
+                    operators += 1
+                }
                 _ => {}
             },
             Token::Comma | Token::Period | Token::Number(..) | Token::SingleQuotedString(_) => {}
@@ -176,5 +184,47 @@ fn lower_quoted_names(tokens: &mut [TokenWithSpan], spellings: &mut Spellings) {
             }
             _ => follows_as = false,
         }
+    }
+}
+
+/// A CTE is planned again for each use, so a short query can have a huge plan.
+#[derive(Default)]
+struct Reads {
+    by_cte: BTreeMap<String, usize>,
+    /// For each query being visited: its reads so far, and the names of its CTEs that are yet to come.
+    open: Vec<(usize, Vec<String>)>,
+}
+
+impl Reads {
+    fn add(&mut self, reads: usize) -> ControlFlow<()> {
+        let Some((total, _)) = self.open.last_mut() else { return ControlFlow::Continue(()) };
+        *total += reads;
+        if *total > READS_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
+
+impl VisitorMut for Reads {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.open.push((0, ctes.rev().map(|cte| cte.alias.name.value.to_lowercase()).collect()));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        let reads = self.open.pop().map_or(0, |(reads, _)| reads).max(1);
+        match self.open.last_mut().and_then(|(_, ctes)| ctes.pop()) {
+            Some(cte) => {
+                self.by_cte.insert(cte, reads);
+                ControlFlow::Continue(())
+            }
+            None => self.add(reads),
+        }
+    }
+
+    fn pre_visit_relation(&mut self, name: &mut ObjectName) -> ControlFlow<()> {
+        let name = name.0.last().and_then(|part| part.as_ident()).map(|name| name.value.to_lowercase());
+        self.add(name.and_then(|name| self.by_cte.get(&name).copied()).unwrap_or(1))
     }
 }

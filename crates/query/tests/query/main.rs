@@ -2,3 +2,8 @@
 
 mod cluster;
 mod corpus;
+mod exactness;
+mod large;
+mod random;
+mod refusals;
+mod stages;

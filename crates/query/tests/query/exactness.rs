@@ -1,0 +1,125 @@
+//! Answers that DuckDB cannot vouch for, because its own depend on the order of the rows.
+
+use rand::prelude::*;
+use xorcast_model::engine::{EngineError, OutputFormat};
+
+use crate::cluster::{self, Cluster, Tables};
+use crate::corpus;
+
+/// The one outcome that all clusters agree on.
+fn answer(column_type: &str, values: &[&str], sql: &str) -> Result<String, String> {
+    let csv: String = values.iter().map(|value| format!("a,{value}\n")).collect();
+    let outcome = |seed| {
+        let mut tables = Tables::default();
+        let definition = format!("CREATE TABLE t (k VARCHAR, v {column_type})");
+        tables.add(&definition, &format!("k,v\n{csv}"), 3, &mut StdRng::seed_from_u64(seed));
+        cluster::run(&tables, sql, seed).map_err(|error| match error {
+            EngineError::Query(text) => text,
+            other => panic!("{sql}: {other:?}"),
+        })
+    };
+    let first = outcome(0);
+    (1..16).for_each(|seed| assert_eq!(outcome(seed), first, "seed {seed}: {sql}"));
+    first
+}
+
+const SUMS: [&str; 4] = [
+    "SELECT sum(v) AS total FROM t",
+    "SELECT sum(v) AS total FROM t GROUP BY k",
+    "SELECT DISTINCT sum(v) OVER (PARTITION BY k) AS total FROM t",
+    "SELECT sum(v) AS total FROM t GROUP BY k HAVING count(DISTINCT v) > 0",
+];
+
+#[test]
+fn float_sums_are_correctly_rounded() {
+    for sql in SUMS {
+        assert_eq!(answer("DOUBLE", &["1e16", "1", "-1e16"], sql).unwrap(), "total\n1.0\n");
+    }
+    assert_eq!(answer("DOUBLE", &["1e16", "3", "-1e16"], "SELECT avg(v) AS mean FROM t").unwrap(), "mean\n1.0\n");
+}
+
+#[test]
+fn only_the_result_of_a_sum_must_fit() {
+    let nines = "9".repeat(38);
+    for (column_type, most) in [("BIGINT", "9223372036854775807"), ("DECIMAL(38, 0)", &nines)] {
+        for sql in SUMS {
+            assert_eq!(
+                answer(column_type, &[most, most, &format!("-{most}")], sql).unwrap(),
+                format!("total\n{most}\n")
+            );
+        }
+    }
+    for sql in SUMS {
+        let error = answer("DECIMAL(38, 0)", &[&nines, &nines], sql).unwrap_err();
+        assert!(error.contains("t.v"), "{error}");
+    }
+}
+
+#[test]
+fn arithmetic_that_does_not_fit_names_its_column() {
+    let (most, least, nines) = ("9223372036854775807", "-9223372036854775808", "9".repeat(38));
+    for (column_type, value, expr) in [
+        ("BIGINT", most, "v + 1"),
+        ("BIGINT", least, "v - 1"),
+        ("BIGINT", most, "v * 2"),
+        ("BIGINT", least, "-v"),
+        ("BIGINT", most, "v::INTEGER"),
+        ("BIGINT", most, "1 // (v - v)"),
+        ("DECIMAL(38, 0)", &nines, "v + 1"),
+        ("DECIMAL(38, 0)", &nines, "v * v"),
+        ("DECIMAL(38, 0)", &nines, "v::DECIMAL(9, 3)"),
+        ("DOUBLE", "1e30", "v::BIGINT"),
+        ("VARCHAR", "twelve", "v::INTEGER"),
+    ] {
+        let error = answer(column_type, &[value], &format!("SELECT {expr} AS result FROM t")).unwrap_err();
+        assert!(error.contains("column result"), "{expr}: {error}");
+    }
+}
+
+#[test]
+fn there_is_one_zero_and_one_nan() {
+    let sql = "SELECT v, count(*) AS n, min(-v) AS least, bool_and(v = -v) AS same FROM t GROUP BY v";
+    let output = answer("DOUBLE", &["0.0", "-0.0", "NaN", "-NaN"], sql).unwrap();
+    assert_eq!(output, "v,n,least,same\n0.0,2,0.0,True\nnan,2,nan,True\n");
+}
+
+#[test]
+fn now_is_the_time_of_submission() {
+    let sql =
+        "SELECT now() AS now, current_date AS today, count(*) AS n FROM t WHERE now() - INTERVAL 1 DAY > '2027-01-01'";
+    assert_eq!(answer("INTEGER", &["1"], sql).unwrap(), "now,today,n\n2027-01-05T10:30:00Z,2027-01-05,1\n");
+}
+
+#[test]
+fn a_subquery_used_as_a_value_must_have_one_row() {
+    let error = answer("INTEGER", &["1", "2"], "SELECT k FROM t WHERE v = (SELECT v FROM t)").unwrap_err();
+    assert!(error.contains("more than one row"), "{error}");
+}
+
+#[test]
+fn an_empty_table_gives_empty_answers() {
+    assert_eq!(answer("INTEGER", &[], "SELECT count(*) AS n, median(v) AS m FROM t").unwrap(), "n,m\n0,\n");
+    assert_eq!(answer("INTEGER", &[], "SELECT * FROM t ORDER BY v").unwrap(), "k,v\n");
+}
+
+#[test]
+fn parquet_output_has_the_same_bytes_and_the_same_rows() {
+    let (sql, definition) = ("SELECT * FROM readings", include_str!("../../../../tests/sql/tables/readings.sql"));
+    let parquet = |seed| {
+        let mut cluster = Cluster::new(seed);
+        cluster.format = OutputFormat::Parquet;
+        cluster.run(&corpus::tables(seed), sql).unwrap()
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, parquet(0)).unwrap();
+    (1..6).for_each(|seed| assert!(parquet(seed) == parquet(0), "seed {seed}"));
+    let mut again = Tables::default();
+    again.add_file(definition, file.path());
+    assert!(cluster::run(&again, sql, 0).unwrap() == cluster::run(&corpus::tables(0), sql, 0).unwrap());
+}
+
+#[tokio::test]
+async fn it_can_be_called_from_a_task() {
+    let case = corpus::case("feeder load");
+    assert_eq!(cluster::run(&corpus::tables(0), &case.sql, 1).unwrap(), case.expected);
+}

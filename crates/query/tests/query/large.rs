@@ -1,0 +1,60 @@
+//! More rows than a task has memory for.
+
+use std::fmt::Write;
+use std::sync::LazyLock;
+
+use rand::prelude::*;
+
+use crate::cluster::{Cluster, Tables};
+
+const ROWS: u64 = 3_000_000;
+const HEAVY_ROWS: u64 = ROWS / 5 * 3;
+
+/// One key has 60% of the rows. Within each key, `v` takes every number below its count of rows.
+static TABLES: LazyLock<Tables> = LazyLock::new(|| {
+    let mut csv = String::from("k,id,v\n");
+    for id in 0..ROWS {
+        let (k, v) = match id.checked_sub(HEAVY_ROWS) {
+            None => ("heavy", id * 1_000_003 % HEAVY_ROWS),
+            Some(rest) => (["a", "b"][rest as usize % 2], rest / 2),
+        };
+        writeln!(csv, "{k},{id},{v}").unwrap();
+    }
+    let mut tables = Tables::default();
+    tables.add("CREATE TABLE t (k VARCHAR, id BIGINT, v DOUBLE)", &csv, 4, &mut StdRng::seed_from_u64(0));
+    tables
+});
+
+fn run(sql: &str) -> String {
+    let mut cluster = Cluster::new(0);
+    cluster.resources.working_bytes_max = 8 << 20;
+    String::from_utf8(cluster.run(&TABLES, sql).unwrap()).unwrap()
+}
+
+#[test]
+fn a_heavy_key_has_an_exact_median() {
+    assert_eq!(run("SELECT k, median(v) AS m FROM t GROUP BY k"), "k,m\na,299999.5\nb,299999.5\nheavy,899999.5\n");
+    assert_eq!(run("SELECT median(id) AS m FROM t"), "m\n1499999.5\n");
+}
+
+#[test]
+fn a_heavy_key_has_exact_windows() {
+    let lag = "SELECT k, sum(step) AS n FROM (SELECT k, v - lag(v) OVER (PARTITION BY k ORDER BY v) AS step FROM t) GROUP BY k";
+    assert_eq!(run(lag), "k,n\na,599999.0\nb,599999.0\nheavy,1799999.0\n");
+    let share = "SELECT count(*) AS n FROM (SELECT v, avg(v) OVER (PARTITION BY k) AS mean FROM t) WHERE v > mean";
+    assert_eq!(run(share), format!("n\n{}\n", ROWS / 2));
+}
+
+#[test]
+fn joins_and_groups_spill() {
+    assert_eq!(run("SELECT count(*) AS n FROM t l JOIN t r ON l.id = r.id + 5"), format!("n\n{}\n", ROWS - 5));
+    assert_eq!(run("SELECT count(DISTINCT v) AS n FROM t"), format!("n\n{HEAVY_ROWS}\n"));
+    assert_eq!(run("SELECT count(*) AS n FROM t WHERE id NOT IN (SELECT id + 7 FROM t)"), "n\n7\n");
+}
+
+#[test]
+fn a_sort_spills() {
+    let output = run("SELECT id, v FROM t ORDER BY id DESC");
+    let ids = output.lines().skip(1).map(|line| line.split_once(',').unwrap().0.parse::<u64>().unwrap());
+    assert!(ids.eq((0..ROWS).rev()));
+}

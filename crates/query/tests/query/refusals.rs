@@ -1,0 +1,106 @@
+//! What is refused before anything runs, and the words that say why.
+
+use xorcast_model::engine::{EngineError, OutputFormat};
+
+use crate::{cluster, corpus};
+
+fn assert_refused(cases: &[(&str, &str)]) {
+    let tables = corpus::tables(0);
+    for (sql, reason) in cases {
+        let start: String = sql.chars().take(80).collect();
+        match tables.plan(sql, OutputFormat::Csv, |_| false) {
+            Err(EngineError::Invalid(text)) => assert!(text.contains(reason), "{start}: {text}"),
+            Err(other) => panic!("{start}: {other:?}"),
+            Ok(_) => panic!("{start} was accepted"),
+        }
+    }
+}
+
+#[test]
+fn what_cannot_be_repeated() {
+    assert_refused(&[
+        ("SELECT random()", "random() is refused"),
+        ("SELECT * FROM readings ORDER BY random() LIMIT 1", "random() is refused"),
+        ("SELECT kw FROM readings WHERE kw > (SELECT max(random()) FROM meters)", "random() is refused"),
+        ("SELECT uuid()", "uuid() is refused"),
+        ("SELECT version()", "version() is refused"),
+        ("SELECT approx_distinct(kw) FROM readings", "count(DISTINCT"),
+        ("SELECT approx_median(kw) OVER () FROM readings", "approx_median() is refused"),
+        ("SELECT * FROM readings TABLESAMPLE (10 PERCENT)", "TABLESAMPLE"),
+        ("SELECT array_agg(DISTINCT kw) OVER () FROM readings", "its order is not defined"),
+    ]);
+}
+
+#[test]
+fn anything_but_a_select_of_tables() {
+    let one_select = "one SELECT statement";
+    assert_refused(&[
+        ("", one_select),
+        ("SELECT 1; SELECT 2", one_select),
+        ("COPY readings TO 'out.csv'", one_select),
+        ("CREATE TABLE t AS SELECT 1", one_select),
+        ("INSERT INTO meters SELECT * FROM meters", one_select),
+        ("WITH m AS (SELECT 1) DELETE FROM meters", one_select),
+        ("SET timezone = 'Asia/Tokyo'", one_select),
+        ("EXPLAIN SELECT 1", one_select),
+        ("SELECT * INTO t FROM meters", "SELECT INTO"),
+        ("SELECT * FROM 'rows.csv'", "there is no table"),
+        ("SELECT * FROM read_csv('rows.csv')", "no table function read_csv"),
+        ("SELECT * FROM information_schema.tables", "there is no table"),
+    ]);
+}
+
+#[test]
+fn mistakes_are_named() {
+    assert_refused(&[
+        ("SELECT * FROM reading", "the tables are: feeders, meters, readings"),
+        ("SELECT kwh FROM readings", "kwh"),
+        ("SELECT kw FROM readings GROUP BY feeder_id", "readings.kw"),
+        ("SELECT kw\nFROM readings WHERE (", "Expected"),
+        ("SELECT kw FROM readings WHERE kw > $1", "$1 has no value"),
+        ("SELECT kw ^ 2 FROM readings", "power(a, b)"),
+        ("SELECT kw // 2 FROM readings", "floor(a / b)"),
+        ("SELECT * FROM meters FULL JOIN feeders USING (feeder_id)", "coalesce(a.key, b.key)"),
+        ("SELECT ts AT TIME ZONE 'Europe/Pariss' FROM readings", "Europe/Pariss"),
+    ]);
+}
+
+#[test]
+fn sql_past_the_limits() {
+    assert_refused(&[
+        (&format!("SELECT '{}'", "x".repeat(300_000)), "the limit is 262144"),
+        (&format!("SELECT {}1{}", "(".repeat(5000), ")".repeat(5000)), "levels deep"),
+        (&format!("SELECT {}true", "NOT ".repeat(5000)), "operators"),
+        (&format!("SELECT 1{}", " + 1".repeat(5000)), "operators"),
+        (&format!("SELECT 1{}", " UNION SELECT 1".repeat(5000)), "SELECTs"),
+        (&doubling_ctes(30), "once its CTEs are written out"),
+    ]);
+}
+
+fn doubling_ctes(levels: usize) -> String {
+    let level = |n| format!(", t{} AS (SELECT * FROM t{n} UNION ALL SELECT * FROM t{n})", n + 1);
+    format!(
+        "WITH t0 AS (SELECT kw FROM readings){} SELECT count(*) FROM t{levels}",
+        (0..levels).map(level).collect::<String>()
+    )
+}
+
+#[test]
+fn sql_near_the_limits_runs() {
+    let meters = (0..5000).map(|n| format!("'M{n:02}'")).collect::<Vec<_>>().join(", ");
+    let tables = corpus::tables(0);
+    let run = || {
+        for (sql, expected) in [
+            (format!("SELECT count(DISTINCT meter_id) AS n FROM readings WHERE meter_id IN ({meters})"), "n\n24\n"),
+            (format!("SELECT max(rev{}) AS n FROM readings", " + 1".repeat(300)), "n\n301\n"),
+            (format!("SELECT {}1{} AS n", "(".repeat(80), ")".repeat(80)), "n\n1\n"),
+            (format!("SELECT 1 AS n{}", " UNION SELECT max(rev) FROM readings".repeat(100)), "n\n1\n"),
+        ] {
+            assert_eq!(cluster::run(&tables, &sql, 0).unwrap(), expected);
+        }
+    };
+    // The stack that a box gives its threads.
+    std::thread::scope(|scope| {
+        std::thread::Builder::new().stack_size(16 << 20).spawn_scoped(scope, run).unwrap().join().unwrap()
+    });
+}

@@ -1,0 +1,70 @@
+//! The stages that queries are cut into, as `explain` shows them.
+
+use xorcast_model::engine::{OutputFormat, Source};
+
+use crate::cluster::Cluster;
+use crate::corpus;
+
+/// With a large table of readings, and small lookup tables.
+fn explain(sql: &str) -> String {
+    corpus::tables(0).plan(sql, OutputFormat::Csv, |table| table == "readings").unwrap().explain()
+}
+
+#[test]
+fn plans_are_as_recorded() {
+    let names = [
+        "feeder load",
+        "feeder totals",
+        "a correction may change the feeder",
+        "percentile after a change of key",
+        "several distinct arguments in the whole table",
+        "lookup",
+        "the small side is kept",
+        "not in",
+        "a CTE used twice",
+        "top five",
+        "a filter alone",
+    ];
+    let plans: String = names.map(|name| format!("== {name}\n{}\n", explain(&corpus::case(name).sql))).concat();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/query/plans.txt");
+    if std::env::var_os("RECORD_PLANS").is_some() {
+        std::fs::write(path, &plans).unwrap();
+    }
+    assert!(plans == std::fs::read_to_string(path).unwrap(), "if these are right, set RECORD_PLANS:\n{plans}");
+}
+
+#[test]
+fn a_query_with_a_key_is_never_gathered() {
+    let keyless = ["percentiles of the whole table", "scalar subqueries", "no equality", "recursion"];
+    for case in corpus::cases() {
+        let plan = explain(&case.sql);
+        let gathers_readings = plan
+            .split("Stage ")
+            .any(|stage| stage.contains("gather rows") && stage.contains("read readings") && !stage.contains("first "));
+        assert!(
+            !gathers_readings || keyless.contains(&case.name.as_str()) || case.name == "no rows still give one",
+            "{}:\n{plan}",
+            case.name
+        );
+    }
+}
+
+#[test]
+fn a_large_sort_shuffles_its_rows_once() {
+    let mut cluster = Cluster::new(1);
+    cluster.run(&corpus::tables(0), "SELECT * FROM readings ORDER BY kw").unwrap();
+    let [sample, sort] = &cluster.stages[..] else { panic!("{:?}", cluster.stages) };
+    assert_eq!(sort.inputs, [Source::Table("readings".into())]);
+    assert_eq!((&sort.sides[..], sort.writes_output), (&[Source::Stage(sample.id)][..], true));
+}
+
+#[test]
+fn combining_sends_less_than_rows() {
+    let bytes = |name| {
+        let mut cluster = Cluster::new(0);
+        cluster.run(&corpus::tables(0), &corpus::case(name).sql).unwrap();
+        (cluster.stages[0].combines, cluster.shuffled_bytes)
+    };
+    let (totals, load) = (bytes("feeder totals"), bytes("feeder load"));
+    assert!(totals.0 && !load.0 && totals.1 * 3 < load.1, "{totals:?}, {load:?}");
+}
