@@ -89,7 +89,8 @@ async fn run(link: &Link, zeros: &Bytes, Run { pattern, bytes }: Run) -> usize {
     let own_bytes = bytes / cell.len();
 
     let spray = async |bytes: usize| {
-        let frame = |index| (0b100_0101_0001_u64 << (index % 8), zeros.slice(..SPRAY_BYTES_MAX));
+        let audience = |index: usize| (0..4).fold(0, |mask, step| mask | 1 << ((index + 3 * step) % cell.len()));
+        let frame = |index| (audience(index), zeros.slice(..SPRAY_BYTES_MAX));
         link.spray(SINK, Class::Coded, &cell, (0..bytes / SPRAY_BYTES_MAX).map(frame).collect()).await;
         0
     };
