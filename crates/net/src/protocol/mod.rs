@@ -24,6 +24,7 @@ mod monitor;
 mod outgoing;
 mod parity;
 mod receiving;
+mod rivals;
 mod schedule;
 mod sending;
 mod session;
