@@ -14,7 +14,6 @@ use xorcast_model::NodeId;
 
 use super::clock::Time;
 use super::frame::{Claim, FULL_FRAME_BYTES};
-use super::rivals::{GRANT, RIVAL, Rival};
 use super::stretch::Stretch;
 
 pub type Micros = i64;
@@ -96,8 +95,6 @@ pub struct Calendar {
     /// A small allowance for sending without a slot, and when it was last topped up.
     spare: (f64, Micros),
     stretch: Stretch,
-    /// For steering by delay: our part of the share, whether it has met a queue, and the least delay since the last step.
-    steering: (f64, bool, Micros, Micros),
 }
 
 fn micros(time: Time) -> Micros {
@@ -122,7 +119,6 @@ impl Calendar {
             busy_boxes: 1,
             spare: (f64::MAX, 0),
             stretch: Stretch::default(),
-            steering: (0.0, false, Micros::MAX, 0),
         }
     }
 
@@ -175,22 +171,6 @@ impl Calendar {
         (neighbour.claimed_at, neighbour.total) = (their_clock, claim.total);
         let at = their_clock + neighbour.offset;
         self.news_at = self.news_at.max(at);
-        if *RIVAL == Rival::Delay {
-            let (part, met_queue, least, stepped_at) = &mut self.steering;
-            *least = if sounding { (*least).min(now - at) } else { *least };
-            if now - *stepped_at >= SOUNDING_INTERVAL && *least < Micros::MAX && self.slot.is_some() {
-                let excess = (*least - 8_000) as f64;
-                *met_queue |= excess > 0.0;
-                *part = match (excess > 0.0, *met_queue) {
-                    (true, _) => *part * (1.0 - (excess / 100_000.0).min(0.3)),
-                    (false, true) => *part * 1.02 + 0.02 / self.boxes as f64,
-                    (false, false) => *part * 1.4,
-                }
-                .min(1.0);
-                (*least, *stepped_at) = (Micros::MAX, now);
-            }
-            return;
-        }
         if claim.is_for_slot {
             neighbour.slot = Some((at + ahead, airtime));
         }
@@ -225,9 +205,6 @@ impl Calendar {
 
     pub fn opens_at(&self) -> Option<Time> {
         let slot = self.slot.as_ref()?;
-        if !matches!(*RIVAL, Rival::None | Rival::Resend) {
-            return Some(Time::from_micros((slot.starts_at - LEAD).max(slot.claimed_at + 1) as u64));
-        }
         let turn_at = if self.has_news(slot.claimed_at) { slot.turn_at } else { slot.blind_turn_at };
         // Claims that precede ours may still be on their way.
         let unheard = (slot.claimed_at - self.news_at).clamp(0, ROUND) * (self.busy_boxes - 1) / self.busy_boxes;
@@ -261,35 +238,6 @@ impl Calendar {
         let (now, claim_bytes) = (micros(now), demand.claim_bytes as i64);
         self.paid_bytes = self.paid_bytes.min(cost_bytes + SLACK_BYTES);
         let debt = (cost_bytes - self.paid_bytes).max(0) + claim_bytes;
-        if demand.bytes > 0 && matches!(*RIVAL, Rival::Fixed | Rival::Delay) {
-            if now - self.slot_opened_at > IDLE || *RIVAL == Rival::Fixed {
-                self.steering = (1.0 / self.boxes as f64, false, Micros::MAX, now);
-            }
-            let part = self.steering.0;
-            let bytes = demand.bytes.min(self.bytes_in(((ROUND as f64 * part / 2.0) as Micros).min(SLOT_MAX))) as i64;
-            self.busy_boxes = (1.0 / part) as i64;
-            let starts_at = self.full_until.max(now);
-            self.slot = Some(Slot { claimed_at: now, starts_at, bytes, turn_at: 0, blind_turn_at: 0 });
-            self.paid_bytes += debt;
-            let claim = Claim { is_for_slot: true, ..self.book(now, ((debt + bytes) as f64 / part) as i64) };
-            return (*RIVAL == Rival::Delay).then_some(claim);
-        }
-        if demand.bytes > 0 && *RIVAL == Rival::Arbiter {
-            let is_warm = now - self.slot_opened_at < IDLE;
-            let bytes =
-                demand.bytes.min(if is_warm { self.slot_bytes() } else { self.bytes_in(ROUND / self.boxes) }) as i64;
-            // Without a grant, the box sends after a round and a half.
-            self.slot = Some(Slot {
-                claimed_at: now,
-                starts_at: now + LEAD + ROUND * 3 / 2,
-                bytes,
-                turn_at: 0,
-                blind_turn_at: 0,
-            });
-            self.paid_bytes += debt;
-            let airtime = self.airtime_of(debt + claim_bytes + bytes) as u32;
-            return Some(Claim { at: now as u64, airtime, total: 0, ahead: 0, is_for_slot: true, asked: 0 });
-        }
         if demand.bytes == 0 {
             self.backlog_since = self.backlog_since.filter(|_| self.slot.is_some());
             let is_overdue =
@@ -309,27 +257,6 @@ impl Calendar {
         let claim = Claim { is_for_slot: true, asked, ..self.book(now, debt + slot.bytes) };
         self.slot = Some(slot);
         Some(claim)
-    }
-
-    pub fn grant(&mut self, now: Time, from: NodeId, claim: Claim) -> Claim {
-        let now = micros(now);
-        let ahead = (self.full_until - now).max(0);
-        self.full_until = now + ahead + Micros::from(claim.airtime);
-        if claim.is_for_slot {
-            self.neighbours
-                .insert(from, Neighbour { offset: 0, claimed_at: 0, total: 0, slot: Some((now + ahead, 0)) });
-        }
-        let busy =
-            self.neighbours.values().filter(|neighbour| neighbour.slot.is_some_and(|(at, _)| now < at + ROUND / 2));
-        Claim { ahead: ahead as u32, total: busy.count() as u32, asked: GRANT, ..claim }
-    }
-
-    pub fn granted(&mut self, now: Time, grant: Claim) {
-        if let Some(slot) = self.slot.as_mut().filter(|slot| grant.is_for_slot && slot.claimed_at == grant.at as Micros)
-        {
-            slot.starts_at = (slot.claimed_at + micros(now)) / 2 + Micros::from(grant.ahead);
-            self.busy_boxes = i64::from(grant.total.max(1));
-        }
     }
 
     fn next_slot(&mut self, now: Micros, demand: Demand) -> Slot {

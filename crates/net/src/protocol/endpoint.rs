@@ -19,7 +19,6 @@ use super::frame::{Claim, FULL_FRAME_BYTES, Fragment, Frame};
 use super::header::FRAMING_BYTES;
 use super::health::Watch;
 use super::incoming::opening_limit;
-use super::rivals::{GRANT, RIVAL, Rival};
 use super::schedule::Work;
 use super::sprays::{Spray, Sprays};
 use super::topology::Topology;
@@ -179,15 +178,6 @@ impl Endpoint {
 
     fn handle_claim(&mut self, from: NodeId, claim: Claim) {
         let Context { courier, health, .. } = &mut self.context;
-        match *RIVAL {
-            Rival::Fixed => return,
-            Rival::Arbiter if claim.asked == GRANT => return self.calendar.granted(courier.clock.real, claim),
-            Rival::Arbiter => {
-                let grant = self.calendar.grant(courier.clock.real, from, claim);
-                return courier.send(from, crate::Class::Control, &Frame::Claim(grant));
-            }
-            _ => {}
-        }
         let rank_of = |wanted| {
             let up = courier.own_segment().members.iter().filter(|&&node| !health.is_down(node));
             up.take(SOUNDERS_MAX.into()).take_while(|&&node| node != wanted).count() as u8
@@ -277,15 +267,7 @@ impl Endpoint {
         if let Some(claim) = self.calendar.claim(now, courier.cost_bytes, demand) {
             // It goes ahead of the burst, which would delay it, and at worst leave no room for it in the queue.
             let burst = courier.outbox.len();
-            let arbiter = courier.own_segment().members.iter().copied().find(|&node| !health.is_down(node));
-            match arbiter.filter(|_| *RIVAL == Rival::Arbiter) {
-                Some(arbiter) if arbiter == courier.me => {
-                    let grant = self.calendar.grant(now, arbiter, claim);
-                    self.calendar.granted(now, grant);
-                }
-                Some(arbiter) => courier.send(arbiter, crate::Class::Control, &Frame::Claim(claim)),
-                None => health.broadcast(&Frame::Claim(claim), courier),
-            }
+            health.broadcast(&Frame::Claim(claim), courier);
             courier.outbox.rotate_left(burst);
         }
     }

@@ -24,7 +24,6 @@ mod monitor;
 mod outgoing;
 mod parity;
 mod receiving;
-mod rivals;
 mod schedule;
 mod sending;
 mod session;

@@ -13,11 +13,7 @@ pub fn block_range(block: usize, fragments: usize) -> Range<usize> {
 
 /// How many parity fragments a block of this size has. For a tiny one, resending is cheaper than decoding.
 pub fn parity_count(block_fragments: usize) -> usize {
-    if block_fragments <= 2 || *super::rivals::RIVAL == super::rivals::Rival::Resend {
-        0
-    } else {
-        (block_fragments / 2).max(4)
-    }
+    if block_fragments <= 2 { 0 } else { (block_fragments / 2).max(4) }
 }
 
 /// `block` is whole fragments, padded with zeros.
