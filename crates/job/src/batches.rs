@@ -100,10 +100,11 @@ impl Batches {
 
     /// The streams of a wave that `member` holds and another wants, as (task, batch).
     pub fn held_streams<'a>(&'a self, tasks: &'a [TaskOrder], member: u8) -> impl Iterator<Item = (usize, u32)> + 'a {
-        let held: Vec<_> = self.all().filter(|&batch| self.is_held_by(batch, member)).collect();
-        tasks.iter().enumerate().filter(|(_, order)| order.is_scheduled).flat_map(move |(task, order)| {
-            let wanted = held.clone().into_iter().filter(|&batch| !self.is_held_by(batch, order.member));
-            wanted.map(move |batch| (task, batch))
+        // Batch by batch, so that one batch's map output stays in the cache while it is cut.
+        self.all().filter(move |&batch| self.is_held_by(batch, member)).flat_map(move |batch| {
+            let wants =
+                move |(_, order): &(usize, &TaskOrder)| order.is_scheduled && !self.is_held_by(batch, order.member);
+            tasks.iter().enumerate().filter(wants).map(move |(task, _)| (task, batch))
         })
     }
 

@@ -5,10 +5,11 @@
 //!
 //! ```text
 //! coordinator      a cell's lead         the cell's members
-//!   RunWave  --->   Open   --->   build a stream for each (batch, task), and give their lengths
-//!                   Go     --->   all work out one XOR schedule, send their part, and decode
-//!            <---   Close  --->   pull what is missing, reduce
-//!   TaskEnded <------------------
+//!   BeginWave --->  WaveOrder --->  build a stream for each (batch, task), and give their lengths
+//!                   Go        --->  all work out one XOR schedule, send their part, and decode
+//!   EndWave   --->  Drain     --->  answer when all is sent
+//!                   Close     --->  pull what is missing, reduce
+//!   TaskEnded <-------------------
 //! ```
 //!
 //! Two rules make every chunk count exactly once, whatever fails. A task takes each batch from one source only, whole

@@ -32,9 +32,9 @@ macro_rules! requests {
 requests! {
     48: PrepareCell => Prepared;
     49: Prepare => Prepared;
-    50: RunWave => WaveSummary;
+    50: BeginWave => WaveSummary;
     51: WaveOrder => Vec<u32>;
-    52: Go => bool;
+    52: Go => ();
     53: Close => bool;
     54: Pull => Page;
     55: Repair => Bytes;
@@ -42,6 +42,8 @@ requests! {
     57: Cancel => ();
     58: Describe => Bytes;
     59: Release => ();
+    60: EndWave => Mask;
+    61: Drain => bool;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -175,14 +177,22 @@ pub struct WaveId {
     pub number: u32,
 }
 
+/// Asks a member to lead [`WaveOrder`] and [`Go`] in its cell.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RunWave {
-    pub order: WaveOrder,
-    /// The first lead was lost: see the wave out, and start nothing.
-    pub is_takeover: bool,
+pub struct BeginWave(pub WaveOrder);
+
+/// Asks a member to lead [`Drain`] and [`Close`], which can be done any number of times. The reply has the members that
+/// turned out to have no part in the wave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndWave {
+    pub stage: StageRef,
+    pub wave: WaveId,
+    pub cell: u16,
+    pub invited: Mask,
+    pub senders: Mask,
 }
 
-/// Opens a wave. The reply has the length of each stream that the member holds, by task and then by batch.
+/// Opens a wave. The reply has the length of each stream that the member holds, by batch and then by task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaveOrder {
     pub stage: StageRef,
@@ -208,20 +218,21 @@ pub struct TaskOrder {
 pub struct WaveSummary {
     /// The members that took part. Others' tasks never began.
     pub ready: Mask,
-    /// The members that were to blame for not taking part.
-    pub late: Mask,
     pub sent_bytes: u64,
     pub delivered_bytes: u64,
+    pub multicast_is_failing: bool,
 }
 
-/// Starts the transmissions, and is answered when the member's own has been sent. The reply says whether it
-/// takes part in the wave.
+/// Starts the transmissions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Go {
     pub wave: WaveId,
-    /// `None` only waits for the answer.
-    pub lengths: Option<Lengths>,
+    pub lengths: Lengths,
 }
+
+/// Answered when the member's transmission has been sent, with whether it has a part in the wave.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Drain(pub WaveId);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Lengths {

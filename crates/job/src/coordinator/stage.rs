@@ -29,28 +29,28 @@ use crate::worker::Shared;
 const TICK: Duration = Duration::from_millis(50);
 /// While one wave is on the air, the next one builds its streams.
 const WAVES_AT_ONCE: usize = 2;
-const TASKS_PER_BOX_MAX: usize = 3;
+const TASKS_PER_BOX_MAX: usize = 4;
 /// A task that has not reported for this long is asked whether it still exists.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-const LEADS_TRIED_MAX: usize = 4;
 /// The attempt fails when one bucket has gathered this much blame. One box's fault weighs 1.
 const BLAME_MAX: u32 = 40;
 const BLAME_FOR_MISSING_DATA: u32 = 14;
 /// A box that reduces slowly sits out for longer than one that was late for a wave.
 const LAGGARD_DOUBLINGS: u32 = 2;
-/// So many tasks in a row that decode nothing show that multicast does not arrive.
-const DEAF_TASKS_MAX: u32 = 3;
 
 struct CellRun {
     outline: CellOutline,
     batches: Batches,
     quota: u64,
     waves_under_way: usize,
-    deaf_tasks: u32,
+    /// Waves begin one after another, so that every member sends them in the same order.
+    is_beginning: bool,
+    has_fallen_back: bool,
 }
 
 enum Event {
-    WaveEnded { cell: u16, wave: u32, invited: Mask, outcome: Outcome<WaveSummary> },
+    WaveBegan { end: EndWave, lead: u8, outcome: Outcome<WaveSummary> },
+    WaveEnded { end: EndWave, absent: Mask },
     Probed { task: TaskId, exists: bool },
 }
 
@@ -66,8 +66,7 @@ struct StageRun<'a, 'j> {
     cells: Vec<CellRun>,
     ledger: Ledger,
     bench: Bench,
-    /// The cell of each wave so far.
-    waves: Vec<u16>,
+    waves: u32,
     probed_at: BTreeMap<TaskId, Instant>,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
 }
@@ -107,7 +106,7 @@ pub async fn run(
     let cell_run = |((cell, outline), batches): ((u16, CellOutline), Batches)| {
         let bytes: u64 = ledger.waiting(cell).iter().map(|(_, bytes)| bytes).sum();
         let quota = deal::quota(&batches, bytes / u64::from(reducers[usize::from(cell)].max(1)));
-        CellRun { outline, batches, quota, waves_under_way: 0, deaf_tasks: 0 }
+        CellRun { outline, batches, quota, waves_under_way: 0, is_beginning: false, has_fallen_back: false }
     };
     let cells = (0..).zip(outlined.cells).zip(batches).map(cell_run).collect();
     let attempt = (stage.key, link.id(), link.incarnation(link.id()), worker.desk.next_attempt());
@@ -123,7 +122,7 @@ pub async fn run(
         cells,
         ledger,
         bench,
-        waves: Vec::new(),
+        waves: 0,
         probed_at: BTreeMap::new(),
         events: FuturesUnordered::new(),
     };
@@ -184,30 +183,60 @@ impl StageRun<'_, '_> {
         match event {
             Event::Probed { exists: true, .. } => Ok(()),
             Event::Probed { task, .. } => self.fail(task, Failure::of_box("boxes keep losing their tasks")),
-            Event::WaveEnded { cell, wave, invited, outcome } => {
-                self.cells[usize::from(cell)].waves_under_way -= 1;
-                self.on_wave_ended(cell, wave, invited, outcome)?;
+            Event::WaveBegan { end, lead, outcome } => {
+                self.on_wave_began(end, lead, outcome)?;
+                self.start_waves()
+            }
+            Event::WaveEnded { end, absent } => {
+                self.cells[usize::from(end.cell)].waves_under_way -= 1;
+                self.ledger.close_wave(end.wave.number, Instant::now());
+                self.journal.note("wave_end", Vec::new(), format!("cell {}, wave {}", end.cell, end.wave.number));
+                self.fail_absent(&end, absent)?;
                 self.start_waves()
             }
         }
     }
 
-    fn on_wave_ended(&mut self, cell: u16, wave: u32, invited: Mask, outcome: Outcome<WaveSummary>) -> Outcome<()> {
-        let now = Instant::now();
-        let summary = match outcome {
+    /// If the lead was lost, the wave may have begun or not. Ending it finds out.
+    fn on_wave_began(&mut self, mut end: EndWave, lead: u8, outcome: Outcome<WaveSummary>) -> Outcome<()> {
+        let run = &mut self.cells[usize::from(end.cell)];
+        run.is_beginning = false;
+        let mut leads: Vec<_> =
+            [lead].into_iter().chain(members_of(end.invited).filter(|&other| other != lead)).collect();
+        match outcome {
+            Ok(WaveSummary { ready, sent_bytes, delivered_bytes, multicast_is_failing }) => {
+                if multicast_is_failing && !std::mem::replace(&mut run.has_fallen_back, true) {
+                    self.journal.count("multicast_fallbacks", 1);
+                    let detail = "multicast does not arrive, so packets go by unicast and XOR saves nothing";
+                    self.journal.note("fallback", vec![run.outline.node(lead)], detail.to_owned());
+                }
+                end.senders = ready;
+                let late = run.outline.nodes(end.invited & !ready);
+                late.iter().for_each(|&node| self.bench.add(node, 0, Instant::now()));
+                self.journal.add_bytes("shuffle_sent", sent_bytes);
+                self.journal.add_bytes("shuffle_delivered", delivered_bytes);
+                let (cell, wave) = (end.cell, end.wave.number);
+                self.journal.note(
+                    "wave",
+                    late,
+                    format!("cell {cell}, wave {wave}: {sent_bytes} bytes deliver {delivered_bytes}"),
+                );
+            }
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
-            outcome => outcome.unwrap_or_default(),
-        };
-        self.journal.add_bytes("shuffle_sent", summary.sent_bytes);
-        self.journal.add_bytes("shuffle_delivered", summary.delivered_bytes);
-        let detail = format!("cell {cell}: sent {} bytes to deliver {}", summary.sent_bytes, summary.delivered_bytes);
-        let outline = &self.cells[usize::from(cell)].outline;
-        outline.nodes(summary.late).into_iter().for_each(|node| self.bench.add(node, 0, now));
-        let absent = outline.nodes(invited & !summary.ready);
-        self.journal.note("wave", absent.clone(), detail);
-        self.ledger.close_wave(wave, now);
-        for node in absent {
-            self.fail(TaskId { wave, node }, Failure::of_box("boxes keep missing their waves"))?;
+            Err(_) => {
+                self.bench.add(run.outline.node(lead), 0, Instant::now());
+                leads.rotate_left(1);
+            }
+        }
+        let leads = leads.into_iter().map(|member| run.outline.node(member)).collect();
+        self.fail_absent(&end, end.invited & !end.senders)?;
+        self.events.push(end_wave(self.link.clone(), leads, end).boxed());
+        Ok(())
+    }
+
+    fn fail_absent(&mut self, end: &EndWave, absent: Mask) -> Outcome<()> {
+        for node in self.cells[usize::from(end.cell)].outline.nodes(absent) {
+            self.fail(TaskId { wave: end.wave.number, node }, Failure::of_box("boxes keep missing their waves"))?;
         }
         Ok(())
     }
@@ -236,19 +265,6 @@ impl StageRun<'_, '_> {
         self.journal.add_bytes("repaired", traffic.repaired);
         self.journal.add_bytes("pulled_in_cell", traffic.pulled_in_cell);
         self.journal.add_bytes("cross_segment", traffic.pulled_across);
-
-        let cell = &mut self.cells[usize::from(self.waves[task.wave as usize])];
-        if cell.deaf_tasks < DEAF_TASKS_MAX && traffic.repaired > 0 {
-            cell.deaf_tasks = if traffic.decoded * 10 < traffic.repaired { cell.deaf_tasks + 1 } else { 0 };
-            if cell.deaf_tasks == DEAF_TASKS_MAX {
-                self.journal.count("multicast_fallbacks", 1);
-                self.journal.note(
-                    "fallback",
-                    vec![node],
-                    "multicast does not arrive, so this cell uses unicast".to_owned(),
-                );
-            }
-        }
         Ok(())
     }
 
@@ -293,10 +309,9 @@ impl StageRun<'_, '_> {
         }
         unable.into_iter().for_each(|cell| self.ledger.rehome(cell, &able));
         for &cell in &able {
-            while self.cells[usize::from(cell)].waves_under_way < WAVES_AT_ONCE && self.ledger.has_waiting(cell) {
-                if !self.start_wave(cell, &usable) {
-                    break;
-                }
+            let run = &self.cells[usize::from(cell)];
+            if !run.is_beginning && run.waves_under_way < WAVES_AT_ONCE && self.ledger.has_waiting(cell) {
+                self.start_wave(cell, &usable);
             }
         }
         let is_shuffling = able.iter().any(|&cell| self.ledger.has_waiting(cell))
@@ -305,31 +320,30 @@ impl StageRun<'_, '_> {
         Ok(())
     }
 
-    /// False if too many reducers are still busy: a wave with few of them would gain little from XOR.
-    fn start_wave(&mut self, cell: u16, usable: &[Mask]) -> bool {
-        let (run, invited, wave) = (&self.cells[usize::from(cell)], usable[usize::from(cell)], self.waves.len() as u32);
+    /// Does nothing if too many reducers are still busy: a wave with few of them would gain little from XOR.
+    fn start_wave(&mut self, cell: u16, usable: &[Mask]) {
+        let (run, invited, wave) = (&self.cells[usize::from(cell)], usable[usize::from(cell)], self.waves);
         let mut backlogs = BTreeMap::<NodeId, usize>::new();
         self.ledger.running().for_each(|task| *backlogs.entry(task.node).or_default() += 1);
         let backlog = |member| backlogs.get(&run.outline.node(member)).copied().unwrap_or(0);
         let candidates = reducers(&run.batches, invited);
         let mut free: Vec<_> = members_of(candidates).filter(|&member| backlog(member) < TASKS_PER_BOX_MAX).collect();
         if free.len() * 4 < candidates.count_ones() as usize * 3 {
-            return false;
+            return;
         }
         // The largest buckets are dealt first. Take turns at them, idlest first.
         let turn = (wave as usize * 7) % free.len();
         free.rotate_left(turn);
-        free.sort_by_key(|&member| backlog(member));
+        free.sort_by_key(|&member| backlog(member).saturating_sub(WAVES_AT_ONCE));
 
         let waiting = self.ledger.waiting(cell);
         let dealt = match self.info.writes_output {
             true => waiting.iter().take(free.len()).map(|&(bucket, _)| vec![bucket]).collect(),
             false => deal::deal(&waiting, free.len(), run.quota),
         };
-        let may_schedule = !self.info.combines && run.deaf_tasks < DEAF_TASKS_MAX;
         let start = |(&member, buckets)| {
             let (ranges, bytes) = self.ledger.start(TaskId { wave, node: run.outline.node(member) }, buckets);
-            TaskOrder { member, ranges, bytes, is_scheduled: may_schedule && bytes <= SCHEDULED_TASK_BYTES_MAX }
+            TaskOrder { member, ranges, bytes, is_scheduled: !self.info.combines && bytes <= SCHEDULED_TASK_BYTES_MAX }
         };
         let tasks = free.iter().zip(dealt).map(start).collect();
         let order = WaveOrder {
@@ -340,29 +354,23 @@ impl StageRun<'_, '_> {
             usable: usable.to_vec(),
             tasks,
         };
-        let leads = free
-            .iter()
-            .rev()
-            .chain(free.iter().cycle())
-            .take(LEADS_TRIED_MAX)
-            .map(|&member| run.outline.node(member))
-            .collect();
-        let leading = lead_wave(self.link.clone(), leads, order);
-        self.events.push(leading.map(move |outcome| Event::WaveEnded { cell, wave, invited, outcome }).boxed());
-        self.waves.push(cell);
-        self.cells[usize::from(cell)].waves_under_way += 1;
+        let end = EndWave { stage: self.stage, wave: order.id, cell, invited, senders: invited };
+        let (link, lead) = (self.link.clone(), free[free.len() / 2]);
+        let lead_node = run.outline.node(lead);
+        let beginning = async move { call(&link, lead_node, Class::Control, &BeginWave(order)).await };
+        self.events.push(beginning.map(move |outcome| Event::WaveBegan { end, lead, outcome }).boxed());
+        self.waves += 1;
+        let run = &mut self.cells[usize::from(cell)];
+        (run.waves_under_way, run.is_beginning) = (run.waves_under_way + 1, true);
         self.journal.count("waves", 1);
-        true
     }
 }
 
-async fn lead_wave(link: Link, leads: Vec<NodeId>, order: WaveOrder) -> Outcome<WaveSummary> {
-    let mut request = RunWave { order, is_takeover: false };
-    for lead in leads {
-        match call(&link, lead, Class::Control, &request).await {
-            Err(Failure::Box(_)) => request.is_takeover = true,
-            outcome => return outcome,
+async fn end_wave(link: Link, leads: Vec<NodeId>, end: EndWave) -> Event {
+    for lead in leads.into_iter().filter(|&lead| link.is_up(lead)) {
+        if let Ok(absent) = call(&link, lead, Class::Control, &end).await {
+            return Event::WaveEnded { end, absent };
         }
     }
-    Err(Failure::of_box("no member could lead the wave"))
+    Event::WaveEnded { absent: end.invited, end }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
-use xorcast_coding::{CELL_MEMBERS_MAX, Mask, members_of};
+use xorcast_coding::{CELL_MEMBERS_MAX, Mask};
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::Class;
 
@@ -20,13 +20,13 @@ use crate::protocol::*;
 const ANSWER_GRACE: Duration = Duration::from_millis(200);
 /// Giving up on a sender means repairing its share without XOR, and meanwhile the next wave keeps the segment busy.
 const SENDING_GRACE: Duration = Duration::from_secs(3);
-const CLOSING_TIME_MAX: Duration = Duration::from_secs(5);
+const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell) -> Outcome<Prepared> {
     let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
     let outline = stage.outline(request.cell);
     let asked = multicall(&worker.env.link, &outline.nodes(request.usable), request.class(), &request);
-    let answers = answers_in_time(outline, request.usable, asked, ANSWER_GRACE, |_| 1).await?;
+    let answers = answers_in_time(outline, request.usable, asked, ANSWER_GRACE).await?;
 
     let (mut tally, mut prepared) = (Tally::default(), Prepared::default());
     for answer in answers.into_values() {
@@ -39,65 +39,62 @@ pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell
     Ok(prepared)
 }
 
-pub async fn run_wave(worker: Arc<Shared>, RunWave { order, is_takeover }: RunWave) -> Outcome<WaveSummary> {
+pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Outcome<WaveSummary> {
     let (link, stage) = (&worker.env.link, worker.stage(order.stage).await?);
     let (outline, batches) = (stage.outline(order.cell), stage.batches(order.cell));
     let invited = order.usable[usize::from(order.cell)];
-    let mut summary = WaveSummary { ready: invited, ..Default::default() };
-    let mut shares = [1; CELL_MEMBERS_MAX];
+    let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
+    let lengths = agree(batches, &order.tasks, answers_in_time(outline, invited, opening, ANSWER_GRACE).await?);
+    let (ready, wants) = (lengths.ready, batches.wants(&order.tasks, &lengths));
 
-    let mut go = Go { wave: order.id, lengths: None };
-    if !is_takeover {
-        let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
-        let lengths =
-            agree(batches, &order.tasks, answers_in_time(outline, invited, opening, ANSWER_GRACE, |_| 1).await?);
-        let schedule = schedule(order.shuffle, &batches.wants(&order.tasks, &lengths));
-        shares = std::array::from_fn(|member| schedule.transmission_bytes(member as u8).max(1));
-        let (sent_bytes, delivered_bytes) = (schedule.total_bytes() as u64, schedule.delivered_bytes() as u64);
-        summary = WaveSummary { ready: lengths.ready, late: invited & !lengths.ready, sent_bytes, delivered_bytes };
-        go.lengths = Some(lengths);
-    }
-    let sending = multicall(link, &outline.nodes(summary.ready), Class::Control, &go);
-    let sent = answers_in_time(outline, summary.ready, sending, SENDING_GRACE, |member| shares[usize::from(member)]);
-    for (member, has_begun) in sent.await? {
-        if !has_begun {
-            summary.ready &= !(1 << member);
-        }
-    }
+    // From here the wave ends by itself, so that its work is not lost with the coordinator.
+    let going = multicall(link, &outline.nodes(ready), Class::Control, &Go { wave: order.id, lengths });
+    stage.spawn(timeout(DELIVERY_TIME_MAX, going.count()));
+    let end = EndWave { stage: order.stage, wave: order.id, cell: order.cell, invited, senders: ready };
+    stage.spawn(end_wave(worker.clone(), end));
 
-    let closing = multicall(link, &outline.nodes(invited), Class::Control, &Close(order.id));
-    stage.spawn(timeout(CLOSING_TIME_MAX, closing.count()));
-    Ok(summary)
+    let schedule = schedule(order.shuffle, &wants);
+    Ok(WaveSummary {
+        ready,
+        sent_bytes: schedule.total_bytes() as u64,
+        delivered_bytes: schedule.delivered_bytes() as u64,
+        multicast_is_failing: link.multicast_is_failing(),
+    })
 }
 
-/// Takes answers until all have come or the rest lag too far behind their peers, given how much `work` each has.
+pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Mask> {
+    let (link, stage) = (&worker.env.link, worker.stage(request.stage).await?);
+    let outline = stage.outline(request.cell);
+    let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
+    let has_part = answers_in_time(outline, request.senders, draining, SENDING_GRACE).await?;
+    let closing = multicall(link, &outline.nodes(request.invited), Class::Control, &Close(request.wave));
+    stage.spawn(timeout(DELIVERY_TIME_MAX, closing.count()));
+    Ok(has_part.into_iter().filter(|&(_, has_part)| !has_part).fold(0, |absent, (member, _)| absent | 1 << member))
+}
+
+/// Takes answers until all have come or the rest lag too far behind their peers.
 async fn answers_in_time<T>(
     outline: &CellOutline,
-    mut awaited: Mask,
+    asked: Mask,
     mut replies: impl Stream<Item = (NodeId, Outcome<T>)> + Unpin,
     grace: Duration,
-    work: impl Fn(u8) -> usize,
 ) -> Outcome<BTreeMap<u8, T>> {
     let began = Instant::now();
-    let (mut answers, mut deadline) = (BTreeMap::new(), None);
+    let (mut answers, mut awaited, mut deadline) = (BTreeMap::new(), asked.count_ones() as usize, None);
     loop {
         let reply = match deadline {
             Some(deadline) => timeout_at(deadline, replies.next()).await.ok().flatten(),
             None => replies.next().await,
         };
         let Some((node, reply)) = reply else { return Ok(answers) };
-        let member = outline.member(node).expect("only members were asked");
-        awaited &= !(1 << member);
+        awaited -= 1;
         match reply {
-            Ok(answer) => drop(answers.insert(member, answer)),
+            Ok(answer) => drop(answers.insert(outline.member(node).expect("only members were asked"), answer)),
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
             Err(failure) => tracing::debug!(%node, ?failure, "a member is left out"),
         }
-        if deadline.is_none() && answers.len() >= awaited.count_ones() as usize {
-            let most_done = answers.keys().map(|&member| work(member)).max().unwrap_or(1);
-            let most_left = members_of(awaited).map(&work).max().unwrap_or(1);
-            let stretch = (most_left as f64 / most_done as f64).clamp(1.0, 30.0);
-            deadline = Some(began + began.elapsed().mul_f64(2.0 * stretch) + grace);
+        if deadline.is_none() && answers.len() >= awaited {
+            deadline = Some(Instant::now() + began.elapsed() + grace);
         }
     }
 }

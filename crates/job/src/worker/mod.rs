@@ -76,12 +76,14 @@ impl Worker {
             stop: CancellationToken::new(),
         });
         shared.serve(|worker, _, request| lead::prepare_cell(worker, request));
-        shared.serve(|worker, _, request| lead::run_wave(worker, request));
+        shared.serve(|worker, _, request| lead::begin_wave(worker, request));
+        shared.serve(|worker, _, request| lead::end_wave(worker, request));
         shared.serve(|worker, _, request| serve::prepare(worker, request));
         shared.serve(|worker, _, request| serve::pull(worker, request));
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));
-        shared.serve(async |worker: Arc<Shared>, _, go: Go| Ok(worker.waves.go(go).await));
+        shared.serve(async |worker: Arc<Shared>, _, go: Go| worker.waves.go(go));
+        shared.serve(async |worker: Arc<Shared>, _, Drain(wave)| Ok(worker.waves.drain(wave).await));
         shared.serve(async |worker: Arc<Shared>, _, Close(wave)| Ok(worker.waves.close(wave)));
         shared.serve(async |worker: Arc<Shared>, _, Cancel(wave)| {
             worker.waves.cancel_task(wave);

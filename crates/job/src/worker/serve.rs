@@ -1,8 +1,10 @@
 //! A box as a source of map output. These answers depend on no wave, so any box can give them at any time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::time::timeout;
 use xorcast_model::engine::EngineError;
 
 use super::Shared;
@@ -13,6 +15,7 @@ use crate::protocol::*;
 /// The input behind one page of a stream that is expected to be large, and of one that is not.
 const LARGE_PAGE_INPUT_BYTES_MAX: u64 = 4 << 20;
 const PAGE_INPUT_BYTES_MAX: u64 = 256 << 20;
+const EARLIER_TASKS_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Maps the batches that this box holds, and counts its share of them.
 pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared> {
@@ -37,6 +40,8 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
         Ok::<_, EngineError>(tally.into_census())
     };
     let census = stage.env.cpu.brief(count).await?;
+    // An earlier coordinator's tasks have had their airtime, so let them finish and be adopted.
+    drop(timeout(EARLIER_TASKS_WAIT_MAX, stage.working.write()).await);
     Ok(Prepared { ready: 1 << member, census, finished: stage.finished.lock().clone() })
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, RwLock, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{EngineError, Mapped, Resources, Stage, TokenRange};
@@ -32,6 +32,8 @@ pub struct StageState {
     pub spec: StageSpec,
     pub stop: CancellationToken,
     pub finished: Mutex<Vec<TaskResult>>,
+    /// Each task holds this for reading until it has its result.
+    pub working: RwLock<()>,
     sides: Vec<Vec<Blob>>,
     lease: Mutex<(NodeId, Instant)>,
     engine: OnceCell<Arc<dyn Stage>>,
@@ -81,6 +83,7 @@ impl StageState {
             key: named.key,
             stop,
             finished: Mutex::default(),
+            working: RwLock::default(),
             lease: Mutex::new((named.coordinator, Instant::now())),
             engine: OnceCell::new(),
             cells: spec.cells.iter().map(|_| Default::default()).collect(),

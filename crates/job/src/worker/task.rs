@@ -38,6 +38,7 @@ pub async fn run(
 ) {
     let Some(task) = order.tasks.iter().find(|task| task.member == member) else { return };
     let outcome = async {
+        let _working = stage.working.read().await;
         let (streams, traffic) = collect(stage, order, task, received).await?;
         let output = reduce(worker, stage, task, streams).await?;
         let result = TaskResult { ranges: task.ranges.clone(), output, traffic };

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xorcast_coding::{Decoder, Gap, Schedule, SideInformation, Want, encode};
 use xorcast_model::engine::EngineError;
@@ -27,6 +28,7 @@ const PACKET_BYTES: usize = SPRAY_BYTES_MAX - HEADER_BYTES;
 const PACKETS_QUEUED_MAX: usize = 3000;
 /// A stage has two waves under way. Others have lost their coordinator, and only hold memory.
 const OPEN_WAVES_MAX: usize = 3;
+const GO_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Tag = [u8; TAG_BYTES];
 type Packet = (NodeId, usize, Vec<u8>);
@@ -42,14 +44,14 @@ pub fn schedule(shuffle: Shuffle, wants: &[Want]) -> Schedule {
     }
 }
 
-/// The waves that this box is in, from `Open` until its task is reported.
+/// The waves that this box is in, from their order until its task is reported.
 #[derive(Default)]
 pub struct Waves(Mutex<BTreeMap<Tag, Arc<Wave>>>);
 
 struct Wave {
     order: WaveOrder,
     lengths: Mutex<Option<oneshot::Sender<Lengths>>>,
-    has_begun: AtomicBool,
+    begun: CancellationToken,
     packets: mpsc::Sender<Packet>,
     sent: CancellationToken,
     closed: CancellationToken,
@@ -70,20 +72,27 @@ impl Waves {
         self.0.lock().get(&tag(id)).filter(|wave| wave.order.id == id).cloned()
     }
 
-    pub async fn go(&self, go: Go) -> bool {
-        let Some(wave) = self.get(go.wave) else { return false };
-        let waiting = wave.lengths.lock().take();
-        if let Some((waiting, lengths)) = waiting.zip(go.lengths) {
-            wave.has_begun.store(waiting.send(lengths).is_ok(), Ordering::Relaxed);
+    pub fn go(&self, go: Go) -> Outcome<()> {
+        let wave = self.get(go.wave).ok_or_else(|| Failure::of_box("the wave is not open here"))?;
+        if wave.lengths.lock().take().is_some_and(|waiting| waiting.send(go.lengths).is_ok()) {
+            wave.begun.cancel();
         }
-        wave.sent.cancelled().await;
-        wave.has_begun.load(Ordering::Relaxed)
+        Ok(())
+    }
+
+    pub async fn drain(&self, id: WaveId) -> bool {
+        let Some(wave) = self.get(id) else { return false };
+        // Calls are not ordered, so `Go` may still be on its way.
+        if timeout(GO_WAIT_MAX, wave.begun.cancelled()).await.is_ok() {
+            wave.sent.cancelled().await;
+        }
+        wave.begun.is_cancelled()
     }
 
     pub fn close(&self, id: WaveId) -> bool {
         self.get(id).is_some_and(|wave| {
             wave.close();
-            wave.has_begun.load(Ordering::Relaxed)
+            wave.begun.is_cancelled()
         })
     }
 
@@ -138,7 +147,7 @@ impl Drop for Listing {
     }
 }
 
-/// The sealed streams that this box holds, end to end in the order of their numbers.
+/// The sealed streams that this box holds, end to end, and where each stream number lies.
 struct Streams {
     bytes: Vec<u8>,
     spans: Vec<(u32, u32)>,
@@ -161,7 +170,7 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
     let wave = Arc::new(Wave {
         order,
         lengths: Mutex::new(Some(give_lengths)),
-        has_begun: AtomicBool::new(false),
+        begun: CancellationToken::new(),
         packets,
         sent: CancellationToken::new(),
         closed: CancellationToken::new(),
