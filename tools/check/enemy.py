@@ -9,6 +9,8 @@ from trial import NAMES, SEGMENT_BOXES, Phases, S, Trial, spin_until
 CHOICES = ["holders", "segment", "voters", "output"]
 KINDS = ["kill", "pause", "slow", "cut", "wipe"]
 MOMENTS = ["before", "map", "shuffle", "reduce", "commit"]
+# About what a commit takes from the leader's time stamp to a majority of the voters' disks.
+PROPOSAL_S = 0.01
 
 
 def all_holders_of_batches(trial: Trial) -> list[str]:
@@ -25,7 +27,7 @@ def fresh_output_holders(trial: Trial, before: dict[str, set[str]]) -> list[str]
     return [box.name for box in trial.boxes().values() if any("-" not in n for n in pack_names(box) - before[box.name])]
 
 
-def attack(trial: Trial, choice: str, kind: str, moment: str) -> Json:
+def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int) -> Json:
     trial.up()
     trial.load()
     leader, voters = trial.roles()
@@ -47,7 +49,7 @@ def attack(trial: Trial, choice: str, kind: str, moment: str) -> Json:
         job = trial.submit("job")
     else:
         job = trial.submit("job")
-        phases.wait_for("output" if moment == "commit" else moment, job)
+        phases.wait_for("output" if moment == "commit" else moment, job, stage)
         if moment == "shuffle":
             time.sleep(trial.dice.uniform(0, 0.3))
         if (choice, moment) == ("output", "commit"):
@@ -59,6 +61,7 @@ def attack(trial: Trial, choice: str, kind: str, moment: str) -> Json:
     if choice == "output":
         trial.fetch("earlier")
     if phase == "output":
-        phase = "commit" if report["ended_unix_ms"] / 1000 > struck_at else "proposed"
+        late_s = struck_at - report["ended_unix_ms"] / 1000
+        phase = "commit" if late_s < 0 else "proposed" if late_s < PROPOSAL_S else "after"
     gain = report["bytes"].get("shuffle_delivered", 0) / max(1, report["bytes"].get("shuffle_sent", 0))
     return {"hit": phase, "seconds": round(seconds, 1), "gain": round(gain, 2), "victims": [v.name for v in victims]}

@@ -9,28 +9,31 @@ import shutil
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Callable
-from functools import partial
 from itertools import product
 from pathlib import Path
 
 from enemy import CHOICES, KINDS, MOMENTS, attack
 from product import Json, Violation
+from readings import LOAD_SQL, SORT_SQL, TWO_STAGE_SQL
 from scenarios import SCENARIOS
 from trial import Trial, Workload
 
 TRIES_TO_HIT_MAX = 4
-TESTS: dict[str, Callable[[Trial], Json]] = {
-    f"{choice}/{kind}/{moment}": partial(attack, choice=choice, kind=kind, moment=moment)
-    for choice, kind, moment in product(CHOICES, KINDS, MOMENTS)
-} | SCENARIOS
+# Each query, and the stage of it that the enemy strikes.
+QUERIES = {"load": (LOAD_SQL, 1), "two-stage": (TWO_STAGE_SQL, 2), "sort": (SORT_SQL, 1)}
+TESTS = [*map("/".join, product(CHOICES, KINDS, MOMENTS)), *SCENARIOS]
 
 
 def run_test(name: str, workload: Workload, args: argparse.Namespace, attempt: int) -> Json:
     folder = Path(tempfile.mkdtemp(prefix=f"{name.replace('/', '-')}-", dir=args.work)).resolve()
     trial = Trial(workload, folder, args.grid.split(), random.Random(f"{args.seed} {name} {attempt}"))
     try:
-        result = {"test": name, "passed": True} | TESTS[name](trial)
+        if name in SCENARIOS:
+            details = SCENARIOS[name](trial)
+        else:
+            choice, kind, moment = name.split("/")
+            details = attack(trial, choice, kind, moment, stage=QUERIES[args.query][1])
+        result = {"test": name, "passed": True} | details
     except Violation as violation:
         result = {"test": name, "passed": False, "violation": str(violation), "kept": str(folder)}
     finally:
@@ -50,7 +53,7 @@ def run(args: argparse.Namespace) -> list[Json]:
     args.work.mkdir(parents=True, exist_ok=True)
     results = []
     with tempfile.TemporaryDirectory(dir=args.work) as folder:
-        workload = Workload.make(args.program.resolve(), Path(folder).resolve(), args.rows)
+        workload = Workload.make(args.program.resolve(), Path(folder).resolve(), args.rows, QUERIES[args.query][0])
         for name in [name for name in TESTS if re.search(args.only, name)][shard - 1 :: shards]:
             # Only a pass that missed its moment is repeated. Every try is in the results.
             for attempt in range(TRIES_TO_HIT_MAX):
@@ -90,6 +93,7 @@ def main() -> int:
     runner.add_argument("--work", type=Path, default=Path(tempfile.gettempdir()), help="failed tests' logs stay here")
     runner.add_argument("--shard", default="1/1", metavar="I/N", help="run every Nth test, from the Ith")
     runner.add_argument("--only", default="", metavar="REGEX", help="such as ^voters/ or /wipe/commit")
+    runner.add_argument("--query", choices=QUERIES, default="load")
     runner.add_argument("--rows", type=float, default=1e6)
     runner.add_argument("--seed", type=int, default=1, help="decides the victims")
     runner.add_argument(

@@ -27,11 +27,14 @@ class Nemesis:
         self.record.perform("fault", {"action": action, "boxes": names}, act)
 
     def strike(self, count: int) -> None:
-        """Often begins with the leader."""
+        """Often begins with the leader, and often keeps to one segment."""
         healthy = [name for name in self.names if name not in self.broken and name not in self.wiped]
         witness = self.dice.choice(healthy)
         leader = self.cluster.ask(witness, "GET", "/v1/status", wait_s=1).json().get("leader")
         self.dice.shuffle(healthy)
+        if self.dice.random() < 0.5:
+            boxes = self.cluster.boxes()
+            healthy.sort(key=lambda name: boxes[name].segment != boxes[witness].segment)
         if self.dice.random() < 0.4:
             healthy.sort(key=lambda name: name != leader)
         kinds = [kind for kind in MENDS if kind != "wipe" or len(self.wiped) + count <= self.s // 2]

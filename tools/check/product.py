@@ -56,7 +56,9 @@ class Exit:
 class Command:
     def __init__(self, words: Iterable[object]) -> None:
         self.words = [str(word) for word in words]
-        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        # Boxes inherit Python's disregard of SIGXFSZ, so that a limit on their files' size acts as a full disk.
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(self.words, stdout=pipe, stderr=pipe, text=True, restore_signals=False)
 
     def is_running(self) -> bool:
         return self.process.poll() is None

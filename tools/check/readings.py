@@ -25,6 +25,8 @@ ranked AS (SELECT *, rank() OVER (PARTITION BY volts ORDER BY meter_kw, kw) AS p
 SELECT volts, count(*) AS readings, sum(place * kw) AS weighted, max(meter_id) AS meter, min(ts) AS first
 FROM ranked GROUP BY 1 ORDER BY 1
 """
+# The reducers write the output themselves, in parts.
+SORT_SQL = "SELECT kw, ts, meter_id FROM readings WHERE volts > 246 ORDER BY 1, 2, 3"
 # Each row of these starts with its file's name, so an output shows which files its job read. In turn, they shuffle
 # every row, combine before the shuffle, and have an output that the reducers write in parts.
 TELLING_SQL = [

@@ -1,25 +1,29 @@
 """Fault stories that do not fit the grid of choices, kinds and moments."""
 
 import json
+import resource
 import shutil
 import statistics
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from packs import holders_by_chunk, pack_names
+from packs import holders_by_chunk, pack_names, packs_of
 from product import Box, Json, eventually, reference, require
 from readings import TWO_STAGE_SQL
 from trial import NAMES, SEGMENT_BOXES, WINDOW, Phases, S, Trial, spin_until
 
 OTHER_SQL = "SELECT count(*) AS readings FROM readings"
 DEADLINE_S = 5
+OVERRUN_S_MAX = 15
 # A client gives up after 30 s without an answer, or after 120 s once the job is in the log.
 REFUSAL_S_MAX = 140
 INGEST_DELAY_S_MAX = 3
+STORED_TIMES_MAX = 6
 
 
 def airtime(trial: Trial, *classes: str) -> int:
@@ -131,6 +135,51 @@ def disks_damaged(is_restarted: bool, trial: Trial) -> Json:
     return {"files_damaged": len(files), "streams_rejected": report["counts"].get("streams_rejected")}
 
 
+def disks_full(trial: Trial) -> Json:
+    """The leader and eleven other boxes can write nothing. A job of two stages has to store its first result."""
+    trial.up()
+    trial.load()
+    expected = reference(trial.program, trial.workload.folder / "input", TWO_STAGE_SQL, trial.folder)
+    leader, _ = trial.roles()
+    victims = trial.named([leader, *trial.pick(S - 1, but=[leader])])
+    for box in victims:
+        assert box.pid
+        resource.prlimit(box.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    began = time.monotonic()
+    report = trial.expect_reference("job", trial.submit("job", sql=TWO_STAGE_SQL), expected)
+    seconds = time.monotonic() - began
+    require(not {box.name for box in victims} & set(report["output_copies"]), "a full disk is listed as a copy")
+    trial.add_late_file(trial.pick(1, but=[box.name for box in victims])[0]).succeed()
+    return {"seconds": round(seconds, 1)}
+
+
+def redundancy_restored(trial: Trial) -> Json:
+    """Two rounds of s wipes leave one of a segment's boxes with its first disk."""
+    trial.up()
+    trial.load()
+    stored = sum(len(pack.pieces) for box in trial.boxes().values() for pack in packs_of(box))
+    report = trial.complete("earlier")
+    ratio = stored / report["input"]["readings"]["bytes"]
+    require(ratio <= STORED_TIMES_MAX, f"boxes store {ratio:.2f} times the input")
+    first = trial.named(trial.pick(S, set(report["output_copies"]) & set(NAMES[:SEGMENT_BOXES])))
+    objects = {name for box in first for name in pack_names(box)}
+    needed = Counter(name for box in trial.boxes().values() for name in pack_names(box))
+    trial.fault("wipe", [box.name for box in first])
+    trial.fault("restart", [box.name for box in first])
+    began = time.monotonic()
+
+    def is_restored() -> bool:
+        copies = Counter(name for box in trial.boxes().values() for name in pack_names(box))
+        return all(copies[name] >= needed[name] for name in objects)
+
+    eventually(is_restored, 300, "the lost packs are not back", every_s=1)
+    seconds = time.monotonic() - began
+    trial.fault("wipe", trial.pick(S, NAMES[:SEGMENT_BOXES], but=[box.name for box in first]))
+    trial.fetch("earlier")
+    trial.complete("job")
+    return {"stored_times_input": round(ratio, 2), "seconds_to_restore": round(seconds)}
+
+
 def leader_wakes(phase: str, trial: Trial) -> Json:
     """Requests wait in the sleeper's socket, so that it meets them before it can learn of its successor."""
     trial.up()
@@ -175,7 +224,7 @@ def input_out_of_reach(kind: str, is_running: bool, trial: Trial) -> Json:
     if is_running:
         phases.wait_for("shuffle", job)
         trial.strike(kind, trial.named(victims), time.time)
-    end = job.wait(DEADLINE_S + 60)
+    end = job.wait(DEADLINE_S + OVERRUN_S_MAX)
     seconds = time.monotonic() - began
     require(end.code == 4, f"the job should fail, but {end}")
     require(any(box in end.stderr for box in victims), f"the reason names no box: {end}")
@@ -287,6 +336,8 @@ SCENARIOS: dict[str, Callable[[Trial], Json]] = {
     "voter-rolled-back": voter_rolled_back,
     "disks-damaged/running": partial(disks_damaged, False),
     "disks-damaged/restarted": partial(disks_damaged, True),
+    "disks-full": disks_full,
+    "redundancy-restored": redundancy_restored,
     "leader-wakes/shuffle": partial(leader_wakes, "shuffle"),
     "leader-wakes/output": partial(leader_wakes, "output"),
     **{

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from product import Box, Cluster, Command, Json, reference, require
-from readings import LOAD_SQL, make_file
+from readings import make_file
 
 S = 12
 SEGMENT_BOXES = 25
@@ -24,16 +24,17 @@ PHASE_LINE = re.compile(r'kind="(plan|map|shuffle|reduce|output)"')
 class Workload:
     program: Path
     folder: Path
+    sql: str
     expected: bytes
 
     @staticmethod
-    def make(program: Path, folder: Path, rows: float) -> "Workload":
+    def make(program: Path, folder: Path, rows: float, sql: str) -> "Workload":
         meters = max(1, round(rows / 60 / len(NAMES) / FILES_PER_BOX))
         for position, box in enumerate(NAMES):
             (folder / "input" / box).mkdir(parents=True)
             for name in (f"{box}-{part}" for part in range(FILES_PER_BOX)):
                 (folder / "input" / box / name).write_bytes(make_file(name, meters, position // SEGMENT_BOXES))
-        return Workload(program, folder, reference(program, folder / "input", LOAD_SQL, folder))
+        return Workload(program, folder, sql, reference(program, folder / "input", sql, folder))
 
     def files(self, box: str) -> list[Path]:
         return sorted((self.folder / "input" / box).iterdir())
@@ -68,8 +69,8 @@ class Trial(Cluster):
     def output(self, job: str) -> Path:
         return self.folder / f"{job}.csv"
 
-    def submit(self, job: str, *options: object, sql: str = LOAD_SQL, window: str = WINDOW) -> Command:
-        (self.folder / f"{job}.sql").write_text(sql)
+    def submit(self, job: str, *options: object, sql: str | None = None, window: str = WINDOW) -> Command:
+        (self.folder / f"{job}.sql").write_text(sql or self.workload.sql)
         self.output(job).unlink(missing_ok=True)
         files = ["--sql", self.folder / f"{job}.sql", "--output", self.output(job), "--report", self.folder / "report"]
         return self.start("submit", "--job-id", job, "--window", window, *files, *options)
@@ -118,8 +119,13 @@ class Phases:
     def current(self) -> str:
         return ["submitted", *self.seen()][-1]
 
-    def wait_for(self, phase: str, job: Command) -> None:
-        spin_until(lambda: phase in self.seen(), job)
+    def wait_for(self, phase: str, job: Command, stage: int = 1) -> None:
+        def has_come() -> bool:
+            seen = self.seen()
+            starts = [place for place, name in enumerate(seen) if name == "map"]
+            return len(starts) >= stage and phase in seen[starts[stage - 1] :]
+
+        spin_until(has_come, job)
 
 
 def spin_until(has_come: Callable[[], bool], job: Command) -> None:
