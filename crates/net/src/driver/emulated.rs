@@ -7,20 +7,21 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_model::{NodeId, SegmentId};
 
 use super::{Addresses, Driver};
 use crate::BoxConfig;
 use crate::emulator::record::{self, Record};
+use crate::emulator::stream::{Stream, socket_path};
 use crate::protocol::Datagram;
 
 const CONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// Boxes and emulators may be started in any order.
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
-const READ_BYTES: usize = 64 << 10;
+const FULL_STREAM_WAIT: Duration = Duration::from_millis(1);
 /// What is read in one go: all that a stalled box has missed, so that it catches up before it looks at its timers.
-const READS_MAX: usize = 48;
+const READS_MAX: usize = 128;
 
 pub struct Emulated {
     me: NodeId,
@@ -28,7 +29,7 @@ pub struct Emulated {
     emulator: SocketAddr,
     addresses: Addresses,
     /// `None` while the emulator is away, which is like a cut cable.
-    stream: Option<UnixStream>,
+    stream: Option<Stream>,
     connect_at: Instant,
     received: BytesMut,
 }
@@ -49,10 +50,10 @@ impl Emulated {
     async fn connect(&mut self) -> io::Result<()> {
         sleep_until(self.connect_at).await;
         self.connect_at = Instant::now() + CONNECT_INTERVAL;
-        let mut stream = UnixStream::connect(record::socket_path(self.emulator)).await?;
+        let mut stream = UnixStream::connect(socket_path(self.emulator)).await?;
         stream.write_u16(self.me.0).await?;
         self.received.clear();
-        self.stream = Some(stream);
+        self.stream = Some(Stream::new(stream)?);
         Ok(())
     }
 }
@@ -63,18 +64,19 @@ impl Driver for Emulated {
             _ = self.connect().await;
         }
         if let Some(stream) = &self.stream {
-            _ = stream.readable().await;
+            stream.readable().await;
         }
     }
 
     async fn receive(&mut self, datagrams: &mut Vec<Bytes>) {
         for _ in 0..READS_MAX {
             let Some(stream) = &self.stream else { return };
-            self.received.reserve(READ_BYTES);
-            match stream.try_read_buf(&mut self.received) {
-                Ok(1..) => datagrams.extend(record::take_all(&mut self.received).map(|record| record.datagram)),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Ok(0) | Err(_) => self.stream = None,
+            let outcome = stream.read(&mut self.received);
+            datagrams.extend(record::take_all(&mut self.received).map(|record| record.datagram));
+            match outcome {
+                Ok(true) => {}
+                Ok(false) => return,
+                Err(_) => self.stream = None,
             }
         }
     }
@@ -86,10 +88,13 @@ impl Driver for Emulated {
             let segment = to.map_or(Some(self.segment), |node| self.addresses.find(node, |config| config.segment));
             segment.inspect(|&segment| Record { to, segment, datagram: datagram.into() }.write(&mut bytes));
         }
-        if let Some(stream) = &mut self.stream
-            && stream.write_all(&bytes).await.is_err()
-        {
-            self.stream = None;
+        let mut rest = &bytes[..];
+        while let Some(stream) = self.stream.as_ref().filter(|_| !rest.is_empty()) {
+            match stream.write(rest) {
+                Ok(0) => sleep(FULL_STREAM_WAIT).await,
+                Ok(written) => rest = &rest[written..],
+                Err(_) => self.stream = None,
+            }
         }
     }
 }

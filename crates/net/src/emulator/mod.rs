@@ -3,6 +3,7 @@
 mod control;
 pub mod record;
 mod segment;
+pub mod stream;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,15 +16,15 @@ pub use control::EmulatorControl;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
-use tokio::net::unix::OwnedWriteHalf;
 use tokio::net::{UdpSocket, UnixListener, UnixStream};
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
 use xorcast_model::{NodeId, SegmentId, wire};
 
 use self::record::{COMMAND_V1, RECORDS_V1};
 use self::segment::Segment;
+use self::stream::{Stream, socket_path};
 use crate::{ConfigError, Medium, NetworkConfig};
 
 /// A busy channel delivers in batches, because waking a box costs far more than a frame does. The timer rounds this
@@ -33,14 +34,14 @@ const BATCH_TIME: Duration = Duration::from_millis(1);
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
 const NICENESS: i32 = -10;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-const READ_BYTES: usize = 64 << 10;
+const UDP_BYTES_MAX: usize = 64 << 10;
 
 struct Emulator {
     config: NetworkConfig,
     started: Instant,
     socket: UdpSocket,
     segment: Mutex<Segment>,
-    writers: Mutex<BTreeMap<NodeId, OwnedWriteHalf>>,
+    streams: Mutex<BTreeMap<NodeId, Arc<Stream>>>,
     offered: Notify,
 }
 
@@ -68,10 +69,10 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     let socket = UdpSocket::bind(local).await.map_err(explain)?;
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    let listener = UnixListener::bind(record::socket_path(address)).map_err(explain)?;
+    let listener = UnixListener::bind(socket_path(address)).map_err(explain)?;
     let segment = Mutex::new(Segment::new(segment, wire_bits_per_second, loss));
-    let (writers, offered) = Default::default();
-    let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, writers, offered });
+    let (streams, offered) = Default::default();
+    let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, streams, offered });
 
     let mut tasks = JoinSet::new();
     tasks.spawn(emulator.clone().hear_other_emulators());
@@ -91,24 +92,24 @@ impl Emulator {
         self.offered.notify_one();
     }
 
-    async fn hear_box(self: Arc<Self>, stream: UnixStream) {
-        _ = SockRef::from(&stream).set_send_buffer_size(SOCKET_BUFFER_BYTES / 4);
-        let (mut reader, writer) = stream.into_split();
-        let Ok(node) = reader.read_u16().await.map(NodeId) else { return };
+    async fn hear_box(self: Arc<Self>, mut stream: UnixStream) {
+        let (Ok(node), Ok(stream)) = (stream.read_u16().await.map(NodeId), Stream::new(stream).map(Arc::new)) else {
+            return;
+        };
         {
             let mut segment = self.segment.lock();
             segment.backlogs.insert(node, BytesMut::new());
-            self.writers.lock().insert(node, writer);
+            self.streams.lock().insert(node, stream.clone());
         }
-        let mut received = BytesMut::with_capacity(READ_BYTES);
-        while let Ok(1..) = reader.read_buf(&mut received).await {
+        let mut received = BytesMut::new();
+        while let Ok(has_more) = stream.read(&mut received) {
             self.offer(Some(node), &mut received);
-            received.reserve(READ_BYTES / 4);
+            if has_more { yield_now().await } else { stream.readable().await }
         }
     }
 
     async fn hear_other_emulators(self: Arc<Self>) {
-        let mut buffer = vec![0; READ_BYTES];
+        let mut buffer = vec![0; UDP_BYTES_MAX];
         loop {
             let Ok((len, from)) = self.socket.recv_from(&mut buffer).await else { continue };
             match buffer[..len].split_first() {
@@ -138,22 +139,19 @@ impl Emulator {
     /// Returns whether the channel is busy, and whether some box has a backlog that it is not reading.
     fn flush(&self) -> (bool, bool) {
         let mut segment = self.segment.lock();
-        let mut writers = self.writers.lock();
+        let mut streams = self.streams.lock();
         segment.depart(self.started.elapsed());
         for (other, bundles) in std::mem::take(&mut segment.bundles) {
             let Ok(address) = emulator_address(&self.config, other) else { continue };
             bundles.iter().for_each(|bundle| _ = self.socket.try_send_to(bundle, address));
         }
         segment.backlogs.retain(|node, backlog| {
-            if backlog.is_empty() {
-                return true;
+            let is_open =
+                backlog.is_empty() || streams[node].write(backlog).map(|written| backlog.advance(written)).is_ok();
+            if !is_open {
+                streams.remove(node);
             }
-            match writers[node].try_write(backlog) {
-                Ok(written) => backlog.advance(written),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(_) => return writers.remove(node).is_none(),
-            }
-            true
+            is_open
         });
         (segment.is_busy(), segment.backlogs.values().any(|backlog| !backlog.is_empty()))
     }

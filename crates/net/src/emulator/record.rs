@@ -1,7 +1,5 @@
 //! How datagrams are packed, many at a time, between a box and its emulator and between emulators.
 
-use std::net::SocketAddr;
-
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use xorcast_model::{NodeId, SegmentId};
 
@@ -12,11 +10,6 @@ const MULTICAST: u16 = u16::MAX;
 /// The first byte of a UDP datagram to an emulator says what it is, and in which version.
 pub const RECORDS_V1: u8 = 1;
 pub const COMMAND_V1: u8 = 2;
-
-/// An abstract Unix socket, which needs no folder and vanishes with its process.
-pub fn socket_path(emulator: SocketAddr) -> String {
-    format!("\0xorcast-emulator-1-{emulator}")
-}
 
 pub struct Record {
     /// `None` for multicast.

@@ -16,6 +16,8 @@ mod context;
 mod courier;
 mod endpoint;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod gossip;
 mod header;
 mod health;

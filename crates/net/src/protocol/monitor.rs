@@ -35,7 +35,8 @@ struct Attendance {
     /// It has yet to answer the roll call of this time.
     called_at: Option<Time>,
     chases: u32,
-    following: bool,
+    /// The real time of its last answer as our follower.
+    followed_at: Option<Time>,
 }
 
 struct OtherSegment {
@@ -81,16 +82,18 @@ impl Monitor {
         self.tick_at
     }
 
-    fn followers(&self) -> u16 {
-        self.attendance.values().filter(|attendance| attendance.following).count() as u16
+    /// None are left after a pause, so a monitor that wakes cannot push its stale view on the segment.
+    fn followers(&self, courier: &Courier) -> u16 {
+        let answers = self.attendance.values().filter_map(|attendance| attendance.followed_at);
+        answers.filter(|&at| courier.clock.real < at + 2 * ROLL_INTERVAL).count() as u16
     }
 
     /// If we do not yield, the rival is told why.
     pub fn yields_to(&mut self, rival: &Standing, findings: &Findings, courier: &mut Courier) -> bool {
-        let ours = Standing { monitor: courier.me, followers: self.followers(), heard_at: courier.now() };
+        let ours = Standing { monitor: courier.me, followers: self.followers(courier), heard_at: courier.now() };
         let yields = rival.displaces(&ours);
         if !yields {
-            let roll = Frame::Roll(self.roll(findings));
+            let roll = Frame::Roll(self.roll(findings, courier));
             courier.send(rival.monitor, Class::Control, &roll);
         }
         yields
@@ -127,7 +130,10 @@ impl Monitor {
         if !courier.is_local(from) {
             return false;
         }
-        self.attendance.insert(from, Attendance { called_at: None, chases: 0, following });
+        self.attendance.insert(
+            from,
+            Attendance { called_at: None, chases: 0, followed_at: following.then_some(courier.clock.real) },
+        );
         _ = if deaf { findings.deaf.insert(from) } else { findings.deaf.remove(&from) };
         let returned = findings.down.remove(&from);
         if returned {
@@ -173,11 +179,11 @@ impl Monitor {
         self.ticked_at = now;
     }
 
-    fn roll(&self, findings: &Findings) -> Roll {
+    fn roll(&self, findings: &Findings, courier: &Courier) -> Roll {
         let mut monitors: Vec<_> = self.others.values().map(|other| other.standing.monitor.0).collect();
         monitors.sort_unstable();
         Roll {
-            followers: self.followers(),
+            followers: self.followers(courier),
             down: Runs::new(findings.down.iter().map(|node| node.0), DOWN_BYTES_MAX),
             deaf: Runs::new(findings.deaf.iter().map(|node| node.0), LIST_BYTES_MAX),
             monitors: Runs::new(monitors, LIST_BYTES_MAX),
@@ -191,10 +197,10 @@ impl Monitor {
         self.rolls = self.rolls.wrapping_add(1);
         // No one tests our own hearing, so we assume that it is like most.
         findings.deaf.retain(|&node| node != me && courier.is_local(node) && !findings.down.contains(&node));
-        if findings.deaf.len() * 2 > self.followers().into() {
+        if findings.deaf.len() * 2 > self.followers(courier).into() {
             findings.deaf.insert(me);
         }
-        let mut roll = self.roll(findings);
+        let mut roll = self.roll(findings, courier);
         let room = ROLL_BYTES_MAX - xorcast_model::wire::encode(&roll).len();
         roll.incarnations = self.for_followers.next(courier, false, room);
         let roll = Frame::Roll(roll);
@@ -214,7 +220,7 @@ impl Monitor {
         let now = courier.now();
         // A monitor that is itself slow makes up for the turns that it has missed.
         let turns = (now - self.ticked_at).div_duration_f32(CHASE_INTERVAL).min(3.0) as u32;
-        let roll = Frame::Roll(self.roll(findings));
+        let roll = Frame::Roll(self.roll(findings, courier));
         self.attendance.retain(|&node, _| courier.is_local(node));
         for (&node, attendance) in &mut self.attendance {
             let Some(overdue) = attendance.called_at.and_then(|at| now.checked_sub(at + ANSWER_TIME)) else { continue };
@@ -245,16 +251,13 @@ impl Monitor {
             self.summary_at = now + ROLL_INTERVAL;
             incarnations = self.for_monitors.next(courier, true, ROLL_BYTES_MAX - DOWN_BYTES_MAX / 2 - 16);
         }
-        let summary = Frame::Summary(Summary { monitor: courier.me, followers: self.followers(), down, incarnations });
+        let summary =
+            Frame::Summary(Summary { monitor: courier.me, followers: self.followers(courier), down, incarnations });
 
         let mut searching = false;
         self.others.retain(|segment, _| topology.segments.contains_key(segment));
-        for (&id, segment) in topology
-            .segments
-            .iter()
-            .filter(|&(&id, _)| id != topology.grid.members[&courier.me].segment)
-            .collect::<Vec<_>>()
-        {
+        let own_segment = courier.segment;
+        for (&id, segment) in topology.segments.iter().filter(|&(&id, _)| id != own_segment) {
             let members = &segment.members;
             let other = self.others.entry(id).or_insert_with(|| OtherSegment::new(members[0], now));
             let silence = now - other.standing.heard_at;

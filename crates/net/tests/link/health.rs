@@ -108,3 +108,16 @@ async fn large_grids_idle_cheaply_and_know_every_incarnation() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_monitor_that_wakes_does_not_bring_back_the_dead() {
+    let rig = Rig::new(2, 5).await;
+    rig.network.pause(NodeId(0));
+    rig.network.detach(NodeId(4));
+    sleep_ms(3000).await;
+    rig.network.resume(NodeId(0));
+    for _ in 0..200 {
+        sleep_ms(10).await;
+        assert!([1, 2, 3, 5, 9].iter().all(|&watcher| !rig.links[watcher].is_up(NodeId(4))));
+    }
+}

@@ -34,12 +34,18 @@ async fn only_those_named_run_it_on_any_segment_and_at_any_size() {
     let rig = Rig::new(2, 80).await;
     rig.lose(0.05);
     let peers = [0, 1, 34, 35, 66, 100].map(NodeId);
+    let strays = Arc::new(Mutex::new(0));
     for link in rig.links.iter().filter(|link| !peers.contains(&link.id())) {
-        link.serve(DIGEST, |_, _| async { std::process::abort() });
+        let strays = strays.clone();
+        link.serve(DIGEST, move |_, request| {
+            *strays.lock() += 1;
+            async { request }
+        });
     }
     for len in [1, 1400, 2000, 4000, 30_000, 367_000, 1_000_000] {
         cost_of_multicall(&rig, &peers, len).await;
     }
+    assert_eq!(*strays.lock(), 0);
 }
 
 #[tokio::test(start_paused = true)]
