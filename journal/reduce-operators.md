@@ -1,0 +1,85 @@
+# The reduce works on runs
+
+**Chosen:** order the codec's runs by their heads so that every operator's partitions lie together, then pull rows
+through all operators 8,192 at a time. Today's figures are in [docs/operators.md](../docs/operators.md).
+
+## The problem
+
+The busiest segment has 0.5 µs of CPU a row for all maps, the reduce and the network. The main job's reduce on
+DataFusion's own operators took 5,300 and 6,500 ns a row in two runs. Its plan sorts all rows twice, with text in the
+keys, and its de-duplication has a partition for nearly every row.
+
+But the rows arrive almost sorted. A run is one meter's minute, in order of time, and its meter, feeder and minute can
+be read without decoding it.
+
+All times here are CPU time from `examples/stages.rs` in the query crate. The machine was shared with builds, and one
+program varied twofold, so they are the best of several runs unless a range is given.
+
+## The design
+
+- A column that is constant in each run is numbered once for the task. So is any expression over such columns, which
+  DataFusion evaluates once for each distinct input.
+- `date_trunc('minute', ts)` is such an expression, but no code knows about units or time zones. A monotone function of
+  the time is evaluated at both ends of each minute in the task, and is constant in runs if the two agree.
+- Each operator's key splits the runs into classes. An operator can start afresh only where those before it do, so its
+  classes are joined with theirs. That nests them for any chain of operators, and one counting sort for each orders the
+  runs for all. For the main job, de-duplication sees a few meters at a time and the aggregate one feeder's minute.
+- Integers, decimals and times are 64-bit integers throughout. De-duplication merges a meter's runs by time, and compares
+  other columns only for rows that meet.
+- The aggregates are DataFusion accumulators, the same ones that it uses itself, so there is one `sum` to get right.
+
+This first version (c270d20) took 71 ns a row on 22.6 million rows in 4 MB tasks. Hand-written kernels for each aggregate
+were the alternative, and were not built, because the shared ones already met the budget of 80.
+
+## The coincident peak: two passes or one
+
+`max(sum(kw) OVER (PARTITION BY feeder, ts))` needs each second's total before any row can go on. The first version
+kept the rows, or decoded a large key twice. The largest keys are the tasks that everyone waits for.
+
+But `max` needs only to know which partitions a group has met. So rows now go on at once with their partition's number,
+and the totals are looked up last (906841a). The two passes remain for other uses of a window's result.
+
+| One key of 2.9 million rows | ns a row |
+|---|---|
+| Two passes, c270d20 | 80 |
+| Two passes, d24f2c2, forced by asking for the mean of the totals | 74 |
+| One pass, d24f2c2 | 47 |
+
+The same change selects percentiles from between two sampled bounds, counts distinct meters by number and not by name,
+and touches a frame's runs before decoding them, so that their cache misses overlap. They were not timed one by one.
+Together with the one pass they took the 22.6 million rows from 71 to 56 ns. The profile is now flat: the codec's
+decoding is the largest part, and no function of an operator has over 5%.
+
+## A key that does not fit
+
+Rows are never held, but the list of runs is. Late and corrected readings make runs short, so that list is the limit.
+
+The first version gave whatever did not fit to DataFusion, whose windows do not spill. Now the first operator runs by
+itself, on rows dealt into compressed sections by its own key, which for de-duplication is far finer than the task's.
+The operators after it hold only their groups, and stream over its result (86c95bc). That encodes every row twice, so it
+is slow, and the list was made smaller to put it off: constants share one array, and names are dropped once numbered.
+
+One key, 128 MiB of working memory, the streams on disk and so counted too. Single runs, with a counting allocator.
+
+| Rows | Peak, MB | ns a row | |
+|---|---|---|---|
+| 2.9 million | 35 | 76 | |
+| 9.3 million | 70 | 67 | 92 MB before percentiles were counted earlier (8d659c9) |
+| 16.0 million | 114 | 74 | |
+| 22.6 million | 47 | 610 | in sections; 91 ns when the streams are in memory and it stays on runs |
+
+## Wrong guesses
+
+- A date part that is the same at both ends of a minute is not always constant in it. The second of a 20-second bin that
+  starts at :10 is 50 at both ends, and 10 and 30 between. A part now counts only when it reads the time itself.
+- The random test failed on `x <> 0 AND 1 / x = 1` with a division by zero. DataFusion evaluates the right side of AND
+  for all rows or only for some, by how many pass the left, so the error depended on the size of the batch. Our filter
+  applies one test at a time.
+- Functions such as `last_value` that see the order among tied rows can inherit it from the window below in DataFusion.
+  These operators sort each window afresh and keep no order, so the planner leaves such plans to DataFusion.
+
+## What was missed
+
+Combining in the map was meant to take 20 ns a row, and takes 47, against 114 on DataFusion. Decoding is about half of
+that, so the target cannot be met without a faster codec. Widening decimals for the planner's wrappers of the
+aggregates, and narrowing them again, is 6%.
