@@ -47,8 +47,8 @@ and the totals are looked up last (906841a). The two passes remain for other use
 
 The same change selects percentiles from between two sampled bounds, counts distinct meters by number and not by name,
 and touches a frame's runs before decoding them, so that their cache misses overlap. They were not timed one by one.
-Together with the one pass they took the 22.6 million rows from 71 to 56 ns. The profile is now flat: the codec's
-decoding is the largest part, and no function of an operator has over 5%.
+With the one pass and the smaller index below, they took the 22.6 million rows from 71 to 56 ns. The profile is now flat:
+the codec's decoding is the largest part, and no function of an operator has over 5%.
 
 ## A key that does not fit
 
