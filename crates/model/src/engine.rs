@@ -11,6 +11,7 @@
 //! answer. Every method blocks, and is called through [`crate::Cpu`].
 
 use std::any::Any;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,7 +19,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Scratch};
+use crate::{Blob, Scratch, Window};
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;
@@ -91,7 +92,20 @@ pub struct TableInfo {
     pub definition: String,
     /// Declared `WITH (lookup = true)`: loaded in versions, not in windows.
     pub is_lookup: bool,
+    /// Windows start at multiples of this since 1970.
+    pub window_s: u32,
 }
+
+/// What a file gives when its rows are put in windows by their time.
+pub enum Timed {
+    /// So many more rows belong to this window.
+    Rows(Window, u64),
+    Chunk(Window, Bytes),
+    /// So many more rows belong to no plausible window. The pieces join to a CSV file of them.
+    Strays(u64, Bytes),
+}
+
+pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
 
 pub trait Engine: Send + Sync {
     fn parse_table(&self, create_table: &str) -> Result<TableInfo>;
@@ -99,6 +113,24 @@ pub trait Engine: Send + Sync {
     /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
+
+    /// Like `read_file`, with each row in the window of its time. Returns the last second, in Unix time, of which the
+    /// file has a fair share of rows, so that one meter whose clock is ahead does not count.
+    fn read_by_window(
+        &self,
+        _definition: &str,
+        _path: &Path,
+        name: &str,
+        _plausible: RangeInclusive<Window>,
+        _sink: TimedSink<'_>,
+    ) -> Result<Option<i64>> {
+        Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
+    }
+
+    /// A file that `read_file` takes for the rows of these chunks.
+    fn export(&self, _definition: &str, _chunks: &[Bytes]) -> Result<Bytes> {
+        Err(EngineError::Invalid("this engine cannot export".into()))
+    }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
 }

@@ -11,6 +11,19 @@ pub struct Window {
     pub start_unix_s: i64,
 }
 
+impl Window {
+    /// Before any real window.
+    pub const EARLIEST: Self = Self { start_unix_s: i64::MIN };
+
+    pub fn containing(unix_s: i64, window_s: u32) -> Self {
+        Self { start_unix_s: unix_s - unix_s.rem_euclid(window_s.into()) }
+    }
+
+    pub fn close_unix_ms(self, window_s: u32) -> i64 {
+        self.start_unix_s.saturating_add(window_s.into()).saturating_mul(1000)
+    }
+}
+
 impl FromStr for Window {
     type Err = String;
 

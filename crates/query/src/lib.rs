@@ -6,6 +6,7 @@
 
 mod cut;
 mod error;
+mod files;
 mod explain;
 mod leaf;
 mod plan;
@@ -13,12 +14,13 @@ mod reference;
 mod run;
 mod sql;
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use xorcast_codec::ChunkWriter;
-use xorcast_model::engine::{Engine, Plan, Query, Result, Sink, TableInfo};
+use bytes::Bytes;
+use xorcast_model::Window;
+use xorcast_model::engine::{Engine, Plan, Query, Result, Sink, TableInfo, TimedSink};
 use xorcast_table::Table;
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -35,17 +37,15 @@ impl Engine for SqlEngine {
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
-        let table = Table::parse(definition)?;
-        let mut writer = ChunkWriter::new(table.schema());
-        let mut rows = 0;
-        for batch in table.read(path, name)? {
-            let batch = batch?;
-            rows += batch.num_rows() as u64;
-            let columns = batch.columns().iter().map(sql::canonical_floats).collect();
-            writer.push(&RecordBatch::try_new(batch.schema(), columns).map_err(error::failed)?, chunks)?;
-        }
-        writer.finish(chunks)?;
-        Ok(rows)
+        files::read(&Table::parse(definition)?, path, name, chunks)
+    }
+
+    fn read_by_window(&self, definition: &str, path: &Path, name: &str, plausible: RangeInclusive<Window>, sink: TimedSink<'_>) -> Result<Option<i64>> {
+        files::read_by_window(&Table::parse(definition)?, path, name, plausible, sink)
+    }
+
+    fn export(&self, definition: &str, chunks: &[Bytes]) -> Result<Bytes> {
+        files::export(&Table::parse(definition)?, chunks)
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {

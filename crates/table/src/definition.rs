@@ -13,7 +13,7 @@ use xorcast_model::engine::{self, EngineError, TableInfo};
 
 use crate::excerpt;
 use crate::limits::{CLAUSE_TOKENS_MAX, DEFINITION_BYTES_MAX, TABLE_COLUMNS_MAX};
-use crate::options::Options;
+use crate::options::{DEFAULT_WINDOW_S, Options};
 
 #[derive(Clone, Debug)]
 pub struct Table {
@@ -51,8 +51,12 @@ impl Table {
         self.time_column
     }
 
+    pub fn window_s(&self) -> u32 {
+        self.options.window_s.unwrap_or(DEFAULT_WINDOW_S)
+    }
+
     pub fn info(&self) -> TableInfo {
-        TableInfo { name: self.name.clone(), definition: self.definition.clone(), is_lookup: self.is_lookup() }
+        TableInfo { name: self.name.clone(), definition: self.definition.clone(), is_lookup: self.is_lookup(), window_s: self.window_s() }
     }
 }
 

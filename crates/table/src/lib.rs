@@ -14,6 +14,7 @@ use arrow::util::display::FormatOptions;
 
 pub use definition::Table;
 pub use read::Reader;
+pub use split::marked_utc;
 pub use write::{ParquetWriter, csv_header, write_csv_rows};
 
 const SECOND_US: i64 = 1_000_000;

@@ -11,6 +11,8 @@ use sqlparser::ast::{Expr, SqlOption, Value};
 use crate::definition::match_key;
 use crate::excerpt;
 
+pub(crate) const DEFAULT_WINDOW_S: u32 = 15 * 60;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Options {
     /// Cells that mean NULL, besides the empty one.
@@ -28,6 +30,8 @@ pub(crate) struct Options {
     pub requires_line_end: bool,
     pub is_lookup: bool,
     pub time_column: Option<String>,
+    /// `None` is [`DEFAULT_WINDOW_S`].
+    pub window_s: Option<u32>,
 }
 
 /// Which of two instants a local time means on the night when the clocks go back.
@@ -119,10 +123,14 @@ impl Options {
             "require_line_end" => self.requires_line_end = flag()?,
             "lookup" => self.is_lookup = flag()?,
             "time_column" => self.time_column = Some(match_key(value)),
+            "window_seconds" => {
+                let seconds = value.parse::<std::num::NonZeroU32>().map_err(|_| "expected a whole number above 0")?;
+                self.window_s = Some(seconds.get()).filter(|&seconds| seconds != DEFAULT_WINDOW_S);
+            }
             _ => {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
                             repeated_hour, decimal_mark, thousands_mark, delimiter, encoding, require_line_end, \
-                            lookup and time_column"
+                            lookup, time_column and window_seconds"
                     .into());
             }
         }
@@ -147,6 +155,7 @@ impl Options {
             ("thousands_mark", self.thousands_mark.map(String::from)),
             ("delimiter", self.delimiter.map(|byte| char::from(byte).into())),
             ("encoding", self.encoding.map(|encoding| encoding.name().into())),
+            ("window_seconds", self.window_s.map(|seconds| seconds.to_string())),
             ("require_line_end", self.requires_line_end.then(|| "true".into())),
             ("lookup", self.is_lookup.then(|| "true".into())),
             ("time_column", self.time_column.clone()),

@@ -82,7 +82,7 @@ impl Splitter {
 }
 
 /// Unmarked times would be shifted by the table's `time_zone` a second time when the part is read.
-fn marked_utc(batch: &RecordBatch) -> RecordBatch {
+pub fn marked_utc(batch: &RecordBatch) -> RecordBatch {
     let columns = batch.columns().iter().map(|column| match column.data_type() {
         DataType::Timestamp(..) => {
             Arc::new(column.as_primitive::<TimestampMicrosecondType>().clone().with_timezone("UTC"))

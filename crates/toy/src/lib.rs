@@ -102,7 +102,7 @@ fn decode_all(blobs: &[Blob]) -> Result<Vec<Row>> {
 
 impl Engine for Toy {
     fn parse_table(&self, name: &str) -> Result<TableInfo> {
-        Ok(TableInfo { name: name.to_owned(), definition: name.to_owned(), is_lookup: false })
+        Ok(TableInfo { name: name.to_owned(), definition: name.to_owned(), is_lookup: false, window_s: 900 })
     }
 
     fn read_file(&self, _: &str, path: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {

@@ -129,6 +129,12 @@ pub enum Command {
     Condemn {
         ids: Vec<ObjectId>,
     },
+    /// All of a refused file has now been added, so it no longer counts against any window.
+    Mended {
+        table: String,
+        node: NodeId,
+        name: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, JobStats, wire};
+use xorcast_model::{Digest, JobStats, Window, wire};
 
 use super::{Job, JobState, Position};
 
@@ -27,6 +27,7 @@ pub(super) struct JobBook {
     sql: BTreeMap<Digest, Arc<str>>,
     running: BTreeSet<Position>,
     ended: VecDeque<Position>,
+    scheduled: BTreeMap<String, BTreeSet<(Window, Position)>>,
 }
 
 impl JobBook {
@@ -55,8 +56,17 @@ impl JobBook {
         self.pages.range(..position).rev().map(|(_, page)| self.read(page))
     }
 
+    /// By window and then by submission, newest first.
+    pub fn of_schedule(&self, name: &str, through: Window) -> impl Iterator<Item = Cow<'_, Job>> {
+        let keys = self.scheduled.get(name).into_iter().flat_map(move |keys| keys.range(..=(through, Position::MAX)));
+        keys.rev().map(|(_, position)| self.read(&self.pages[position]))
+    }
+
     pub fn put(&mut self, job: Job) {
         let position = job.pin.position;
+        if let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) {
+            self.scheduled.entry(schedule.clone()).or_default().insert((window, position));
+        }
         self.positions.insert(job.id.as_str().into(), position);
         if job.is_running() {
             self.running.insert(position);

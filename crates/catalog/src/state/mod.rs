@@ -6,6 +6,7 @@ mod job;
 mod job_book;
 mod jobs;
 mod objects;
+mod results;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,6 +44,15 @@ pub struct Schedule {
     pub window_s: u32,
     /// How long after a window's close it waits for marks.
     pub grace_ms: u32,
+    pub coverage: Option<Coverage>,
+}
+
+/// The columns of a schedule's output by which results are compared, to judge what a provisional one lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub key: String,
+    /// The number of input rows behind a row of output.
+    pub count: String,
 }
 
 /// Bytes that mean nothing to the catalog, such as the inventory.
@@ -138,6 +148,7 @@ impl State {
             Command::Expire { now_unix_ms, default_retention_s } => self.expire(now_unix_ms, default_retention_s),
             Command::SetSetting { name, replaces_version, value, .. } => self.set(name, replaces_version, value),
             Command::Note { .. } => Ok(Applied::Changed),
+            Command::Mended { table, node, name } => self.mended(&table, node, name),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
         }
     }

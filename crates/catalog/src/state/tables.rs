@@ -1,7 +1,7 @@
 //! Tables, their windows and versions, and the boxes that feed them.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
@@ -55,12 +55,25 @@ pub(super) struct TableData {
     pub windows: BTreeMap<Window, WindowFiles>,
     pub versions: BTreeMap<Position, LookupVersion>,
     pub feeds: BTreeMap<NodeId, Feed>,
+    /// The span of the windows that expired while boxes fed the table.
+    expired: Option<RangeInclusive<Window>>,
 }
 
 impl TableData {
     pub fn missing_boxes(&self, window: Window) -> impl Iterator<Item = NodeId> {
         let owes = move |feed: &Feed| feed.from <= window && feed.marked_through < Some(window);
         self.feeds.iter().filter(move |(_, feed)| owes(feed)).map(|(&node, _)| node)
+    }
+
+    /// Every box has long since marked an expired window, so a straggler that reopens it would pass for all of it.
+    fn window_mut(&mut self, window: Window, node: NodeId, unix_ms: i64) -> &mut WindowFiles {
+        self.windows.entry(window).or_insert_with(|| {
+            let mut files = WindowFiles::new(unix_ms);
+            if self.expired.as_ref().is_some_and(|expired| expired.contains(&window)) {
+                files.refused.insert((node, String::new()), "the window's earlier files have expired".into());
+            }
+            files
+        })
     }
 }
 
@@ -128,7 +141,7 @@ impl State {
                 let table =
                     Table { name: name.clone(), definition, is_lookup, created_at: self.position, retention_s: None };
                 let (windows, versions, feeds) = Default::default();
-                self.tables.insert(name, TableData { table, windows, versions, feeds });
+                self.tables.insert(name, TableData { table, windows, versions, feeds, expired: None });
                 Ok(Applied::Changed)
             }
         }
@@ -150,7 +163,7 @@ impl State {
     pub(super) fn add_file(&mut self, table: &str, window: Window, file: File, unix_ms: i64) -> Verdict {
         check_name("a file's name", &file.name)?;
         let position = self.position;
-        let files = self.windowed_mut(table)?.windows.entry(window).or_insert_with(|| WindowFiles::new(unix_ms));
+        let files = self.windowed_mut(table)?.window_mut(window, file.node, unix_ms);
         let key = (file.node, file.name.clone());
         let verdict = match files.open(position).get(&key) {
             Some(listed) if listed.file.content == file.content => Ok(Applied::Unchanged),
@@ -202,7 +215,7 @@ impl State {
         let feed = data.feeds.get_mut(&node).ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })?;
         feed.marked_through = feed.marked_through.max(Some(through));
         for file in refused {
-            let files = data.windows.entry(file.window).or_insert_with(|| WindowFiles::new(unix_ms));
+            let files = data.window_mut(file.window, node, unix_ms);
             if files.refused.len() < REFUSED_FILES_PER_WINDOW_MAX {
                 files.refused.insert((file.node, file.name), file.reason.chars().take(REASON_CHARS_MAX).collect());
             }
@@ -213,6 +226,11 @@ impl State {
     pub(super) fn dismiss_refusals(&mut self, table: &str, window: Window) -> Verdict {
         let files = self.windowed_mut(table)?.windows.get_mut(&window);
         changed(files.is_some_and(|files| !std::mem::take(&mut files.refused).is_empty()))
+    }
+
+    pub(super) fn mended(&mut self, table: &str, node: NodeId, name: String) -> Verdict {
+        let (key, windows) = ((node, name), self.windowed_mut(table)?.windows.values_mut());
+        changed(windows.filter_map(|files| files.refused.remove(&key)).count() > 0)
     }
 
     pub(super) fn expire(&mut self, now_unix_ms: i64, default_retention_s: u64) -> Verdict {
@@ -249,6 +267,10 @@ impl State {
         let Some(data) = self.tables.get_mut(table) else { return };
         match part {
             Part::Window(window) => {
+                if !data.feeds.is_empty() {
+                    let (first, last) = data.expired.take().map_or((window, window), RangeInclusive::into_inner);
+                    data.expired = Some(first.min(window)..=last.max(window));
+                }
                 if let Some(files) = data.windows.remove(&window) {
                     self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
                 }

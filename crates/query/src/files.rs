@@ -1,0 +1,136 @@
+//! Turns files into chunks, and chunks back into files.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
+use arrow::datatypes::TimestampMicrosecondType;
+use bytes::Bytes;
+use itertools::Itertools;
+use rustc_hash::FxHashMap;
+use xorcast_codec::{ChunkWriter, read_chunk};
+use xorcast_model::Window;
+use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
+use xorcast_table::{ParquetWriter, Table, csv_header, write_csv_rows};
+
+use crate::{error, sql};
+
+const SECOND_US: i64 = 1_000_000;
+/// What the windows of one file hold together before they are all written out. One window minds its own memory.
+const HELD_BYTES_MAX: usize = 64 << 20;
+const HELD_WINDOWS_MAX: usize = 1_000;
+/// Past this, the earlier half of the seconds is forgotten.
+const SECONDS_COUNTED_MAX: usize = 100_000;
+/// A second is fairly filled if it has the mean number of rows divided by this.
+const FAIR_SHARE_DIVISOR: u64 = 4;
+
+pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
+    let (mut writer, mut rows) = (ChunkWriter::new(table.schema()), 0);
+    for batch in table.read(path, name)? {
+        let batch = canonical(batch?)?;
+        rows += batch.num_rows() as u64;
+        writer.push(&batch, chunks)?;
+    }
+    writer.finish(chunks)?;
+    Ok(rows)
+}
+
+/// One pass. Nearly every batch lies in one window, and is then not even copied.
+pub fn read_by_window(
+    table: &Table,
+    path: &Path,
+    name: &str,
+    plausible: RangeInclusive<Window>,
+    sink: TimedSink<'_>,
+) -> Result<Option<i64>> {
+    let column = table.time_column().ok_or_else(|| {
+        EngineError::Invalid(format!("{name}: table {} needs one TIMESTAMP column, or time_column", table.name()))
+    })?;
+    let window_of = |time_us: Option<i64>| {
+        Some(Window::containing(time_us?.div_euclid(SECOND_US), table.window_s())).filter(|it| plausible.contains(it))
+    };
+    let (mut writers, mut held_bytes) = (BTreeMap::new(), 0);
+    let (mut seconds, mut stray_header) = (Seconds::default(), csv_header(&table.schema()));
+    for batch in table.read(path, name)? {
+        for (window, rows) in split(canonical(batch?)?, column, window_of)? {
+            let count = rows.num_rows() as u64;
+            let Some(window) = window else {
+                let mut csv = std::mem::take(&mut stray_header);
+                write_csv_rows(&rows, &mut csv)?;
+                sink(Timed::Strays(count, csv.into()))?;
+                continue;
+            };
+            sink(Timed::Rows(window, count))?;
+            seconds.count(rows.column(column));
+            held_bytes += rows.get_array_memory_size();
+            let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(table.schema()));
+            writer.push(&rows, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
+        }
+        if (writers.len() > 1 && held_bytes > HELD_BYTES_MAX) || writers.len() > HELD_WINDOWS_MAX {
+            finish(std::mem::take(&mut writers), sink)?;
+            held_bytes = 0;
+        }
+    }
+    finish(writers, sink)?;
+    Ok(seconds.last_fair())
+}
+
+/// Parquet, which holds every value exactly.
+pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
+    let schema = table.schema();
+    let all = Vec::from_iter(0..schema.fields().len());
+    let mut writer = ParquetWriter::new(&xorcast_table::marked_utc(&RecordBatch::new_empty(schema.clone())).schema())?;
+    let mut file = Vec::new();
+    for chunk in chunks {
+        file.extend(writer.write(&xorcast_table::marked_utc(&read_chunk(&schema, chunk, &all)?))?);
+    }
+    file.extend(writer.finish()?);
+    Ok(file.into())
+}
+
+fn canonical(batch: RecordBatch) -> Result<RecordBatch> {
+    let columns = batch.columns().iter().map(sql::canonical_floats).collect();
+    RecordBatch::try_new(batch.schema(), columns).map_err(error::failed)
+}
+
+fn split(
+    batch: RecordBatch,
+    column: usize,
+    window_of: impl Fn(Option<i64>) -> Option<Window>,
+) -> Result<Vec<(Option<Window>, RecordBatch)>> {
+    let times = batch.column(column).as_primitive::<TimestampMicrosecondType>();
+    let (first, last) = (window_of(arrow::compute::min(times)), window_of(arrow::compute::max(times)));
+    if first.is_some() && first == last && batch.column(column).null_count() == 0 {
+        return Ok(vec![(first, batch)]);
+    }
+    let mut rows = BTreeMap::<_, Vec<u32>>::new();
+    times.iter().zip(0..).for_each(|(time_us, row)| rows.entry(window_of(time_us)).or_default().push(row));
+    let take = |(window, rows)| Ok((window, take_record_batch(&batch, &UInt32Array::from(rows)).map_err(error::failed)?));
+    rows.into_iter().map(take).collect()
+}
+
+fn finish(writers: BTreeMap<Window, ChunkWriter>, sink: TimedSink<'_>) -> Result<()> {
+    writers.into_iter().try_for_each(|(window, writer)| writer.finish(&mut |chunk| sink(Timed::Chunk(window, chunk))))
+}
+
+/// Rows by the second of their time.
+#[derive(Default)]
+struct Seconds(FxHashMap<i64, u64>);
+
+impl Seconds {
+    fn count(&mut self, times: &ArrayRef) {
+        for time_us in times.as_primitive::<TimestampMicrosecondType>().values() {
+            *self.0.entry(time_us.div_euclid(SECOND_US)).or_default() += 1;
+        }
+        if self.0.len() > SECONDS_COUNTED_MAX {
+            self.0 = self.0.drain().k_largest(SECONDS_COUNTED_MAX / 2).collect();
+        }
+    }
+
+    fn last_fair(&self) -> Option<i64> {
+        let (rows, seconds) = (self.0.values().sum::<u64>(), self.0.len() as u64);
+        self.0.iter().filter(|&(_, &count)| count * seconds * FAIR_SHARE_DIVISOR >= rows).map(|(&second, _)| second).max()
+    }
+}
