@@ -59,6 +59,7 @@ reads! {
     fn setting(name: String) -> Option<Setting> = |state| state.setting(&name);
     fn audit(before: Option<Position>, limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     fn unlisted(ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
+    fn feed(table: String, node: NodeId) -> Option<Feed> = |state| state.feeds(&table).remove(&node);
     fn results(schedule: String, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> =
         |state| state.results(&schedule, through, only_final, limit);
 }

@@ -1,11 +1,15 @@
 //! Requests and answers, as clients see them in JSON. Boxes go by name here, and windows by their start.
 
+mod service;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 pub use xorcast_job::Phase;
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
+
+pub use self::service::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,12 +22,15 @@ pub struct Table {
     pub name: String,
     pub definition: String,
     pub is_lookup: bool,
+    pub window_s: u32,
+    pub retention_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WindowTotals {
     pub window: String,
     pub input: Totals,
+    pub refused_files: u64,
     pub missing_boxes: Vec<String>,
 }
 
@@ -109,6 +116,9 @@ pub struct Job {
     pub input: BTreeMap<String, Totals>,
     pub provisional: bool,
     pub missing_boxes: Vec<String>,
+    pub refused_files: Vec<RefusedFile>,
+    pub left_out_segments: Vec<u16>,
+    pub schedule: Option<String>,
     pub output_bytes: Option<u64>,
     /// The boxes that hold the output or, if it has several parts, any of them.
     pub output_copies: Vec<String>,

@@ -23,7 +23,7 @@ use crate::{Error, ErrorKind, Node, Result};
 pub(crate) const FILES_AT_ONCE_MAX: usize = 4;
 /// With the two limits around it, this keeps 32 MiB in flight. The rest waits in scratch, and spills if it must.
 const OBJECT_BYTES: usize = OBJECT_BYTES_MAX / 4;
-const PUTS_AT_ONCE_MAX: usize = 2;
+pub(crate) const PUTS_AT_ONCE_MAX: usize = 2;
 const PUT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const REFUSALS_NAMED_MAX: usize = 10;
 /// Picks the cell for a lookup table, which has no window of its own.
@@ -104,21 +104,21 @@ impl Node {
     async fn store(&self, table: &Table, window: Window, delivery: Delivery, content: Digest) -> Result<File> {
         // The parser must not block, because the simulator runs it on the only thread. Scratch bounds this queue.
         let (sender, filled) = mpsc::unbounded();
-        let mut packer = Packer { scratch: self.scratch.for_job(), chunks: Vec::new(), bytes: 0, sender };
+        let mut packer = Packer::new(self.scratch.for_job(), window, sender);
         let (engine, definition, name) = (self.engine.clone(), table.definition.clone(), delivery.name.clone());
         let parse = self.cpu.heavy(move || {
             let rows =
                 engine.read_file(&definition, &delivery.path, &delivery.name, &mut |chunk| packer.push(chunk))?;
             packer.flush().map(|()| rows)
         });
-        let objects = filled.map(|chunks| self.put(chunks, window)).buffered(PUTS_AT_ONCE_MAX).try_collect();
+        let objects = filled.map(|(window, chunks)| self.put(chunks, window)).buffered(PUTS_AT_ONCE_MAX).try_collect();
         let (rows, objects) = futures::try_join!(async { Ok(parse.await?) }, objects)?;
         let (node, grid) = (self.link.id(), self.link.grid());
         let segment = grid.segment_of(node).ok_or_else(|| Error::unavailable("this box has left the grid"))?;
         Ok(File { node, segment, name, content, rows, objects })
     }
 
-    async fn put(&self, blobs: Vec<Blob>, window: Window) -> Result<Object> {
+    pub(crate) async fn put(&self, blobs: Vec<Blob>, window: Window) -> Result<Object> {
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
         let deadline = self.deadline();
@@ -132,15 +132,20 @@ impl Node {
 }
 
 /// Gathers chunks until they fill an object.
-struct Packer {
+pub(crate) struct Packer {
     scratch: Scratch,
+    window: Window,
     chunks: Vec<Blob>,
     bytes: usize,
-    sender: mpsc::UnboundedSender<Vec<Blob>>,
+    sender: mpsc::UnboundedSender<(Window, Vec<Blob>)>,
 }
 
 impl Packer {
-    fn push(&mut self, chunk: Bytes) -> std::result::Result<(), EngineError> {
+    pub fn new(scratch: Scratch, window: Window, sender: mpsc::UnboundedSender<(Window, Vec<Blob>)>) -> Self {
+        Self { scratch, window, chunks: Vec::new(), bytes: 0, sender }
+    }
+
+    pub fn push(&mut self, chunk: Bytes) -> std::result::Result<(), EngineError> {
         if self.bytes + chunk.len() > OBJECT_BYTES || self.chunks.len() == OBJECT_CHUNKS_MAX {
             self.flush()?;
         }
@@ -149,17 +154,17 @@ impl Packer {
         Ok(())
     }
 
-    fn flush(&mut self) -> std::result::Result<(), EngineError> {
+    pub fn flush(&mut self) -> std::result::Result<(), EngineError> {
         if self.chunks.is_empty() {
             return Ok(());
         }
         self.bytes = 0;
-        let sent = self.sender.unbounded_send(std::mem::take(&mut self.chunks));
+        let sent = self.sender.unbounded_send((self.window, std::mem::take(&mut self.chunks)));
         sent.map_err(|_| EngineError::Local("the ingest was abandoned".into()))
     }
 }
 
-fn hash(path: &Path) -> std::io::Result<Digest> {
+pub(crate) fn hash(path: &Path) -> std::io::Result<Digest> {
     Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
 }
 

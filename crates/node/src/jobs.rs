@@ -12,7 +12,7 @@ use xorcast_model::{JobStats, Window};
 use crate::{Error, Node, Result, api, runner};
 
 /// A third of a slot, which leaves time to mend something and submit again.
-const DEFAULT_DEADLINE: Duration = Duration::from_secs(300);
+pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(300);
 
 pub(crate) fn parse_windows(windows: &[String]) -> Result<BTreeSet<Window>> {
     windows.iter().map(|window| window.parse().map_err(Error::invalid)).collect()
@@ -89,7 +89,7 @@ impl Node {
         applied.into_job().map(|job| self.view(job)).ok_or_else(|| Error::unavailable("the log did not return the job"))
     }
 
-    fn view(&self, job: Job) -> api::Job {
+    pub(crate) fn view(&self, job: Job) -> api::Job {
         let parts = job.output().map(|output| &output.parts);
         let output_bytes = parts.map(|parts| parts.iter().map(|part| part.bytes).sum());
         let keepers = parts.into_iter().flatten().flat_map(|part| &part.object.placement.keepers);
@@ -110,6 +110,12 @@ impl Node {
             kind: event.kind,
             detail: event.detail,
         });
+        let refused_files = job.pin.gaps.refused_files.into_iter().map(|file| api::RefusedFile {
+            node: self.link.grid().name(file.node),
+            window: file.window.to_string(),
+            name: file.name,
+            reason: file.reason,
+        });
         api::Job {
             job_id: job.id,
             state,
@@ -127,6 +133,9 @@ impl Node {
             input: job.pin.tables.into_iter().map(|(table, totals)| (table, totals.into())).collect(),
             provisional,
             missing_boxes: self.names(&job.pin.gaps.missing_boxes),
+            refused_files: refused_files.collect(),
+            left_out_segments: job.pin.gaps.left_out.iter().map(|segment| segment.0).collect(),
+            schedule: job.schedule,
             output_bytes,
             output_copies,
             seconds: stats.seconds,

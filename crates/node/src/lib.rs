@@ -1,6 +1,7 @@
 //! One box. [`Node`] has the operations and runs under simulation; [`http`] puts them on the network.
 
 pub mod api;
+mod audit;
 mod error;
 mod explain;
 pub mod http;
@@ -10,9 +11,13 @@ pub mod monitor;
 mod node;
 mod output;
 mod policy;
+mod retention;
 mod runner;
+mod schedule;
+mod spool;
 mod status;
 mod tables;
+mod time;
 mod upkeep;
 
 pub use error::{Error, ErrorKind, Result};

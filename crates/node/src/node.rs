@@ -14,7 +14,7 @@ use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::{Vault, VaultConfig};
 
-use crate::{Policy, Result, ingest, runner};
+use crate::{Policy, Result, ingest, runner, schedule, time};
 
 /// Long enough for an election or two. After it, a box says that it cannot reach the log.
 const LOG_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -48,6 +48,8 @@ pub struct Node {
     pub(crate) policy: Policy,
     pub(crate) clock: Clock,
     pub(crate) ingesting: Arc<Semaphore>,
+    pub(crate) grid_time: Arc<time::GridTime>,
+    pub(crate) tallies: Arc<schedule::Tallies>,
     stop: CancellationToken,
 }
 
@@ -62,10 +64,27 @@ impl Node {
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let ingesting = Arc::new(Semaphore::new(ingest::FILES_AT_ONCE_MAX));
-        let node = Self { link, vault, catalog, worker, cpu, engine, scratch, policy, clock, ingesting, stop };
+        let (grid_time, tallies) = Default::default();
+        let node = Self {
+            link,
+            vault,
+            catalog,
+            worker,
+            cpu,
+            engine,
+            scratch,
+            policy,
+            clock,
+            ingesting,
+            grid_time,
+            tallies,
+            stop,
+        };
         runner::serve_phases(&node);
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
+        time::serve(&node);
+        node.spawn(schedule::run(node.clone()));
         crate::upkeep::start(&node);
         Ok(node)
     }

@@ -14,6 +14,7 @@ const PARTS_AT_ONCE_MAX: usize = 4;
 
 pub struct OutputFile {
     pub format: OutputFormat,
+    pub is_provisional: bool,
     /// What `pieces` add up to.
     pub bytes: u64,
     /// Each was checked against the digest in the log.
@@ -51,6 +52,6 @@ impl Node {
             skip -= skipped;
             future::ok((!piece.is_empty()).then_some(piece))
         });
-        Ok(OutputFile { format: job.format, bytes, pieces: pieces.boxed() })
+        Ok(OutputFile { format: job.format, is_provisional: job.is_provisional(), bytes, pieces: pieces.boxed() })
     }
 }

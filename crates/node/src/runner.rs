@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_catalog::{Command, Job, Leadership};
+use xorcast_catalog::{Command, Job, Leadership, State};
 use xorcast_job::{JobSpec, Phase};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 use xorcast_net::{Class, Service};
@@ -38,29 +38,36 @@ pub(crate) async fn run(node: Node) {
 }
 
 async fn run_jobs(node: &Node, mut lead: Leadership) {
-    let mut running = BTreeMap::<Digest, (String, AbortOnDropHandle<()>)>::new();
+    let mut running = BTreeMap::<Digest, AbortOnDropHandle<()>>::new();
     loop {
         let waiting = lead.state(|state| {
-            running.retain(|&key, (id, _)| {
-                let is_wanted = state.job(id).is_some_and(|job| job.is_running() && key_of(&job) == key);
+            let wanted = admitted(state);
+            running.retain(|&key, _| {
+                let is_wanted = wanted.iter().any(|job| key_of(job) == key);
                 if !is_wanted {
                     node.worker.release(key);
                 }
                 is_wanted
             });
-            let next = |is_scheduled: bool| {
-                let alike = || state.running_jobs().filter(move |job| job.schedule.is_some() == is_scheduled);
-                let is_started = |job: &&Job| running.values().any(|(id, _)| *id == job.id);
-                let places = JOBS_AT_ONCE_MAX.saturating_sub(alike().filter(is_started).count());
-                alike().filter(|job| !is_started(job)).take(places).cloned().collect::<Vec<_>>()
-            };
-            [next(true), next(false)].concat()
+            wanted.into_iter().filter(|job| !running.contains_key(&key_of(job))).cloned().collect::<Vec<_>>()
         });
         for job in waiting {
-            let (key, id) = (key_of(&job), job.id.clone());
-            running.insert(key, (id, AbortOnDropHandle::new(tokio::spawn(run_job(node.clone(), lead.clone(), job)))));
+            let key = key_of(&job);
+            running.insert(key, AbortOnDropHandle::new(tokio::spawn(run_job(node.clone(), lead.clone(), job))));
         }
         lead.changed().await;
+    }
+}
+
+/// A window's first result has the grid to itself. Other jobs stop for it, and then begin again.
+fn admitted(state: &State) -> Vec<&Job> {
+    let (scheduled, others): (Vec<_>, Vec<_>) = state.running_jobs().partition(|job| job.schedule.is_some());
+    let urgent: Vec<_> =
+        scheduled.iter().rev().filter(|job| state.is_urgent(job)).take(JOBS_AT_ONCE_MAX).copied().collect();
+    if urgent.is_empty() {
+        [scheduled, others].into_iter().flat_map(|jobs| jobs.into_iter().take(JOBS_AT_ONCE_MAX)).collect()
+    } else {
+        urgent
     }
 }
 

@@ -1,23 +1,38 @@
 //! Creating and listing tables.
 
+use futures::future::try_join_all;
 use xorcast_catalog::{Command, Refusal, Table, Totals};
+use xorcast_model::engine::TableInfo;
 
+use crate::retention::DEFAULT_RETENTION_S;
 use crate::{Node, Result, api};
 
 impl Node {
     /// The same definition again changes nothing.
     pub async fn create_table(&self, who: &str, statement: String) -> Result<api::Table> {
-        let engine = self.engine.clone();
-        let info = self.cpu.brief(move || engine.parse_table(&statement)).await?;
-        let table = api::Table { name: info.name, definition: info.definition, is_lookup: info.is_lookup };
-        let api::Table { name, definition, is_lookup } = table.clone();
-        self.propose(Command::CreateTable { name, definition, is_lookup, by: self.stamp(who) }).await?;
-        Ok(table)
+        let TableInfo { name, definition, is_lookup, .. } = self.table_info(statement).await?;
+        self.propose(Command::CreateTable { name: name.clone(), definition, is_lookup, by: self.stamp(who) }).await?;
+        self.view_table(self.table(&name).await?).await
     }
 
     pub async fn tables(&self) -> Result<Vec<api::Table>> {
-        let view = |Table { name, definition, is_lookup, .. }| api::Table { name, definition, is_lookup };
-        Ok(self.catalog.tables(self.deadline()).await?.into_iter().map(view).collect())
+        try_join_all(self.catalog.tables(self.deadline()).await?.into_iter().map(|table| self.view_table(table))).await
+    }
+
+    async fn view_table(&self, table: Table) -> Result<api::Table> {
+        let TableInfo { name, definition, is_lookup, window_s } = self.table_info(table.definition).await?;
+        Ok(api::Table {
+            name,
+            definition,
+            is_lookup,
+            window_s,
+            retention_s: table.retention_s.unwrap_or(DEFAULT_RETENTION_S),
+        })
+    }
+
+    pub(crate) async fn table_info(&self, statement: String) -> Result<TableInfo> {
+        let engine = self.engine.clone();
+        Ok(self.cpu.brief(move || engine.parse_table(&statement)).await?)
     }
 
     /// Newest first.
@@ -27,6 +42,7 @@ impl Node {
         let view = |summary: xorcast_catalog::WindowSummary| api::WindowTotals {
             window: summary.window.to_string(),
             input: summary.totals.into(),
+            refused_files: summary.refused_files,
             missing_boxes: self.names(&summary.missing_boxes),
         };
         Ok(windows.into_iter().map(view).collect())

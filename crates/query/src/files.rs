@@ -107,7 +107,8 @@ fn split(
     }
     let mut rows = BTreeMap::<_, Vec<u32>>::new();
     times.iter().zip(0..).for_each(|(time_us, row)| rows.entry(window_of(time_us)).or_default().push(row));
-    let take = |(window, rows)| Ok((window, take_record_batch(&batch, &UInt32Array::from(rows)).map_err(error::failed)?));
+    let take =
+        |(window, rows)| Ok((window, take_record_batch(&batch, &UInt32Array::from(rows)).map_err(error::failed)?));
     rows.into_iter().map(take).collect()
 }
 
@@ -131,6 +132,10 @@ impl Seconds {
 
     fn last_fair(&self) -> Option<i64> {
         let (rows, seconds) = (self.0.values().sum::<u64>(), self.0.len() as u64);
-        self.0.iter().filter(|&(_, &count)| count * seconds * FAIR_SHARE_DIVISOR >= rows).map(|(&second, _)| second).max()
+        self.0
+            .iter()
+            .filter(|&(_, &count)| count * seconds * FAIR_SHARE_DIVISOR >= rows)
+            .map(|(&second, _)| second)
+            .max()
     }
 }

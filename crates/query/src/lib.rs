@@ -6,8 +6,8 @@
 
 mod cut;
 mod error;
-mod files;
 mod explain;
+mod files;
 mod leaf;
 mod plan;
 mod reference;
@@ -40,7 +40,14 @@ impl Engine for SqlEngine {
         files::read(&Table::parse(definition)?, path, name, chunks)
     }
 
-    fn read_by_window(&self, definition: &str, path: &Path, name: &str, plausible: RangeInclusive<Window>, sink: TimedSink<'_>) -> Result<Option<i64>> {
+    fn read_by_window(
+        &self,
+        definition: &str,
+        path: &Path,
+        name: &str,
+        plausible: RangeInclusive<Window>,
+        sink: TimedSink<'_>,
+    ) -> Result<Option<i64>> {
         files::read_by_window(&Table::parse(definition)?, path, name, plausible, sink)
     }
 

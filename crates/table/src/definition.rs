@@ -56,7 +56,12 @@ impl Table {
     }
 
     pub fn info(&self) -> TableInfo {
-        TableInfo { name: self.name.clone(), definition: self.definition.clone(), is_lookup: self.is_lookup(), window_s: self.window_s() }
+        TableInfo {
+            name: self.name.clone(),
+            definition: self.definition.clone(),
+            is_lookup: self.is_lookup(),
+            window_s: self.window_s(),
+        }
     }
 }
 

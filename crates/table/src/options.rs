@@ -79,7 +79,7 @@ impl Options {
                 if !seen.insert(name.clone()) && name != "null" {
                     return Err(format!("option {name} is given twice"));
                 }
-                let outcome = literal(value).and_then(|text| options.set(&name, &text));
+                let outcome = literal(value, name == "window_seconds").and_then(|text| options.set(&name, &text));
                 outcome.map_err(|problem| format!("option {}: {problem}", excerpt(name.as_bytes())))?;
             }
         }
@@ -167,11 +167,12 @@ impl Options {
     }
 }
 
-fn literal(value: &Expr) -> Result<String, String> {
+fn literal(value: &Expr, is_number: bool) -> Result<String, String> {
     match value {
-        Expr::Nested(inner) => literal(inner),
+        Expr::Nested(inner) => literal(inner, is_number),
         Expr::Value(value) => match &value.value {
             Value::SingleQuotedString(text) => Ok(text.clone()),
+            Value::Number(digits, _) if is_number => Ok(digits.to_string()),
             Value::Boolean(flag) => Ok(flag.to_string()),
             _ => Err("put the value in single quotes".into()),
         },

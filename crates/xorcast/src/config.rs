@@ -16,6 +16,7 @@ use crate::files::{WholeFile, name_of};
 
 pub const CONFIG_FILE: &str = "grid.toml";
 pub const DATA_ROOT: &str = "data";
+pub const SPOOL_ROOT: &str = "spool";
 const KEYS_FILE: &str = "keys.toml";
 const VERSION: u32 = 1;
 const MEMORY_MIB_MIN: usize = 128;
@@ -38,6 +39,8 @@ pub struct Config {
 pub struct NodeConfig {
     /// A box keeps its data in the folder of its own name under this one.
     pub data_root: PathBuf,
+    /// Likewise its spool, in which it ingests each folder that is named after a table.
+    pub spool_root: PathBuf,
     pub memory_mib: usize,
     /// For parsing, mapping and reducing. By default one for each core, up to four.
     pub threads: Option<usize>,
@@ -85,7 +88,7 @@ impl Config {
     /// Copies a grid's configuration and credentials, for boxes that keep their data under `to`.
     pub fn copy(from: &Path, to: &Path) -> Result<()> {
         let mut config = Self { dir: to.to_owned(), ..Self::load(&from.join(CONFIG_FILE))? };
-        config.node.data_root = DATA_ROOT.into();
+        (config.node.data_root, config.node.spool_root) = (DATA_ROOT.into(), SPOOL_ROOT.into());
         for path in [from.join(KEYS_FILE), token_path(from, Role::Admin)] {
             let secret = fs::read(&path).map_err(bad_file(&path))?;
             WholeFile::create_secret(&to.join(name_of(&path)))?.finish_with(&secret)?;
@@ -133,6 +136,10 @@ impl Config {
 
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.dir.join(&self.node.data_root).join(name)
+    }
+
+    pub fn spool_dir(&self, name: &str) -> PathBuf {
+        self.dir.join(&self.node.spool_root).join(name)
     }
 
     pub fn api_address(&self, name: &str) -> SocketAddr {

@@ -17,7 +17,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use commands::{cluster as cluster_command, demo, job, reference, run, serve, submit, table};
+use commands::{audit, cluster as cluster_command, demo, job, reference, run, schedule, serve, submit, table};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// A batch SQL engine for edge boxes on slow broadcast segments, with a coded shuffle.
@@ -51,6 +51,12 @@ enum Command {
     /// List, show, fetch and cancel jobs
     #[command(subcommand)]
     Job(job::Command),
+    /// Run a query after every window, and fetch its newest result
+    #[command(subcommand)]
+    Schedule(schedule::Command),
+    /// Show who did what, and reproduce a job from its pinned input
+    #[command(subcommand)]
+    Audit(audit::Command),
     /// Show the leader, and which boxes are up
     Status(cluster_command::StatusArgs),
     /// Time jobs on a cluster of their own, with faults, and check every answer
@@ -89,6 +95,8 @@ fn execute(command: Command) -> Result<()> {
             Command::Submit(args) => exit::interruptible(submit::submit(args)).await,
             Command::Explain(args) => job::explain(args).await,
             Command::Job(command) => exit::interruptible(job::execute(command)).await,
+            Command::Schedule(command) => exit::interruptible(schedule::execute(command)).await,
+            Command::Audit(command) => exit::interruptible(audit::execute(command)).await,
             Command::Status(args) => cluster_command::status(args).await,
             Command::Node(args) => serve::node(args).await,
             Command::Emulator(args) => serve::emulator(args).await,

@@ -43,6 +43,8 @@ pub struct Task {
     pub tables: Vec<(TableInfo, Vec<InputFile>)>,
     pub sql: String,
     pub format: OutputFormat,
+    /// What `now()` gives in the reference run.
+    pub now_unix_ms: i64,
 }
 
 impl Task {
@@ -60,13 +62,13 @@ impl Task {
             }
             tables.push((table, input::scan(input)?));
         }
-        let task = Self { tables, sql: read_text(&args.sql)?, format };
+        let task = Self { tables, sql: read_text(&args.sql)?, format, now_unix_ms: now_unix_ms() };
         let tables = task.tables.iter().map(|(table, _)| QueryTable {
             name: table.name.clone(),
             definition: table.definition.clone(),
             bytes: 0,
         });
-        let query = Query { sql: task.sql.clone(), tables: tables.collect(), now_unix_ms: now_unix_ms(), format };
+        let query = Query { sql: task.sql.clone(), tables: tables.collect(), now_unix_ms: task.now_unix_ms, format };
         engine.plan(&query).map_err(bad_file(&args.sql))?;
         Ok(task)
     }
@@ -86,7 +88,7 @@ impl Task {
         let reference = Reference {
             tables: tables.collect(),
             sql: self.sql.clone(),
-            now_unix_ms: now_unix_ms(),
+            now_unix_ms: self.now_unix_ms,
             format: self.format,
             scratch_dir: scratch.path().to_owned(),
             memory_bytes_max: memory_mib.saturating_mul(1 << 20),

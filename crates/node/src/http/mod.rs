@@ -5,6 +5,7 @@ mod console;
 mod inbox;
 mod monitor;
 mod openapi;
+mod service;
 
 use std::io;
 use std::path::Path;
@@ -51,6 +52,7 @@ pub fn router(node: Node, tokens: &[TokenDigest], data_dir: &Path) -> io::Result
         .route("/v1/job", get(job))
         .route("/v1/job/output", get(output))
         .route("/v1/explain", post(explain))
+        .merge(service::read_routes())
         .route_layer(from_fn_with_state((api.clone(), Role::Read), auth::require));
     let admin = Router::new()
         .route("/v1/tables", post(create_table))
@@ -59,6 +61,7 @@ pub fn router(node: Node, tokens: &[TokenDigest], data_dir: &Path) -> io::Result
         .route("/v1/jobs", post(submit))
         .route("/v1/job/cancel", post(cancel))
         .route("/v1/recover", post(recover))
+        .merge(service::admin_routes())
         .route_layer(from_fn_with_state((api.clone(), Role::Admin), auth::require));
     Ok(open.merge(read).merge(admin).with_state(api))
 }
@@ -107,6 +110,8 @@ struct JobParams {
     wait_ms: u64,
     #[serde(default)]
     offset: u64,
+    #[serde(default)]
+    provisional: bool,
 }
 
 #[derive(Deserialize)]
@@ -205,6 +210,9 @@ async fn cancel(
 /// A failure after the first piece breaks the connection short of `Content-Length`, so no client takes it for whole.
 async fn output(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Response> {
     let mut file = api.node.output(&params.id, params.offset).await?;
+    if file.is_provisional && !params.provisional {
+        return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));
+    }
     let first = file.pieces.try_next().await?;
     let content_type = match file.format {
         OutputFormat::Csv => "text/csv; charset=utf-8",

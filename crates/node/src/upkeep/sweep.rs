@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::{Applied, Command, JobFilter, PAGE_ITEMS_MAX};
 use xorcast_model::{Digest, ObjectId};
 use xorcast_vault::PackInfo;
@@ -14,6 +14,8 @@ use crate::{Node, Result};
 const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A pack goes at the second sweep that finds it unlisted, so readers of a moved object have at least this long.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
+/// How soon a box notices a retention so short that it calls for more frequent sweeps.
+const RETENTION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const IDS_PER_READ_MAX: usize = 8192;
 const IDS_PER_COMMAND_MAX: usize = 1024;
 
@@ -56,17 +58,32 @@ struct Sweeper {
 pub(super) async fn remove_orphans(node: Node) {
     let mut sweeper = Sweeper::default();
     // Boxes that start together ask the leader at different times.
-    sleep(SWEEP_INTERVAL * u32::from(node.link.id().0.reverse_bits()) / (1 << u16::BITS)).await;
+    let mut share = f64::from(node.link.id().0.reverse_bits()) / f64::from(1 << u16::BITS);
     loop {
-        if let Err(error) = sweeper.sweep(&node).await {
+        let interval = wait(&node, std::mem::replace(&mut share, 1.0)).await;
+        if let Err(error) = sweeper.sweep(&node, interval).await {
             tracing::debug!(%error, "skipped a sweep");
         }
-        sleep(SWEEP_INTERVAL).await;
+    }
+}
+
+/// Waits for this share of the interval, and returns the interval. It is no longer than the shortest retention.
+async fn wait(node: &Node, share: f64) -> Duration {
+    let start = Instant::now();
+    loop {
+        let tables = node.catalog.tables(node.deadline()).await.unwrap_or_default();
+        let retentions = tables.iter().filter_map(|table| table.retention_s).map(Duration::from_secs);
+        let interval = retentions.fold(SWEEP_INTERVAL, Duration::min);
+        let due = start + interval.mul_f64(share);
+        sleep_until(due.min(Instant::now() + RETENTION_CHECK_INTERVAL)).await;
+        if Instant::now() >= due {
+            return interval;
+        }
     }
 }
 
 impl Sweeper {
-    async fn sweep(&mut self, node: &Node) -> Result<()> {
+    async fn sweep(&mut self, node: &Node, interval: Duration) -> Result<()> {
         let ids: Vec<_> =
             node.vault.packs().into_iter().filter(|pack| pack.job.is_none()).map(|pack| pack.id).collect();
         if ids.is_empty() {
@@ -95,7 +112,7 @@ impl Sweeper {
             }
             condemned
         };
-        let freed_bytes = node.vault.sweep(|pack| !unlisted.contains(&pack.id), SWEEP_INTERVAL, condemn).await;
+        let freed_bytes = node.vault.sweep(|pack| !unlisted.contains(&pack.id), interval, condemn).await;
         if freed_bytes > 0 {
             tracing::info!(freed_bytes, "swept packs that the log does not list");
         }

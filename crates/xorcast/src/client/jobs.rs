@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use serde::Serialize;
 use tokio::time::timeout;
-use xorcast_node::api::{Job, JobState, Submit};
+use xorcast_node::api::{Job, JobState, Missing, Submit};
 use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, PATIENCE, json, send};
@@ -26,6 +26,9 @@ pub struct Report {
     pub output_sha256: String,
     #[serde(flatten)]
     pub job: Job,
+    /// Of a provisional result.
+    #[serde(flatten)]
+    pub missing: Option<Missing>,
 }
 
 impl Client {
@@ -55,11 +58,17 @@ impl Client {
     /// Writes a committed job's output to `path`, whole or not at all.
     pub async fn fetch(&self, job: Job, path: &Path) -> Result<Report> {
         let length = job.output_bytes.context("the job has not committed")?;
+        let missing =
+            if job.provisional { Some(self.get("/v1/job/missing", &[("id", &job.job_id)]).await?) } else { None };
         let mut file = WholeFile::create(path)?;
         let mut sha256 = ring::digest::Context::new(&ring::digest::SHA256);
         let mut offset = 0;
         while offset < length {
-            let query = [("id", job.job_id.clone()), ("offset", offset.to_string())];
+            let query = [
+                ("id", job.job_id.clone()),
+                ("offset", offset.to_string()),
+                ("provisional", job.provisional.to_string()),
+            ];
             let ask = async |node: &_| {
                 let mut response = send(self.request(node, Method::GET, "/v1/job/output").query(&query)).await?;
                 Ok((response.chunk().await?, response))
@@ -77,6 +86,6 @@ impl Client {
             bail!("the output of job {:?} has {length} bytes, but {offset} arrived", job.job_id);
         }
         file.finish()?;
-        Ok(Report { output_sha256: hex::encode(sha256.finish()), job })
+        Ok(Report { output_sha256: hex::encode(sha256.finish()), job, missing })
     }
 }

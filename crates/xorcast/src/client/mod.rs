@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ const ASKED_AT_ONCE_MAX: usize = 16;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How long to go on when no box can answer.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+const DOWNLOAD_WAIT_MAX: Duration = Duration::from_secs(240);
 
 pub struct Client {
     http: reqwest::Client,
@@ -71,6 +74,26 @@ impl Client {
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
         self.any_box(PATIENCE, async |node| json(self.request(node, Method::POST, path).json(body)).await).await
+    }
+
+    /// For a request that is too costly to hedge. Boxes take turns, and one that is silent is passed over.
+    pub async fn download(&self, path: &str, query: &impl Serialize) -> Result<Bytes, Error> {
+        let (give_up, mut nodes) = (Instant::now() + DOWNLOAD_WAIT_MAX, self.nodes.lock().clone());
+        loop {
+            nodes.shuffle(&mut rand::rng());
+            let node = &nodes[0];
+            let ask = async {
+                send(self.request(node, Method::GET, "/ready").timeout(HEDGE_DELAY * 5)).await?;
+                let request = self.request(node, Method::GET, path).query(query).timeout(DOWNLOAD_WAIT_MAX / 4);
+                Ok::<_, Miss>(send(request).await?.bytes().await?)
+            };
+            match ask.await.map_err(|miss| miss.into_error(node)) {
+                Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < give_up => {
+                    sleep_until(Instant::now() + HEDGE_DELAY).await
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Asks one box, without a token.

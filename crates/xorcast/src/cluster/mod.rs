@@ -124,12 +124,11 @@ impl Cluster {
         let earlier = std::mem::take(&mut self.state.nodes);
         for config in self.config.network.boxes.iter().filter(|config| is_here(config.segment)) {
             let api = earlier.iter().find(|node| node.name == config.name).map(|node| node.api.clone());
-            let data_dir = self.config.data_dir(&config.name);
             self.state.nodes.push(NodeState::new(
                 config.name.clone(),
                 config.segment,
                 api.unwrap_or_default(),
-                data_dir,
+                &self.config,
             ));
         }
         fs::create_dir_all(self.dir.join(LOGS_FOLDER))?;

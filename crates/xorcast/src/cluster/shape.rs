@@ -9,7 +9,7 @@ use xorcast_model::Grid;
 use xorcast_net::{Medium, NetworkConfig};
 use xorcast_node::{DesignKind, Policy};
 
-use crate::config::{Config, DATA_ROOT, NodeConfig};
+use crate::config::{Config, DATA_ROOT, NodeConfig, SPOOL_ROOT};
 use crate::exit::bad_input;
 
 const NODES_PER_SEGMENT: u16 = 8;
@@ -111,7 +111,12 @@ impl GridArgs {
         let faults_max = self.s.unwrap_or(Policy::default_faults_max(&network.grid()));
         let policy = Policy { faults_max, r: self.r, design: self.design.map(Into::into) };
         let memory_mib = self.memory_mib.unwrap_or(MEMORY_MIB);
-        let node = NodeConfig { data_root: DATA_ROOT.into(), memory_mib, threads: self.threads };
+        let node = NodeConfig {
+            data_root: DATA_ROOT.into(),
+            spool_root: SPOOL_ROOT.into(),
+            memory_mib,
+            threads: self.threads,
+        };
         Config::create(dir, policy, node, network, API_PORT)
     }
 

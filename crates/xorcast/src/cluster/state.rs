@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::SegmentId;
 
 use super::process::Process;
+use crate::config::Config;
 use crate::exit::{bad_file, bad_input};
 use crate::files::write_json;
 
@@ -29,6 +30,7 @@ pub struct NodeState {
     pid: Option<i32>,
     pub api: String,
     pub data_dir: PathBuf,
+    pub spool_dir: PathBuf,
     process: Option<Process>,
     /// Keeps the box slow.
     pub throttle: Option<Process>,
@@ -41,8 +43,9 @@ pub struct EmulatorState {
 }
 
 impl NodeState {
-    pub fn new(name: String, segment: SegmentId, api: String, data_dir: PathBuf) -> Self {
-        Self { name, segment, pid: None, api, data_dir, process: None, throttle: None }
+    pub fn new(name: String, segment: SegmentId, api: String, config: &Config) -> Self {
+        let (data_dir, spool_dir) = (config.data_dir(&name), config.spool_dir(&name));
+        Self { name, segment, pid: None, api, data_dir, spool_dir, process: None, throttle: None }
     }
 
     pub fn process(&self) -> Option<&Process> {

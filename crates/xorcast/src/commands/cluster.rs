@@ -113,7 +113,7 @@ fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
     let config = grid.create(&dir, inventory::read(&inventory, share)?)?;
     let nodes = config.network.boxes.iter().map(|it| {
         let api = format!("https://{}", config.api_address(&it.name));
-        NodeState::new(it.name.clone(), it.segment, api, config.data_dir(&it.name))
+        NodeState::new(it.name.clone(), it.segment, api, &config)
     });
     State::new(nodes.collect()).save(&dir)?;
     print(format_args!("Each box runs `xorcast node --config {} --name NAME`.", config.path().display()))

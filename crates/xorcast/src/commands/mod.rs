@@ -1,10 +1,12 @@
 //! The commands, each with its arguments.
 
+pub mod audit;
 pub mod cluster;
 pub mod demo;
 pub mod job;
 pub mod reference;
 pub mod run;
+pub mod schedule;
 pub mod serve;
 pub mod submit;
 pub mod table;
@@ -45,11 +47,11 @@ pub struct OutputArgs {
 impl OutputArgs {
     pub fn format(&self) -> OutputFormat {
         match self.format {
-            Some(FormatArg::Parquet) => OutputFormat::Parquet,
+            Some(format) => format.into(),
             None if self.output.extension().is_some_and(|it| it.eq_ignore_ascii_case("parquet")) => {
                 OutputFormat::Parquet
             }
-            Some(FormatArg::Csv) | None => OutputFormat::Csv,
+            None => OutputFormat::Csv,
         }
     }
 }
@@ -73,9 +75,18 @@ impl ReportArg {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum FormatArg {
+pub enum FormatArg {
     Csv,
     Parquet,
+}
+
+impl From<FormatArg> for OutputFormat {
+    fn from(format: FormatArg) -> Self {
+        match format {
+            FormatArg::Csv => Self::Csv,
+            FormatArg::Parquet => Self::Parquet,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, ValueEnum)]

@@ -14,8 +14,13 @@ pub struct Args {
     /// Past this much memory, work spills into TMPDIR
     #[arg(long, value_name = "MIB", default_value_t = REFERENCE_MEMORY_MIB)]
     memory_mib: usize,
+    /// What now() gives, such as 2027-01-05T10:30:00.125Z [default: the present]
+    #[arg(long, value_name = "TIME")]
+    now: Option<chrono::DateTime<chrono::Utc>>,
 }
 
 pub async fn reference(args: Args) -> Result<()> {
-    Task::read(&args.task, args.output.format())?.reference(&args.output.output, args.memory_mib).await
+    let task = Task::read(&args.task, args.output.format())?;
+    let now_unix_ms = args.now.map_or(task.now_unix_ms, |now| now.timestamp_millis());
+    Task { now_unix_ms, ..task }.reference(&args.output.output, args.memory_mib).await
 }

@@ -36,6 +36,9 @@ pub struct NodeArgs {
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// Overrides the configuration
+    #[arg(long, value_name = "DIR")]
+    spool_dir: Option<PathBuf>,
+    /// Overrides the configuration
     #[arg(long, value_name = "T", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Standard input is a listening socket, on which to serve the API
@@ -81,6 +84,8 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         log: LogConfig::new(config.policy.faults_max.into(), rand::random()),
     })
     .await?;
+    let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&args.name));
+    node.watch_spool(spool_dir.clone()).map_err(bad_file(&spool_dir))?;
     tracing::info!(name = args.name, api = %listener.local_addr()?, "started");
     let router = xorcast_node::http::router(node, &config.api.tokens, &data_dir)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;

@@ -71,11 +71,14 @@ pub async fn submit(args: Args) -> Result<()> {
     announce(&report)
 }
 
-pub fn announce(Report { job, output_sha256 }: &Report) -> Result<()> {
+pub fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     let (size, copies) = (bytes(job.output_bytes.unwrap_or(0)), job.output_copies.len());
     print(format_args!("job {:?} is committed: {size} on {copies} boxes, SHA-256 {output_sha256}", job.job_id))?;
     if job.provisional {
         print(format_args!("The result is PROVISIONAL. Missing boxes: {}", job.missing_boxes.join(" ")))?;
     }
-    Ok(())
+    for file in &job.refused_files {
+        print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;
+    }
+    missing.iter().try_for_each(super::schedule::print_shares)
 }

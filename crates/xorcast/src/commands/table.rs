@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::api::{CreateTable, Table, WindowTotals};
+use xorcast_node::api::{CreateTable, DismissRefusals, SetRetention, StopFeeding, Table, WindowTotals};
 
 use super::ClusterArg;
 use crate::exit::print;
@@ -26,12 +26,36 @@ pub enum Command {
     /// Print every table's definition
     List(ClusterArg),
     /// List a table's windows, newest first
-    Windows {
+    Windows(TableArg),
+    /// Keep a window's input this long after its last file [default: a day]. Results are kept for ever
+    Retention {
         #[command(flatten)]
-        cluster: ClusterArg,
-        #[arg(long, value_name = "T")]
-        table: String,
+        table: TableArg,
+        #[arg(long)]
+        seconds: u64,
     },
+    /// Let results be final without a box whose readings will never come
+    StopFeeding {
+        #[command(flatten)]
+        table: TableArg,
+        #[arg(long)]
+        node: String,
+    },
+    /// Let a window be final without its refused files
+    Dismiss {
+        #[command(flatten)]
+        table: TableArg,
+        #[arg(long, value_name = "W")]
+        window: Window,
+    },
+}
+
+#[derive(Args)]
+pub struct TableArg {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    #[arg(long, value_name = "T")]
+    table: String,
 }
 
 #[derive(Args)]
@@ -61,10 +85,29 @@ pub async fn execute(command: Command) -> Result<()> {
             let tables: Vec<Table> = cluster.client()?.get("/v1/tables", &()).await?;
             tables.iter().try_for_each(|table| print(&table.definition))
         }
-        Command::Windows { cluster, table } => {
+        Command::Retention { table: TableArg { cluster, table }, seconds } => {
+            Ok(cluster.client()?.post("/v1/table/retention", &SetRetention { table, retention_s: seconds }).await?)
+        }
+        Command::StopFeeding { table: TableArg { cluster, table }, node } => {
+            Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node }).await?)
+        }
+        Command::Dismiss { table: TableArg { cluster, table }, window } => {
+            let request = DismissRefusals { table, window: window.to_string() };
+            Ok(cluster.client()?.post("/v1/table/dismiss", &request).await?)
+        }
+        Command::Windows(TableArg { cluster, table }) => {
             let windows: Vec<WindowTotals> = cluster.client()?.get("/v1/windows", &[("table", table)]).await?;
-            windows.iter().try_for_each(|WindowTotals { window, input, .. }| {
-                print(format_args!("{window}  {} files  {} rows  {}", input.files, input.rows, bytes(input.bytes)))
+            windows.iter().try_for_each(|WindowTotals { window, input, refused_files, missing_boxes }| {
+                let mut lacks = if *refused_files > 0 { format!("  {refused_files} refused") } else { String::new() };
+                if !missing_boxes.is_empty() {
+                    lacks += &format!("  waiting for {}", missing_boxes.join(" "));
+                }
+                print(format_args!(
+                    "{window}  {} files  {} rows  {}{lacks}",
+                    input.files,
+                    input.rows,
+                    bytes(input.bytes)
+                ))
             })
         }
     }

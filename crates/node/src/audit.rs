@@ -1,0 +1,75 @@
+//! Who did what, and a job's pinned input as files that the reference run reads.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use xorcast_catalog::{Command, PinnedInput, Position};
+use xorcast_model::Object;
+use xorcast_net::Class;
+
+use crate::{Error, ErrorKind, Node, Result, api};
+
+/// Of stored chunks. A part is made in memory, and is about three times this.
+const PART_BYTES: u64 = 8 << 20;
+const FETCHES_AT_ONCE_MAX: usize = 8;
+
+impl Node {
+    /// Newest first.
+    pub async fn audit(&self, before: Option<Position>, limit: usize) -> Result<Vec<api::AuditEntry>> {
+        let view = |entry: xorcast_catalog::AuditEntry| api::AuditEntry {
+            position: entry.position,
+            unix_ms: entry.by.unix_ms,
+            who: entry.by.who,
+            what: entry.what,
+        };
+        Ok(self.catalog.audit(before, limit, self.deadline()).await?.into_iter().map(view).collect())
+    }
+
+    /// Begins an export, and records that.
+    pub async fn job_input(&self, who: &str, id: &str) -> Result<api::JobInput> {
+        let (input, grid) = (self.pinned_input(id).await?, self.link.grid());
+        self.propose(Command::Note { what: format!("exported the input of job {id:?}"), by: self.stamp(who) }).await?;
+        let tables = input.query.tables.iter().map(|table| {
+            let files = input.files.get(&table.name).into_iter().flatten().map(|file| api::InputFile {
+                node: grid.name(file.node),
+                name: file.name.clone(),
+                digest: file.content.to_string(),
+                rows: file.rows,
+            });
+            let (name, definition) = (table.name.clone(), table.definition.clone());
+            api::InputTable { parts: parts(&input, &name).len(), name, definition, files: files.collect() }
+        });
+        Ok(api::JobInput { tables: tables.collect(), now_unix_ms: input.query.now_unix_ms })
+    }
+
+    pub async fn job_input_part(&self, id: &str, table: &str, part: usize) -> Result<Bytes> {
+        let input = self.pinned_input(id).await?;
+        let definition = input.query.tables.iter().find(|it| it.name == table).map(|it| it.definition.clone());
+        let (definition, objects) = definition.zip(parts(&input, table).into_iter().nth(part)).ok_or_else(|| {
+            Error::new(ErrorKind::NotFound, format!("table {table:?} has no part {part} in this job"))
+        })?;
+        let fetches: Vec<_> = objects.into_iter().map(|object| self.vault.fetch_all(Class::Output, object)).collect();
+        let chunks = stream::iter(fetches).buffered(FETCHES_AT_ONCE_MAX).try_concat().await?;
+        let engine = self.engine.clone();
+        Ok(self.cpu.heavy(move || engine.export(&definition, &chunks)).await?)
+    }
+
+    async fn pinned_input(&self, id: &str) -> Result<PinnedInput> {
+        Ok(self.catalog.pinned_input(id.to_owned(), self.deadline()).await??)
+    }
+}
+
+/// The same on every box, and after any repair.
+fn parts<'a>(input: &'a PinnedInput, table: &str) -> Vec<Vec<&'a Object>> {
+    let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for object in input.objects(table) {
+        bytes += object.bytes;
+        match parts.last_mut() {
+            Some(part) if bytes <= PART_BYTES => part.push(object),
+            _ => {
+                parts.push(vec![object]);
+                bytes = object.bytes;
+            }
+        }
+    }
+    parts
+}

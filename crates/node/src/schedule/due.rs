@@ -1,0 +1,192 @@
+//! Decides what the schedules need next, from the log's state, the time and the boxes' health.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_catalog::{
+    Command, File, Gaps, Job, JobState, PAGE_ITEMS_MAX, Schedule, Stamp, State, Submission, Totals, WindowSummary,
+};
+use xorcast_model::{Grid, JobError, NodeId, SegmentId, Window};
+
+/// Stands for the schedules in the audit trail.
+const SCHEDULER: &str = "(scheduler)";
+/// Late readings come in dribs and drabs, so a window waits this share of its length before it runs again, and twice as
+/// long for each further time.
+const RERUN_DELAY_DIVISOR: i64 = 3;
+const RERUN_DOUBLINGS_MAX: usize = 4;
+/// After a failure for want of boxes.
+const RETRY_DELAY_MS: i64 = 5_000;
+
+pub(super) struct Outlook<'a> {
+    pub state: &'a State,
+    pub grid: &'a Grid,
+    pub down: &'a BTreeSet<NodeId>,
+    pub faults_max: usize,
+    pub now_unix_ms: i64,
+}
+
+/// A closed window of one schedule.
+struct Slot<'a> {
+    name: &'a str,
+    schedule: &'a Schedule,
+    window: Window,
+    /// By table.
+    input: BTreeMap<&'a str, WindowSummary>,
+}
+
+impl Outlook<'_> {
+    /// A window that is newer than any result starts at once. Of the others, one runs at a time, newest first.
+    pub fn commands(&self) -> Vec<Command> {
+        let (schedules, cut_off) = (self.state.schedules(), self.cut_off_segments());
+        let running: Vec<_> = self.state.running_jobs().filter(|job| job.schedule.is_some()).collect();
+        let mut commands: Vec<_> = running.iter().filter_map(|job| self.cancel_if_stuck(job, &cut_off)).collect();
+        let mut backlog = Vec::new();
+        for (name, schedule) in &schedules {
+            let mut slots = self.slots(name, schedule).into_iter().peekable();
+            let has_no_result = |slot: &Slot| self.state.revisions(name, slot.window).all(|job| job.output().is_none());
+            if let Some(newest) = slots.next_if(has_no_result) {
+                commands.extend(self.submission(&newest, &cut_off).map(Command::Submit));
+            }
+            if running.is_empty() {
+                backlog.extend(slots.find_map(|slot| self.submission(&slot, &cut_off)));
+            }
+        }
+        if commands.is_empty() {
+            commands.extend(backlog.into_iter().max_by_key(|it| it.windows.last().copied()).map(Command::Submit));
+        }
+        commands
+    }
+
+    /// Newest first. A window without files has none.
+    fn slots<'a>(&self, name: &'a str, schedule: &'a Schedule) -> Vec<Slot<'a>> {
+        let mut windows = BTreeMap::<Window, BTreeMap<_, _>>::new();
+        let first_open = Window { start_unix_s: self.now_unix_ms / 1000 - i64::from(schedule.window_s) + 1 };
+        for table in &schedule.tables {
+            for summary in self.state.windows(table, Some(first_open), PAGE_ITEMS_MAX) {
+                if summary.window >= schedule.from && summary.totals.files > 0 {
+                    windows.entry(summary.window).or_default().insert(table.as_str(), summary);
+                }
+            }
+        }
+        windows.into_iter().rev().map(|(window, input)| Slot { name, schedule, window, input }).collect()
+    }
+
+    fn submission(&self, slot: &Slot, cut_off: &BTreeSet<SegmentId>) -> Option<Submission> {
+        let Slot { name, schedule, window, .. } = *slot;
+        let windows = BTreeSet::from([window]);
+        let gaps = self.state.gaps(&schedule.tables, &windows);
+        let revisions: Vec<_> = self.state.revisions(name, window).collect();
+        let is_due = match revisions.first() {
+            None => {
+                let grace_end_unix_ms = window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
+                gaps.missing_boxes.is_subset(self.down) || self.now_unix_ms >= grace_end_unix_ms
+            }
+            Some(last) => self.is_due_again(slot, last, revisions.len(), &gaps, cut_off),
+        };
+        if !is_due {
+            return None;
+        }
+        let mut leave_out = BTreeSet::new();
+        if !cut_off.is_empty() {
+            slot.input.keys().for_each(|table| leave_out.extend(self.unreadable(self.files(table, window), cut_off)));
+        }
+        // A new result must have all that the last one had.
+        if let Some(result) = revisions.iter().find(|job| job.output().is_some())
+            && (!leave_out.is_subset(&result.pin.gaps.left_out) || self.state.pinned_input(&result.id).is_err())
+        {
+            return None;
+        }
+        // Someone may have taken an ID by hand.
+        let id = (revisions.len() + 1..).map(|it| job_id(name, window, it)).find(|id| self.state.job(id).is_none())?;
+        Some(Submission {
+            id,
+            sql: schedule.sql.clone(),
+            windows,
+            tables: schedule.tables.clone(),
+            format: schedule.format,
+            options: schedule.options,
+            provisional: true,
+            leave_out,
+            schedule: Some(name.to_owned()),
+            by: self.stamp(),
+        })
+    }
+
+    fn is_due_again(&self, slot: &Slot, last: &Job, runs: usize, gaps: &Gaps, cut_off: &BTreeSet<SegmentId>) -> bool {
+        match &last.state {
+            JobState::Running(_) => return false,
+            JobState::Cancelled(cancelled) if cancelled.by.who == SCHEDULER => return true,
+            JobState::Failed(failed) if matches!(failed.error, JobError::Unavailable { .. }) => {
+                return self.now_unix_ms >= failed.unix_ms + RETRY_DELAY_MS;
+            }
+            JobState::Failed(_) if last.sql != slot.schedule.sql => return true,
+            _ => {}
+        }
+        let pinned = &last.pin.gaps;
+        let has_changed = if pinned.left_out.is_empty() {
+            let totals = |table: &str| last.pin.tables.get(table).copied().unwrap_or(Totals::default());
+            slot.input.iter().any(|(table, summary)| summary.totals != totals(table))
+                || (gaps.is_empty() && !pinned.is_empty())
+                || gaps.refused_files.iter().any(|file| !pinned.refused_files.contains(file))
+        } else {
+            let is_left_out = |node| self.grid.segment_of(node).is_some_and(|it| pinned.left_out.contains(&it));
+            !pinned.left_out.is_subset(cut_off)
+                || pinned.missing_boxes.difference(&gaps.missing_boxes).any(|&node| !is_left_out(node))
+        };
+        let is_final_now = gaps.is_empty() && pinned.left_out.is_disjoint(cut_off);
+        let delay_ms =
+            (i64::from(slot.schedule.window_s) * 1000 / RERUN_DELAY_DIVISOR) << RERUN_DOUBLINGS_MAX.min(runs - 1);
+        let has_waited = self.now_unix_ms >= last.submitted.unix_ms + delay_ms;
+        has_changed && (has_waited || is_final_now == last.is_provisional())
+    }
+
+    /// A job that was pinned just before a segment was cut off would wait for it.
+    fn cancel_if_stuck(&self, job: &Job, cut_off: &BTreeSet<SegmentId>) -> Option<Command> {
+        if cut_off.is_subset(&job.pin.gaps.left_out) {
+            return None;
+        }
+        let input = self.state.pinned_input(&job.id).ok()?;
+        let windowed = input.files.into_iter().filter(|(table, _)| !job.pin.versions.contains_key(table));
+        let is_stuck = !self.unreadable(windowed.flat_map(|(_, files)| files), cut_off).is_empty();
+        is_stuck.then(|| Command::Cancel { job: job.id.clone(), by: self.stamp() })
+    }
+
+    /// Those with more boxes down than their files were stored to survive.
+    fn cut_off_segments(&self) -> BTreeSet<SegmentId> {
+        if self.down.len() <= self.faults_max {
+            return BTreeSet::new();
+        }
+        let is_cut_off = |&segment: &SegmentId| {
+            let down = self.grid.nodes_on(segment).filter(|node| self.down.contains(node)).count();
+            down > self.faults_max || down == self.grid.nodes_on(segment).count()
+        };
+        self.grid.segments().into_iter().filter(is_cut_off).collect()
+    }
+
+    /// Those of `cut_off` that took in a file of which too few keepers are up.
+    fn unreadable(&self, files: impl IntoIterator<Item = File>, cut_off: &BTreeSet<SegmentId>) -> BTreeSet<SegmentId> {
+        let is_unreadable = |file: &File| {
+            let mut placements = file.objects.iter().map(|object| &object.placement);
+            placements.any(|it| it.keepers.iter().filter(|it| !self.down.contains(&it.node)).count() < it.k.into())
+        };
+        files.into_iter().filter(|it| cut_off.contains(&it.segment) && is_unreadable(it)).map(|it| it.segment).collect()
+    }
+
+    fn files(&self, table: &str, window: Window) -> Vec<File> {
+        let mut files = Vec::<File>::new();
+        loop {
+            let after = files.last().map(|file| (file.node, file.name.clone()));
+            match self.state.files(table, window, after, PAGE_ITEMS_MAX) {
+                page if page.is_empty() => return files,
+                page => files.extend(page),
+            }
+        }
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { who: SCHEDULER.to_owned(), unix_ms: self.now_unix_ms }
+    }
+}
+
+fn job_id(schedule: &str, window: Window, revision: usize) -> String {
+    if revision == 1 { format!("{schedule}@{window}") } else { format!("{schedule}@{window}.{revision}") }
+}

@@ -1,0 +1,220 @@
+//! The spool: a folder for each table, whose files this box ingests once, and whose windows it marks.
+//!
+//! A file goes in this order: it is claimed, its rows are stored and listed, whatever it lacks is recorded in the log,
+//! and it is removed or set aside. After a crash at any step it is taken again, under the same label, and the log
+//! keeps the first listing.
+//!
+//! A mark says that this box has delivered a window. The clock alone cannot show that, because the collector may be
+//! late or dead. It takes readings that reach the window's last second, or a file named `WINDOW.end`.
+
+mod folder;
+mod label;
+mod take;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+use xorcast_catalog::{Command, Refusal, RefusedFile};
+use xorcast_model::Window;
+use xorcast_model::engine::TableInfo;
+
+use self::folder::{Entry, Folder, Readiness};
+use self::take::{Lack, Taken, Taker};
+use crate::ingest::FILES_AT_ONCE_MAX;
+use crate::{ErrorKind, Node, Result};
+
+const IDLE_POLL: Duration = Duration::from_millis(250);
+/// While the last file of a window is due, because the result waits for it.
+const EAGER_POLL: Duration = Duration::from_millis(20);
+const EAGER_MS_MAX: i64 = 10_000;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const PASS_FILES_MAX: usize = 32;
+/// How far a collector's clock may be ahead of the grid's, and still end a window.
+const SKEW_S_MAX: i64 = 2;
+/// A file that cannot be read counts against this many windows at most.
+const SUSPECT_WINDOWS_MAX: usize = 96;
+
+impl Node {
+    /// Feeds each table that has a folder of its name in `root`, from now on.
+    pub fn watch_spool(&self, root: PathBuf) -> std::io::Result<()> {
+        std::fs::create_dir_all(&root)?;
+        // A writer that opens a file during our brief lease on it sends this signal, which would end the process.
+        drop(signal(SignalKind::io())?);
+        self.spawn(watch(self.clone(), root));
+        Ok(())
+    }
+}
+
+async fn watch(node: Node, root: PathBuf) {
+    let mut feeds = BTreeMap::new();
+    loop {
+        let entries = std::fs::read_dir(&root).into_iter().flatten().flatten().filter(|it| it.path().is_dir());
+        let names: BTreeSet<_> =
+            entries.filter_map(|it| it.file_name().into_string().ok()).filter(|it| !it.starts_with('.')).collect();
+        feeds.retain(|name, task: &mut AbortOnDropHandle<()>| names.contains(name) && !task.is_finished());
+        for name in names {
+            let folder = Folder(root.join(&name));
+            let start = || AbortOnDropHandle::new(tokio::spawn(feed(node.clone(), folder, name.clone())));
+            feeds.entry(name.clone()).or_insert_with(start);
+        }
+        sleep(IDLE_POLL).await;
+    }
+}
+
+async fn feed(node: Node, folder: Folder, name: String) {
+    let (mut feed, mut last_error) = (None::<Feed>, None);
+    loop {
+        let outcome = match &mut feed {
+            Some(feed) => feed.pass().await,
+            None => Feed::start(&node, &folder, &name).await.map(|it| feed = Some(it)).map(|()| Duration::ZERO),
+        };
+        if let Err(error) = &outcome {
+            if last_error.as_ref() != Some(error) {
+                tracing::warn!(table = name, %error, "the spool will try again");
+            }
+            // The table was dropped, or an operator stopped this feed and the box has come back.
+            feed.take_if(|_| error.kind != ErrorKind::Unavailable);
+        }
+        last_error = outcome.clone().err();
+        sleep(outcome.unwrap_or(RETRY_DELAY)).await;
+    }
+}
+
+struct Feed {
+    node: Node,
+    folder: Folder,
+    table: TableInfo,
+    marked: Window,
+    /// Readings before this second have been acknowledged, but for those in the files of `awaited`.
+    reach_unix_s: Option<i64>,
+    /// The files that were in the folder when `reach_unix_s` passed the end of an unmarked window.
+    awaited: BTreeSet<OsString>,
+}
+
+impl Feed {
+    async fn start(node: &Node, folder: &Folder, name: &str) -> Result<Self> {
+        let table = node.table_info(node.table(name).await?.definition).await?;
+        // The spool may hold rows of any window, so the box owes them all until its first mark.
+        let (id, from) = (node.link.id(), Window::EARLIEST);
+        node.propose(Command::StartFeeding { table: table.name.clone(), node: id, from }).await?;
+        let marked = node.catalog.feed(table.name.clone(), id, node.deadline()).await?;
+        let marked = marked.ok_or(Refusal::NotFeeding { table: table.name.clone(), node: id })?.marked_through;
+        let (node, folder, marked) = (node.clone(), folder.clone(), marked.unwrap_or(Window::EARLIEST));
+        Ok(Self { node, folder, table, marked, reach_unix_s: None, awaited: BTreeSet::new() })
+    }
+
+    /// Takes the files that are whole, marks what they complete, and says how long to wait before looking again.
+    async fn pass(&mut self) -> Result<Duration> {
+        let now_unix_ms = self.node.grid_unix_ms().await?;
+        let (now_unix_s, entries) = (now_unix_ms / 1000, self.folder.scan()?);
+        let mut claimed = Vec::new();
+        for entry in entries.iter().filter(|it| matches!(it.readiness, Readiness::Claimed | Readiness::Whole)) {
+            let is_new = claimed.iter().all(|earlier: &&Entry| earlier.name != entry.name);
+            if is_new && (entry.readiness == Readiness::Claimed || self.folder.claim(&entry.name)?) {
+                claimed.push(entry);
+            }
+            if claimed.len() == PASS_FILES_MAX {
+                break;
+            }
+        }
+        let taker = Taker { node: &self.node, folder: &self.folder, table: &self.table, now_unix_s };
+        let takes: Vec<_> = claimed.iter().map(|entry| taker.take(&entry.name)).collect();
+        let outcomes: Vec<_> = stream::iter(takes).buffered(FILES_AT_ONCE_MAX).collect().await;
+        let (mut left, mut first_error) = (Vec::from_iter(&entries), None);
+        let (was_complete_through, mut acknowledged) = (self.complete_through(None), Vec::new());
+        for (entry, outcome) in claimed.iter().zip(outcomes) {
+            match async { self.account_for(entry, outcome?, now_unix_s).await }.await {
+                Ok(is_acknowledged) => {
+                    left.retain(|it| !std::ptr::eq(*it, *entry));
+                    acknowledged.extend(is_acknowledged.then(|| entry.name.clone()));
+                }
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        let (open, closed): (Vec<&Entry>, Vec<_>) = left.iter().partition(|it| it.readiness == Readiness::Open);
+        if self.complete_through(None) > was_complete_through {
+            self.awaited = closed.iter().map(|it| it.name.clone()).collect();
+        }
+        self.awaited.retain(|name| closed.iter().any(|it| it.name == *name));
+        // A file that is still being written may have rows from when it was begun.
+        let begun_unix_s = open.iter().map(|it| now_unix_s - it.since_created.as_secs() as i64).min();
+        let marked = self.mark(self.complete_through(begun_unix_s.map(|begun| begun + SKEW_S_MAX))).await;
+        acknowledged.iter().try_for_each(|name| self.folder.remove(name))?;
+        first_error.map_or(marked, Err)?;
+        Ok(if claimed.is_empty() { self.poll_delay(now_unix_ms) } else { Duration::ZERO })
+    }
+
+    /// Whether the file was acknowledged. If not, it has been set aside.
+    async fn account_for(&mut self, entry: &Entry, taken: Taken, now_unix_s: i64) -> Result<bool> {
+        let (table, node, name) = (self.table.name.clone(), self.node.link.id(), entry.name.to_string_lossy());
+        if let Some(lack) = taken.lack {
+            let refused = |window| RefusedFile { window, node, name: lack.label.clone(), reason: lack.reason.clone() };
+            let refused = self.suspects(&lack, entry, now_unix_s).into_iter().map(refused).collect();
+            let (through, unix_ms) = (self.marked, now_unix_s * 1000);
+            self.node.propose(Command::Mark { table: table.clone(), node, through, refused, unix_ms }).await?;
+            if lack.is_whole_file {
+                tracing::warn!(table, file = lack.label, reason = lack.reason, "refused a file");
+                let (folder, name) = (self.folder.clone(), entry.name.clone());
+                self.node.cpu.brief(move || folder.refuse(&name, &lack.label, &lack.reason)).await?;
+                return Ok(false);
+            }
+        }
+        if label::is_label(&name) {
+            self.node.propose(Command::Mended { table, node, name: name.to_string() }).await?;
+            self.folder.forget_reason(&name)?;
+        }
+        self.reach_unix_s = self.reach_unix_s.max(taken.reach_unix_s.map(|it| it.min(now_unix_s + SKEW_S_MAX)));
+        Ok(true)
+    }
+
+    /// The windows that may lack a refused file's rows: those that it shows, and those that were being delivered when
+    /// it was written.
+    fn suspects(&self, lack: &Lack, entry: &Entry, now_unix_s: i64) -> BTreeSet<Window> {
+        let window_s = self.table.window_s;
+        let mut suspects: BTreeSet<_> = lack.windows.iter().rev().take(SUSPECT_WINDOWS_MAX).copied().collect();
+        if suspects.is_empty() {
+            // The last file of a window is written just after its close, and the first of the next a fifteenth later.
+            let written_unix_s = now_unix_s - entry.since_modified.as_secs() as i64 - i64::from(window_s / 30);
+            let last = Window::containing(written_unix_s, window_s);
+            let delivered = self.marked.max(self.complete_through(None));
+            let earlier = (1..).map(|back| Window { start_unix_s: last.start_unix_s - back * i64::from(window_s) });
+            let undelivered = earlier.take_while(|&window| delivered != Window::EARLIEST && window > delivered);
+            suspects.extend(undelivered.take(SUSPECT_WINDOWS_MAX).chain([last]));
+            if delivered >= last {
+                suspects = [Window { start_unix_s: delivered.start_unix_s + i64::from(window_s) }].into();
+            }
+        }
+        suspects
+    }
+
+    fn complete_through(&self, limit_unix_s: Option<i64>) -> Window {
+        let reach_unix_s = self.reach_unix_s.map(|reach| reach.min(limit_unix_s.unwrap_or(reach)));
+        let window_s = self.table.window_s;
+        reach_unix_s.map_or(Window::EARLIEST, |reach| Window::containing(reach - i64::from(window_s), window_s))
+    }
+
+    async fn mark(&mut self, through: Window) -> Result<()> {
+        if through > self.marked && self.awaited.is_empty() {
+            let (table, node, unix_ms) = (self.table.name.clone(), self.node.link.id(), (self.node.clock)());
+            self.node.propose(Command::Mark { table, node, through, refused: Vec::new(), unix_ms }).await?;
+            self.marked = through;
+        }
+        Ok(())
+    }
+
+    fn poll_delay(&self, now_unix_ms: i64) -> Duration {
+        let window_s = self.table.window_s;
+        let closed = Window::containing(now_unix_ms / 1000 - i64::from(window_s), window_s);
+        let since_close_ms = now_unix_ms - closed.close_unix_ms(window_s);
+        if closed > self.marked && since_close_ms < EAGER_MS_MAX {
+            return EAGER_POLL;
+        }
+        IDLE_POLL.min(Duration::from_millis((i64::from(window_s) * 1000 - since_close_ms) as u64))
+    }
+}

@@ -1,0 +1,70 @@
+//! The time that the grid agrees on.
+//!
+//! A box whose clock is years ahead would mark the end of windows that have not begun and, as leader, expire all
+//! input. So whatever acts on the time takes the median of several boxes' clocks.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+use xorcast_model::wire;
+use xorcast_net::{Class, Service};
+
+use crate::{Error, Node, Result};
+
+const TIME: Service = Service(65);
+const PEERS_ASKED_MAX: usize = 8;
+/// With this box's own, five clocks outvote two wild ones.
+const ANSWERS_WANTED: usize = 4;
+const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// A clock this close to the median is better than the median, which has the network's delay in it.
+const TRUSTED_ERROR_MS_MAX: i64 = 1_000;
+
+/// What the grid's time was at an instant. It is carried on by the monotonic clock.
+#[derive(Default)]
+pub(crate) struct GridTime(Mutex<Option<(Instant, i64)>>);
+
+pub(crate) fn serve(node: &Node) {
+    let clock = node.clock.clone();
+    node.link.serve(TIME, move |_, _| std::future::ready(wire::encode(&clock())));
+}
+
+impl Node {
+    /// Fails only until the first time that other boxes answer.
+    pub(crate) async fn grid_unix_ms(&self) -> Result<i64> {
+        let carried = |(at, unix_ms): (Instant, i64)| unix_ms.saturating_add(at.elapsed().as_millis() as i64);
+        let mut known = self.grid_time.0.lock().await;
+        if known.is_none_or(|(at, _)| at.elapsed() > SURVEY_INTERVAL) {
+            *known = self.survey().await.or(known.map(carried)).map(|unix_ms| (Instant::now(), unix_ms));
+        }
+        known.map(carried).ok_or_else(|| Error::unavailable("too few boxes answer to agree on the time"))
+    }
+
+    async fn survey(&self) -> Option<i64> {
+        let (grid, own) = (self.link.grid(), self.link.id());
+        let peers: Vec<_> = grid.nodes().filter(|&node| node != own && self.link.is_up(node)).collect();
+        // Spread over the grid, because neighbours may share a time server.
+        let step = peers.len().div_ceil(PEERS_ASKED_MAX).max(1);
+        let ask = async |&peer| {
+            let reply = timeout(ANSWER_WAIT_MAX, self.link.call(peer, TIME, Class::Control, wire::encode(&()))).await;
+            Some(wire::decode::<i64>(&reply.ok()?.ok()?).ok()?.saturating_sub((self.clock)()))
+        };
+        let asked: FuturesUnordered<_> = peers.iter().skip(usize::from(own.0) % step).step_by(step).map(ask).collect();
+        let mut offsets: Vec<i64> = asked.filter_map(std::future::ready).take(ANSWERS_WANTED).collect().await;
+        if offsets.len() < grid.members.len().saturating_sub(1).min(2) {
+            return None;
+        }
+        offsets.push(0);
+        offsets.sort_unstable();
+        // Of two, the earlier: it marks and expires nothing too soon.
+        let median = offsets[(offsets.len() - 1) / 2];
+        if median.saturating_abs() <= TRUSTED_ERROR_MS_MAX {
+            return Some((self.clock)());
+        }
+        tracing::warn!(behind_ms = median, "this box's clock disagrees with the others', so it goes by theirs");
+        Some((self.clock)().saturating_add(median))
+    }
+}
