@@ -1,6 +1,7 @@
 //! How long a table's input is kept, and an operator's word on readings that will never come.
 
 use xorcast_catalog::Command;
+use xorcast_model::Window;
 
 use crate::{Error, ErrorKind, Node, Result, api};
 
@@ -18,6 +19,16 @@ impl Node {
         }
         let (table, retention_s) = (table.name, Some(request.retention_s));
         self.propose(Command::SetRetention { table, retention_s, by: self.stamp(who) }).await.map(drop)
+    }
+
+    pub async fn feeds(&self, table: &str) -> Result<Vec<api::Feed>> {
+        let (feeds, grid) =
+            (self.catalog.feeds(self.table(table).await?.name, self.deadline()).await?, self.link.grid());
+        let view = |(node, feed): (_, xorcast_catalog::Feed)| api::Feed {
+            node: grid.name(node),
+            marked_through: feed.marked_through.filter(|&it| it != Window::EARLIEST).map(|it| it.to_string()),
+        };
+        Ok(feeds.into_iter().map(view).collect())
     }
 
     /// Results are final without this box from now on. If it comes back with its spool folder, it feeds again.

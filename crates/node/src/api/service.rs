@@ -80,6 +80,14 @@ pub struct SetRetention {
     pub retention_s: u64,
 }
 
+/// A box that has a spool folder for a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Feed {
+    pub node: String,
+    /// The last window whose end it has marked.
+    pub marked_through: Option<String>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StopFeeding {

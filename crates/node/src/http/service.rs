@@ -7,7 +7,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 
-use super::{Api, Caller, DEFAULT_PAGE_ITEMS, JobParams, JobsParams, Params, Payload};
+use super::{Api, Caller, DEFAULT_PAGE_ITEMS, JobParams, JobsParams, Params, Payload, WindowsParams};
 use crate::{Error, Result, api};
 
 pub(super) fn read_routes() -> Router<Api> {
@@ -15,6 +15,7 @@ pub(super) fn read_routes() -> Router<Api> {
         .route("/v1/schedules", get(schedules))
         .route("/v1/result", get(result))
         .route("/v1/job/missing", get(missing))
+        .route("/v1/feeds", get(feeds))
         .route("/v1/audit", get(audit))
 }
 
@@ -71,6 +72,10 @@ async fn result(State(api): State<Api>, Params(params): Params<ResultParams>) ->
 
 async fn missing(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Missing>> {
     api.node.missing(&params.id).await.map(Json)
+}
+
+async fn feeds(State(api): State<Api>, Params(params): Params<WindowsParams>) -> Result<Json<Vec<api::Feed>>> {
+    api.node.feeds(&params.table).await.map(Json)
 }
 
 async fn set_retention(

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::api::{CreateTable, DismissRefusals, SetRetention, StopFeeding, Table, WindowTotals};
+use xorcast_node::api::{CreateTable, DismissRefusals, Feed, SetRetention, StopFeeding, Table, WindowTotals};
 
 use super::ClusterArg;
 use crate::exit::print;
@@ -27,6 +27,8 @@ pub enum Command {
     List(ClusterArg),
     /// List a table's windows, newest first
     Windows(TableArg),
+    /// List the boxes that feed a table from their spools, each with the last window that it has delivered
+    Feeds(TableArg),
     /// Keep a window's input this long after its last file [default: a day]. Results are kept for ever
     Retention {
         #[command(flatten)]
@@ -84,6 +86,12 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::List(cluster) => {
             let tables: Vec<Table> = cluster.client()?.get("/v1/tables", &()).await?;
             tables.iter().try_for_each(|table| print(&table.definition))
+        }
+        Command::Feeds(TableArg { cluster, table }) => {
+            let feeds: Vec<Feed> = cluster.client()?.get("/v1/feeds", &[("table", table)]).await?;
+            feeds
+                .iter()
+                .try_for_each(|it| print(format_args!("{}  {}", it.node, it.marked_through.as_deref().unwrap_or("-"))))
         }
         Command::Retention { table: TableArg { cluster, table }, seconds } => {
             Ok(cluster.client()?.post("/v1/table/retention", &SetRetention { table, retention_s: seconds }).await?)

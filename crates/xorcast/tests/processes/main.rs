@@ -7,3 +7,4 @@ mod harness;
 mod one_shot;
 mod openapi;
 mod several_machines;
+mod spool;

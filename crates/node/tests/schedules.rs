@@ -1,0 +1,287 @@
+//! Schedules, provisional results and retention on whole boxes. Times are simulated, and windows last 900 s.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_catalog::Command;
+use xorcast_model::engine::Resources;
+use xorcast_model::{Cpu, Grid, NodeId, Scratch, SegmentId, Window};
+use xorcast_net::sim::Network;
+use xorcast_node::api::{Job, JobState, SetRetention, SetSchedule, Submit};
+use xorcast_node::{Delivery, ErrorKind, LogConfig, Node, Parts, Policy, Result};
+use xorcast_store::MemoryDisk;
+use xorcast_toy::{Row, Toy};
+
+/// The grid starts this long before the close of window 0, so that little time has to be simulated.
+const LEAD_MS: i64 = 20_000;
+const CLOSE_UNIX_MS: i64 = 1_800_000_900_000;
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+struct Site {
+    network: Network,
+    nodes: Vec<Node>,
+    cpus: Vec<Cpu>,
+    started: Instant,
+}
+
+fn window(index: i64) -> Window {
+    Window { start_unix_s: CLOSE_UNIX_MS / 1000 + (index - 1) * 900 }
+}
+
+/// Each box hears a key of its own and half of key 100. With `sort`, a key's values add up to its count.
+fn rows(node: usize) -> Vec<Row> {
+    [(node as u32, 1), (100, 1)].repeat(10)
+}
+
+impl Site {
+    async fn start(grid: Grid, s: u8, clock_error_ms: impl Fn(u16) -> i64) -> Self {
+        let (network, started) = (Network::new(grid.clone(), 0), Instant::now());
+        let cpus: Vec<_> = grid.nodes().map(|_| Cpu::simulated()).collect();
+        let boot = |(id, cpu): (NodeId, &Cpu)| {
+            let start_unix_ms = CLOSE_UNIX_MS - LEAD_MS + clock_error_ms(id.0);
+            Node::start(Parts {
+                link: network.attach(id),
+                disk: MemoryDisk::new(id.0.into()).mount(),
+                cpu: cpu.clone(),
+                engine: Arc::new(Toy::default()),
+                resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
+                policy: Policy { faults_max: s, r: Some(2), design: None },
+                clock: Arc::new(move || start_unix_ms + started.elapsed().as_millis() as i64),
+                log: LogConfig::new(s.into(), id.0.into()),
+            })
+        };
+        let nodes: Vec<_> = join_all(grid.nodes().zip(&cpus).map(boot)).await.into_iter().map(Result::unwrap).collect();
+        nodes[0].create_table("test", "t".into()).await.unwrap();
+        let site = Self { network, nodes, cpus, started };
+        for node in grid.nodes() {
+            site.propose(Command::StartFeeding { table: "t".into(), node, from: Window::EARLIEST }).await;
+        }
+        site
+    }
+
+    async fn small() -> Self {
+        Self::start(Grid::uniform(1, 5), 2, |_| 0).await
+    }
+
+    async fn schedule(&self, first: i64) {
+        let (key_column, count_column) = (Some("key".into()), Some("value".into()));
+        let from = Some(window(first).to_string());
+        let request = SetSchedule {
+            name: "s".into(),
+            sql: "sort t".into(),
+            from,
+            key_column,
+            count_column,
+            ..Default::default()
+        };
+        self.nodes[0].set_schedule("test", request).await.unwrap();
+    }
+
+    async fn propose(&self, command: Command) {
+        self.nodes[0].catalog.propose(command, Instant::now() + Duration::from_secs(30)).await.unwrap();
+    }
+
+    async fn ingest(&self, node: usize, index: i64, name: &str) {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, xorcast_toy::file(&rows(node))).unwrap();
+        let delivery = Delivery { name: name.into(), path: file.path().into(), content: None };
+        self.nodes[node].ingest("test", "t", Some(window(index)), vec![delivery]).await.unwrap();
+    }
+
+    async fn deliver(&self, nodes: std::ops::Range<usize>, index: i64) {
+        for node in nodes {
+            self.ingest(node, index, "a").await;
+            let (node, through) = (NodeId(node as u16), window(index));
+            self.propose(Command::Mark { table: "t".into(), node, through, refused: Vec::new(), unix_ms: 0 }).await;
+        }
+    }
+
+    async fn until_after_close(&self, ms: i64) {
+        sleep_until(self.started + Duration::from_millis((LEAD_MS + ms) as u64)).await;
+    }
+
+    /// The job of this ID once it has ended, which must be within `wait_s` of now.
+    async fn job(&self, index: i64, revision: &str, wait_s: u64) -> Job {
+        let (id, deadline) = (format!("s@{}{revision}", window(index)), Instant::now() + Duration::from_secs(wait_s));
+        loop {
+            match self.nodes[0].job(&id, Duration::ZERO).await {
+                Ok(job) if job.state != JobState::Running => return job,
+                other => assert!(Instant::now() < deadline, "{id}: {other:?}"),
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn assert_output(&self, job: &Job, nodes: impl IntoIterator<Item = usize>) {
+        let pieces = self.nodes[0].output(&job.job_id, 0).await.unwrap().pieces.try_collect::<Vec<_>>().await.unwrap();
+        assert_eq!(pieces.concat(), xorcast_toy::reference("sort", &Vec::from_iter(nodes.into_iter().flat_map(rows))));
+    }
+
+    async fn shares(&self) -> Vec<(String, Option<f64>)> {
+        let keys = self.nodes[0].result("s", None, true).await.unwrap().missing.keys;
+        keys.into_iter().map(|key| (key.key, key.missing_share)).collect()
+    }
+}
+
+fn started_after_close_ms(job: &Job) -> i64 {
+    job.submitted_unix_ms - CLOSE_UNIX_MS
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_every_box_has_marked_runs_at_its_close_and_once() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..5, 0).await;
+    let job = site.job(0, "", 30).await;
+    assert!((0..500).contains(&started_after_close_ms(&job)) && !job.provisional, "{job:?}");
+    site.assert_output(&job, 0..5).await;
+    site.network.cut(site.nodes[0].catalog.leader().borrow().unwrap());
+    sleep(Duration::from_secs(30)).await;
+    let listings = join_all(site.nodes.iter().map(|node| node.jobs(None, 10))).await;
+    assert!(listings.iter().flatten().map(Vec::len).eq([1; 4]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_box_gets_its_grace_and_then_a_new_result() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.schedule(-1).await;
+    site.deliver(0..4, 0).await;
+    let first = site.job(0, "", 30).await;
+    assert!((3_000..3_500).contains(&started_after_close_ms(&first)), "{first:?}");
+    assert_eq!((first.provisional, &first.missing_boxes[..]), (true, &["n004".to_owned()][..]));
+    let expected = [("0", 0.0), ("1", 0.0), ("100", 0.2), ("2", 0.0), ("3", 0.0), ("4", 1.0)];
+    assert_eq!(site.shares().await, expected.map(|(key, share)| (key.to_owned(), Some(share))));
+    assert_eq!(site.nodes[1].result("s", None, false).await.unwrap().job.windows, [window(-1).to_string()]);
+    assert_eq!(site.nodes[1].result("s", Some(window(0)), false).await.unwrap_err().kind, ErrorKind::NotNow);
+
+    site.deliver(4..5, 0).await;
+    let second = site.job(0, ".2", 5).await;
+    assert_eq!(site.nodes[1].result("s", None, false).await.unwrap().job.job_id, second.job_id);
+    site.assert_output(&second, 0..5).await;
+    site.assert_output(&first, 0..4).await;
+
+    // A correction to an older window makes a new result there, which is not the newest.
+    site.ingest(2, -1, "correction").await;
+    site.assert_output(&site.job(-1, ".2", 310).await, (0..5).chain([2])).await;
+    assert_eq!(site.nodes[1].result("s", None, true).await.unwrap().job.job_id, second.job_id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_is_down_is_not_waited_for_nor_judged_by_windows_that_lacked_it() {
+    let site = Site::small().await;
+    site.nodes[4].shut_down();
+    site.deliver(0..4, -1).await;
+    site.schedule(-1).await;
+    site.deliver(0..4, 0).await;
+    let job = site.job(0, "", 30).await;
+    assert!((0..500).contains(&started_after_close_ms(&job)) && job.provisional, "{job:?}");
+    assert_eq!(site.shares().await.into_iter().map(|(_, share)| share).collect::<Vec<_>>(), [None; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missed_windows_are_caught_up_newest_first() {
+    let site = Site::small().await;
+    for index in -5..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.schedule(-4).await;
+    site.job(-4, "", 30).await;
+    let jobs = site.nodes[0].jobs(None, 10).await.unwrap();
+    assert!(jobs.iter().map(|job| job.windows[0].clone()).eq((-4..0).map(|index| window(index).to_string())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_cut_off_is_left_out_until_it_is_back() {
+    for cut_after_close_ms in [-5_000, 150] {
+        let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+        site.deliver(0..15, -1).await;
+        site.schedule(-1).await;
+        site.deliver(0..15, 0).await;
+        site.until_after_close(cut_after_close_ms.min(-200)).await;
+        site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(100)));
+        site.until_after_close(cut_after_close_ms).await;
+        let cut: Vec<_> = site.nodes[0].link.grid().nodes_on(SegmentId(2)).collect();
+        cut.iter().for_each(|&node| site.network.cut(node));
+        let (partial, whole) = if cut_after_close_ms < 0 { ("", ".2") } else { (".2", ".3") };
+        let job = site.job(0, partial, 30).await;
+        assert_eq!(
+            (job.state, &job.left_out_segments[..], job.missing_boxes.len()),
+            (JobState::Committed, &[2][..], 5)
+        );
+        site.assert_output(&job, 0..10).await;
+        assert!(site.shares().await.contains(&("12".into(), Some(1.0))));
+        cut.iter().for_each(|&node| site.network.heal(node));
+        let job = site.job(0, whole, 30).await;
+        assert!(!job.provisional);
+        site.assert_output(&job, 0..15).await;
+        site.nodes.iter().for_each(Node::shut_down);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn analysts_jobs_stop_for_a_new_window_and_then_finish() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..5, 0).await;
+    site.until_after_close(-1_000).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(200)));
+    let windows = vec![window(0).to_string()];
+    let request =
+        |id: &str| Submit { job_id: id.into(), sql: "rekey t".into(), windows: windows.clone(), ..Submit::default() };
+    join_all(["a", "b", "c"].map(|id| site.nodes[1].submit("analyst", request(id)))).await;
+    site.until_after_close(500).await;
+    for id in ["a", "b", "c"] {
+        let job = site.nodes[1].job(id, Duration::ZERO).await.unwrap();
+        assert_eq!((job.state, job.phase), (JobState::Running, None));
+    }
+    let scheduled = site.job(0, "", 30).await;
+    for id in ["a", "b", "c"] {
+        let job = site.nodes[1].job(id, Duration::from_secs(120)).await.unwrap();
+        assert!(job.state == JobState::Committed && job.ended_unix_ms > scheduled.ended_unix_ms, "{job:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_expires_but_results_stay_and_a_straggler_cannot_replace_them() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.schedule(-1).await;
+    let job = site.job(-1, "", 30).await;
+    let retention = |retention_s| site.nodes[0].set_retention("test", SetRetention { table: "t".into(), retention_s });
+    assert_eq!(retention(60).await.unwrap_err().kind, ErrorKind::Invalid);
+    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(60), by: Default::default() }).await;
+    let packs = || site.nodes.iter().map(|node| node.vault.packs().len()).sum::<usize>();
+    sleep(Duration::from_secs(50)).await;
+    assert!(site.nodes[0].windows("t", 10).await.unwrap().len() == 1 && packs() > 20);
+    sleep(Duration::from_secs(250)).await;
+    assert!(site.nodes[0].windows("t", 10).await.unwrap().is_empty() && packs() < 20);
+    assert_eq!(site.nodes[0].job_input("test", &job.job_id).await.unwrap_err().kind, ErrorKind::NotNow);
+
+    site.ingest(1, -1, "straggler").await;
+    let late =
+        Submit { job_id: "late".into(), sql: "sort t".into(), windows: job.windows.clone(), ..Submit::default() };
+    assert!(site.nodes[0].submit("test", late).await.unwrap_err().message.contains("expired"));
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(site.nodes[0].result("s", None, true).await.unwrap().job.job_id, job.job_id);
+    site.assert_output(&job, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_a_wild_clock_neither_expires_input_nor_runs_early() {
+    let mut led = false;
+    for wild in 0..5 {
+        let site = Site::start(Grid::uniform(1, 5), 2, |id| if id == wild { 3 * YEAR_MS } else { 0 }).await;
+        led |= *site.nodes[0].catalog.leader().borrow() == Some(NodeId(wild));
+        site.schedule(0).await;
+        site.deliver(0..5, 0).await;
+        let job = site.job(0, "", 30).await;
+        assert!((0..500).contains(&started_after_close_ms(&job)), "{job:?}");
+        site.assert_output(&job, 0..5).await;
+        site.nodes.iter().for_each(Node::shut_down);
+    }
+    assert!(led);
+}
