@@ -10,7 +10,7 @@ from pathlib import Path
 import history
 from doctor import missed_forgeries
 from evidence import Evidence, References
-from promises import PROMISES
+from promises import PROMISES, completes_within_s
 
 COMPLAINTS_SHOWN_MAX = 5
 
@@ -47,6 +47,9 @@ def main() -> int:
         if not is_sound:
             print("VOID   no raced job committed, so the record shows too little")
         for promise in PROMISES:
+            if promise is completes_within_s and not evidence.are_faults_recorded:
+                print(f"-      {promise.__name__} cannot be judged without a record of the faults")
+                continue
             complaints = list(promise(evidence))
             print(f"BROKEN {promise.__name__}, {len(complaints)} times" if complaints else f"kept   {promise.__name__}")
             for complaint in complaints[:COMPLAINTS_SHOWN_MAX]:

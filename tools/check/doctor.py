@@ -117,7 +117,7 @@ def short_download_called_whole(evidence: Evidence) -> None:
 
 
 def last_search(evidence: Evidence) -> Operation:
-    return [op for op in evidence.of("disks") if op.got.get("spans")][-1]
+    return [op for op in evidence.of("disks") if op.got.get("spans") and op.sent["job"].startswith("verify")][-1]
 
 
 @breaks(promises.output_is_on_disks)
@@ -144,8 +144,6 @@ def same_file_added_twice(evidence: Evidence) -> None:
 
 
 def add_job_long_after_the_faults(evidence: Evidence) -> Operation:
-    for grid in evidence.of("grid"):
-        grid.sent["are_faults_recorded"] = True
     op = add_later(evidence, last_result(evidence))
     op.sent["job"], op.began, op.ended = "forged", op.began + 1000, op.ended + 1000
     return op

@@ -2,8 +2,8 @@
 
 import time
 
-from packs import holders_by_chunk, pack_names
-from product import Json
+from packs import holders_by_chunk
+from product import Box, Command, Json
 from trial import NAMES, SEGMENT_BOXES, Phases, S, Trial, spin_until
 
 CHOICES = ["holders", "segment", "voters", "output"]
@@ -23,8 +23,15 @@ def all_holders_of_batches(trial: Trial) -> list[str]:
     return sorted(victims)
 
 
-def fresh_output_holders(trial: Trial, before: dict[str, set[str]]) -> list[str]:
-    return [box.name for box in trial.boxes().values() if any("-" not in n for n in pack_names(box) - before[box.name])]
+def first_to_store_the_output(boxes: list[Box], job: Command) -> list[Box]:
+    """Call it as the output phase begins. It returns once s boxes have a new pack, which is before the commit."""
+
+    def stamp(box: Box) -> int:
+        return (box.data_dir / "packs").stat().st_mtime_ns
+
+    before = {box: stamp(box) for box in boxes}
+    spin_until(lambda: sum(stamp(box) != before[box] for box in boxes) >= S, job)
+    return sorted(boxes, key=stamp)[-S:]
 
 
 def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int) -> Json:
@@ -41,7 +48,7 @@ def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int) -> Jso
         # Until a job writes its output nobody holds it, so the enemy takes the holders of an earlier one.
         names = trial.pick(S, trial.complete("earlier")["output_copies"])
     victims, phases = trial.named(names), Phases(trial.log(leader))
-    packs_before = {box.name: pack_names(box) for box in trial.boxes().values()}
+    boxes = trial.named(NAMES)
 
     if moment == "before":
         trial.fault(kind, names)
@@ -53,8 +60,7 @@ def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int) -> Jso
         if moment == "shuffle":
             time.sleep(trial.dice.uniform(0, 0.3))
         if (choice, moment) == ("output", "commit"):
-            spin_until(lambda: len(fresh_output_holders(trial, packs_before)) >= S, job)
-            victims = trial.named(fresh_output_holders(trial, packs_before)[:S])
+            victims = first_to_store_the_output(boxes, job)
         phase, struck_at = trial.strike(kind, victims, lambda: (phases.current(), time.time()))
     report = trial.expect_reference("job", job)
     seconds = time.time() - struck_at

@@ -158,9 +158,6 @@ def one_content_for_a_name(evidence: Evidence) -> Iterator[str]:
 
 
 def completes_within_s(evidence: Evidence) -> Iterator[str]:
-    """Needs a record of the faults, and so is silent when they came from outside."""
-    if not evidence.are_faults_recorded:
-        return
     for job in list(evidence.by_job):
         views = evidence.views(job)
         for attempt in {view.got["job"]["attempt"] for view in views}:

@@ -5,7 +5,6 @@ import resource
 import shutil
 import statistics
 import time
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -24,6 +23,8 @@ OVERRUN_S_MAX = 15
 REFUSAL_S_MAX = 140
 INGEST_DELAY_S_MAX = 3
 STORED_TIMES_MAX = 6
+# Restoring is over when no pack has come for longer than a new leader waits before its first audit.
+RESTORE_QUIET_S = 35
 
 
 def airtime(trial: Trial, *classes: str) -> int:
@@ -161,20 +162,19 @@ def redundancy_restored(trial: Trial) -> Json:
     report = trial.complete("earlier")
     ratio = stored / report["input"]["readings"]["bytes"]
     require(ratio <= STORED_TIMES_MAX, f"boxes store {ratio:.2f} times the input")
-    first = trial.named(trial.pick(S, set(report["output_copies"]) & set(NAMES[:SEGMENT_BOXES])))
-    objects = {name for box in first for name in pack_names(box)}
-    needed = Counter(name for box in trial.boxes().values() for name in pack_names(box))
-    trial.fault("wipe", [box.name for box in first])
-    trial.fault("restart", [box.name for box in first])
-    began = time.monotonic()
-
-    def is_restored() -> bool:
-        copies = Counter(name for box in trial.boxes().values() for name in pack_names(box))
-        return all(copies[name] >= needed[name] for name in objects)
-
-    eventually(is_restored, 300, "the lost packs are not back", every_s=1)
-    seconds = time.monotonic() - began
-    trial.fault("wipe", trial.pick(S, NAMES[:SEGMENT_BOXES], but=[box.name for box in first]))
+    copies = set(report["output_copies"])
+    segment = max(NAMES[:SEGMENT_BOXES], NAMES[SEGMENT_BOXES:], key=lambda names: len(copies & set(names)))
+    first = trial.pick(S, copies & set(segment))
+    trial.fault("wipe", first)
+    trial.fault("restart", first)
+    began = changed_at = time.monotonic()
+    packs = 0
+    while time.monotonic() - changed_at < RESTORE_QUIET_S:
+        time.sleep(0.5)
+        if (now := sum(len(pack_names(box)) for box in trial.boxes().values())) != packs:
+            packs, changed_at = now, time.monotonic()
+    seconds = changed_at - began
+    trial.fault("wipe", sorted(set(segment) - set(first), key=lambda box: box not in copies)[:S])
     trial.fetch("earlier")
     trial.complete("job")
     return {"stored_times_input": round(ratio, 2), "seconds_to_restore": round(seconds)}
