@@ -54,7 +54,7 @@ pub struct Args {
     /// Dealt in turn
     #[arg(long, value_name = "KINDS", value_delimiter = ',', default_value = "kill,pause,slow,cut", value_parser = harm)]
     pub fault_kinds: Vec<Fault>,
-    /// Faults fall within this time [default: that of an extra run without faults]
+    /// Faults fall within this time [default: that of the quickest run so far, after an extra one without faults]
     #[arg(long, value_name = "SECONDS")]
     pub fault_span: Option<f64>,
     /// Strike only boxes of the segment with the most input

@@ -54,10 +54,12 @@ pub async fn bench(args: Args) -> Result<()> {
         let (seconds, job_s, faults) = (run.seconds, run.job_s(), run.faults());
         print(format_args!("{shuffle:?}, {faults} faults: {seconds:.2} s, of which {job_s:.2} s from the submission"))?;
         if args.faults > 0 && fault_span_s.is_none() {
-            (fault_span_s, without_faults) = (Some(job_s), Some(run));
+            without_faults = Some(run);
         } else {
             runs.push(run);
         }
+        // A cluster's first job is often its slowest, and faults spread over its time would miss the later ones.
+        fault_span_s = args.fault_span.or(Some(fault_span_s.unwrap_or(job_s).min(job_s)));
     }
 
     let config = &session.cluster().config;
