@@ -250,7 +250,9 @@ impl StageRun<'_, '_> {
             Ok(result) => result,
             Err(failure) => {
                 self.journal.note("task_failed", vec![node], failure.clone().into_job_error(node).to_string());
-                self.bench.add(node, LAGGARD_DOUBLINGS, Instant::now());
+                if matches!(failure, Failure::Box(_)) {
+                    self.bench.add(node, LAGGARD_DOUBLINGS, Instant::now());
+                }
                 return self.fail(task, failure);
             }
         };
