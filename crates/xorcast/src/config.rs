@@ -4,13 +4,13 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use ring::rand::{SecureRandom, SystemRandom};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use xorcast_net::{KeyRing, Medium, NetworkConfig};
 use xorcast_node::Policy;
 use xorcast_node::http::{Role, TokenDigest};
 
+use crate::deploy::{Authority, Secret};
 use crate::exit::{bad_file, bad_input};
 use crate::files::{WholeFile, name_of};
 
@@ -61,20 +61,29 @@ impl Config {
         let mut config = Self { version: VERSION, policy, node, api, network, dir: dir.to_owned() };
         config.validate()?;
         for role in [Role::Admin, Role::Read] {
-            let mut secret = [0; 32];
-            SystemRandom::new().fill(&mut secret).ok().context("the system has no source of randomness")?;
-            let token = hex::encode(secret);
-            WholeFile::create_secret(&token_path(dir, role))?.finish_with(format!("{token}\n").as_bytes())?;
-            config.api.tokens.push(TokenDigest::new(role.name(), role, &token));
+            config.make_token(role.name(), role)?;
         }
         if !config.is_emulated() {
-            let addresses = config.network.boxes.iter().filter_map(|it| Some(it.address?.ip().to_string()));
-            crate::tls::create_certificate(dir, addresses.collect())?;
+            return Authority::create(config.clone()).map(|()| config);
         }
         let keys = toml::to_string(&KeyRing::generate())?;
         WholeFile::create_secret(&dir.join(KEYS_FILE))?.finish_with(keys.as_bytes())?;
         config.save()?;
         Ok(config)
+    }
+
+    /// Writes a fresh token beside the configuration, in place of any of that name.
+    pub fn make_token(&mut self, name: &str, role: Role) -> Result<()> {
+        check_name(name, "token")?;
+        let token = Secret::generate().to_hex();
+        WholeFile::create_secret(&named_token_path(&self.dir, name))?.finish_with(format!("{token}\n").as_bytes())?;
+        self.api.tokens.retain(|known| known.name != name);
+        self.api.tokens.push(TokenDigest::new(name, role, &token));
+        Ok(())
+    }
+
+    pub fn in_folder(self, dir: &Path) -> Self {
+        Self { dir: dir.to_owned(), ..self }
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -101,20 +110,14 @@ impl Config {
         WholeFile::create(&self.path())?.finish_with(toml::to_string(self)?.as_bytes())
     }
 
-    fn validate(&self) -> Result<()> {
+    pub fn validate(&self) -> Result<()> {
         if self.version != VERSION {
             return Err(bad_input(format!("version {} is unknown: this program reads {VERSION}", self.version)));
         }
         if self.node.memory_mib < MEMORY_MIB_MIN || self.node.threads == Some(0) {
             return Err(bad_input(format!("a box needs at least {MEMORY_MIB_MIN} MiB and one thread")));
         }
-        let is_plain = |name: &str| {
-            name.starts_with(|c: char| c.is_ascii_alphanumeric())
-                && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
-        };
-        if let Some(odd) = self.network.boxes.iter().find(|config| !is_plain(&config.name)) {
-            return Err(bad_input(format!("{:?} cannot name a box: use letters, digits, '-', '_' and '.'", odd.name)));
-        }
+        self.network.boxes.iter().try_for_each(|config| check_name(&config.name, "box"))?;
         self.network.validate().map_err(bad_input)?;
         Ok(self.policy.validate(&self.network.grid())?)
     }
@@ -155,5 +158,20 @@ impl Config {
 }
 
 pub fn token_path(dir: &Path, role: Role) -> PathBuf {
-    dir.join(format!("{}.token", role.name()))
+    named_token_path(dir, role.name())
+}
+
+pub fn named_token_path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.token"))
+}
+
+/// Such a name becomes a file's.
+fn check_name(name: &str, of: &str) -> Result<()> {
+    let is_plain = name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    if is_plain {
+        Ok(())
+    } else {
+        Err(bad_input(format!("{name:?} cannot name a {of}: use letters, digits, '-', '_' and '.'")))
+    }
 }

@@ -5,6 +5,7 @@ mod client;
 mod cluster;
 mod commands;
 mod config;
+mod deploy;
 mod exit;
 mod files;
 mod generate;
@@ -59,6 +60,8 @@ enum Command {
     Audit(audit::Command),
     /// Show the leader, and which boxes are up
     Status(cluster_command::StatusArgs),
+    /// Check reachability, multicast, clocks and disks on every box, and say what to mend
+    Doctor(commands::ClusterArg),
     /// Time jobs on a cluster of their own, with faults, and check every answer
     Bench(Box<bench::Args>),
     /// Run one box
@@ -98,6 +101,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Schedule(command) => exit::interruptible(schedule::execute(command)).await,
             Command::Audit(command) => exit::interruptible(audit::execute(command)).await,
             Command::Status(args) => cluster_command::status(args).await,
+            Command::Doctor(cluster) => deploy::doctor::doctor(cluster).await,
             Command::Node(args) => serve::node(args).await,
             Command::Emulator(args) => serve::emulator(args).await,
             Command::Throttle { process } => serde_json::from_str::<cluster::process::Process>(&process)?.throttle(),

@@ -1,4 +1,4 @@
-//! TLS for the API of real boxes. A grid has one self-signed certificate, and clients trust nothing else.
+//! TLS for the API of real boxes. A grid has its own certificate authority, and clients trust nothing else.
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -8,6 +8,9 @@ use std::{fs, io};
 
 use anyhow::Result;
 use axum::serve::Listener;
+use parking_lot::Mutex;
+use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair, KeyUsagePurpose};
+use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -17,18 +20,56 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::server::TlsStream;
 
+use crate::config::Config;
 use crate::exit::bad_file;
 use crate::files::WholeFile;
 
 const CERTIFICATE_FILE: &str = "api.crt";
-const KEY_FILE: &str = "api.key";
 const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(5);
 const HANDSHAKES_AT_ONCE_MAX: usize = 256;
 
-pub fn create_certificate(dir: &Path, addresses: Vec<String>) -> Result<()> {
-    let made = rcgen::generate_simple_self_signed(addresses)?;
-    WholeFile::create_secret(&dir.join(KEY_FILE))?.finish_with(made.signing_key.serialize_pem().as_bytes())?;
-    WholeFile::create(&dir.join(CERTIFICATE_FILE))?.finish_with(made.cert.pem().as_bytes())
+/// The grid's own certificate authority. Its key never leaves the operator.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Issuer {
+    certificate: String,
+    key: String,
+}
+
+/// The certificate for all boxes' addresses, and its key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    certificate: String,
+    key: String,
+}
+
+impl Issuer {
+    pub fn generate() -> Result<Self> {
+        let key = KeyPair::generate()?;
+        Ok(Self { certificate: Self::params().self_signed(&key)?.pem(), key: key.serialize_pem() })
+    }
+
+    /// It does not expire: a date that passed unnoticed would stop the forecasts, and a box's clock may be years off.
+    pub fn issue(&self, config: &Config) -> Result<Identity> {
+        let addresses = config.network.boxes.iter().filter_map(|it| Some(it.address?.ip().to_string()));
+        let (mut params, key) = (CertificateParams::new(Vec::from_iter(addresses))?, KeyPair::generate()?);
+        params.distinguished_name.push(DnType::CommonName, "xorcast box");
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        let issuer = rcgen::Issuer::new(Self::params(), KeyPair::from_pem(&self.key)?);
+        Ok(Identity { certificate: params.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
+    }
+
+    pub fn write_certificate(&self, dir: &Path) -> Result<()> {
+        WholeFile::create(&dir.join(CERTIFICATE_FILE))?.finish_with(self.certificate.as_bytes())
+    }
+
+    fn params() -> CertificateParams {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "xorcast grid");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params
+    }
 }
 
 pub fn trusted_certificate(dir: &Path) -> Result<reqwest::Certificate> {
@@ -39,22 +80,42 @@ pub fn trusted_certificate(dir: &Path) -> Result<reqwest::Certificate> {
 /// Shakes hands with several clients at once, so that a silent one holds up no other.
 pub struct TlsListener {
     tcp: TcpListener,
-    acceptor: TlsAcceptor,
+    identity: ServedIdentity,
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
 }
 
 impl TlsListener {
-    pub fn new(tcp: TcpListener, dir: &Path) -> Result<Self> {
-        let (certificate_path, key_path) = (dir.join(CERTIFICATE_FILE), dir.join(KEY_FILE));
-        let chain = CertificateDer::pem_file_iter(&certificate_path).and_then(Iterator::collect);
-        let key = PrivateKeyDer::from_pem_file(&key_path).map_err(bad_file(&key_path))?;
+    pub fn new(tcp: TcpListener, identity: &Identity) -> Result<Self> {
+        let identity = ServedIdentity(Arc::new(Mutex::new(identity.acceptor()?)));
+        Ok(Self { tcp, identity, handshakes: JoinSet::new() })
+    }
+
+    pub fn identity(&self) -> ServedIdentity {
+        self.identity.clone()
+    }
+}
+
+/// What a listener shows to new connections.
+#[derive(Clone)]
+pub struct ServedIdentity(Arc<Mutex<TlsAcceptor>>);
+
+impl ServedIdentity {
+    pub fn replace(&self, identity: &Identity) -> Result<()> {
+        *self.0.lock() = identity.acceptor()?;
+        Ok(())
+    }
+}
+
+impl Identity {
+    fn acceptor(&self) -> Result<TlsAcceptor> {
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())?;
         #[allow(
             deprecated,
             reason = "ring has no post-quantum key exchange, but the link and the client use it already"
         )]
         let builder = ServerConfig::builder().with_no_client_auth();
-        let config = builder.with_single_cert(chain.map_err(bad_file(&certificate_path))?, key);
-        Ok(Self { tcp, acceptor: Arc::new(config.map_err(bad_file(&key_path))?).into(), handshakes: JoinSet::new() })
+        Ok(Arc::new(builder.with_single_cert(vec![certificate], key)?).into())
     }
 }
 
@@ -67,7 +128,7 @@ impl Listener for TlsListener {
             tokio::select! {
                 (stream, peer) = Listener::accept(&mut self.tcp), if self.handshakes.len() < HANDSHAKES_AT_ONCE_MAX => {
                     _ = stream.set_nodelay(true);
-                    let handshake = timeout(HANDSHAKE_WAIT_MAX, self.acceptor.accept(stream));
+                    let handshake = timeout(HANDSHAKE_WAIT_MAX, self.identity.0.lock().accept(stream));
                     self.handshakes.spawn(async move { Some((handshake.await.ok()?.ok()?, peer)) });
                 }
                 Some(handshake) = self.handshakes.join_next() => {

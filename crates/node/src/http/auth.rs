@@ -1,9 +1,12 @@
 //! Bearer tokens. A box knows only their digests, so its disk gives none away.
 
+use std::sync::Arc;
+
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::Api;
@@ -41,6 +44,20 @@ impl TokenDigest {
     }
 }
 
+/// The tokens that a box accepts. They can be replaced while it serves.
+#[derive(Clone)]
+pub struct Tokens(Arc<RwLock<Vec<TokenDigest>>>);
+
+impl Tokens {
+    pub fn new(tokens: &[TokenDigest]) -> Self {
+        Self(Arc::new(RwLock::new(tokens.into())))
+    }
+
+    pub fn replace(&self, tokens: &[TokenDigest]) {
+        *self.0.write() = tokens.into();
+    }
+}
+
 /// The name of the token that a request came with.
 #[derive(Clone)]
 pub(super) struct Caller(pub String);
@@ -54,13 +71,13 @@ pub(super) async fn require(
     let bearer = header.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
     // The time that digests take to compare says nothing about a token.
     let digest = bearer.map(|(_, token)| sha256(token.trim()));
-    let Some(token) = api.tokens.iter().find(|known| Some(&known.sha256) == digest.as_ref()) else {
+    let Some(token) = api.tokens.0.read().iter().find(|known| Some(&known.sha256) == digest.as_ref()).cloned() else {
         return Err(Error::new(ErrorKind::Unauthorized, "this needs a valid token, as `Authorization: Bearer TOKEN`"));
     };
     if token.role < role {
         return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token"));
     }
-    request.extensions_mut().insert(Caller(token.name.clone()));
+    request.extensions_mut().insert(Caller(token.name));
     Ok(next.run(request).await)
 }
 

@@ -9,7 +9,6 @@ mod service;
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -26,7 +25,7 @@ use serde::de::DeserializeOwned;
 use xorcast_model::engine::OutputFormat;
 
 use self::auth::Caller;
-pub use self::auth::{Role, TokenDigest};
+pub use self::auth::{Role, TokenDigest, Tokens};
 pub use self::inbox::INBOX_FOLDER;
 use self::inbox::Inbox;
 use crate::{Delivery, Error, ErrorKind, Node, Result, api};
@@ -37,12 +36,12 @@ const DEFAULT_PAGE_ITEMS: usize = 50;
 #[derive(Clone)]
 struct Api {
     node: Node,
-    tokens: Arc<[TokenDigest]>,
+    tokens: Tokens,
     inbox: Inbox,
 }
 
-pub fn router(node: Node, tokens: &[TokenDigest], data_dir: &Path) -> io::Result<Router> {
-    let api = Api { node, tokens: tokens.into(), inbox: Inbox::open(data_dir)? };
+pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router> {
+    let api = Api { node, tokens, inbox: Inbox::open(data_dir)? };
     let open = console::routes().route("/health", get(async || "up\n")).route("/ready", get(ready));
     let read = monitor::routes()
         .route("/v1/status", get(status))

@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod metrics;
+mod note;
 mod redundancy;
 mod slots;
 

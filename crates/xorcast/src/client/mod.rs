@@ -32,6 +32,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(200);
 const ASKED_AT_ONCE_MAX: usize = 16;
 /// Longer than a box takes to find that it cannot reach the log.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(20);
+/// For what a box can answer by itself.
+const ONE_BOX_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How long to go on when no box can answer.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -94,6 +96,15 @@ impl Client {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Asks one box, once. An error does not name it.
+    pub async fn get_from<T: DeserializeOwned>(&self, node: &NodeState, path: &str) -> Result<T, String> {
+        json(self.request(node, Method::GET, path).timeout(ONE_BOX_WAIT_MAX)).await.map_err(|miss| match miss {
+            Miss::Refused => "not running".to_owned(),
+            Miss::Silent(cause) => cause,
+            Miss::Said(error) => error.message,
+        })
     }
 
     /// Asks one box, without a token.

@@ -10,7 +10,7 @@ use xorcast_node::api::{BoxStatus, Status};
 
 use super::ClusterArg;
 use crate::cluster::process::Lifetime;
-use crate::cluster::{self, Cluster, Fault, GridArgs, NodeState, State, inventory};
+use crate::cluster::{self, Cluster, Fault, GridArgs, inventory};
 use crate::config::CONFIG_FILE;
 use crate::exit::{bad_input, print};
 
@@ -48,6 +48,8 @@ pub enum Command {
     },
     /// Write the configuration and credentials of a grid that spans machines, and start nothing
     Init(InitArgs),
+    #[command(flatten)]
+    Deploy(crate::deploy::commands::Command),
 }
 
 #[derive(Args)]
@@ -92,6 +94,7 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::Fault { cluster, action, nodes } => Cluster::open(&cluster.dir)?.fault(action, &nodes).await,
         Command::Recover { cluster, .. } => Ok(cluster.client()?.post("/v1/recover", &()).await?),
         Command::Init(args) => init(args),
+        Command::Deploy(command) => crate::deploy::commands::execute(command).await,
     }
 }
 
@@ -110,13 +113,8 @@ fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
         ));
     };
     let share = grid.mbps.map(|_| grid.bits_per_second()).transpose()?;
-    let config = grid.create(&dir, inventory::read(&inventory, share)?)?;
-    let nodes = config.network.boxes.iter().map(|it| {
-        let api = format!("https://{}", config.api_address(&it.name));
-        NodeState::new(it.name.clone(), it.segment, api, &config)
-    });
-    State::new(nodes.collect()).save(&dir)?;
-    print(format_args!("Each box runs `xorcast node --config {} --name NAME`.", config.path().display()))
+    grid.create(&dir, inventory::read(&inventory, share)?)?;
+    print(format_args!("Give each box its own file from {}/boxes, as /etc/xorcast/box.toml.", dir.display()))
 }
 
 pub async fn status(args: StatusArgs) -> Result<()> {

@@ -13,13 +13,14 @@ use tracing_subscriber::EnvFilter;
 use xorcast_model::engine::Resources;
 use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId};
 use xorcast_net::Link;
+use xorcast_node::http::Tokens;
 use xorcast_node::{LogConfig, Node, Parts};
 use xorcast_store::RealDisk;
 
 use super::now_unix_ms;
 use crate::config::Config;
+use crate::deploy::{BoxFile, Member};
 use crate::exit::{bad_file, bad_input};
-use crate::tls::TlsListener;
 
 const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
@@ -27,11 +28,12 @@ const DEFAULT_THREADS_MAX: usize = 4;
 
 #[derive(Args)]
 pub struct NodeArgs {
-    /// The grid's configuration, with keys.toml beside it
+    /// The box's own file, or the grid's configuration in the folder that holds its credentials
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// A box's own file needs none
     #[arg(long)]
-    name: String,
+    name: Option<String>,
     /// Overrides the configuration
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -59,22 +61,35 @@ pub struct EmulatorArgs {
 
 pub async fn node(args: NodeArgs) -> Result<()> {
     start_logging(args.json_logs);
-    let config = Config::load(&args.config)?;
-    let id = config.network.grid().find(&args.name);
-    let id = id.ok_or_else(|| bad_input(format!("{} has no box {:?}", args.config.display(), args.name)))?;
-    let data_dir = args.data_dir.unwrap_or_else(|| config.data_dir(&args.name));
+    let file = BoxFile::find(&args.config, args.name.as_deref())?;
+    let dir = std::path::absolute(&args.config)?.with_file_name("");
+    let (config, name) = match &file {
+        Some(file) => (file.config()?.in_folder(&dir), file.name.clone()),
+        None => (Config::load(&args.config)?, args.name.unwrap_or_default()),
+    };
+    let id = config.network.grid().find(&name);
+    let id = id.ok_or_else(|| bad_input(format!("{} has no box {name:?}", args.config.display())))?;
+    let data_dir = args.data_dir.unwrap_or_else(|| config.data_dir(&name));
     let _lock = lock(&data_dir)?;
+    let (config, keys, member) = match file {
+        Some(file) => {
+            let member = Member::join(file, &data_dir).await?;
+            let contents = member.contents()?;
+            (contents.config.in_folder(&dir), contents.keys, Some(member))
+        }
+        None => (config.clone(), config.keys()?, None),
+    };
     let listener = if args.api_on_stdin {
         TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?)
     } else {
-        let address = config.api_address(&args.name);
+        let address = config.api_address(&name);
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?
     };
     listener.set_nonblocking(true)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     let node = Node::start(Parts {
-        link: Link::open(&config.network, &config.keys()?, id).await.context("cannot join the network")?,
+        link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk: Arc::new(RealDisk::open(&data_dir).map_err(bad_file(&data_dir))?),
         cpu: Cpu::with_threads(threads),
         engine: xorcast_query::engine(),
@@ -84,15 +99,15 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         log: LogConfig::new(config.policy.faults_max.into(), rand::random()),
     })
     .await?;
-    let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&args.name));
+    let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
     node.watch_spool(spool_dir.clone()).map_err(bad_file(&spool_dir))?;
-    tracing::info!(name = args.name, api = %listener.local_addr()?, "started");
-    let router = xorcast_node::http::router(node, &config.api.tokens, &data_dir)?;
+    tracing::info!(name, api = %listener.local_addr()?, "started");
+    let tokens = Tokens::new(&config.api.tokens);
+    let router = xorcast_node::http::router(node.clone(), tokens.clone(), &data_dir)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
-    if config.is_emulated() {
-        Ok(axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await?)
-    } else {
-        Ok(axum::serve(TlsListener::new(listener, config.dir())?, router).await?)
+    match member {
+        Some(member) => member.serve(node, router, tokens, listener).await,
+        None => Ok(axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await?),
     }
 }
 

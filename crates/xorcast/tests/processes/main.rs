@@ -2,6 +2,7 @@
 
 mod api;
 mod commands;
+mod deployment;
 mod faults;
 mod harness;
 mod one_shot;

@@ -1,0 +1,239 @@
+//! The commands that change a grid of real boxes while it runs.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Subcommand, ValueEnum};
+use tokio::time::sleep;
+use xorcast_model::NodeId;
+use xorcast_net::{BoxConfig, NetworkConfig};
+use xorcast_node::Policy;
+use xorcast_node::http::Role;
+use xorcast_node::monitor::Redundancy;
+
+use super::Authority;
+use super::roster::Contents;
+use crate::client::Client;
+use crate::cluster::{self, inventory};
+use crate::commands::ClusterArg;
+use crate::config::{CONFIG_FILE, Config, named_token_path};
+use crate::exit::{bad_input, print};
+use crate::tls::Issuer;
+
+const REPAIR_POLL: Duration = Duration::from_secs(3);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Bring changes of D/grid.toml, or new boxes and shares of an inventory, to a grid of real boxes
+    Apply {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        #[arg(long, value_name = "FILE")]
+        inventory: Option<PathBuf>,
+    },
+    /// Take a real box out of the grid, and wait until others have made up for its copies
+    Drain {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        node: String,
+    },
+    /// Shut real boxes out for good, and replace every key, token and certificate that they knew
+    Revoke {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<String>,
+    },
+    /// Replace the link's key, every token and the certificate of a grid of real boxes
+    Rotate {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// Leave the tokens and api.crt as they are
+        #[arg(long)]
+        keep_clients: bool,
+    },
+    /// Make or replace D/NAME.token for a grid of real boxes, or withdraw it
+    Token {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        name: String,
+        #[arg(long, required_unless_present = "remove")]
+        role: Option<RoleArg>,
+        #[arg(long, conflicts_with = "role")]
+        remove: bool,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum RoleArg {
+    Read,
+    Admin,
+}
+
+pub async fn execute(command: Command) -> Result<()> {
+    let (Command::Apply { cluster, .. }
+    | Command::Drain { cluster, .. }
+    | Command::Revoke { cluster, .. }
+    | Command::Rotate { cluster, .. }
+    | Command::Token { cluster, .. }) = &command;
+    Authority::load(&cluster.dir)?;
+    let (dir, lock) = cluster::lock(&cluster.dir)?;
+    let mut authority = Authority::load(&dir)?;
+    match command {
+        Command::Apply { inventory, .. } => apply(authority, &dir, inventory).await,
+        Command::Drain { node, .. } => {
+            drain(authority, &dir, &node).await?;
+            // Repair can take hours, and a revocation must not wait for it.
+            drop(lock);
+            wait_for_repair(&dir).await
+        }
+        Command::Revoke { nodes, .. } => revoke(authority, &nodes).await,
+        Command::Rotate { keep_clients: false, .. } => {
+            authority.catch_up().await?;
+            renew_all(authority, "rotated all keys".into()).await
+        }
+        Command::Rotate { keep_clients: true, .. } => {
+            authority.check_is_current().await?;
+            authority.add_link_key();
+            authority.publish("rotated the boxes' keys".into()).await
+        }
+        Command::Token { name, role, .. } => token(authority, &dir, &name, role).await,
+    }
+}
+
+async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>) -> Result<()> {
+    let Contents { config: old, next_id, .. } = &authority.contents;
+    let mut new = Config::load(&dir.join(CONFIG_FILE))?;
+    if let Some(path) = inventory {
+        new.network = renumber(inventory::read(&path, None)?, &new.network, *next_id);
+    }
+    new.api.tokens = old.api.tokens.clone();
+    if let Some(gone) = old.network.boxes.iter().find(|it| !new.network.boxes.contains(it)) {
+        return Err(bad_input(format!("{} is missing or has moved: `cluster drain` or `revoke` it first", gone.name)));
+    }
+    let added: Vec<_> = new.network.boxes.iter().filter(|it| !old.network.boxes.contains(it)).cloned().collect();
+    if let Some(back) = added.iter().find(|it| it.id.0 < *next_id) {
+        return Err(bad_input(format!("the number of {} has been used: give it {next_id} or more", back.name)));
+    }
+    let is_regrouped = |id, medium| new.network.segment(id).is_ok_and(|segment| segment.medium != medium);
+    if new.api.port != old.api.port
+        || new.policy.faults_max > old.policy.faults_max
+        || old.network.segments.iter().any(|segment| is_regrouped(segment.id, segment.medium.clone()))
+    {
+        return Err(bad_input("the API's port and a segment's group cannot change, and faults_max cannot rise"));
+    }
+    new.validate()?;
+    authority.check_is_current().await?;
+    authority.contents.next_id = added.iter().map(|it| it.id.0 + 1).fold(authority.contents.next_id, u16::max);
+    authority.contents.config = new;
+    let names: Vec<_> = added.iter().map(|it| it.name.as_str()).collect();
+    authority
+        .publish(if added.is_empty() { "applied settings".into() } else { format!("added {}", names.join(", ")) })
+        .await?;
+    names.iter().try_for_each(|name| print(format_args!("Start {name} with {}/boxes/{name}.toml.", dir.display())))
+}
+
+/// Boxes that are known keep their numbers and ports, and segments their groups.
+fn renumber(mut listed: NetworkConfig, known: &NetworkConfig, next_id: u16) -> NetworkConfig {
+    let mut unused = (known.boxes.iter().map(|it| it.id.0 + 1).fold(next_id, u16::max)..).map(NodeId);
+    let place = |it: &BoxConfig| (it.name.clone(), it.segment, it.address.map(|address| *address.ip()));
+    for config in &mut listed.boxes {
+        match known.boxes.iter().find(|it| place(it) == place(config)) {
+            Some(same) => *config = same.clone(),
+            None => config.id = unused.next().expect("the range has no end"),
+        }
+    }
+    for segment in &mut listed.segments {
+        segment.medium = known.segment(segment.id).map_or(&segment.medium, |same| &same.medium).clone();
+    }
+    listed
+}
+
+fn remove(config: &mut Config, name: &str) -> Result<()> {
+    let NetworkConfig { boxes, segments } = &mut config.network;
+    let position = boxes.iter().position(|it| it.name == name);
+    boxes.remove(position.ok_or_else(|| {
+        bad_input(format!("the grid has no box {name:?}. To shut out one that has left, run `cluster rotate`"))
+    })?);
+    segments.retain(|segment| boxes.iter().any(|it| it.segment == segment.id));
+    Ok(())
+}
+
+/// What a box stores outlives any s boxes. So it can simply go, provided that none of that margin is used up.
+async fn drain(mut authority: Authority, dir: &Path, name: &str) -> Result<()> {
+    authority.check_is_current().await?;
+    let config = &mut authority.contents.config;
+    remove(config, name)?;
+    config.validate()?;
+    if config.policy.faults_max == 0 {
+        return Err(bad_input("with s = 0, a box may hold the only copy of a file"));
+    }
+    let Redundancy { exposed, .. } = Client::open(dir)?.get("/v1/redundancy", &()).await?;
+    ensure!(
+        exposed == 0,
+        "{exposed} objects are short of copies: bring back the boxes that are down, or wait for repair"
+    );
+    authority.publish(format!("drained {name}")).await
+}
+
+async fn wait_for_repair(dir: &Path) -> Result<()> {
+    let mut shown = 0;
+    loop {
+        match Client::open(dir)?.get("/v1/redundancy", &()).await? {
+            Redundancy { objects, exposed: 0 } => {
+                return print(format_args!("All {objects} objects have their copies."));
+            }
+            Redundancy { exposed, .. } if std::mem::replace(&mut shown, exposed) != exposed => {
+                eprintln!("{exposed} objects await repair, which goes on if you interrupt this");
+            }
+            _ => {}
+        }
+        sleep(REPAIR_POLL).await;
+    }
+}
+
+/// It goes ahead even if the boxes that are left cannot keep the policy, and lowers that.
+async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
+    authority.catch_up().await?;
+    let config = &mut authority.contents.config;
+    names.iter().try_for_each(|name| remove(config, name))?;
+    let (grid, policy) = (config.network.grid(), &mut config.policy);
+    if policy.validate(&grid).is_err() {
+        *policy =
+            Policy { faults_max: policy.faults_max.min(Policy::default_faults_max(&grid)), design: None, ..*policy };
+        print(format_args!(
+            "The boxes that are left allow s = {}. Each adopts that when it restarts.",
+            policy.faults_max
+        ))?;
+    }
+    config.validate()?;
+    renew_all(authority, format!("revoked {}", names.join(", "))).await
+}
+
+/// A box sees the tokens that clients send it, and holds the API's private key.
+async fn renew_all(mut authority: Authority, change: String) -> Result<()> {
+    authority.add_link_key();
+    authority.issuer = Issuer::generate()?;
+    let config = &mut authority.contents.config;
+    for token in config.api.tokens.clone() {
+        config.make_token(&token.name, token.role)?;
+    }
+    authority.publish(change).await?;
+    print("The old keys are void. Give every client the new api.crt, cluster.json and its token.")
+}
+
+async fn token(mut authority: Authority, dir: &Path, name: &str, role: Option<RoleArg>) -> Result<()> {
+    authority.check_is_current().await?;
+    let config = &mut authority.contents.config;
+    if let Some(role) = role {
+        config.make_token(name, if matches!(role, RoleArg::Admin) { Role::Admin } else { Role::Read })?;
+        return authority.publish(format!("made token {name}")).await;
+    }
+    let position = config.api.tokens.iter().position(|token| token.name == name);
+    config.api.tokens.remove(position.ok_or_else(|| bad_input(format!("there is no token {name:?}")))?);
+    authority.publish(format!("withdrew token {name}")).await?;
+    _ = fs::remove_file(named_token_path(dir, name));
+    Ok(())
+}

@@ -1,0 +1,210 @@
+//! `xorcast doctor`: asks every box how it is, compares the answers, and says what to mend.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
+use xorcast_node::monitor::Diagnosis;
+
+use super::Authority;
+use super::authority::{BOXES_AT_ONCE_MAX, NAMED_MAX};
+use crate::client::Client;
+use crate::cluster::{NodeState, State};
+use crate::commands::{ClusterArg, now_unix_ms};
+use crate::exit::print;
+
+/// A window is closed by the clock, and its job waits 3 s for the boxes.
+const CLOCK_OFFSET_MS_MAX: i64 = 1000;
+const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
+const DISK_FREE_PERCENT_MIN: u64 = 5;
+
+struct Answer {
+    segment: u16,
+    diagnosis: Diagnosis,
+    /// The box's clock is ahead of ours by something in this range, whose width is the round trip.
+    ahead_ms: (i64, i64),
+}
+
+#[derive(Default)]
+struct Survey {
+    answers: Vec<Answer>,
+    /// Boxes, by the reason why they gave no answer.
+    silent: BTreeMap<String, Vec<String>>,
+    on_old_roster: Vec<String>,
+}
+
+pub async fn doctor(cluster: ClusterArg) -> Result<()> {
+    let (client, nodes) = (cluster.client()?, State::load(&cluster.dir)?.nodes);
+    let authority = Authority::exists(&cluster.dir).then(|| Authority::load(&cluster.dir)).transpose()?;
+    let examine = async |node: &NodeState| (ask(&client, node).await, is_behind(authority.as_ref(), node).await);
+    let outcomes: Vec<_> = stream::iter(&nodes).map(examine).buffered(BOXES_AT_ONCE_MAX).collect().await;
+    let mut survey = Survey::default();
+    for (node, (answer, is_behind)) in nodes.iter().zip(outcomes) {
+        survey.on_old_roster.extend(is_behind.then(|| node.name.clone()));
+        match answer {
+            Ok(answer) => survey.answers.push(answer),
+            Err(reason) => survey.silent.entry(reason).or_default().push(node.name.clone()),
+        }
+    }
+    print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len()))?;
+    let mut faults = 0;
+    for (check, findings) in survey.findings() {
+        if findings.is_empty() && !survey.answers.is_empty() {
+            print(format_args!("ok    {check}"))?;
+        }
+        findings.iter().try_for_each(|finding| print(format_args!("MEND  {check}: {finding}")))?;
+        faults += findings.len();
+    }
+    ensure!(faults == 0, "there are things to mend");
+    Ok(())
+}
+
+async fn ask(client: &Client, node: &NodeState) -> Result<Answer, String> {
+    let before = now_unix_ms();
+    let diagnosis: Diagnosis = client.get_from(node, "/v1/diagnosis").await?;
+    if diagnosis.name != node.name {
+        return Err(format!("{} answers at that address", diagnosis.name));
+    }
+    Ok(Answer {
+        segment: node.segment.0,
+        ahead_ms: (diagnosis.unix_ms - now_unix_ms(), diagnosis.unix_ms - before),
+        diagnosis,
+    })
+}
+
+async fn is_behind(authority: Option<&Authority>, node: &NodeState) -> bool {
+    let Some(Authority { peers, contents, roster, .. }) = authority else { return false };
+    matches!(peers.fetch(contents.config.api_address(&node.name), roster.serial() - 1).await, Ok(None))
+}
+
+/// Nothing, if there is no one to name.
+fn about<'a>(names: impl IntoIterator<Item = &'a String>, text: impl std::fmt::Display) -> Option<String> {
+    let names: Vec<_> = names.into_iter().map(String::as_str).collect();
+    let more = if names.len() > NAMED_MAX { format!(" and {} more", names.len() - NAMED_MAX) } else { String::new() };
+    (!names.is_empty()).then(|| format!("{}{more}: {text}", names[..names.len().min(NAMED_MAX)].join(" ")))
+}
+
+impl Survey {
+    fn findings(&self) -> [(&'static str, Vec<String>); 7] {
+        [
+            ("reachability", self.reachability()),
+            ("multicast", self.multicast()),
+            ("clocks", self.clocks()),
+            ("disks", self.disks()),
+            (
+                "leader",
+                Vec::from_iter(self.those(|it| it.leader.is_none(), "no leader. Most voters must be up and in reach")),
+            ),
+            ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
+            ("versions", self.versions()),
+        ]
+    }
+
+    fn those(&self, is_ill: impl Fn(&Diagnosis) -> bool, text: &str) -> Option<String> {
+        about(self.answers.iter().map(|it| &it.diagnosis).filter(|it| is_ill(it)).map(|it| &it.name), text)
+    }
+
+    fn reachability(&self) -> Vec<String> {
+        let advice =
+            "Check `systemctl status xorcast` there, the API's TCP port, and that api.crt and the token are current";
+        let silent = self.silent.iter().filter_map(|(reason, names)| about(names, format_args!("{reason}. {advice}")));
+        let running: BTreeSet<_> = self.answers.iter().map(|it| &it.diagnosis.name).collect();
+        let mut sides = BTreeMap::<Vec<_>, Vec<_>>::new();
+        for Answer { diagnosis, .. } in &self.answers {
+            let unheard = diagnosis.down.iter().filter(|name| running.contains(name)).collect();
+            sides.entry(unheard).or_default().push(&diagnosis.name);
+        }
+        let cut = sides.into_iter().filter_map(|(unheard, names)| {
+            let unheard = about(unheard, "they run, so check routes and firewalls for the link's UDP port")?;
+            about(names, format_args!("cannot hear {unheard}"))
+        });
+        silent.chain(cut).collect()
+    }
+
+    fn multicast(&self) -> Vec<String> {
+        let failing = self.answers.iter().filter(|it| it.diagnosis.multicast_is_failing).map(|it| it.segment);
+        let advice = "so coding saves nothing there. Let the group's UDP port through, and give switches that snoop IGMP a querier";
+        let segments: BTreeSet<_> = failing.collect();
+        segments.iter().map(|segment| format!("it does not reach every box of segment {segment}, {advice}")).collect()
+    }
+
+    fn clocks(&self) -> Vec<String> {
+        let mut by_offset = BTreeMap::<_, Vec<_>>::new();
+        for Answer { diagnosis, ahead_ms: (least, most), .. } in &self.answers {
+            let certain_ms = 0.clamp(*least.min(most), *most);
+            if certain_ms.abs() > CLOCK_OFFSET_MS_MAX {
+                by_offset.entry((certain_ms as f64 / 1e3).round() as i64).or_default().push(&diagnosis.name);
+            }
+        }
+        let finding = |(seconds, names): (i64, Vec<_>)| {
+            about(names, format_args!("{seconds:+} s from this machine's clock. Run NTP on both"))
+        };
+        by_offset.into_iter().filter_map(finding).collect()
+    }
+
+    fn disks(&self) -> Vec<String> {
+        let is_full =
+            |it: &Diagnosis| it.disk_free_bytes < DISK_FREE_BYTES_MIN.max(it.disk_bytes / 100 * DISK_FREE_PERCENT_MIN);
+        let full = self.those(is_full, "less than 1 GiB or 5% is free. Make room, or shorten retention");
+        full.into_iter()
+            .chain(self.those(|it| it.disk_is_failing, "writes fail. See `dmesg`, and replace the disk"))
+            .collect()
+    }
+
+    fn versions(&self) -> Vec<String> {
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
+        self.answers.iter().for_each(|it| versions.entry(&it.diagnosis.version).or_default().push(&it.diagnosis.name));
+        let mut versions: Vec<_> = versions.into_iter().collect();
+        versions.sort_by_key(|(_, names)| names.len());
+        let Some((usual, _)) = versions.pop() else { return Vec::new() };
+        let finding =
+            |(version, names)| about(names, format_args!("{version}, where most have {usual}. Finish the upgrade"));
+        versions.into_iter().filter_map(finding).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn healthy() -> Survey {
+        let answer = |name: &str| {
+            let (leader, version, disk_bytes) = (Some("a".into()), "1".into(), 8 << 30);
+            let diagnosis = Diagnosis {
+                name: name.into(),
+                leader,
+                version,
+                disk_bytes,
+                disk_free_bytes: 4 << 30,
+                ..Default::default()
+            };
+            Answer { segment: 3, diagnosis, ahead_ms: (-5000, 20) }
+        };
+        Survey { answers: ["a", "b", "c"].map(answer).into(), ..Default::default() }
+    }
+
+    #[test]
+    fn each_ailment_is_named_once_under_its_own_check() {
+        assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
+        type Ailment = (&'static str, &'static str, fn(&mut Answer));
+        let ailments: [Ailment; 8] = [
+            ("reachability", "b: cannot hear c: they run", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
+            ("multicast", "it does not reach every box of segment 3", |it| it.diagnosis.multicast_is_failing = true),
+            ("clocks", "b: +4 s", |it| it.ahead_ms = (4000, 9000)),
+            ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
+            ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
+            ("disks", "b: writes fail", |it| it.diagnosis.disk_is_failing = true),
+            ("leader", "b: no leader", |it| it.diagnosis.leader = None),
+            ("versions", "b: 2, where most have 1", |it| it.diagnosis.version = "2".into()),
+        ];
+        for (check, start, afflict) in ailments {
+            let mut survey = healthy();
+            afflict(&mut survey.answers[1]);
+            let found: Vec<_> = survey.findings().into_iter().filter(|(_, findings)| !findings.is_empty()).collect();
+            assert!(
+                matches!(&found[..], [(name, lines)] if *name == check && lines.len() == 1 && lines[0].starts_with(start)),
+                "{found:?}"
+            );
+        }
+    }
+}

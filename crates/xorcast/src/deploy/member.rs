@@ -1,0 +1,226 @@
+//! A real box's side: it keeps the newest roster that it has seen, obeys it, and passes it on.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_model::NodeId;
+use xorcast_node::Node;
+use xorcast_node::http::Tokens;
+
+use super::peers::{Peers, ROSTER_PATH};
+use super::roster::{Contents, Roster, Secret};
+use crate::config::Config;
+use crate::exit::{bad_file, bad_input};
+use crate::files::WholeFile;
+use crate::tls::TlsListener;
+
+pub const BOX_FILE_VERSION: u32 = 1;
+const ROSTER_FILE: &str = "roster";
+const PEERS_AT_START: usize = 8;
+const START_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A box that has missed a change of keys hears no one, and asks this often.
+const LONELY_INTERVAL: Duration = Duration::from_secs(1);
+const PEERS_WHEN_LONELY: usize = 3;
+const USUAL_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The one file that a real box needs. It stays valid through every change of keys, until the box leaves the grid.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BoxFile {
+    pub(super) version: u32,
+    pub name: String,
+    pub(super) id: NodeId,
+    pub(super) secret: Secret,
+    #[serde(with = "hex")]
+    pub(super) operator: Vec<u8>,
+    /// Good enough to find other boxes, which may have a newer one.
+    #[serde(with = "hex")]
+    pub(super) roster: Vec<u8>,
+}
+
+impl BoxFile {
+    pub(super) fn path(dir: &Path, name: &str) -> PathBuf {
+        dir.join("boxes").join(format!("{name}.toml"))
+    }
+
+    /// `path` is a box's file, or a grid's configuration. `None` is for an emulated grid, which has no such files.
+    pub fn find(path: &Path, name: Option<&str>) -> Result<Option<Self>> {
+        let text = fs::read_to_string(path).map_err(bad_file(path))?;
+        if !text.lines().any(|line| line.starts_with("secret")) {
+            let config = Config::load(path)?;
+            let name = name.ok_or_else(|| bad_input("with a grid's configuration, give the box's --name"))?;
+            return if config.is_emulated() {
+                Ok(None)
+            } else {
+                Self::find(&Self::path(config.dir(), name), Some(name))
+            };
+        }
+        // The parser's own message would quote the secret.
+        let file = toml::from_str(&text).ok().filter(|file: &Self| file.version == BOX_FILE_VERSION);
+        match file.ok_or_else(|| bad_file(path)("damaged, or of a newer version: copy it again"))? {
+            file if name.is_some_and(|name| name != file.name) => {
+                Err(bad_file(path)(format!("this is for {}", file.name)))
+            }
+            file => Ok(Some(file)),
+        }
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        Ok(self.open(&self.roster()?)?.config)
+    }
+
+    fn roster(&self) -> Result<Roster> {
+        Roster::verify(self.roster.clone().into(), &self.operator).map_err(bad_input)
+    }
+
+    fn open(&self, roster: &Roster) -> Result<Contents> {
+        let contents = roster.open(self.id, &self.secret)?;
+        contents.ok_or_else(|| bad_input(format!("{} has been removed from the grid", self.name)))
+    }
+}
+
+pub struct Member {
+    file: BoxFile,
+    path: PathBuf,
+    peers: Peers,
+    roster: watch::Sender<Arc<Roster>>,
+    /// The roster that the link, the tokens and TLS follow.
+    obeyed: watch::Sender<Arc<Roster>>,
+    saving: Mutex<()>,
+}
+
+#[derive(Deserialize)]
+struct After {
+    after: u64,
+}
+
+impl Member {
+    /// Asks other boxes first, so that it does not start on keys that have been withdrawn.
+    pub async fn join(file: BoxFile, data_dir: &Path) -> Result<Arc<Self>> {
+        let (path, roster) = (data_dir.join(ROSTER_FILE), Arc::new(file.roster()?));
+        let peers = Peers::new(file.operator.clone())?;
+        let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
+        let member = Self { file, path, peers, roster, obeyed, saving: Mutex::default() };
+        if let Ok(bytes) = fs::read(&member.path)
+            && let Err(error) = member.offer(bytes.into())
+        {
+            tracing::warn!(%error, "ignoring the saved roster");
+        }
+        _ = timeout(START_WAIT_MAX, member.ask_around(&member.contents()?.config, PEERS_AT_START)).await;
+        Ok(Arc::new(member))
+    }
+
+    pub fn contents(&self) -> Result<Contents> {
+        self.file.open(&self.roster.borrow())
+    }
+
+    /// Serves the API and follows the roster, until one leaves this box out.
+    pub async fn serve(self: Arc<Self>, node: Node, api: Router, tokens: Tokens, tcp: TcpListener) -> Result<()> {
+        let mut rosters = self.roster.subscribe();
+        let listener = TlsListener::new(tcp, &self.contents()?.identity)?;
+        let identity = listener.identity();
+        let routes = Router::new().route(ROSTER_PATH, get(give).put(take)).with_state(self.clone());
+        let follow = async {
+            loop {
+                let roster = rosters.borrow_and_update().clone();
+                let contents = self.file.open(&roster)?;
+                node.link.reconfigure(&contents.config.network, &contents.keys)?;
+                tokens.replace(&contents.config.api.tokens);
+                identity.replace(&contents.identity)?;
+                tracing::info!(serial = roster.serial(), change = contents.change, "following the roster");
+                self.obeyed.send_replace(roster.clone());
+                tokio::select! {
+                    _ = rosters.changed() => {}
+                    () = self.keep_up(&node, &contents.config) => {}
+                    () = node.note_once(ROSTER_FILE, &contents.changed_by, &contents.change) => {}
+                }
+            }
+        };
+        tokio::select! {
+            served = axum::serve(listener, api.merge(routes)) => Ok(served?),
+            stopped = follow => stopped,
+        }
+    }
+
+    async fn keep_up(&self, node: &Node, config: &Config) {
+        let mut asked = Instant::now();
+        loop {
+            sleep(LONELY_INTERVAL).await;
+            let down = node.link.health().borrow().down.len();
+            let is_lonely = node.catalog.leader().borrow().is_none() || 2 * down >= config.network.boxes.len();
+            if is_lonely || asked.elapsed() >= USUAL_INTERVAL {
+                self.ask_around(config, if is_lonely { PEERS_WHEN_LONELY } else { 1 }).await;
+                asked = Instant::now();
+            }
+        }
+    }
+
+    async fn ask_around(&self, config: &Config, count: usize) {
+        let others = config.network.boxes.iter().filter(|it| it.id != self.file.id);
+        let chosen = others.choose_multiple(&mut rand::rng(), count);
+        let ask = async |address: SocketAddr| {
+            let serial = self.roster.borrow().serial();
+            if let Ok(Some(roster)) = self.peers.fetch(address, serial).await
+                && let Err(error) = self.adopt(roster)
+            {
+                tracing::warn!(%error, "cannot take a newer roster");
+            }
+        };
+        join_all(chosen.into_iter().map(|it| ask(config.api_address(&it.name)))).await;
+    }
+
+    fn offer(&self, bytes: Bytes) -> Result<()> {
+        self.adopt(Roster::verify(bytes, &self.file.operator)?)
+    }
+
+    /// An older roster changes nothing, so replaying one brings no key back.
+    fn adopt(&self, roster: Roster) -> Result<()> {
+        let _alone = self.saving.lock();
+        if roster.serial() > self.roster.borrow().serial() {
+            roster.open(self.file.id, &self.file.secret)?;
+            // A full disk must not keep a stolen key alive. After a restart, other boxes have the roster.
+            if let Err(error) = WholeFile::create(&self.path).and_then(|file| file.finish_with(roster.bytes())) {
+                tracing::warn!(%error, "cannot save the roster");
+            }
+            self.roster.send_replace(Arc::new(roster));
+        }
+        Ok(())
+    }
+}
+
+async fn give(State(member): State<Arc<Member>>, Query(After { after }): Query<After>) -> Response {
+    let roster = member.roster.borrow().clone();
+    if roster.serial() > after {
+        roster.bytes().clone().into_response()
+    } else {
+        StatusCode::NO_CONTENT.into_response()
+    }
+}
+
+/// Answers once the roster is in force.
+async fn take(State(member): State<Arc<Member>>, bytes: Bytes) -> Response {
+    let receipt = async {
+        member.offer(bytes)?;
+        let (serial, mut obeyed) = (member.roster.borrow().serial(), member.obeyed.subscribe());
+        let roster = obeyed.wait_for(|roster| roster.serial() >= serial).await.context("the box is stopping")?;
+        anyhow::Ok(member.file.secret.receipt(&roster))
+    };
+    receipt.await.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string())).into_response()
+}

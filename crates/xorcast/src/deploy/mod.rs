@@ -1,0 +1,17 @@
+//! A grid of real boxes: its credentials, how changes reach it while it runs, and `xorcast doctor`.
+//!
+//! ```text
+//! operator's folder --signs--> roster --pushed to--> boxes <--fetched by-- boxes that were away
+//!    (authority)                                    (member)
+//! ```
+
+mod authority;
+pub mod commands;
+pub mod doctor;
+mod member;
+mod peers;
+mod roster;
+
+pub use self::authority::Authority;
+pub use self::member::{BoxFile, Member};
+pub use self::roster::Secret;

@@ -1,0 +1,148 @@
+//! All that a box must know, secrets included, in a form that anyone may carry.
+//!
+//! The operator signs it, so no box can make one. Its contents are encrypted under a fresh key, and that key under
+//! each listed box's own secret. So a box that is left out learns nothing, even if it holds every earlier key.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use ring::{hmac, rand as entropy};
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, wire};
+use xorcast_net::KeyRing;
+
+use crate::config::Config;
+use crate::tls::Identity;
+
+const FORMAT: u8 = 1;
+const SIGNATURE_BYTES: usize = 64;
+/// No box has this number, so the operator reads under it.
+pub const OPERATOR: NodeId = NodeId(u16::MAX);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Contents {
+    pub config: Config,
+    pub keys: KeyRing,
+    pub identity: Identity,
+    /// Numbers below this are taken for ever, so a box that has left cannot come back with its old secret.
+    pub next_id: u16,
+    /// For the audit trail.
+    pub changed_by: String,
+    pub change: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(#[serde(with = "hex")] [u8; 32]);
+
+#[derive(Serialize, Deserialize)]
+struct Body {
+    format: u8,
+    serial: u64,
+    nonce: [u8; 12],
+    keys: BTreeMap<NodeId, Vec<u8>>,
+    contents: Vec<u8>,
+}
+
+/// Its signature has been checked.
+pub struct Roster {
+    body: Body,
+    bytes: Bytes,
+}
+
+impl Secret {
+    pub fn generate() -> Self {
+        Self(random())
+    }
+
+    /// The operator's secret gives every box's.
+    pub fn of_box(&self, id: NodeId) -> Self {
+        self.derive("box", &id.0.to_be_bytes())
+    }
+
+    pub fn public_key(&self) -> Vec<u8> {
+        self.signer().public_key().as_ref().to_vec()
+    }
+
+    /// Shows that the holder of this secret has this roster.
+    pub fn receipt(&self, roster: &Roster) -> String {
+        self.derive("receipt", &roster.bytes).to_hex()
+    }
+
+    pub fn to_hex(&self) -> String {
+        hex::encode(self.0)
+    }
+
+    fn signer(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(&self.derive("sign", &[]).0).expect("a seed has 32 bytes")
+    }
+
+    fn derive(&self, purpose: &str, detail: &[u8]) -> Self {
+        let tag =
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), &[purpose.as_bytes(), b"\0", detail].concat());
+        Self(tag.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+
+    fn cipher(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &self.derive("seal", &[]).0).expect("a key has 32 bytes"))
+    }
+
+    fn seal(&self, nonce: [u8; 12], plain: &[u8]) -> Vec<u8> {
+        let mut sealed = plain.to_vec();
+        let outcome =
+            self.cipher().seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut sealed);
+        outcome.map(|()| sealed).expect("a roster is shorter than the cipher's limit")
+    }
+
+    fn open(&self, nonce: [u8; 12], sealed: &[u8]) -> Result<Vec<u8>> {
+        let mut buffer = sealed.to_vec();
+        let plain = self.cipher().open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut buffer);
+        Ok(plain.ok().context("this box's secret does not open the roster")?.to_vec())
+    }
+}
+
+fn random() -> [u8; 32] {
+    entropy::generate(&entropy::SystemRandom::new()).expect("the system has a source of randomness").expose()
+}
+
+impl Roster {
+    pub fn sign(serial: u64, contents: &Contents, operator: &Secret) -> Result<Self> {
+        let (key, nonce) = (Secret::generate(), *random().first_chunk().expect("12 is less than 32"));
+        let readers = contents.config.network.boxes.iter().map(|it| it.id).chain([OPERATOR]);
+        let keys = readers.map(|id| (id, operator.of_box(id).seal(nonce, &key.0))).collect();
+        // JSON, so that a later version can add a setting.
+        let contents = key.seal(nonce, &wire::encode_compressed(&serde_json::to_string(contents)?));
+        let body = Body { format: FORMAT, serial, nonce, keys, contents };
+        let signed = wire::encode(&body);
+        Ok(Self { body, bytes: [operator.signer().sign(&signed).as_ref(), &signed].concat().into() })
+    }
+
+    pub fn verify(bytes: Bytes, public_key: &[u8]) -> Result<Self> {
+        let (signature, signed) = bytes.split_at_checked(SIGNATURE_BYTES).context("this is not a roster")?;
+        let is_genuine = UnparsedPublicKey::new(&ED25519, public_key).verify(signed, signature).is_ok();
+        ensure!(is_genuine, "the roster is not signed by this grid's operator");
+        ensure!(signed.first() == Some(&FORMAT), "the roster's format is newer than this program");
+        Ok(Self { body: wire::decode(signed)?, bytes })
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.body.serial
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// `None` if it does not list this box.
+    pub fn open(&self, id: NodeId, secret: &Secret) -> Result<Option<Contents>> {
+        let Body { nonce, keys, contents, .. } = &self.body;
+        let Some(key) = keys.get(&id) else { return Ok(None) };
+        let key = Secret(secret.open(*nonce, key)?.as_slice().try_into()?);
+        let text: String = wire::decode_compressed(&key.open(*nonce, contents)?)?;
+        // The parser's own message could quote a key.
+        serde_json::from_str(&text).ok().map(Some).context("the roster has settings that this version does not know")
+    }
+}
