@@ -1,0 +1,41 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a slot is at risk after three minutes, and a change of leader does not clear that
+    interval: 1m
+    input_series:
+      - { series: 'xorcast_slot_overdue_seconds{job="x", instance="a", schedule="load"}', values: 0+60x4 stale }
+      - { series: 'xorcast_slot_seconds{job="x", instance="a", schedule="load"}', values: 900x4 stale }
+      - { series: 'xorcast_slot_overdue_seconds{job="x", instance="b", schedule="load"}', values: _x5 300+60x15 }
+      - { series: 'xorcast_slot_seconds{job="x", instance="b", schedule="load"}', values: _x5 900x15 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: XorcastSlotAtRisk, exp_alerts: [] }
+      - eval_time: 6m
+        alertname: XorcastSlotAtRisk
+        exp_alerts:
+          - exp_labels: { job: x, schedule: load, severity: page }
+            exp_annotations: { summary: "load has used a fifth of its slot, and has no result" }
+      - { eval_time: 15m, alertname: XorcastSlotMissed, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: XorcastSlotMissed
+        exp_alerts:
+          - exp_labels: { job: x, schedule: load, severity: page }
+            exp_annotations: { summary: "load has missed a slot" }
+      - eval_time: 2m
+        alertname: XorcastNoLeader
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No box leads, so nothing is ingested or computed" }
+  - name: boxes that are down add up over the segments
+    interval: 1m
+    input_series:
+      - { series: 'xorcast_boxes_down{job="x", instance="a", segment="0"}', values: 6x9 }
+      - { series: 'xorcast_boxes_down{job="x", instance="a", segment="1"}', values: 6x3 7x5 }
+      - { series: 'xorcast_faults_max{job="x", instance="a"}', values: 12x9 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: XorcastTooManyBoxesDown, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: XorcastTooManyBoxesDown
+        exp_alerts:
+          - exp_labels: { job: x, severity: page }
+            exp_annotations: { summary: "More boxes are down than jobs are sure to survive" }

@@ -1,0 +1,56 @@
+# Only the leader reports on slots and on the grid, so those rules drop `instance`, and outlast a change of leader.
+groups:
+  - name: xorcast
+    rules:
+      - alert: XorcastSlotAtRisk
+        expr: max by (job, schedule) (xorcast_slot_overdue_seconds / xorcast_slot_seconds) > 0.2
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.schedule }} has used a fifth of its slot, and has no result"
+      - alert: XorcastSlotMissed
+        expr: max by (job, schedule) (xorcast_slot_overdue_seconds / xorcast_slot_seconds) > 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.schedule }} has missed a slot"
+      - alert: XorcastNoLeader
+        expr: sum by (job) (xorcast_is_leader) == 0 or absent(xorcast_is_leader)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No box leads, so nothing is ingested or computed"
+      - alert: XorcastSegmentLost
+        expr: max by (job, segment) (xorcast_boxes_down / xorcast_boxes) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No box of segment {{ $labels.segment }} is heard"
+      - alert: XorcastTooManyBoxesDown
+        expr: max by (job) (sum without (segment) (xorcast_boxes_down) - xorcast_faults_max) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "More boxes are down than jobs are sure to survive"
+      - alert: XorcastResultsProvisional
+        expr: max by (job, schedule) (xorcast_result_provisional) == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The newest results of {{ $labels.schedule }} keep lacking readings"
+      - alert: XorcastDisk
+        expr: xorcast_disk_free_bytes / xorcast_disk_size_bytes < 0.1 or xorcast_disk_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or fails"
+      - alert: XorcastMulticastFailing
+        expr: xorcast_multicast_failing == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Multicast fails on the segment of {{ $labels.instance }}, so coding saves nothing there"
+      - alert: XorcastForgedFrames
+        expr: sum by (job) (rate(xorcast_dropped_frames_total{cause="forged"}[2m])) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Something keeps sending without the current keys"
