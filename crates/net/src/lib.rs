@@ -7,6 +7,7 @@ mod channel;
 mod config;
 mod driver;
 mod emulator;
+mod inbox;
 mod link;
 mod protocol;
 mod pump;

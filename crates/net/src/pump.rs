@@ -14,8 +14,12 @@ use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
 
 use crate::driver::Driver;
+use crate::inbox::Inbox;
 use crate::protocol::{Endpoint, Event, Identity, RequestId, Ticket, Topology};
 use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service};
+
+/// How many datagrams are opened before the driver is read again.
+const BATCH_FRAMES_MAX: usize = 256;
 
 pub type Reply = (NodeId, Result<Bytes, CallError>);
 pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
@@ -90,7 +94,8 @@ impl Shared {
     pub async fn pump(self: Arc<Self>, mut driver: impl Driver) {
         let _on_exit = ShutDownOnDrop(self.clone());
         let cycle = async {
-            let mut arrived = Vec::new();
+            let (mut arrived, mut inbox) = (Vec::new(), Inbox::default());
+
             let mut alarm = std::pin::pin!(sleep_until(self.started));
             loop {
                 tokio::select! { biased;
@@ -99,12 +104,19 @@ impl Shared {
                     () = &mut alarm => {}
                 }
                 driver.receive(&mut arrived).await;
+                let now = self.started.elapsed();
+                arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
                 let output = {
                     let mut endpoint = self.endpoint.lock();
-                    endpoint.advance(self.started.elapsed());
-                    arrived.drain(..).for_each(|datagram| endpoint.handle_datagram(&datagram));
+                    endpoint.advance(now);
+                    let batch = std::iter::from_fn(|| inbox.pop(now)).take(BATCH_FRAMES_MAX);
+                    batch.for_each(|datagram| endpoint.handle_datagram(&datagram));
                     endpoint.poll()
                 };
+                if !inbox.is_empty() {
+                    self.wake.notify_one();
+                }
+
                 alarm.as_mut().reset(self.started + output.deadline);
                 driver.send(output.datagrams).await;
                 output.events.into_iter().for_each(|event| self.dispatch(event));

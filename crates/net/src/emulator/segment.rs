@@ -15,7 +15,7 @@ use crate::channel::Channel;
 use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Header, Time};
 
 /// What waits for a box that is not reading, like its socket's buffer.
-const BACKLOG_BYTES_MAX: usize = 2 << 20;
+const BACKLOG_BYTES_MAX: usize = 3 << 20;
 /// The most that one UDP datagram takes to another emulator.
 const BUNDLE_BYTES_MAX: usize = 32 << 10;
 

@@ -301,6 +301,10 @@ impl Sending {
                     silent.push((key.0, node));
                 } else {
                     courier.send(node, class, &loud);
+                    // A box that is swamped with bulk still answers this.
+                    if unanswered >= 2 && class != Class::Control {
+                        courier.greet(node);
+                    }
                 }
             }
             if quiet {

@@ -1,0 +1,73 @@
+//! Datagrams that have been read but not yet opened.
+//!
+//! A slow box can fall far behind on a segment full of multicast. It must then still answer its roll call, so control
+//! frames overtake bulk, but only then: otherwise a call must not get ahead of the spray that was sent before it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::Class;
+use crate::protocol::{Header, Time};
+
+const BULK_WAIT_MAX: Duration = Duration::from_millis(50);
+/// For each of the two queues: 4 MB, or 175 ms at 200 Mbit/s.
+const FRAMES_MAX: usize = 2900;
+
+#[derive(Default)]
+pub struct Inbox {
+    /// Each with its place among all arrivals.
+    control: VecDeque<(u64, Bytes)>,
+    bulk: VecDeque<(u64, Time, Bytes)>,
+    arrivals: u64,
+}
+
+impl Inbox {
+    pub fn push(&mut self, now: Time, datagram: Bytes) {
+        self.arrivals += 1;
+        let is_control = Header::read(&datagram).is_some_and(|(header, _)| header.class == Class::Control);
+        if is_control && self.control.len() < FRAMES_MAX {
+            self.control.push_back((self.arrivals, datagram));
+        } else if !is_control && self.bulk.len() < FRAMES_MAX {
+            self.bulk.push_back((self.arrivals, now, datagram));
+        }
+    }
+
+    pub fn pop(&mut self, now: Time) -> Option<Bytes> {
+        let bulk_is_next = match (self.control.front(), self.bulk.front()) {
+            (Some((control, _)), Some((bulk, read_at, _))) => bulk < control && now < *read_at + BULK_WAIT_MAX,
+            (control, _) => control.is_none(),
+        };
+        match bulk_is_next {
+            true => self.bulk.pop_front().map(|(_, _, datagram)| datagram),
+            false => self.control.pop_front().map(|(_, datagram)| datagram),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.control.is_empty() && self.bulk.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_overtakes_only_bulk_that_has_waited() {
+        let datagram = |class| {
+            let mut bytes = Vec::new();
+            Header { class, sender: Default::default(), audience: None, counter: 0, introduction: None }
+                .write(&mut bytes);
+            Bytes::from(bytes)
+        };
+        let (bulk, control, mut inbox) = (datagram(Class::Coded), datagram(Class::Control), Inbox::default());
+        for (now, expected) in [(Time::ZERO, [&bulk, &control]), (BULK_WAIT_MAX, [&control, &bulk])] {
+            inbox.push(Time::ZERO, bulk.clone());
+            inbox.push(Time::ZERO, control.clone());
+            assert_eq!([inbox.pop(now), inbox.pop(now)], expected.map(|datagram| Some(datagram.clone())));
+            assert!(inbox.is_empty());
+        }
+    }
+}
