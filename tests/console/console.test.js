@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
@@ -103,6 +104,34 @@ test("users' text stays text", async (t) => {
   assert.equal(await page.locator("#feeders td").first().innerText(), MARKUP);
   assert.equal(await page.locator("#job pre").textContent(), read("job.sql"));
   assert.deepEqual([await page.locator("img").count(), await page.title()], [0, "xorcast"]);
+});
+
+test("a provisional result cannot be taken for a final one", async (t) => {
+  write("u.sql", "CREATE TABLE u (feeder_id VARCHAR, ts TIMESTAMP, kw BIGINT)");
+  write("load.sql", "SELECT feeder_id, count(*) AS readings, sum(kw) AS kw FROM u GROUP BY 1");
+  xorcast("table create --schema u.sql");
+  const [earlier = "", later = ""] = [3, 2].map((back) => new Date((Math.floor(Date.now() / 9e5) - back) * 9e5).toISOString());
+  /** @type {(box: string, window: string, feeders: string[]) => void} */
+  const deliver = (box, window, feeders) => {
+    const lastSecond = new Date(Date.parse(window) + 899_000).toISOString();
+    mkdirSync(join(site, `c/spool/${box}/u`), { recursive: true });
+    write(`c/spool/${box}/u/${Date.parse(window)}.csv`, `feeder_id,ts,kw\n${feeders.map((it) => `${it},${lastSecond},5\n`).join("")}`);
+  };
+  deliver("n002", earlier, ["whole", "half"]);
+  deliver("n003", earlier, ["half", "gone"]);
+  deliver("n002", later, ["whole", "half"]);
+  while (xorcast("table feeds --table u").match(/Z$/gm)?.length !== 2) await sleep(100);
+  xorcast(`schedule set --name load --sql load.sql --key feeder_id --count readings --from ${earlier}`);
+
+  const page = await open(t);
+  await page.locator("#slots tr", { hasText: "final" }).getByRole("link").click();
+  await page.locator("#result").getByText("final").waitFor();
+  assert.equal(await page.locator(".warning, section.provisional").count(), 0);
+  await page.locator("#slots tr", { hasText: "provisional" }).getByRole("link").click();
+  await page.locator("#result.provisional").getByText("Probably missing").waitFor();
+  assert.match(await page.locator(".warning").innerText(), /^PROVISIONAL[^]*Missing boxes: n003$/);
+  const lines = (await page.locator("#feeders tbody tr").allInnerTexts()).map((line) => line.trim().split(/\s*\t\s*/));
+  assert.deepEqual(lines, [["gone", "nothing arrived", "100%"], ["half", "1", "50%"], ["whole", "1", "0.0%"]]);
 });
 
 test("a dead box turns red, and its own console says that it is out of date", async (t) => {

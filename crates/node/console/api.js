@@ -18,6 +18,8 @@
  * @property {Record<string, {files: number, rows: number, bytes: number}>} input
  * @property {boolean} provisional
  * @property {string[]} missing_boxes
+ * @property {{node: string, name: string, reason: string}[]} refused_files
+ * @property {number[]} left_out_segments
  * @property {number | null} output_bytes
  * @property {string[]} output_copies
  * @property {Record<string, number>} seconds
@@ -34,6 +36,8 @@
  * @property {number} elapsed_s
  * @property {number} slot_s
  */
+/** @typedef {{key: string, missing_share: number | null}} KeyShare */
+/** @typedef {{missing_share: number | null, key_column: string | null, keys: KeyShare[]}} Missing */
 
 const TOKEN_KEY = "xorcast-token";
 const ANSWER_WAIT_MS_MAX = 20_000;
@@ -77,5 +81,7 @@ export const slots = () => json("/v1/slots");
 export const jobs = (limit) => json("/v1/jobs", { limit: String(limit) });
 /** @type {(id: string) => Promise<Job>} */
 export const job = (id) => json("/v1/job", { id });
+/** @type {(job: Job) => Promise<Missing>} */
+export const missing = ({ job_id }) => json("/v1/job/missing", { id: job_id });
 /** @type {(job: Job) => Promise<Response>} */
-export const output = ({ job_id }) => request("/v1/job/output", { id: job_id }, null);
+export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, provisional: "true" }, null);

@@ -28,11 +28,14 @@ export function describe(job) {
 }
 
 /** @param {Job} job */
-function warning({ missing_boxes }) {
+function warning({ missing_boxes, refused_files, left_out_segments }) {
+  const refused = refused_files.map(({ node, name, reason }) => `${name} on ${node} (${reason})`);
   return el(
     "div",
     { class: "warning", role: "alert" },
     el("b", {}, "PROVISIONAL: readings are missing, so a load may be higher than it looks."),
+    left_out_segments.length ? el("p", {}, `Segments left out: ${left_out_segments.join(", ")}`) : "",
+    refused.length ? el("p", {}, `Refused files: ${names(refused)}`) : "",
     missing_boxes.length ? el("p", {}, `Missing boxes: ${names(missing_boxes)}`) : "",
   );
 }
@@ -44,7 +47,7 @@ const label = ({ kind }) => (kind === "wave" ? "missed a wave" : kind.replaceAll
 const lane = (name, bars, end) => el("div", { class: "lane" }, el("span", {}, name), track(...bars), el("span", {}, end));
 
 /** @param {Job} job */
-function timeline({ timeline: events, seconds }) {
+function timeline({ timeline: events, seconds, counts }) {
   const total = Object.values(seconds).reduce((sum, part) => sum + part, 0);
   if (!events.length || !total) return [];
   const starts = [{ at_s: 0, kind: "plan" }, ...events.filter((event) => PHASES.has(event.kind))];
@@ -67,7 +70,7 @@ function timeline({ timeline: events, seconds }) {
   return [
     el("h3", {}, "Timeline"),
     lane("phases", phases, duration(total)),
-    lane("waves ending", waves.map(tick("wave")), count(waves.length)),
+    lane("waves", waves.map(tick("wave")), count(counts["waves"] ?? 0)),
     ...faultLanes,
     faults.length
       ? el("details", {}, el("summary", {}, `Stragglers and regroupings (${faults.length})`), list)

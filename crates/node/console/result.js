@@ -1,12 +1,14 @@
-// A committed job's result, by feeder: the column `feeder_id` if there is one, and otherwise the first.
+// A committed job's result, by feeder: its schedule's key column, or else `feeder_id`, or else the first column.
 
-/** @import {Job} from "./api.js" */
+/** @import {Job, Missing} from "./api.js" */
 import * as api from "./api.js";
-import { badge, count, el, note, size, table } from "./dom.js";
+import { badge, count, el, note, percent, size, table } from "./dom.js";
 import { stateOf } from "./overview.js";
 
 const RESULT_BYTES_MAX = 16e6;
 const ROWS_SHOWN_MAX = 100;
+/** Counts differ by about this much from one complete window to the next. */
+const SHARE_FLAGGED_MIN = 0.01;
 const SVG = "http://www.w3.org/2000/svg";
 
 /** @param {Job} job */
@@ -18,7 +20,8 @@ export async function result(job) {
     return [heading, note(`${limit}, and this is ${size(bytes)} of ${job.format}. Use \`xorcast job fetch\`.`)];
   }
   const [header = [], ...rows] = parseCsv(await (await api.output(job)).text());
-  const key = Math.max(0, header.indexOf("feeder_id"));
+  const missing = job.provisional ? await api.missing(job) : null;
+  const key = Math.max(0, header.indexOf(missing?.key_column ?? "feeder_id"));
   const isNumeric = (/** @type {number} */ column) => rows.every((row) => Number.isFinite(Number(row[column])));
   const measures = [...header.entries()].filter(([column]) => column !== key && isNumeric(column));
   const measure = el("select", {}, ...measures.map(([column, name]) => new Option(name, String(column))));
@@ -30,8 +33,12 @@ export async function result(job) {
   const draw = () => {
     const found = rows.filter((row) => row[key]?.includes(search.value.trim()));
     const feeders = Map.groupBy(found, (row) => row[key] ?? "");
+    // A feeder of which nothing arrived has no row, and matters most.
+    for (const { key: feeder } of missing?.keys ?? []) {
+      if (feeder.includes(search.value.trim()) && !feeders.has(feeder)) feeders.set(feeder, []);
+    }
     const column = Number(measure.value);
-    if (measures.length) summary.replaceChildren(byFeeder(feeders, header[key] ?? "", column, job));
+    if (measures.length) summary.replaceChildren(byFeeder(feeders, header[key] ?? "", column, missing));
     all.replaceChildren(table(header, found.slice(0, ROWS_SHOWN_MAX)));
     shown.textContent = `${count(feeders.size)} in ${count(found.length)} rows. Each list shows ${ROWS_SHOWN_MAX} at most.`;
   };
@@ -43,22 +50,29 @@ export async function result(job) {
 }
 
 /**
- * The highest first.
+ * Those that lack most come first, and then the highest.
  * @param {Map<string, string[][]>} feeders
  * @param {string} keyName
  * @param {number} column
- * @param {Job} job
+ * @param {Missing | null} missing Null for a final result.
  */
-function byFeeder(feeders, keyName, column, job) {
+function byFeeder(feeders, keyName, column, missing) {
+  const shares = new Map(missing?.keys.map(({ key, missing_share }) => [key, missing_share]));
   const lines = [...feeders].map(([feeder, rows]) => {
     const cells = rows.map((row) => row[column] ?? "").filter((cell) => cell !== "");
     // Shown as written, since a decimal may have more digits than a float.
     const peak = cells.reduce((best, cell) => (Number(cell) > Number(best) ? cell : best), cells[0] ?? "");
-    return { feeder, peak, values: cells.map(Number) };
+    const share = shares.get(feeder) ?? null;
+    const doubt = share === null ? 1 : share < SHARE_FLAGGED_MIN ? 0 : share;
+    return { feeder, peak, share, doubt, values: cells.map(Number) };
   });
-  lines.sort((a, b) => Number(b.peak) - Number(a.peak));
-  const rows = lines.slice(0, ROWS_SHOWN_MAX).map(({ feeder, peak, values }) => [feeder, peak, sparkline(values)]);
-  return table([keyName, job.provisional ? "Highest, of what arrived" : "Highest", "Row by row"], rows);
+  lines.sort((a, b) => b.doubt - a.doubt || Number(b.peak) - Number(a.peak));
+  const rows = lines.slice(0, ROWS_SHOWN_MAX).map(({ feeder, peak, share, doubt, values }) => {
+    if (!missing) return [feeder, peak, sparkline(values)];
+    const flag = el("span", { class: doubt ? "lacking" : "faint" }, share === null ? "unknown" : percent(share));
+    return [feeder, peak || "nothing arrived", flag, sparkline(values)];
+  });
+  return table([keyName, ...(missing ? ["Highest, of what arrived", "Probably missing"] : ["Highest"]), "Row by row"], rows);
 }
 
 /** @param {number[]} values */

@@ -35,8 +35,14 @@ pub(super) fn document() -> Value {
         paths[path][method.to_lowercase()] = operation(line, request);
     }
     let is_request = |name: &str| requests.values().any(|request| request.body.as_deref() == Some(name));
+    let all_fields = |fields: &Fields| {
+        let mut fields = fields.clone();
+        let included = fields.remove("...").unwrap_or_default();
+        fields.extend(included.split_whitespace().flat_map(|name| types[name].clone()));
+        fields
+    };
     let schemas: Map<_, _> =
-        types.iter().map(|(name, fields)| (name.clone(), object(fields, is_request(name)))).collect();
+        types.iter().map(|(name, fields)| (name.clone(), object(&all_fields(fields), is_request(name)))).collect();
     json!({
         "openapi": "3.1.0",
         "info": { "title": "xorcast", "version": env!("CARGO_PKG_VERSION") },

@@ -1,14 +1,13 @@
 //! Each scheduled window's time against its slot, which runs from its close to the next window's.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use xorcast_catalog::{Job, JobFilter, JobState, Schedule, State};
+use xorcast_catalog::{Job, JobState, Schedule, State};
 use xorcast_model::Window;
 
 const WINDOWS_MAX: usize = 24;
-/// Late readings give a window further jobs.
-const JOBS_MAX: usize = 8 * WINDOWS_MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slot {
@@ -44,13 +43,12 @@ impl Slot {
 pub(super) fn recent(state: &State, now_unix_ms: i64) -> Vec<Slot> {
     let mut slots = Vec::new();
     for (name, schedule) in state.schedules() {
-        let jobs = state.jobs(&JobFilter { schedule: Some(name.clone()), ..JobFilter::default() }, None, JOBS_MAX);
         let length_s = i64::from(schedule.window_s.max(1));
         let closed = (now_unix_ms / 1000 - schedule.from.start_unix_s).div_euclid(length_s);
         for index in (0..closed).rev().take(WINDOWS_MAX) {
             let window = Window { start_unix_s: schedule.from.start_unix_s + index * length_s };
-            let own: Vec<_> = jobs.iter().filter(|job| job.windows.last() == Some(&window)).collect();
-            slots.push((window, slot(&name, &schedule, window, &own, now_unix_ms)));
+            let jobs: Vec<_> = state.revisions(&name, window).collect();
+            slots.push((window, slot(&name, &schedule, window, &jobs, now_unix_ms)));
         }
     }
     slots.sort_by_key(|&(window, _)| Reverse(window));
@@ -58,12 +56,12 @@ pub(super) fn recent(state: &State, now_unix_ms: i64) -> Vec<Slot> {
 }
 
 /// `jobs` are newest first.
-fn slot(name: &str, schedule: &Schedule, window: Window, jobs: &[&Job], now_unix_ms: i64) -> Slot {
-    let committed_at = |job: &&Job| match &job.state {
+fn slot(name: &str, schedule: &Schedule, window: Window, jobs: &[Cow<Job>], now_unix_ms: i64) -> Slot {
+    let committed_at = |job: &Cow<Job>| match &job.state {
         JobState::Committed(committed) => Some(committed.unix_ms),
         _ => None,
     };
-    let close_unix_ms = (window.start_unix_s + i64::from(schedule.window_s)) * 1000;
+    let close_unix_ms = window.close_unix_ms(schedule.window_s);
     let elapsed_s = (jobs.iter().filter_map(committed_at).min().unwrap_or(now_unix_ms) - close_unix_ms) as f64 / 1e3;
     let shown = jobs.iter().find(|job| job.output().is_some()).or(jobs.first());
     let state = match shown.map(|job| (&job.state, job.is_provisional())) {

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use xorcast_model::NodeId;
 use xorcast_net::{BoxConfig, NetworkConfig};
 use xorcast_node::Policy;
+use xorcast_node::api::{Feed, Table};
 use xorcast_node::http::Role;
 use xorcast_node::monitor::Redundancy;
 
@@ -170,7 +171,15 @@ async fn drain(mut authority: Authority, dir: &Path, name: &str) -> Result<()> {
     if config.policy.faults_max == 0 {
         return Err(bad_input("with s = 0, a box may hold the only copy of a file"));
     }
-    let Redundancy { exposed, .. } = Client::open(dir)?.get("/v1/redundancy", &()).await?;
+    let client = Client::open(dir)?;
+    for Table { name: table, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
+        let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
+        ensure!(
+            feeds.iter().all(|feed| feed.node != name),
+            "{name} feeds {table}: let its spool run empty, remove that folder, and run `table stop-feeding`"
+        );
+    }
+    let Redundancy { exposed, .. } = client.get("/v1/redundancy", &()).await?;
     ensure!(
         exposed == 0,
         "{exposed} objects are short of copies: bring back the boxes that are down, or wait for repair"
@@ -198,6 +207,7 @@ async fn wait_for_repair(dir: &Path) -> Result<()> {
 async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
     authority.catch_up().await?;
     let config = &mut authority.contents.config;
+    let before = config.network.grid();
     names.iter().try_for_each(|name| remove(config, name))?;
     let (grid, policy) = (config.network.grid(), &mut config.policy);
     if policy.validate(&grid).is_err() {
@@ -209,7 +219,10 @@ async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
         ))?;
     }
     config.validate()?;
-    renew_all(authority, format!("revoked {}", names.join(", "))).await
+    renew_all(authority, format!("revoked {}", names.join(", "))).await?;
+    names.iter().filter_map(|name| Some((name, before.find(name)?))).try_for_each(|(name, id)| {
+        print(format_args!("If {name} fed a table, results are provisional until `table stop-feeding --node {id}`."))
+    })
 }
 
 /// A box sees the tokens that clients send it, and holds the API's private key.

@@ -1,4 +1,4 @@
-//! `/openapi.json` says what the router does, and what the answers hold.
+//! `/openapi.json` and the example alerts agree with what a box serves.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::path::Path;
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
-use crate::harness::{SUBMIT, Site, WINDOW, entries};
+use crate::harness::{SUBMIT, Site, WINDOW, entries, eventually};
 
 async fn call(site: &Site, role: &str, method: &str, path: &str, body: &Value) -> (StatusCode, String) {
     let url = format!("{}{path}", site.node(0)["api"].as_str().unwrap());
@@ -50,10 +50,21 @@ fn fits(value: &Value, schema: &Value, document: &Value) -> bool {
     }
 }
 
-#[tokio::test]
-async fn the_description_matches_the_router_and_its_answers() {
+/// With a committed job `j`, and a schedule `s` that has a result.
+fn scheduled_site() -> Site {
     let site = Site::with_small_table();
     site.ok(&format!("{SUBMIT} --job-id j --sql sum.sql --output out.csv"));
+    let closed = xorcast_model::Window::containing(chrono::Utc::now().timestamp() - 900, 900);
+    site.ok(&format!("ingest --cluster c --node n001 --table t --window {closed} a.csv"));
+    site.ok(&format!("schedule set --cluster c --name s --sql sum.sql --from {closed}"));
+    let mut result = site.command("schedule result --cluster c --name s --output out.csv");
+    eventually("the schedule has a result", || result.output().unwrap().status.success());
+    site
+}
+
+#[tokio::test]
+async fn the_description_matches_the_router_and_its_answers() {
+    let site = scheduled_site();
     let document: Value = serde_json::from_str(&call(&site, "", "get", "/openapi.json", &Value::Null).await.1).unwrap();
     let paths = document["paths"].as_object().unwrap();
     assert_eq!(paths.keys().cloned().collect::<BTreeSet<_>>(), routed_paths());
@@ -62,6 +73,11 @@ async fn the_description_matches_the_router_and_its_answers() {
     let example = |name: &str| match name {
         "id" | "job_id" => json!("j"),
         "table" => json!("t"),
+        "schedule" => json!("s"),
+        "name" => json!("other"),
+        "node" => json!("n001"),
+        "part" => json!("0"),
+        "retention_s" => json!(86_400),
         "key" => json!("k"),
         "statement" => json!(site.read("t.sql")),
         "sql" => json!(sql),
@@ -96,4 +112,21 @@ async fn the_description_matches_the_router_and_its_answers() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn the_leader_has_every_metric_that_the_example_alerts_read() {
+    let site = scheduled_site();
+    let leader = site.ok_json("status --cluster c --json")["leader"].as_str().unwrap()[1..].parse().unwrap();
+    let url = format!("{}/metrics", site.node(leader)["api"].as_str().unwrap());
+    let request = reqwest::Client::builder().no_proxy().build().unwrap().get(url);
+    let page = request.bearer_auth(site.read("c/read.token").trim()).send().await.unwrap().text().await.unwrap();
+    let alerts = include_str!("../../../../examples/prometheus/alerts.yml");
+    for name in alerts.split(|c: char| !c.is_ascii_lowercase() && c != '_').filter(|it| it.starts_with("xorcast_")) {
+        assert!(page.lines().any(|line| line.split(['{', ' ']).next() == Some(name)), "{name} is not in {page}");
+    }
+    assert!(
+        page.contains("\nxorcast_slot_seconds{schedule=\"s\"} 900\n")
+            && page.contains("\nxorcast_boxes{segment=\"0\"} 5\n")
+    );
 }
