@@ -137,5 +137,7 @@ fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
 fn start_logging(as_json: bool) {
     let filter = EnvFilter::try_from_env(LOG_FILTER_VARIABLE).unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr);
+    // It would report a failed write with `eprintln!`, which panics on a full disk.
+    let logs = logs.log_internal_errors(false);
     if as_json { logs.json().flatten_event(true).init() } else { logs.init() }
 }

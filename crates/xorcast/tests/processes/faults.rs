@@ -106,3 +106,21 @@ fn a_job_whose_input_is_away_fails_at_its_deadline_or_is_cancelled_and_can_run_a
     site.assert_expected("out.csv");
     assert_eq!(site.json("report.json")["attempt"], 3);
 }
+
+#[test]
+fn a_box_works_on_when_its_log_file_cannot_be_written() {
+    let site = Site::with_small_table();
+    site.ok("cluster fault --cluster c kill n004");
+    eventually("the box is missed", || site.ok_json("status --cluster c --json")["boxes"][4]["is_up"] == false);
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut node = site.command("node --config c/grid.toml --name n004").stderr(full).spawn().unwrap();
+    let mut has_ended = false;
+    eventually("the box is up, or has crashed", || {
+        has_ended = node.try_wait().unwrap().is_some();
+        has_ended || site.ok_json("status --cluster c --json")["boxes"][4]["is_up"] == true
+    });
+    has_ended |= node.try_wait().unwrap().is_some();
+    _ = node.kill();
+    node.wait().unwrap();
+    assert!(!has_ended);
+}
