@@ -1,9 +1,10 @@
 //! Decides what a DataFusion error means for the job.
 
 use std::error::Error;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use datafusion::error::DataFusionError;
-use xorcast_model::engine::EngineError;
+use xorcast_model::engine::{EngineError, Result};
 
 /// Carries one of our errors through DataFusion.
 pub fn external(error: EngineError) -> DataFusionError {
@@ -39,4 +40,12 @@ fn message(error: &DataFusionError) -> String {
         DataFusionError::NotImplemented(text) => format!("not supported: {text}"),
         root => root.message().into_owned(),
     }
+}
+
+/// DataFusion panics on some queries. That must end the job, and not one box after another.
+pub fn without_panic<T>(kind: fn(String) -> EngineError, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(kind(format!("the query engine has a bug that this query meets: {}", text.unwrap_or("a panic"))))
+    })
 }

@@ -50,7 +50,8 @@ fn input(input: &InputSpec) -> Vec<String> {
         Tokens::Rank(order) => format!("ranges of {}", names(order.iter().map(|key| &key.expr))),
     };
     let passes = matches!((&input.tokens, Leaf::of(&input.map)), (Tokens::Hash(_), Some(_))) && input.source.is_some();
-    let map = steps("    map", &input.map).or_else(|| passes.then(|| "    map: pass stored runs through".to_owned()));
+    let title = if input.may_skip_map { "    map, unless it would keep most rows" } else { "    map" };
+    let map = steps(title, &input.map).or_else(|| passes.then(|| "    map: pass stored runs through".to_owned()));
     [format!("  read {source}"), format!("    key: {key}")].into_iter().chain(map).collect()
 }
 

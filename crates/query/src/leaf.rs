@@ -126,3 +126,11 @@ pub fn renamed(input: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
     let exprs = aliased(columns(input.schema()), schema);
     project(input, exprs)
 }
+
+pub fn only_columns(schema: &DFSchema, indices: &[usize]) -> Result<DFSchema> {
+    let fields = indices.iter().map(|&index| schema.qualified_field(index));
+    DFSchema::new_with_metadata(
+        fields.map(|(table, field)| (table.cloned(), field.clone())).collect(),
+        schema.metadata().clone(),
+    )
+}

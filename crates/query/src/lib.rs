@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use xorcast_model::Window;
-use xorcast_model::engine::{Engine, Plan, Query, Result, Sink, TableInfo, TimedSink};
+use xorcast_model::engine::{Engine, EngineError, Plan, Query, Result, Sink, TableInfo, TimedSink};
 use xorcast_table::Table;
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -56,6 +56,6 @@ impl Engine for SqlEngine {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
-        Ok(Arc::new(plan::SqlPlan::new(query)?))
+        Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query))?))
     }
 }

@@ -7,6 +7,7 @@
 //! it, so any box can make the same cut again from the id alone.
 
 mod aggregate;
+mod bound;
 mod flow;
 mod join;
 mod key;
@@ -22,6 +23,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Window};
 use itertools::Itertools;
 use xorcast_model::engine::{OutputFormat, Source, StageId};
 
+use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
 pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin, with_inputs};
@@ -67,7 +69,7 @@ impl Cutter<'_> {
         match node {
             LogicalPlan::TableScan(_) => Ok(match Leaf::of(node) {
                 Some((Leaf { origin: Origin::Stored(source), .. }, _)) => Flow::scan(source.clone(), node.clone()),
-                _ => Flow::Local(node.clone()),
+                _ => Flow::Local(bounded(node.clone(), "a series", SERIES_ROWS_MAX)?),
             }),
             LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_) => {
                 self.flow(node.inputs()[0])?.then(node)
@@ -179,7 +181,7 @@ impl Cutter<'_> {
                 Some(_) => Ok(Transformed::yes(plans.next().unwrap_or(part))),
                 None => Ok(Transformed::no(part)),
             };
-            Ok(node.clone().transform_up_with_subqueries(replace)?.data)
+            bounded(node.clone().transform_up_with_subqueries(replace)?.data, "a recursive query", RECURSION_ROWS_MAX)
         })
     }
 

@@ -4,8 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, internal_datafusion_err};
 use datafusion::functions::datetime::expr_fn::date_trunc;
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr, lit};
 use itertools::Itertools;
 use xorcast_model::engine::StageId;
 
@@ -27,12 +26,19 @@ pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
         let key = key.into_iter().zip(shape).filter_map(|(part, grain)| grain.apply(part)).collect_vec();
 
         if let [Branch { source: source @ Some(_), plan }] = &port.branches[..]
-            && let Some((scan, key)) = before_cheap_steps(plan, &key)
+            && let Some((map, key)) = before_cheap_steps(plan, &key)
         {
-            let shuffled = leaf::scan(Origin::Port(index), scan.schema());
+            let shuffled = leaf::scan(Origin::Port(index), map.schema());
             let steps = replace_leaf(plan.clone(), |_| true, &shuffled)?;
             reduce = replace_leaf(reduce, |origin| matches!(origin, Origin::Port(port) if *port == index), &steps)?;
-            inputs.push(InputSpec { source: source.clone(), port: index, map: scan, tokens: Tokens::Hash(key) });
+            let may_skip_map = matches!(map, LogicalPlan::Filter(_));
+            inputs.push(InputSpec {
+                source: source.clone(),
+                port: index,
+                map,
+                may_skip_map,
+                tokens: Tokens::Hash(key),
+            });
         } else {
             inputs.extend(feed(port.branches, index, &Tokens::Hash(key)));
         }
@@ -53,7 +59,8 @@ pub fn ranges(branches: Vec<Branch>, query: &Compiled, splitters: StageId) -> St
 }
 
 fn feed(branches: Vec<Branch>, port: usize, tokens: &Tokens) -> Vec<InputSpec> {
-    let input = |Branch { source, plan }| InputSpec { source, port, map: plan, tokens: tokens.clone() };
+    let input =
+        |Branch { source, plan }| InputSpec { source, port, map: plan, may_skip_map: false, tokens: tokens.clone() };
     branches.into_iter().map(input).collect()
 }
 
@@ -101,8 +108,8 @@ fn run_keeping_shape(key: &[Expr], schema: &DFSchema, has_runs: bool) -> Vec<Gra
     (0..key.len()).map(grain).collect()
 }
 
-/// Stored runs can be shuffled without being decoded. That pays if the steps above the scan would drop no column and
-/// probably few rows. Returns the scan, and the key in its terms.
+/// Stored runs can be shuffled without being decoded. That pays if the steps above the scan would drop no column.
+/// Returns the scan with its filter, if it has one, and the key in its terms.
 fn before_cheap_steps(plan: &LogicalPlan, key: &[Expr]) -> Option<(LogicalPlan, Vec<Expr>)> {
     let (mut node, mut key) = (plan, key.to_vec());
     loop {
@@ -113,20 +120,11 @@ fn before_cheap_steps(plan: &LogicalPlan, key: &[Expr]) -> Option<(LogicalPlan, 
                 key = key.iter().map(|part| lineage.trace(part)).collect::<Option<_>>()?;
                 node = &projection.input;
             }
-            LogicalPlan::Filter(filter) if keeps_most(&filter.predicate) => node = &filter.input,
+            LogicalPlan::Filter(filter) if Leaf::of(&filter.input).is_some() => break,
             LogicalPlan::TableScan(_) => break,
             _ => return None,
         }
     }
     let is_no_wider = node.schema().fields().len() <= plan.schema().fields().len();
     (is_no_wider && key.iter().all(key::cannot_fail)).then(|| (node.clone(), key))
-}
-
-fn keeps_most(predicate: &Expr) -> bool {
-    split_conjunction(predicate).into_iter().all(|test| match test {
-        Expr::BinaryExpr(test) => {
-            test.op == Operator::NotEq && test.right.as_literal().is_some_and(|value| value.data_type().is_string())
-        }
-        other => matches!(other, Expr::IsNotNull(_)),
-    })
 }

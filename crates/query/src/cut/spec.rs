@@ -41,6 +41,8 @@ pub struct InputSpec {
     /// The leaf of the reduce plan that its rows go to.
     pub port: usize,
     pub map: LogicalPlan,
+    /// The map is only a filter, which the reduce plan applies too. A batch that would keep most rows skips it.
+    pub may_skip_map: bool,
     pub tokens: Tokens,
 }
 
@@ -65,7 +67,7 @@ impl StageSpec {
             id: self.id,
             inputs: self.inputs.iter().filter_map(|input| input.source.clone()).collect(),
             sides,
-            combines: matches!(self.role, Role::Combines(_)),
+            combines: matches!(self.role, Role::Combines(_) | Role::Samples),
             writes_output: matches!(self.role, Role::Writes { .. }),
         }
     }

@@ -1,7 +1,9 @@
 //! Runs one logical plan to its end, on the caller's thread.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
 
 use datafusion::execution::TaskContext;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -16,7 +18,7 @@ use xorcast_model::engine::{EngineError, Resources, Result};
 use super::Emit;
 use super::feed::{self, Feed};
 use super::pool::Pool;
-use crate::error::failed;
+use crate::error::{failed, without_panic};
 use crate::sql::SESSION;
 
 const STACK_BYTES: usize = 16 << 20;
@@ -52,15 +54,20 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
         plan = xorcast_operators::with_resources(plan, resources).map_err(failed)?;
     }
     let context = TaskContext::from(&*SESSION).with_runtime(runtime.build_arc().map_err(failed)?);
-    block_on(async {
+    let work = async {
         let physical = physical(&plan).await.map_err(failed)?;
         let mut batches = execute_stream(physical, Arc::new(context)).map_err(failed)?;
-        while let Some(batch) = batches.next().await {
-            limits.check_cancelled()?;
-            emit(batch.map_err(failed)?)?;
+        // Operators yield now and then, even while they have nothing to give.
+        let mut next = |context: &mut Context| match limits.check_cancelled() {
+            Ok(()) => batches.poll_next_unpin(context).map_err(failed),
+            Err(error) => Poll::Ready(Some(Err(error))),
+        };
+        while let Some(batch) = poll_fn(&mut next).await {
+            emit(batch?)?;
         }
         Ok(())
-    })
+    };
+    without_panic(EngineError::Query, || block_on(work))
 }
 
 /// Fails if DataFusion has no operator for some part of `plan`.

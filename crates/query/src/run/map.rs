@@ -6,18 +6,17 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use itertools::Itertools;
 use xorcast_codec::{Key, MapOutput, TimeGrain, read_chunk};
 use xorcast_model::Scratch;
 use xorcast_model::engine::{Mapped, Result, Token};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::fast::Fast;
 use super::feed::{self, Feed};
-use super::rank::{KEYS, Sampler, Splitters};
+use super::rank::{SAMPLES, Sampler, Splitters};
 use super::token::{KeyBytes, Tokenizer};
 use super::{Limits, Sides, decoded_bytes, execute, relabel};
 use crate::cut::{InputSpec, Tokens};
@@ -28,6 +27,10 @@ use crate::leaf::{self, Leaf};
 const PART_BYTES_MAX: usize = 16 << 20;
 /// Makes a join keep the side input in memory, and not the batch.
 const BATCH_WEIGHT_BYTES: usize = 1 << 32;
+
+/// A filter that keeps this share of the rows is left to the reducer.
+const PASS_THROUGH_PERCENT_MIN: usize = 80;
+const CHUNKS_PER_TRIED_CHUNK: usize = 12;
 
 /// What one map gave.
 #[derive(Default)]
@@ -99,13 +102,15 @@ pub struct Input {
     pub schema: SchemaRef,
     pub tokenizer: Tokenizer,
     way: Way,
+    /// What to do in place of a filter that keeps most rows.
+    unfiltered: Option<(LogicalPlan, PassThrough)>,
 }
 
 enum Way {
     PassThrough(Box<PassThrough>),
     Fast(Box<Fast>),
     Compute(LogicalPlan),
-    Sample(LogicalPlan, KeyBytes),
+    Sample(LogicalPlan, Vec<KeyBytes>),
 }
 
 impl Input {
@@ -119,39 +124,63 @@ impl Input {
         let columns = spec.map.schema().clone();
         let (port, schema) = (spec.port, leaf::stored_schema(&columns));
         let plan = if spec.source.is_some() { sides.bind(spec.map)? } else { sides.bind_all(spec.map)? };
-        let (schema, tokenizer, way) = match (spec.tokens, splitters) {
-            (Tokens::Hash(key), _) => {
-                let pass = PassThrough::new(&plan, &key)?;
-                let way = match (pass, Fast::for_map(&plan)) {
-                    (Some(pass), _) => Way::PassThrough(Box::new(pass)),
-                    (None, Some(fast)) => Way::Fast(Box::new(fast)),
-                    (None, None) => Way::Compute(plan),
-                };
-                (schema, Tokenizer::hash(&key, &columns)?, way)
-            }
-            (Tokens::Rank(order), Some(splitters)) => {
-                (schema, Tokenizer::Rank(KeyBytes::new(&order, &columns)?, splitters), Way::Compute(plan))
-            }
+        let key = match (spec.tokens, &splitters) {
+            (Tokens::Hash(key), _) => key.into_iter().map(|part| part.sort(true, false)).collect_vec(),
+            (Tokens::Rank(order), Some(splitters)) => order.into_iter().take(splitters.columns).collect(),
             (Tokens::Rank(order), None) => {
-                (KEYS.clone(), Tokenizer::Zero, Way::Sample(plan, KeyBytes::new(&order, &columns)?))
+                let key = order.chunks(1).map(|column| KeyBytes::new(column, &columns)).try_collect()?;
+                return Ok(Self {
+                    index,
+                    port,
+                    schema: SAMPLES.clone(),
+                    tokenizer: Tokenizer::Zero,
+                    way: Way::Sample(plan, key),
+                    unfiltered: None,
+                });
             }
         };
-        Ok(Self { index, port, schema, tokenizer, way })
+        let pass = if spec.may_skip_map { PassThrough::new(plan.inputs()[0], &key, None)? } else { None };
+        let unfiltered = pass.map(|pass| (plan.clone(), pass));
+        let way = match (PassThrough::new(&plan, &key, splitters.clone())?, Fast::for_map(&plan)) {
+            (Some(pass), _) => Way::PassThrough(Box::new(pass)),
+            (None, Some(fast)) => Way::Fast(Box::new(fast)),
+            (None, None) => Way::Compute(plan),
+        };
+        let tokenizer = Tokenizer::new(&key, splitters, &columns)?;
+        Ok(Self { index, port, schema, tokenizer, way, unfiltered })
     }
 
     pub fn map(&self, chunks: &[Bytes], limits: Limits, scratch: &Scratch) -> Result<Parts> {
+        if let Some((filter, pass)) = &self.unfiltered
+            && keeps_most(filter, &pass.stored, chunks)?
+        {
+            return Ok(Parts(vec![pass.map(self.index, chunks, scratch)?]));
+        }
         let mut parts = PartsWriter::new(self, scratch);
         match &self.way {
             Way::PassThrough(pass) => return Ok(Parts(vec![pass.map(self.index, chunks, scratch)?])),
             Way::Fast(fast) => fast.map(chunks, &mut |batch| parts.push(&batch))?,
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
             Way::Sample(plan, key) => {
-                let mut sampler = Sampler::new(key, chunks.first().map_or(0, |chunk| xxh3_64(chunk)));
-                execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&sampler.sample(&batch)?))?;
+                let (mut sampler, chunks) = Sampler::new(key, chunks);
+                execute(over_chunks(plan, &chunks)?, limits, &mut |batch| parts.push(&sampler.sample(&batch)?))?;
             }
         }
         parts.finish()
     }
+}
+
+/// Judges by the same chunks on every holder.
+fn keeps_most(filter: &LogicalPlan, stored: &SchemaRef, chunks: &[Bytes]) -> Result<bool> {
+    let tried = chunks.iter().step_by(CHUNKS_PER_TRIED_CHUNK).cloned().collect_vec();
+    let rows: usize =
+        tried.iter().map(|chunk| read_chunk(stored, chunk, &[]).map(|batch| batch.num_rows())).sum::<Result<_>>()?;
+    let mut kept = 0;
+    execute(over_chunks(filter, &tried)?, Limits::default(), &mut |batch| {
+        kept += batch.num_rows();
+        Ok(())
+    })?;
+    Ok(kept * 100 >= rows * PASS_THROUGH_PERCENT_MIN)
 }
 
 fn over_chunks(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<LogicalPlan> {
@@ -176,17 +205,19 @@ struct PassThrough {
 }
 
 impl PassThrough {
-    fn new(plan: &LogicalPlan, key: &[Expr]) -> datafusion::common::Result<Option<Self>> {
+    fn new(
+        plan: &LogicalPlan,
+        key: &[SortExpr],
+        splitters: Option<Arc<Splitters>>,
+    ) -> datafusion::common::Result<Option<Self>> {
         let Some((leaf, scan)) = Leaf::of(plan) else { return Ok(None) };
         let (projection, columns) = (leaf::projection(leaf, scan), &scan.projected_schema);
-        let used = key.iter().flat_map(Expr::column_refs).map(|column| columns.index_of_column(column));
+        let used = key.iter().flat_map(|part| part.expr.column_refs()).map(|column| columns.index_of_column(column));
         let used = used.process_results(|used| used.sorted().dedup().collect_vec())?;
-        let fields = used.iter().map(|&index| columns.qualified_field(index));
-        let fields = fields.map(|(table, field)| (table.cloned(), field.clone())).collect();
         let is_by_minute = |&&index: &&usize| {
             let column = Expr::from(columns.qualified_field(index));
             matches!(columns.field(index).data_type(), DataType::Timestamp(_, None))
-                && key.iter().all(|part| sees_only_minutes(part, &column))
+                && key.iter().all(|part| sees_only_minutes(&part.expr, &column))
         };
         Ok(Some(Self {
             stored: leaf.schema.clone(),
@@ -195,7 +226,7 @@ impl PassThrough {
                 .iter()
                 .find(is_by_minute)
                 .map(|&index| TimeGrain { column: projection[index], seconds: 60 }),
-            tokenizer: Tokenizer::hash(key, &DFSchema::new_with_metadata(fields, columns.metadata().clone())?)?,
+            tokenizer: Tokenizer::new(key, splitters, &leaf::only_columns(columns, &used)?)?,
             projection,
         }))
     }

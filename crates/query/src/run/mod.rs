@@ -8,6 +8,7 @@ mod pool;
 mod rank;
 mod reduce;
 mod sides;
+mod sort;
 mod stage;
 mod token;
 

@@ -2,60 +2,86 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{AsArray, BinaryArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::read_chunk;
 use xorcast_model::Blob;
 use xorcast_model::engine::{Result, Token};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::feed::Batches;
-use super::token::KeyBytes;
+use super::token::{KeyBytes, prefix};
 use crate::error::failed;
 
 const ROWS_PER_SAMPLE: usize = 1024;
+/// Only one chunk in this many is decoded.
+const CHUNKS_PER_SAMPLED_CHUNK: usize = 8;
 /// Any prefix of a key splits the rows correctly. A short one may only split them less evenly.
 const SAMPLE_BYTES_MAX: usize = 96;
 const SAMPLES_HELD_MAX: usize = 1 << 18;
 /// Every box is given all of them.
 const SPLITTERS_MAX: usize = 1 << 14;
+/// A further column of the key is read only if more splitters in a row than this need it.
+const TIED_SPLITTERS_MAX: usize = 8;
 
-pub static KEYS: LazyLock<SchemaRef> =
-    LazyLock::new(|| Arc::new(Schema::new(vec![Field::new("key", DataType::Binary, true)])));
+/// A key, and a byte for each of its columns that says where that ends.
+pub static SAMPLES: LazyLock<SchemaRef> = LazyLock::new(|| schema(DataType::Binary));
+/// A splitter, and the number of columns that it reaches into.
+pub static SPLITTERS: LazyLock<SchemaRef> = LazyLock::new(|| schema(DataType::UInt32));
 
-fn batch_of<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Result<RecordBatch> {
-    RecordBatch::try_new(KEYS.clone(), vec![Arc::new(BinaryArray::from_iter_values(keys.collect_vec()))])
-        .map_err(failed)
+fn schema(columns: DataType) -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("key", DataType::Binary, true), Field::new("columns", columns, true)]))
+}
+
+fn binary(values: Vec<impl AsRef<[u8]>>) -> ArrayRef {
+    Arc::new(BinaryArray::from_iter_values(values))
 }
 
 pub struct Sampler<'a> {
-    key: &'a KeyBytes,
+    columns: &'a [KeyBytes],
+    stride: usize,
     rows_to_skip: usize,
 }
 
 impl<'a> Sampler<'a> {
-    /// The seed keeps many small maps from all taking their first row, or none.
-    pub fn new(key: &'a KeyBytes, seed: u64) -> Self {
-        Self { key, rows_to_skip: (seed % ROWS_PER_SAMPLE as u64) as usize }
+    /// Also returns the chunks whose rows it wants.
+    pub fn new(columns: &'a [KeyBytes], chunks: &[Bytes]) -> (Self, Vec<Bytes>) {
+        // The seed keeps many small maps from all taking their first chunk and row.
+        let seed = chunks.first().map_or(0, |chunk| xxh3_64(chunk)) as u32 as usize;
+        let first = seed % chunks.len().clamp(1, CHUNKS_PER_SAMPLED_CHUNK);
+        let picked = chunks.iter().skip(first).step_by(CHUNKS_PER_SAMPLED_CHUNK).cloned().collect_vec();
+        let stride = (ROWS_PER_SAMPLE * picked.len() / chunks.len().max(1)).max(1);
+        (Self { columns, stride, rows_to_skip: seed % stride }, picked)
     }
 
     pub fn sample(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
         let picks =
-            UInt32Array::from_iter_values((self.rows_to_skip as u32..batch.num_rows() as u32).step_by(ROWS_PER_SAMPLE));
-        self.rows_to_skip = self.rows_to_skip + picks.len() * ROWS_PER_SAMPLE - batch.num_rows();
-        let keys = self.key.of(&take_record_batch(batch, &picks).map_err(failed)?)?;
-        batch_of(keys.iter().map(|key| &key.data()[..key.data().len().min(SAMPLE_BYTES_MAX)]))
+            UInt32Array::from_iter_values((self.rows_to_skip as u32..batch.num_rows() as u32).step_by(self.stride));
+        self.rows_to_skip = self.rows_to_skip + picks.len() * self.stride - batch.num_rows();
+        let picked = take_record_batch(batch, &picks).map_err(failed)?;
+        let (mut keys, mut ends) = (vec![Vec::new(); picks.len()], vec![Vec::new(); picks.len()]);
+        for column in self.columns {
+            for ((key, ends), part) in keys.iter_mut().zip(&mut ends).zip(&column.of(&picked)?) {
+                key.extend(part.data().iter().take(SAMPLE_BYTES_MAX - key.len()));
+                ends.push(key.len() as u8);
+            }
+        }
+        RecordBatch::try_new(SAMPLES.clone(), vec![binary(keys), binary(ends)]).map_err(failed)
     }
 }
 
 /// Picks the splitters from all samples.
 pub fn choose(samples: Batches) -> Result<RecordBatch> {
-    let (mut held, mut seen, mut stride) = (Vec::<Box<[u8]>>::new(), 0_usize, 1);
+    let (mut held, mut seen, mut stride) = (Vec::<(Box<[u8]>, Box<[u8]>)>::new(), 0_usize, 1);
     for batch in samples {
-        for key in batch?.column(0).as_binary::<i32>().iter().flatten() {
+        let batch = batch?;
+        let column = |index| batch.column(index).as_binary::<i32>().iter().flatten();
+        for (key, ends) in column(0).zip(column(1)) {
             if seen.is_multiple_of(stride) {
-                held.push(key.into());
+                held.push((key.into(), ends.into()));
             }
             seen += 1;
             if held.len() == SAMPLES_HELD_MAX {
@@ -65,29 +91,46 @@ pub fn choose(samples: Batches) -> Result<RecordBatch> {
         }
     }
     held.sort_unstable();
-    let picks = held.iter().step_by(held.len().div_ceil(SPLITTERS_MAX).max(1)).dedup();
+    let picks = held.iter().step_by(held.len().div_ceil(SPLITTERS_MAX).max(1)).dedup_by(|a, b| a.0 == b.0);
     // Each is cut to the shortest prefix that is still above the one before.
-    batch_of(picks.tuple_windows().map(|(before, key)| {
-        let shared = before.iter().zip(key.iter()).take_while(|(a, b)| a == b).count();
-        &key[..=shared]
-    }))
+    let shorten = picks.tuple_windows().map(|((before, _), (key, ends))| {
+        let shared = before.iter().zip(key).take_while(|(a, b)| a == b).count();
+        (&key[..=shared], 1 + ends.iter().filter(|&&end| usize::from(end) <= shared).count() as u32)
+    });
+    let splitters = shorten.collect_vec();
+    let fewest_of = |tied: &[(&[u8], u32)]| tied.iter().map(|splitter| splitter.1).min();
+    let columns_max = splitters.windows(TIED_SPLITTERS_MAX + 1).filter_map(fewest_of).max().unwrap_or(1);
+    let (keys, columns): (Vec<_>, Vec<_>) = splitters.into_iter().filter(|splitter| splitter.1 <= columns_max).unzip();
+    RecordBatch::try_new(SPLITTERS.clone(), vec![binary(keys), Arc::new(UInt32Array::from(columns))]).map_err(failed)
 }
 
-pub struct Splitters(Vec<Box<[u8]>>);
+pub struct Splitters {
+    keys: Vec<Box<[u8]>>,
+    /// The start of each key, which decides most comparisons.
+    prefixes: Vec<u128>,
+    /// How many of the sort's first columns a token depends on.
+    pub columns: usize,
+}
 
 impl Splitters {
     pub fn read(chunks: &[Blob]) -> Result<Self> {
-        let mut keys = Vec::new();
+        let (mut keys, mut columns) = (Vec::<Box<[u8]>>::new(), 1);
         for chunk in chunks {
-            let batch = read_chunk(&KEYS, &chunk.read_all()?, &[0])?;
+            let batch = read_chunk(&SPLITTERS, &chunk.read_all()?, &[0, 1])?;
             keys.extend(batch.column(0).as_binary::<i32>().iter().flatten().map(Box::from));
+            columns = batch.column(1).as_primitive::<UInt32Type>().iter().flatten().fold(columns, u32::max);
         }
         keys.sort_unstable();
-        Ok(Self(keys))
+        Ok(Self { prefixes: keys.iter().map(|key| prefix(key)).collect(), keys, columns: columns as usize })
     }
 
     pub fn token(&self, key: &[u8]) -> Token {
-        let rank = self.0.partition_point(|splitter| **splitter <= *key) as u64;
-        ((rank << Token::BITS) / (self.0.len() as u64 + 1)) as Token
+        let start = prefix(key);
+        let mut rank = self.prefixes.partition_point(|&splitter| splitter < start);
+        if self.prefixes.get(rank) == Some(&start) {
+            let tied = self.prefixes[rank..].partition_point(|&splitter| splitter == start);
+            rank += self.keys[rank..rank + tied].partition_point(|splitter| **splitter <= *key);
+        }
+        (((rank as u64) << Token::BITS) / (self.keys.len() as u64 + 1)) as Token
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use arrow::array::RecordBatch;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
@@ -13,14 +14,16 @@ use xorcast_model::engine::{Resources, Result, Token, TokenRange};
 use super::fast::Fast;
 use super::feed::{self, Feed};
 use super::map::{Input, PartsWriter};
+use super::sort::Sorter;
 use super::token::Tokenizer;
-use super::{Emit, Limits, decoded_bytes, execute};
+use super::{Emit, Limits, decoded_bytes, execute, relabel};
 use crate::error::failed;
 use crate::leaf::Origin;
 use crate::sql::relies_on_row_order;
 
 /// A join or a window needs a few times the memory of its rows.
 const WORKING_BYTES_PER_ROW_BYTE: usize = 4;
+const WORKING_BYTES_PER_SORTED_BYTE: usize = 3;
 /// A prime, because the tokens of a task may share their high or their low bits.
 const BUCKETS: usize = 4093;
 
@@ -29,6 +32,7 @@ pub struct Reducer {
     /// DataFusion's joins and windows do not spill, so a large task is given to them a few keys at a time.
     holds_its_rows: bool,
     fast: Option<Fast>,
+    sorter: Option<Sorter>,
 }
 
 impl Reducer {
@@ -38,6 +42,7 @@ impl Reducer {
         };
         Self {
             holds_its_rows: plan.exists(holds).unwrap_or(true),
+            sorter: Sorter::new(&plan),
             fast: Fast::new(&plan).filter(|_| !relies_on_row_order(&plan)),
             plan,
         }
@@ -65,7 +70,7 @@ impl Reducer {
         }
         let bytes_max = resources.working_bytes_max / WORKING_BYTES_PER_ROW_BYTE;
         if let Some(ports) = decode_within(inputs, streams, bytes_max)? {
-            return execute(bind_ports(&self.plan, &|port| ports[port].clone())?, limits, emit);
+            return execute(bind_ports(&self.plan, &|port| Feed::of_batches(ports[port].clone()))?, limits, emit);
         }
 
         let (mut parts, mut bucket_bytes) = (Vec::new(), vec![0; BUCKETS]);
@@ -95,7 +100,19 @@ impl Reducer {
         Ok(())
     }
 
-    pub fn run_whole(&self, inputs: &[Input], streams: &[Blob], limits: Limits, emit: Emit<'_>) -> Result<()> {
+    /// For a plan that ends in a sort.
+    pub fn run_sorted(&self, inputs: &[Input], streams: &[Blob], limits: Limits, emit: Emit<'_>) -> Result<()> {
+        if let (Some(sorter), Some(resources)) = (&self.sorter, limits.resources)
+            && let Some(ports) =
+                decode_within(inputs, streams, resources.working_bytes_max / WORKING_BYTES_PER_SORTED_BYTE)?
+        {
+            let schema = &inputs[0].schema;
+            return sorter.sort(ports.into_iter().flatten().map(|batch| relabel(&batch, schema)).try_collect()?, emit);
+        }
+        self.run_whole(inputs, streams, limits, emit)
+    }
+
+    fn run_whole(&self, inputs: &[Input], streams: &[Blob], limits: Limits, emit: Emit<'_>) -> Result<()> {
         execute(bind_ports(&self.plan, &|port| shuffled(inputs, port, streams))?, limits, emit)
     }
 }
@@ -113,7 +130,7 @@ fn slices(bucket_bytes: &[usize], bytes_max: usize) -> Vec<TokenRange> {
 }
 
 /// The rows of each port, unless they take more than `bytes_max`.
-fn decode_within(inputs: &[Input], streams: &[Blob], bytes_max: usize) -> Result<Option<Vec<Feed>>> {
+fn decode_within(inputs: &[Input], streams: &[Blob], bytes_max: usize) -> Result<Option<Vec<Vec<RecordBatch>>>> {
     let (mut ports, mut bytes) = (Vec::new(), 0);
     for port in 0..=inputs.iter().map(|input| input.port).max().unwrap_or(0) {
         let mut batches = Vec::new();
@@ -125,7 +142,7 @@ fn decode_within(inputs: &[Input], streams: &[Blob], bytes_max: usize) -> Result
             }
             batches.push(batch);
         }
-        ports.push(Feed::of_batches(batches));
+        ports.push(batches);
     }
     Ok(Some(ports))
 }

@@ -10,7 +10,7 @@ use xorcast_model::engine::{Mapped, Resources, Result, Sink, Source, Stage, Toke
 use xorcast_model::{Blob, Scratch};
 
 use super::map::{Input, Parts, PartsWriter};
-use super::rank::{self, KEYS, Splitters};
+use super::rank::{self, SPLITTERS, Splitters};
 use super::reduce::{Reducer, bind_ports, shuffled};
 use super::{Limits, Sides, csv_rows, execute, relabel};
 use crate::cut::{Role, StageSpec};
@@ -91,10 +91,10 @@ impl Stage for SqlStage {
         match self.role {
             Role::Writes { columns, .. } => {
                 let limits = Limits { resources: Some(&self.resources), cancelled: Some(cancelled) };
-                self.reducer.run_whole(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))
+                self.reducer.run_sorted(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))
             }
             Role::Samples => {
-                let mut writer = ChunkWriter::new(KEYS.clone());
+                let mut writer = ChunkWriter::new(SPLITTERS.clone());
                 writer.push(&rank::choose(shuffled(&self.inputs, 0, &streams).open())?, out)?;
                 writer.finish(out)
             }

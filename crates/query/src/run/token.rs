@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::SortOptions;
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
+use datafusion::logical_expr::{ExprSchemable, SortExpr};
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
 use xorcast_model::engine::{self, Token};
@@ -39,6 +39,12 @@ impl KeyBytes {
     }
 }
 
+/// Orders keys as their first 16 bytes do.
+pub fn prefix(key: &[u8]) -> u128 {
+    let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
 pub enum Tokenizer {
     Zero,
     Hash(KeyBytes),
@@ -46,11 +52,13 @@ pub enum Tokenizer {
 }
 
 impl Tokenizer {
-    pub fn hash(key: &[Expr], schema: &DFSchema) -> Result<Self> {
-        if key.is_empty() {
-            return Ok(Self::Zero);
-        }
-        KeyBytes::new(&key.iter().map(|part| part.clone().sort(true, false)).collect_vec(), schema).map(Self::Hash)
+    /// Without splitters, the key is hashed.
+    pub fn new(key: &[SortExpr], splitters: Option<Arc<Splitters>>, schema: &DFSchema) -> Result<Self> {
+        Ok(match splitters {
+            _ if key.is_empty() => Self::Zero,
+            Some(splitters) => Self::Rank(KeyBytes::new(key, schema)?, splitters),
+            None => Self::Hash(KeyBytes::new(key, schema)?),
+        })
     }
 
     pub fn tokens(&self, batch: &RecordBatch) -> engine::Result<Vec<Token>> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
+use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
 
 use super::ties;
 use crate::leaf::{aliased, columns, project, renamed};
@@ -59,6 +59,10 @@ fn lift(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
         LogicalPlan::Projection(node) => {
             let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
             carry(input, node.expr, keys)
+        }
+        LogicalPlan::Filter(node) => {
+            let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
+            Ok((LogicalPlan::Filter(Filter::try_new(node.predicate, Arc::new(input))?), keys))
         }
         LogicalPlan::SubqueryAlias(node) => {
             let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;

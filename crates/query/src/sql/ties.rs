@@ -77,9 +77,16 @@ fn in_window(window: Window) -> Result<LogicalPlan> {
         if COUNT_ROWS.contains(&name.as_str()) {
             call.params.window_frame = rows_so_far();
         }
-        let frame = &call.params.window_frame;
-        if SEE_ORDER.contains(&name.as_str()) && frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded() {
+        // Where peers cannot change the result, the frame may as well count rows.
+        let WindowFrame { start_bound, end_bound, .. } = &call.params.window_frame;
+        if sees_order && start_bound.is_unbounded() && end_bound.is_unbounded() {
             call.params.window_frame = WindowFrame::new(None);
+        } else if name == "first_value"
+            && call.params.null_treatment.is_none()
+            && start_bound.is_unbounded()
+            && *end_bound == WindowFrameBound::CurrentRow
+        {
+            call.params.window_frame = rows_so_far();
         }
         let frame = &call.params.window_frame;
         let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();

@@ -77,6 +77,8 @@ pub struct Cluster {
     pub resources: Resources,
     pub stages: Vec<StageInfo>,
     pub shuffled_bytes: usize,
+    /// The most distinct tokens that any stage had.
+    pub tokens_max: usize,
 }
 
 /// The output as text, from a cluster that the seed shapes.
@@ -95,6 +97,7 @@ impl Cluster {
             stored: BTreeMap::new(),
             stages: Vec::new(),
             shuffled_bytes: 0,
+            tokens_max: 0,
             rng,
         }
     }
@@ -156,6 +159,7 @@ impl Cluster {
                 mapped.push(pair);
             }
         }
+        self.tokens_max = self.tokens_max.max(tokens.iter().unique().count());
         let mut result = Vec::new();
         for ranges in self.tasks(&tokens, info.writes_output) {
             mapped.shuffle(&mut self.rng);

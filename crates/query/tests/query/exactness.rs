@@ -123,3 +123,15 @@ async fn it_can_be_called_from_a_task() {
     let case = corpus::case("feeder load");
     assert_eq!(cluster::run(&corpus::tables(0), &case.sql, 1).unwrap(), case.expected);
 }
+
+#[test]
+fn rows_without_end_fail_the_job() {
+    let endless =
+        "WITH RECURSIVE r AS (SELECT * FROM range(5000) AS s (n) UNION ALL SELECT n + 1 FROM r) SELECT max(n) FROM r";
+    for (sql, limit) in
+        [(endless, "more than 1000000 rows"), ("SELECT count(*) FROM range(100000000000)", "a series gave")]
+    {
+        let error = cluster::run(&Tables::default(), sql, 0).unwrap_err();
+        assert!(matches!(&error, EngineError::Query(text) if text.contains(limit)), "{error:?}");
+    }
+}

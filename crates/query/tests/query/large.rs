@@ -53,6 +53,16 @@ fn joins_and_groups_spill() {
 }
 
 #[test]
+fn a_sort_splits_by_as_many_columns_as_it_needs() {
+    let mut cluster = Cluster::new(0);
+    cluster.resources.working_bytes_max = 512 << 20;
+    let output = String::from_utf8(cluster.run(&TABLES, "SELECT k, id FROM t ORDER BY k DESC").unwrap()).unwrap();
+    let ids = output.lines().skip(1).map(|line| line.split_once(',').unwrap().1.parse::<u64>().unwrap());
+    assert!(ids.eq((0..HEAVY_ROWS).chain((HEAVY_ROWS + 1..ROWS).step_by(2)).chain((HEAVY_ROWS..ROWS).step_by(2))));
+    assert!(cluster.tokens_max > 1000, "{}", cluster.tokens_max);
+}
+
+#[test]
 fn a_sort_spills() {
     let output = run("SELECT id, v FROM t ORDER BY id DESC");
     let ids = output.lines().skip(1).map(|line| line.split_once(',').unwrap().0.parse::<u64>().unwrap());
