@@ -15,7 +15,7 @@ use crate::channel::Channel;
 use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Header, Time};
 
 /// What waits for a box that is not reading, like its socket's buffer.
-const BACKLOG_BYTES_MAX: usize = 3 << 20;
+const BACKLOG_BYTES_MAX: usize = 2 << 20;
 /// The most that one UDP datagram takes to another emulator.
 const BUNDLE_BYTES_MAX: usize = 32 << 10;
 
@@ -86,7 +86,8 @@ impl Segment {
         while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {
             let mut deliver = |node: NodeId, backlog: &mut BytesMut| {
                 let lost = self.cut.contains(&node) || self.loss > 0.0 && self.random.random_bool(self.loss);
-                if !lost && backlog.len() < BACKLOG_BYTES_MAX {
+                // A real box has a socket for unicast, which multicast cannot fill.
+                if !lost && backlog.len() < BACKLOG_BYTES_MAX << usize::from(record.to.is_some()) {
                     record.write(backlog);
                 }
             };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::clock::Time;
 use super::frame::{FRAGMENT_BYTES, MessageId, Runs, Status, fragments_in};
-use super::parity::{self, BLOCK_FRAGMENTS, block_range, parity_count};
+use super::parity::{BLOCK_FRAGMENTS, Places, Solver, block_range};
 use crate::Class;
 
 /// How far a sender may run ahead of our first gap: 120 ms at 200 Mbit/s, enough for a few rounds of repair.
@@ -36,7 +36,8 @@ pub struct Incoming {
     /// One more than the highest index so far.
     reach: usize,
     seen: u64,
-    parity: BTreeMap<usize, Vec<(usize, Vec<u8>)>>,
+    /// For the blocks of which we have parity.
+    solvers: BTreeMap<usize, Solver>,
 }
 
 impl Incoming {
@@ -53,7 +54,7 @@ impl Incoming {
             first_gap: 0,
             reach: 0,
             seen: 0,
-            parity: BTreeMap::new(),
+            solvers: BTreeMap::new(),
         }
     }
 
@@ -83,40 +84,39 @@ impl Incoming {
         self.seen = self.seen.max(counter);
     }
 
-    /// Returns whether the fragment was of use. Its index and size have been checked.
+    /// Returns whether the fragment was new. Its index and size have been checked.
     pub fn add_data(&mut self, index: usize, payload: &[u8]) -> bool {
-        if std::mem::replace(&mut self.have[index], true) {
+        if self.have[index] {
             return false;
         }
-        self.buffer[index * FRAGMENT_BYTES..][..payload.len()].copy_from_slice(payload);
         self.reach = self.reach.max(index + 1);
-        self.mend(index / BLOCK_FRAGMENTS);
+        if self.solvers.contains_key(&(index / BLOCK_FRAGMENTS)) {
+            self.solve(index / BLOCK_FRAGMENTS, Places::only(index % BLOCK_FRAGMENTS), payload);
+        } else {
+            self.buffer[index * FRAGMENT_BYTES..][..payload.len()].copy_from_slice(payload);
+            self.have[index] = true;
+            self.close_gaps();
+        }
         true
     }
 
     pub fn add_parity(&mut self, index: usize, payload: &[u8]) {
-        let (block, number) = (index / BLOCK_FRAGMENTS, index % BLOCK_FRAGMENTS);
-        let have = &self.have[block_range(block, self.have.len())];
-        if number < parity_count(have.len()) && payload.len() == FRAGMENT_BYTES && have.contains(&false) {
-            let held = self.parity.entry(block).or_default();
-            if held.iter().all(|&(other, _)| other != number) {
-                held.push((number, payload.to_vec()));
-            }
-            self.mend(block);
+        let block = index / BLOCK_FRAGMENTS;
+        if self.have[block_range(block, self.have.len())].contains(&false) {
+            self.solve(block, Places::of_parity(index % BLOCK_FRAGMENTS), payload);
         }
     }
 
-    fn mend(&mut self, block: usize) {
-        if let Some(held) = self.parity.get(&block) {
-            let range = block_range(block, self.have.len());
-            let bytes = &mut self.buffer[range.start * FRAGMENT_BYTES..range.end * FRAGMENT_BYTES];
-            let have = &mut self.have[range];
-            if have.iter().filter(|&&have| !have).count() <= held.len() {
-                parity::restore(bytes, have, held);
-                have.fill(true);
-                self.parity.remove(&block);
-            }
+    fn solve(&mut self, block: usize, places: Places, payload: &[u8]) {
+        let range = block_range(block, self.have.len());
+        let bytes = &mut self.buffer[range.start * FRAGMENT_BYTES..range.end * FRAGMENT_BYTES];
+        if self.solvers.entry(block).or_default().add(places, payload, bytes, &mut self.have[range]) {
+            self.solvers.remove(&block);
+            self.close_gaps();
         }
+    }
+
+    fn close_gaps(&mut self) {
         self.first_gap += self.have[self.first_gap..].iter().take_while(|&&have| have).count();
     }
 
@@ -144,14 +144,13 @@ impl Incoming {
         self.credit = self.credit.map(|credit| credit + fragments);
     }
 
-    /// For each parity fragment that we hold, one gap in its block goes unmentioned.
+    /// For each useful parity fragment that we hold, one gap in its block goes unmentioned.
     pub fn status(&self, message: MessageId) -> Status {
         let limit = self.credit.unwrap_or(self.window_end());
-        let mut covered: BTreeMap<_, _> = self.parity.iter().map(|(&block, held)| (block, held.len())).collect();
-        let wanted = (self.first_gap..limit).filter(|&index| !self.have[index]).filter(|index| {
-            let parity = covered.get_mut(&(index / BLOCK_FRAGMENTS)).filter(|left| **left > 0);
-            parity.map(|left| *left -= 1).is_none()
-        });
+        let is_covered = |index| {
+            self.solvers.get(&(index / BLOCK_FRAGMENTS)).is_some_and(|solver| solver.covers(index % BLOCK_FRAGMENTS))
+        };
+        let wanted = (self.first_gap..limit).filter(|&index| !self.have[index] && !is_covered(index));
         let wanted = Runs::new(wanted.map(|index| index as u16), WANTED_BYTES_MAX);
         Status { message, seen: self.seen as u32, limit: limit as u16, wanted }
     }

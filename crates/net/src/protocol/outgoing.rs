@@ -14,7 +14,7 @@ use super::frame::{
     FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MessageId, Status, fragments_in,
 };
 use super::header::Audience;
-use super::parity::{self, BLOCK_FRAGMENTS, block_range, parity_count};
+use super::parity::{BLOCK_FRAGMENTS, Places, SPARE_PARITY, block_range, parity_count, xor};
 use crate::Class;
 
 /// In place of a frame counter, for a fragment that waits to be sent.
@@ -32,8 +32,20 @@ impl Message {
         self.head.len() + self.body.len()
     }
 
-    fn fragments(&self, range: Range<usize>) -> [&[u8]; 2] {
-        let (start, end) = (range.start * FRAGMENT_BYTES, (range.end * FRAGMENT_BYTES).min(self.len()));
+    fn parity(&self, block: usize, number: usize) -> [u8; FRAGMENT_BYTES] {
+        let (places, mut sum) = (Places::of_parity(number), [0; FRAGMENT_BYTES]);
+        for index in
+            block_range(block, fragments_in(self.len())).filter(|index| places.contains(index % BLOCK_FRAGMENTS))
+        {
+            let [head, body] = self.fragment(index);
+            xor(&mut sum, head);
+            xor(&mut sum[head.len()..], body);
+        }
+        sum
+    }
+
+    fn fragment(&self, index: usize) -> [&[u8]; 2] {
+        let (start, end) = (index * FRAGMENT_BYTES, ((index + 1) * FRAGMENT_BYTES).min(self.len()));
         let split = self.head.len();
         [&self.head[start.min(split)..end.min(split)], &self.body[start.max(split) - split..end.max(split) - split]]
     }
@@ -51,12 +63,6 @@ enum Repair {
     Parity { block: usize, number: usize },
 }
 
-struct BlockParity {
-    fragments: Vec<Vec<u8>>,
-    /// The counter of each one that has been sent.
-    stamps: Vec<u64>,
-}
-
 pub struct Outgoing {
     pub id: MessageId,
     pub class: Class,
@@ -67,7 +73,8 @@ pub struct Outgoing {
     last_stamp: u64,
     limit: usize,
     repairs: VecDeque<Repair>,
-    parity: BTreeMap<usize, BlockParity>,
+    /// The same for the parity fragments of each block.
+    parity_stamps: BTreeMap<usize, Vec<u64>>,
 }
 
 fn was_overtaken(stamp: u64, seen: u32) -> bool {
@@ -87,7 +94,7 @@ impl Outgoing {
             last_stamp: 0,
             limit,
             repairs: VecDeque::new(),
-            parity: BTreeMap::new(),
+            parity_stamps: BTreeMap::new(),
         }
     }
 
@@ -141,16 +148,14 @@ impl Outgoing {
         let next = self.stamps.len();
         match self.repairs.pop_front() {
             Some(Repair::Resend(index)) => {
-                self.stamps[index] = send(Frame::Resent, index, self.message.fragments(index..index + 1));
+                self.stamps[index] = send(Frame::Resent, index, self.message.fragment(index));
             }
             Some(Repair::Parity { block, number }) => {
-                let parity = self.parity.get_mut(&block).expect("parity is made before it is queued");
-                let fragment = std::mem::take(&mut parity.fragments[number]);
-                parity.stamps[number] = send(Frame::Parity, block * BLOCK_FRAGMENTS + number, [&fragment, &[]]);
+                let stamp =
+                    send(Frame::Parity, block * BLOCK_FRAGMENTS + number, [&self.message.parity(block, number), &[]]);
+                self.parity_stamps.entry(block).and_modify(|stamps| stamps[number] = stamp);
             }
-            None if next < self.limit => {
-                self.stamps.push(send(Frame::Data, next, self.message.fragments(next..next + 1)))
-            }
+            None if next < self.limit => self.stamps.push(send(Frame::Data, next, self.message.fragment(next))),
             None => return false,
         }
         true
@@ -194,31 +199,27 @@ impl Outgoing {
             {
                 break;
             }
-            let sent = self.parity.get(&block).map_or(&[][..], |parity| &parity.stamps);
+            let sent = self.parity_stamps.get(&block).map_or(&[][..], Vec::as_slice);
             let under_way = sent.iter().filter(|&&stamp| !was_overtaken(stamp, status.seen)).count();
-            let (extra, left) = (need.saturating_sub(under_way), parity_count(range.len()) - sent.len());
-            if extra > left {
+            // Parity is lost at the same rate as data was.
+            let extra = (need + SPARE_PARITY + need * need / range.len()).saturating_sub(under_way);
+            let left = parity_count(range.len()) - sent.len();
+            if need > under_way + left {
                 // Such a receiver is slow, and must not keep the others waiting for what they have yet to be sent.
                 if self.stamps.len() == fragments {
                     self.resend_lost(status, range);
                 }
             } else if extra > 0 {
-                // Parity is lost at the same rate as data was.
-                self.queue_parity(block, (extra + need * need / range.len()).min(left));
+                self.queue_parity(block, extra.min(left));
             }
         }
     }
 
     fn queue_parity(&mut self, block: usize, count: usize) {
-        let parity = self.parity.entry(block).or_insert_with(|| {
-            let range = block_range(block, fragments_in(self.len));
-            let mut bytes = self.message.fragments(range.clone()).concat();
-            bytes.resize(range.len() * FRAGMENT_BYTES, 0);
-            BlockParity { fragments: parity::encode(&bytes), stamps: Vec::new() }
-        });
+        let stamps = self.parity_stamps.entry(block).or_default();
         for _ in 0..count {
-            self.repairs.push_back(Repair::Parity { block, number: parity.stamps.len() });
-            parity.stamps.push(QUEUED);
+            self.repairs.push_back(Repair::Parity { block, number: stamps.len() });
+            stamps.push(QUEUED);
         }
     }
 }
