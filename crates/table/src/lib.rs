@@ -6,7 +6,6 @@ mod definition;
 pub mod limits;
 mod options;
 mod read;
-mod split;
 mod write;
 
 use arrow::compute::CastOptions;
@@ -14,7 +13,6 @@ use arrow::util::display::FormatOptions;
 
 pub use definition::Table;
 pub use read::Reader;
-pub use split::marked_utc;
 pub use write::{ParquetWriter, csv_header, write_csv_rows};
 
 const SECOND_US: i64 = 1_000_000;

@@ -11,5 +11,3 @@ pub const FILE_BYTES_MAX: u64 = 64 << 30;
 pub const ROW_BYTES_MAX: usize = 1 << 20;
 /// The header is one of this many first lines.
 pub const HEADER_LINES_MAX: usize = 100;
-/// The windows that one file is split into: over a year of quarter hours.
-pub const FILE_WINDOWS_MAX: usize = 40_000;

@@ -1,4 +1,4 @@
-//! Parquet in, Parquet out, and the parts that a file is split into.
+//! Parquet in, and Parquet out.
 
 mod common;
 
@@ -102,39 +102,4 @@ fn a_cut_file_is_refused_and_a_damaged_one_causes_no_panic() {
         damaged[at] ^= 0x55;
         assert!(read(table, damaged).map_or(true, |rows| rows.lines().count() >= 20), "byte {at} lost rows silently");
     }
-}
-
-fn split(table: &str, text: &str) -> Result<Vec<(String, u32, String)>, String> {
-    let source = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&source, text).unwrap();
-    let mut parts = Vec::new();
-    let outcome = Table::parse(&format!("CREATE TABLE t {table}")).unwrap().split_by_window(
-        source.path(),
-        "in",
-        900,
-        &mut |window, part, bytes| {
-            parts.push((window.to_string(), part, read(table, bytes).unwrap()));
-            Ok(())
-        },
-    );
-    outcome.map(|_| parts).map_err(|error| error.to_string())
-}
-
-#[test]
-fn rows_go_to_the_windows_of_their_times() {
-    let table = "(ts TIMESTAMP, n INT) WITH (time_zone = 'Europe/Paris')";
-    let parts = split(table, "ts,n\n2027-01-05 11:29:59,1\n2027-01-05 11:30,2\n2027-01-05 11:15,3\n").unwrap();
-    let part = |window: &str, rows: &str| (window.to_owned(), 0, rows.to_owned());
-    let first = part("2027-01-05T10:15Z", "2027-01-05T10:29:59Z,1\n2027-01-05T10:15:00Z,3\n");
-    assert_eq!(parts, [first, part("2027-01-05T10:30Z", "2027-01-05T10:30:00Z,2\n")]);
-    assert_eq!(split(table, "ts,n\n,1\n").unwrap_err(), "in: row 1 has no time, so no window");
-    assert!(split("(n INT)", "n\n1\n").unwrap_err().contains("time_column"));
-}
-
-#[test]
-fn a_large_window_comes_in_numbered_parts() {
-    let rows: String = (0..700_000).map(|row| format!("2027-01-05T10:15:00Z,{row}\n")).collect();
-    let parts = split("(ts TIMESTAMP, n INT)", &format!("ts,n\n{rows}")).unwrap();
-    assert_eq!(parts.iter().map(|(_, part, _)| *part).collect::<Vec<_>>(), [0, 1]);
-    assert!(parts.into_iter().map(|(_, _, rows)| rows).collect::<String>() == rows);
 }

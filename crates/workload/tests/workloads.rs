@@ -5,6 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arrow::array::AsArray;
+use arrow::datatypes::TimestampMicrosecondType;
 use tempfile::tempdir;
 use xorcast_model::Window;
 use xorcast_table::Table;
@@ -51,13 +53,14 @@ fn every_file_fits_the_schema_and_the_window() {
     let progress = |done, total| assert_eq!((last_done.swap(done, Ordering::Relaxed) + 1, total), (done, 120));
     let written = Meters { rows: 50_000, ..meters(Shape::Local) }.write(dir.path(), &progress).unwrap();
     let table = Table::parse(&fs::read_to_string(dir.path().join("schema.sql")).unwrap()).unwrap();
-    let mut windows = BTreeSet::<Window>::new();
-    let mut note = |window, _, _| {
-        windows.insert(window);
-        Ok(())
-    };
-    let split = |path: PathBuf| table.split_by_window(&dir.path().join(path), "file", 900, &mut note).unwrap();
-    assert_eq!(files(dir.path()).into_keys().map(split).sum::<u64>(), written.rows);
+    let (mut windows, mut row_count) = (BTreeSet::<Window>::new(), 0);
+    for batch in files(dir.path()).into_keys().flat_map(|path| table.read(&dir.path().join(path), "file").unwrap()) {
+        let batch = batch.unwrap();
+        let times = batch.column(0).as_primitive::<TimestampMicrosecondType>().values();
+        windows.extend(times.iter().map(|time_us| Window::containing(time_us / 1_000_000, table.window_s())));
+        row_count += times.len() as u64;
+    }
+    assert_eq!(row_count, written.rows);
     assert_eq!(windows, [WINDOW.parse().unwrap()].into());
     assert_eq!(last_done.into_inner(), 120);
 }

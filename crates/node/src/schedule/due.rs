@@ -13,6 +13,8 @@ const SCHEDULER: &str = "(scheduler)";
 /// long for each further time.
 const RERUN_DELAY_DIVISOR: i64 = 3;
 const RERUN_DOUBLINGS_MAX: usize = 4;
+/// Before a close, nothing is caught up or run again.
+const LULL_MS_MAX: i64 = 30_000;
 /// After a failure for want of boxes.
 const RETRY_DELAY_MS: i64 = 5_000;
 
@@ -39,6 +41,7 @@ impl Outlook<'_> {
         let (schedules, cut_off) = (self.state.schedules(), self.cut_off_segments());
         let running: Vec<_> = self.state.running_jobs().filter(|job| job.schedule.is_some()).collect();
         let mut commands: Vec<_> = running.iter().filter_map(|job| self.cancel_if_stuck(job, &cut_off)).collect();
+        let is_near_a_close = schedules.values().any(|schedule| self.is_near_a_close(schedule));
         let mut backlog = Vec::new();
         for (name, schedule) in &schedules {
             let mut slots = self.slots(name, schedule).into_iter().peekable();
@@ -46,7 +49,7 @@ impl Outlook<'_> {
             if let Some(newest) = slots.next_if(has_no_result) {
                 commands.extend(self.submission(&newest, &cut_off).map(Command::Submit));
             }
-            if running.is_empty() {
+            if running.is_empty() && !is_near_a_close {
                 backlog.extend(slots.find_map(|slot| self.submission(&slot, &cut_off)));
             }
         }
@@ -54,6 +57,12 @@ impl Outlook<'_> {
             commands.extend(backlog.into_iter().max_by_key(|it| it.windows.last().copied()).map(Command::Submit));
         }
         commands
+    }
+
+    /// A job that started now would slow the window's last files down, and then be stopped for its first result.
+    fn is_near_a_close(&self, schedule: &Schedule) -> bool {
+        let window_ms = i64::from(schedule.window_s) * 1000;
+        window_ms - self.now_unix_ms.rem_euclid(window_ms) < (window_ms / 15).min(LULL_MS_MAX)
     }
 
     /// Newest first. A window without files has none.

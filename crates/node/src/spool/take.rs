@@ -76,8 +76,12 @@ impl Taker<'_> {
         let (sender, filled) = mpsc::unbounded();
         let put = async |(window, chunks)| Ok::<_, Error>((window, self.node.put(chunks, window).await?));
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
-        let read = async { Ok(self.read(path, name.clone(), sender).await) };
+        let read = async { Ok(self.read(path.clone(), name.clone(), sender).await) };
         let ((content, tally, last_second), objects) = futures::try_join!(read, objects)?;
+        // A writer may have opened it between the scan and the claim.
+        if path.metadata()?.len() != metadata.len() {
+            return Err(Error::unavailable(format!("{name} grew while it was read")));
+        }
         let last_second = match last_second {
             Ok(last_second) => last_second,
             Err(error @ EngineError::Local(_)) => return Err(error.into()),
