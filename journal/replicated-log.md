@@ -46,12 +46,14 @@ says so. Replacing absent voters after 20 s keeps that rare wherever there are s
 - **Refusing a repeated vote by comparing it with the saved one.** A refused pre-vote carries the refuser's vote, and
   openraft saves that too. So a voter refused the very candidate it had just heard of. With all 13 remaining voters
   needed, failover over 100 seeds took 1.36 s at the 90th percentile and 1.86 s at worst. Remembering only votes that were
-  asked for gave 1.06 s and 1.13 s (9f6e6fd; both on a network without delay or loss).
+  asked for gave 1.06 s and 1.13 s (9f6e6fd; both on an early network with a fixed 1 ms a call and no loss).
 - **Letting a voter with a full disk stay in, retrying its writes.** It still answered heartbeats, so a leader that could
   commit nothing stayed leader, and its log could outrank every voter that was able to win. Five of 5,000 seeds hung. It now
   counts as down (25e499b).
 - **Judging a leader by its last quorum acknowledgement.** A lone voter has none, so a grid of two boxes lost its leader
   every 2 s. Every short test passed. One seed in 5,000 had a job that ran long enough to notice.
+- **Leaving a restarted voter to the leader's retries.** It counts as a fault until it has caught up, which took up to
+  525 ms. Ending the leader's back-off at admission made that 65 ms.
 - **Using Raft's term to order leaders.** Openraft lets two boxes lead in one term, one after the other. A leadership is
   numbered by a log index of its own.
 
@@ -59,7 +61,7 @@ says so. Replacing absent voters after 20 s keeps that rare wherever there are s
 
 A file's entry is 195 bytes, most of it the list of keepers, and a day has 576,000. Neighbouring files have the same
 keepers, so windows that are no longer changing are kept compressed. That leaves 81 bytes a file in the snapshot, of
-which 50 are digests and IDs, and 87 MB of memory for a day. Opening a packed window takes up to 13 ms.
+which 50 are digests and IDs, and 87 MB of memory for a day. The slowest command, packing included, took 13 ms.
 
 A job pins a log position, not a list of 6,000 files. Files from before the pin can expire but none can appear, so
 comparing totals shows whether the input is still whole.
