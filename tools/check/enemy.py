@@ -34,7 +34,7 @@ def first_to_store_the_output(boxes: list[Box], job: Command) -> list[Box]:
     return sorted(boxes, key=stamp)[-S:]
 
 
-def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int) -> Json:
+def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int, shuffle_delay_s_max: float) -> Json:
     trial.up()
     trial.load()
     leader, voters = trial.roles()
@@ -58,7 +58,7 @@ def attack(trial: Trial, choice: str, kind: str, moment: str, stage: int) -> Jso
         job = trial.submit("job")
         phases.wait_for("output" if moment == "commit" else moment, job, stage)
         if moment == "shuffle":
-            time.sleep(trial.dice.uniform(0, 0.3))
+            time.sleep(trial.dice.uniform(0, shuffle_delay_s_max))
         if (choice, moment) == ("output", "commit"):
             victims = first_to_store_the_output(boxes, job)
         phase, struck_at = trial.strike(kind, victims, lambda: (phases.current(), time.time()))

@@ -19,8 +19,10 @@ from scenarios import SCENARIOS
 from trial import Trial, Workload
 
 TRIES_TO_HIT_MAX = 4
+# How far into the shuffle a strike may fall. It shrinks after each miss.
+SHUFFLE_DELAY_S_MAX = 0.3
 # Each query, and the stage of it that the enemy strikes.
-QUERIES = {"load": (LOAD_SQL, 1), "two-stage": (TWO_STAGE_SQL, 2), "sort": (SORT_SQL, 1)}
+QUERIES = {"load": (LOAD_SQL, 1), "two-stage": (TWO_STAGE_SQL, 2), "sort": (SORT_SQL, 2)}
 TESTS = [*map("/".join, product(CHOICES, KINDS, MOMENTS)), *SCENARIOS]
 
 
@@ -32,7 +34,7 @@ def run_test(name: str, workload: Workload, args: argparse.Namespace, attempt: i
             details = SCENARIOS[name](trial)
         else:
             choice, kind, moment = name.split("/")
-            details = attack(trial, choice, kind, moment, stage=QUERIES[args.query][1])
+            details = attack(trial, choice, kind, moment, QUERIES[args.query][1], SHUFFLE_DELAY_S_MAX / 5**attempt)
         result = {"test": name, "passed": True} | details
     except Violation as violation:
         result = {"test": name, "passed": False, "violation": str(violation), "kept": str(folder)}
