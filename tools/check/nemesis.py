@@ -5,9 +5,8 @@ import random
 import threading
 
 from history import Record
-from product import Cluster, Json
+from product import MENDS, Cluster, Json
 
-MENDS = {"kill": "restart", "wipe": "restart", "pause": "resume", "slow": "heal", "cut": "heal"}
 ROUNDS_WITHIN_S = 8
 
 

@@ -17,6 +17,7 @@ from readings import SCHEMA, TABLE
 
 Json = dict[str, Any]
 T = TypeVar("T")
+MENDS = {"kill": "restart", "wipe": "restart", "pause": "resume", "slow": "heal", "cut": "heal"}
 COMMAND_S_MAX = 150.0
 HUNG = -1
 """Stands for the exit code of a command that had to be ended."""

@@ -14,6 +14,7 @@ from pathlib import Path
 from packs import holders_by_chunk, pack_names, packs_of
 from product import Box, Json, eventually, reference, require
 from readings import TWO_STAGE_SQL
+from spool import boxes_fail_while_spooling
 from trial import NAMES, SEGMENT_BOXES, WINDOW, Phases, S, Trial, spin_until
 
 OTHER_SQL = "SELECT count(*) AS readings FROM readings"
@@ -164,7 +165,8 @@ def redundancy_restored(trial: Trial) -> Json:
     require(ratio <= STORED_TIMES_MAX, f"boxes store {ratio:.2f} times the input")
     copies = set(report["output_copies"])
     segment = max(NAMES[:SEGMENT_BOXES], NAMES[SEGMENT_BOXES:], key=lambda names: len(copies & set(names)))
-    first = trial.pick(S, copies & set(segment))
+    holders_first = sorted(segment, key=lambda box: box not in copies)
+    first, second = holders_first[:S], holders_first[S : 2 * S]
     trial.fault("wipe", first)
     trial.fault("restart", first)
     began = changed_at = time.monotonic()
@@ -174,7 +176,7 @@ def redundancy_restored(trial: Trial) -> Json:
         if (now := sum(len(pack_names(box)) for box in trial.boxes().values())) != packs:
             packs, changed_at = now, time.monotonic()
     seconds = changed_at - began
-    trial.fault("wipe", sorted(set(segment) - set(first), key=lambda box: box not in copies)[:S])
+    trial.fault("wipe", second)
     trial.fetch("earlier")
     trial.complete("job")
     return {"stored_times_input": round(ratio, 2), "seconds_to_restore": round(seconds)}
@@ -206,10 +208,6 @@ def leader_wakes(phase: str, trial: Trial) -> Json:
     return {"hit": hit}
 
 
-def mend(trial: Trial, kind: str, victims: list[str]) -> None:
-    trial.fault({"kill": "restart", "pause": "resume", "cut": "heal"}[kind], victims)
-
-
 def input_out_of_reach(kind: str, is_running: bool, trial: Trial) -> Json:
     """All but one box of a segment go, and the log keeps its majority."""
     trial.up()
@@ -231,7 +229,7 @@ def input_out_of_reach(kind: str, is_running: bool, trial: Trial) -> Json:
     require(not trial.output("job").exists(), "a failed job left an output file")
     require(trial.ask(leader, "GET", "/v1/job/output", id="job").status == 409, "a failed job has an output")
     trial.add_late_file(leader).succeed()
-    mend(trial, kind, victims)
+    trial.mend(kind, victims)
     require(trial.complete("job")["attempt"] == 2, "the second attempt is not counted")
     return {"seconds": round(seconds, 1), "reason": end.stderr.strip()[-300:]}
 
@@ -248,7 +246,7 @@ def majority_lost(kind: str, trial: Trial) -> Json:
     require(refused.code == 4, f"without a majority, {refused}")
     require((end := job.wait()).code == 5, f"the timeout passed, but {end}")
     require(not trial.output("job").exists() and not trial.output("other").exists(), "an output file was left")
-    mend(trial, kind, victims)
+    trial.mend(kind, victims)
     trial.add_late_file(voters[-1]).succeed()
     trial.complete("job")
     require(any(box in refused.stderr.partition(": ")[2] for box in victims), f"the reason names no box: {refused}")
@@ -319,7 +317,7 @@ def scratch_is_freed(trial: Trial) -> Json:
     trial.expect_reference("job", job, expected)
     require(held, "the test is void: the job used no scratch space")
     for turn, kind in enumerate(["kill", "pause", "cut"]):
-        mend(trial, kind, [box.name for box in away[turn::3]])
+        trial.mend(kind, [box.name for box in away[turn::3]])
     began = time.monotonic()
     eventually(lambda: not any(map(scratch_of, trial.boxes().values())), 40, "scratch space is still in use")
     seconds = time.monotonic() - began
@@ -348,5 +346,6 @@ SCENARIOS: dict[str, Callable[[Trial], Json]] = {
     **{f"majority-lost/{kind}": partial(majority_lost, kind) for kind in ("kill", "pause", "cut")},
     "every-box-killed": every_box_killed,
     "ingest-does-not-wait": ingest_does_not_wait,
+    "spool": boxes_fail_while_spooling,
     "scratch-is-freed": scratch_is_freed,
 }

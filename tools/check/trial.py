@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from product import Box, Cluster, Command, Json, reference, require
+from product import MENDS, Box, Cluster, Command, Json, reference, require
 from readings import make_file
 
 S = 12
@@ -90,6 +90,9 @@ class Trial(Cluster):
         self.output(job).unlink(missing_ok=True)
         files = ["--output", self.output(job), "--report", self.folder / "report"]
         return self.expect_reference(job, self.start("job", "fetch", "--job-id", job, *files))
+
+    def mend(self, kind: str, names: list[str]) -> None:
+        self.fault(MENDS[kind], names)
 
     def roles(self) -> tuple[str, list[str]]:
         """The leader, and the other voters in random order."""

@@ -1,0 +1,80 @@
+"""Collectors fill spool folders while boxes fail. Only a result with every reading, once, may be called final."""
+
+import json
+import time
+from pathlib import Path
+
+from product import Json, eventually, reference, require
+from readings import TABLE
+from trial import NAMES, S, Trial
+
+STEP_S_MAX = 90
+
+
+def has_files(spool: Path) -> bool:
+    return any(path.is_file() for path in spool.rglob("*"))
+
+
+def boxes_fail_while_spooling(trial: Trial) -> Json:
+    trial.up()
+    # A spool files rows by their own times, which must be recent. None reaches the window's end, which would mark it.
+    hour = time.strftime("%Y-%m-%dT%H", time.gmtime(time.time() - 2 * 3600))
+    window, input_dir = f"{hour}:00Z", trial.folder / "input"
+    input_dir.mkdir()
+    for path in (path for box in NAMES for path in trial.workload.files(box)):
+        text = path.read_text().replace("T10:14:", "T10:13:").replace("2027-01-05T10", hour)
+        (input_dir / f"{path.name}.csv").write_text(text)
+    expected = reference(trial.program, input_dir, trial.workload.sql, trial.folder)
+
+    nodes = json.loads((trial.folder / "cluster.json").read_text())["nodes"]
+    spools = {node["name"]: trial.folder / node["spool_dir"] / TABLE for node in nodes}
+    for spool in spools.values():
+        spool.mkdir()
+    feeds = ["table", "feeds", "--table", TABLE]
+    eventually(lambda: len(trial.run(*feeds).splitlines()) == len(NAMES), STEP_S_MAX, "not every box feeds the table")
+
+    leader, _ = trial.roles()
+    victims = [leader, *trial.pick(S - 1, but=[leader])]
+    kinds = {"kill": victims[0::3], "pause": victims[1::3], "cut": victims[2::3]}
+    for path in sorted(input_dir.iterdir()):
+        path.rename(spools[path.name.partition("-")[0]] / path.name)
+
+    def files_in_hand() -> int:
+        return sum(len(list(spools[box].glob(".taking/*"))) for box in victims)
+
+    eventually(files_in_hand, 10, "no file is being taken", every_s=0.002)
+    for kind, names in kinds.items():
+        trial.strike(kind, trial.named(names), time.time)
+    interrupted = files_in_hand()
+    for spool in spools.values():
+        (spool / f"{window}.end").touch()
+    # The window is long past, so a schedule runs it at once, and not again for minutes unless it becomes final.
+    healthy = [spool for box, spool in spools.items() if box not in victims]
+    eventually(lambda: not any(map(has_files, healthy)), STEP_S_MAX, "files are not taken")
+    (trial.folder / "load.sql").write_text(trial.workload.sql)
+    trial.run("schedule", "set", "--name", "load", "--sql", trial.folder / "load.sql", "--from", window)
+
+    def result(*options: str) -> Json | None:
+        """Checks every final result that it meets."""
+        files = ["--output", trial.output("result"), "--report", trial.folder / "report"]
+        if trial.start("schedule", "result", "--name", "load", "--window", window, *files, *options).wait().code:
+            return None
+        report: Json = json.loads((trial.folder / "report").read_text())
+        require(options or not report["provisional"], "a provisional result was given unasked")
+        require(report["provisional"] or trial.output("result").read_bytes() == expected, "a FINAL result is wrong")
+        return report
+
+    def names_the_victims() -> bool:
+        return set((result("--provisional") or {}).get("missing_boxes", [])) == set(victims)
+
+    eventually(names_the_victims, STEP_S_MAX, "no provisional result names exactly the faulty boxes", 0.5)
+    require(not result(), "a result is final although boxes have not delivered")
+    refused = trial.submit("job", window=window).wait()
+    require(refused.code == 4 and any(box in refused.stderr for box in victims), f"on an incomplete window, {refused}")
+    for kind, names in kinds.items():
+        trial.mend(kind, names)
+    began = time.monotonic()
+    eventually(result, STEP_S_MAX, "there is no final result", 0.2)
+    seconds = time.monotonic() - began
+    trial.expect_reference("job", trial.submit("job", window=window), expected)
+    return {"files_interrupted": interrupted, "seconds_to_final": round(seconds, 1)}
