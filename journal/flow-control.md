@@ -1,0 +1,79 @@
+# Flow control for a whole segment
+
+**Chosen:** a calendar of airtime that every box copies, by listening to the others' claims. Today's figures are in
+[docs/network.md](../docs/network.md).
+
+## The problem
+
+A segment is one queue, shared by its 25 boxes and by hundreds of others that answer pulls. It has to stay full whether
+one box is sending or all, and a full queue must not cost heartbeats. Loss says nothing about congestion. The owner
+grants us a share, which may be well below what the wire carries, so delay need not say anything either. And any box may
+be dead or slow, including one that others depend on.
+
+## Four designs
+
+All four are in commit 73b8555, chosen by `XORCAST_RIVAL`, and share everything else, including credit between segments.
+
+- **Fixed:** each box has a 25th of the share.
+- **Delay:** each box raises its rate until the queue passes 8 ms, and then backs off.
+- **Arbiter:** the first box that is up keeps the calendar, and grants slots on request.
+- **Calendar:** each box multicasts its claims, and keeps its own copy.
+
+Payload as a share of 200 Mbit/s, with queue drops in brackets (`traffic --simulate --megabytes 100`, 4 x 25 boxes):
+
+| | Fixed | Delay | Arbiter | Calendar |
+|---|---|---|---|---|
+| One box sprays | 3.8 | 87.6 | 94.2 | 94.3 |
+| 25 boxes spray | 93.5 | 66.5 (1,241) | 93.4 | 93.3 |
+| Pulls of 2 kB to 2 MB | 72.4 | 62.3 (4,491) | 89.2 | 89.9 |
+| Sprays and pulls everywhere | 73.0 | 63.6 (2,915) | 88.3 | 89.5 |
+| One box, 10% loss | 3.8 | 87.6 | 41.8 | 94.3 |
+| 25 boxes, 10% loss | 92.9 | 71.5 (1,014) | 77.6 (17,119) | 93.0 |
+| One box, while box 0 runs 10 ms in 100 | 3.8 | 87.6 | 29.2 | 94.3 |
+| 24 boxes, the same | 89.9 | 63.8 (1,233) | 75.7 | 92.9 |
+| 25 boxes, on a wire of 1 Gbit/s | 93.1 | **189.2** (4,712) | 93.6 | 93.9 |
+
+The rivals were written once and not tuned, and the calendar was. Delay would do better with care, but it cannot keep to
+a share that the wire does not enforce. The arbiter equals the calendar on a good day, and its trouble with loss could be
+mended by asking again sooner. Its trouble with a slow arbiter needs an election by speed, and a dead one stalls the
+segment until it is noticed. The calendar depends on no box. Its price is that every box wakes for every claim, which
+shows with 400 boxes on a segment.
+
+## What went wrong on the way
+
+The first calendar (ef5d9d3) gave 93% in simulation. With real processes on a busy machine, 25 boxes multicalling got
+**11%**, with 14,308 drops, and sent 451 MB to deliver 50.
+
+1. **Silence looked like a free segment.** When the emulator was kept from running for 20 ms, no claim got through, so
+   each box found the calendar empty and grew its slots to the whole channel. Now a box starts at its fair part, grows only
+   after it hears a claim newer than its own first, and lets every box that was busy have a turn between two of its own.
+   The first fix counted a box as warm for 150 ms, and failed again when one pattern followed another.
+2. **Repair multiplied the loss.** A receiver that lacked more than parity could mend was served by unicast. After a
+   queue drop, that is all 24 at once. Now losses are resent by multicast, and a receiver goes to unicast only after two
+   rounds that bring it nothing.
+3. **A claim followed its own burst,** so it was late, and the first thing that a full queue dropped. It now goes ahead.
+4. **Busy boxes were counted by the clock.** With 45 ms in the queue, most had "not claimed lately", the count fell from
+   25 to 3, and slots grew eightfold. They are now counted as of the newest claim heard.
+5. **The emulator stalled for up to 180 ms** and then found its queue full of frames that a wire would have carried
+   meanwhile. It now gives late frames the airtime that it missed, and asks for a higher priority.
+
+## A wire slower than the share
+
+The calendar knows only our own traffic. Three boxes therefore make an empty claim every 25 ms, and their delay stretches
+everyone's bookings. The first controller stepped once in 100 ms on the least delay of that interval. On a wire of half
+the share it swung between an empty queue and a full one: 990 drops in 50 MB from one sender, and 11,668 from 25 after a
+derivative term was added (before the fourth fix above; 3,806 in a like run after it). A proportional-integral controller
+on the last four delays drops 1,400 to 1,700 frames while it learns the rate, then none, at 93 to 95% of the wire.
+
+## Between segments
+
+A receiver buys credit with its own slots, and the sender then needs a slot on its side too. A pull's first frame comes
+without credit, so the request pays a deposit for it. The poll for a missing reply mattered more than expected: at 50 ms
+it fired while most replies were merely waiting for slots, and pulls of 2 kB got 77%. At 100 ms they get 82%, and losses
+take longer to mend. A timer that follows the measured wait might have both.
+
+## Waking costs more than copying
+
+With all four segments full, 100 boxes and their emulators took 3.7 + 1.3 cores, half of it in system calls and under a
+tenth in the cipher. Tokio registers a socket for writing too, so every read woke the other side. Registering for reading
+alone gave 2.7 + 0.7 in the next run, though later runs have ranged up to 3.5 + 1.2.
