@@ -43,6 +43,12 @@ function warning({ missing_boxes, refused_files, left_out_segments }) {
 /** @type {(event: JobEvent) => string} */
 const label = ({ kind }) => (kind === "wave" ? "missed a wave" : kind.replaceAll("_", " "));
 
+/** @param {JobEvent[]} events */
+function boxesOf(events) {
+  const boxes = new Set(events.flatMap((event) => event.boxes));
+  return boxes.size === 1 ? "1 box" : `${boxes.size} boxes`;
+}
+
 /** @type {(name: string, bars: HTMLElement[], end: string) => HTMLElement} */
 const lane = (name, bars, end) => el("div", { class: "lane" }, el("span", {}, name), track(...bars), el("span", {}, end));
 
@@ -63,7 +69,7 @@ function timeline({ timeline: events, seconds, counts }) {
   const waves = events.filter((event) => event.kind === "wave");
   const faults = events.filter((event) => event.boxes.length);
   const faultLanes = [...Map.groupBy(faults, label)].map(([kind, alike]) =>
-    lane(kind, alike.map(tick("fault")), `${new Set(alike.flatMap((event) => event.boxes)).size} box(es)`),
+    lane(kind, alike.map(tick("fault")), boxesOf(alike)),
   );
   const rows = faults.map((event) => [duration(event.at_s), label(event), names(event.boxes), event.detail]);
   const list = el("div", { class: "scroll" }, table(["At", "What", "Boxes", "Detail"], rows));
@@ -87,7 +93,7 @@ function airtime({ bytes }) {
   if (!plain) return [];
   const sent = (bytes["shuffle_sent"] ?? 0) + (bytes["repaired"] ?? 0);
   const most = Math.max(plain, sent);
-  const saved = sent < plain ? `${percent(1 - sent / plain)}, or ${(plain / sent).toFixed(1)} times less` : "none";
+  const saved = sent < plain ? percent(1 - sent / plain) : "none";
   return [
     el("h3", {}, `Airtime saved by coding: ${saved}`),
     lane("without XOR", [bar("plain", 0, plain / most, "What the waves delivered")], size(plain)),

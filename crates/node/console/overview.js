@@ -35,7 +35,7 @@ export function grid({ boxes, leader, faults_max }) {
     ]),
     ...rows,
     down.length ? el("p", { class: "bad" }, `Down: ${names(down)}`) : "",
-    note("× down   • voter   ★ leader"),
+    note("× is down, • votes, and ★ leads."),
   ];
 }
 

@@ -40,7 +40,7 @@ export async function result(job) {
     const column = Number(measure.value);
     if (measures.length) summary.replaceChildren(byFeeder(feeders, header[key] ?? "", column, missing));
     all.replaceChildren(table(header, found.slice(0, ROWS_SHOWN_MAX)));
-    shown.textContent = `${count(feeders.size)} in ${count(found.length)} rows. Each list shows ${ROWS_SHOWN_MAX} at most.`;
+    shown.textContent = `${count(Math.min(feeders.size, ROWS_SHOWN_MAX))} of ${count(feeders.size)} shown`;
   };
   search.addEventListener("input", draw);
   measure.addEventListener("change", draw);

@@ -1,0 +1,216 @@
+#!/usr/bin/env python3
+"""Deploys a 2 x 8 grid in network namespaces as docs/deployment.md says, and disturbs it while a schedule runs.
+
+Every box is restarted in turn, and then the leader is revoked. Each window must have a result within its slot, and in
+the end a final one with the bytes of `xorcast reference`. Needs root and iproute2.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from pathlib import Path
+
+SEGMENTS, HOSTS, WINDOW_S, METERS = 2, 8, 10, 200
+BOXES = [f"sub-{i:02}" for i in range(SEGMENTS * HOSTS)]
+EXAMPLES = Path(__file__).resolve().parent.parent / "examples"
+WAIT_S_MAX = 180
+
+
+def stamp(unix_s: float) -> str:
+    return datetime.fromtimestamp(unix_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def address(index: int) -> str:
+    return f"10.200.{index // HOSTS}.{10 + index % HOSTS}"
+
+
+def wait(what: str, holds: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + WAIT_S_MAX
+    while not holds():
+        if time.monotonic() > deadline:
+            sys.exit(f"it never came true that {what}")
+        time.sleep(0.3)
+
+
+def make_namespaces(prefix: str, cleanup: ExitStack) -> None:
+    """PREFIX-0, PREFIX-1 and so on, with a bridge for each segment and a router in PREFIX-fabric."""
+
+    def ip(words: str) -> None:
+        subprocess.run(["ip", *words.split()], check=True)
+
+    for name in ["fabric", *range(len(BOXES))]:
+        ip(f"netns add {prefix}-{name}")
+        cleanup.callback(ip, f"netns del {prefix}-{name}")
+    ip(f"netns exec {prefix}-fabric sysctl -qw net.ipv4.ip_forward=1")
+    for segment in range(SEGMENTS):
+        ip(f"-n {prefix}-fabric link add seg{segment} up type bridge mcast_snooping 0")
+        ip(f"-n {prefix}-fabric addr add 10.200.{segment}.1/24 dev seg{segment}")
+    for i in range(len(BOXES)):
+        ip(f"-n {prefix}-fabric link add port{i} up master seg{i // HOSTS} type veth peer name eth0 netns {prefix}-{i}")
+        for words in [f"addr add {address(i)}/24 dev eth0", "link set eth0 up", "link set lo up"]:
+            ip(f"-n {prefix}-{i} {words}")
+        ip(f"-n {prefix}-{i} route add default via 10.200.{i // HOSTS}.1")
+
+
+class Drill:
+    def __init__(self, program: Path, prefix: str, user: str, work: Path) -> None:
+        self.program, self.prefix, self.user, self.work = str(program), prefix, user, work
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.collecting = set(BOXES)
+        self.windows: list[int] = []
+        self.is_over = threading.Event()
+
+    def attempt(self, words: str) -> subprocess.CompletedProcess[str]:
+        command = ["ip", "netns", "exec", f"{self.prefix}-fabric", self.program, *words.split()]
+        return subprocess.run(command, cwd=self.work, capture_output=True, text=True, check=False)
+
+    def xorcast(self, words: str) -> str:
+        done = self.attempt(words)
+        if done.returncode:
+            sys.exit(f"xorcast {words}: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def install(self, name: str) -> None:
+        home = self.work / name
+        (home / "spool/readings").mkdir(parents=True)
+        shutil.copy(self.work / f"grid/boxes/{name}.toml", home / "box.toml")
+        subprocess.run(["chown", "-R", f"{self.user}:", home], check=True)
+
+    def start(self, name: str) -> None:
+        as_the_unit = f"setpriv --reuid {self.user} --regid {self.user} --clear-groups --no-new-privs"
+        lease = "--inh-caps +lease --ambient-caps +lease --bounding-set -all,+lease"
+        node = "node --config box.toml --data-dir data --spool-dir spool --json-logs"
+        enter = f"ip netns exec {self.prefix}-{BOXES.index(name)} {as_the_unit} {lease}"
+        with (self.work / f"{name}.log").open("a") as log:
+            command = [*enter.split(), self.program, *node.split()]
+            self.running[name] = subprocess.Popen(command, cwd=self.work / name, stderr=log)
+
+    def stop(self, name: str) -> None:
+        process = self.running.pop(name)
+        process.terminate()
+        process.wait()
+
+    def stop_all(self) -> None:
+        self.is_over.set()
+        for name in list(self.running):
+            self.stop(name)
+
+    def wait_until_well(self) -> None:
+        checks = ["ok    reachability", "ok    leader", "ok    multicast"]
+
+        def is_well() -> bool:
+            report = self.attempt("doctor --cluster grid").stdout
+            return all(check in report for check in checks)
+
+        wait("the doctor is content", is_well)
+
+    def collect(self, start: int) -> None:
+        """Writes each box's readings as a window closes, whether or not the box runs."""
+        while not self.is_over.wait(start + WINDOW_S - time.time()):
+            times = [stamp(second) for second in range(start, start + WINDOW_S)]
+            (self.work / f"input/{start}").mkdir(parents=True)
+            for name in sorted(self.collecting):
+                first = BOXES.index(name) * METERS
+                rows = "".join(
+                    f"F{meter % 40:02},{meter},{at},0,{random.uniform(0, 9):.3f},0.5,230.1\n"
+                    for meter in range(first, first + METERS)
+                    for at in times
+                )
+                for path in [f"input/{start}/{name}.csv", f"{name}/spool/readings/{start}.csv"]:
+                    (self.work / path).write_text("feeder_id,meter_id,ts,rev,kw,kvar,volts\n" + rows)
+            self.windows.append(start)
+            start += WINDOW_S
+
+    def let_pass(self, windows: int) -> None:
+        goal = len(self.windows) + windows
+        wait("windows close", lambda: len(self.windows) >= goal)
+
+    def deploy(self) -> None:
+        rows = [f"{name},{address(i)},{i // HOSTS},200" for i, name in enumerate(BOXES)]
+        (self.work / "inventory.csv").write_text("\n".join(["name,address,segment,mbps", *rows]))
+        schema = (EXAMPLES / "schema.sql").read_text().strip().rstrip(";")
+        (self.work / "schema.sql").write_text(f"{schema} WITH (window_seconds = {WINDOW_S})")
+        shutil.copy(EXAMPLES / "feeder_load.sql", self.work)
+        self.xorcast("cluster init --cluster grid --inventory inventory.csv -s 3")
+        for name in BOXES:
+            self.install(name)
+            self.start(name)
+        self.wait_until_well()
+        self.xorcast("table create --cluster grid --schema schema.sql")
+        self.xorcast("schedule set --cluster grid --name load --sql feeder_load.sql --key feeder_id --count readings")
+        threading.Thread(target=self.collect, args=[(int(time.time()) // WINDOW_S + 1) * WINDOW_S], daemon=True).start()
+
+    def disturb(self) -> None:
+        self.let_pass(2)
+        for name in BOXES:
+            self.stop(name)
+            time.sleep(3)
+            self.start(name)
+            self.wait_until_well()
+        self.let_pass(1)
+        leader = json.loads(self.xorcast("status --cluster grid --json"))["leader"]
+        self.collecting.remove(leader)
+        wait("its spool is empty", lambda: not any((self.work / leader / "spool").rglob("*.csv")))
+        began = time.monotonic()
+        advice = self.xorcast(f"cluster revoke --cluster grid {leader}")
+        print(f"{advice}Revoking {leader}, the leader, took {time.monotonic() - began:.1f} s.")
+        self.let_pass(2)
+        self.xorcast(f"table stop-feeding --cluster grid --table readings --node n{BOXES.index(leader):03}")
+        self.let_pass(2)
+        wait("the revoked box stops", lambda: self.running[leader].poll() is not None)
+        self.is_over.set()
+
+    def judge(self) -> None:
+        for start in self.windows:
+            fetch = f"schedule result --cluster grid --name load --window {stamp(start)} --output result.csv"
+            wait(f"{stamp(start)} is final", lambda fetch=fetch: not self.attempt(fetch).returncode)  # type: ignore[misc]
+            self.xorcast(f"reference --input input/{start} --schema schema.sql --sql feeder_load.sql --output want.csv")
+            if (self.work / "result.csv").read_bytes() != (self.work / "want.csv").read_bytes():
+                sys.exit(f"the final result of {stamp(start)} differs from the reference run")
+        jobs = json.loads(self.xorcast("job list --cluster grid --limit 500 --json"))
+        delays, provisional = [], 0
+        for start in self.windows:
+            own = [job for job in jobs if datetime.fromisoformat(job["windows"][0]).timestamp() == start]
+            first = min((job for job in own if job["state"] == "committed"), key=lambda job: job["ended_unix_ms"])
+            delays.append(first["ended_unix_ms"] / 1000 - start - WINDOW_S)
+            provisional += first["provisional"]
+        print(f"All {len(delays)} windows are final and right. {provisional} had a provisional result first.")
+        print(f"From close to first result: median {statistics.median(delays):.1f} s, worst {max(delays):.1f} s.")
+        print(self.attempt("doctor --cluster grid").stdout, end="")
+        if max(delays) > WINDOW_S:
+            sys.exit(f"a slot of {WINDOW_S} s was missed: {[round(delay, 1) for delay in delays]}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path)
+    parser.add_argument("--user", default="root", help="who runs the boxes")
+    parser.add_argument("--namespaces", metavar="PREFIX", help="use these, laid out as make_namespaces would")
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and leave the logs")
+    args = parser.parse_args()
+    with ExitStack() as cleanup:
+        work = args.keep or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        work.mkdir(exist_ok=True)
+        work.chmod(0o755)
+        prefix = args.namespaces or f"drill{random.randrange(10**6)}"
+        if not args.namespaces:
+            make_namespaces(prefix, cleanup)
+        drill = Drill(args.program.resolve(), prefix, args.user, work.resolve())
+        cleanup.callback(drill.stop_all)
+        drill.deploy()
+        drill.disturb()
+        drill.judge()
+
+
+if __name__ == "__main__":
+    main()
