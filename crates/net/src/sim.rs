@@ -59,6 +59,7 @@ struct State {
     hops: BTreeMap<u64, Vec<Hop>>,
     wake: Arc<Notify>,
     cut: BTreeSet<NodeId>,
+    deafened: BTreeSet<NodeId>,
     side: BTreeSet<NodeId>,
     multicast_blocked: BTreeSet<SegmentId>,
     /// Stands in for the wall clock in incarnations.
@@ -93,6 +94,7 @@ impl Network {
             hops: BTreeMap::new(),
             wake: wake.clone(),
             cut: BTreeSet::new(),
+            deafened: BTreeSet::new(),
             side: BTreeSet::new(),
             multicast_blocked: BTreeSet::new(),
             boots: 1 << 30,
@@ -143,8 +145,15 @@ impl Network {
         self.0.lock().cut.insert(node);
     }
 
+    /// The box can still send, as behind a firewall that drops what comes in.
+    pub fn deafen(&self, node: NodeId) {
+        self.0.lock().deafened.insert(node);
+    }
+
     pub fn heal(&self, node: NodeId) {
-        self.0.lock().cut.remove(&node);
+        let mut state = self.0.lock();
+        state.cut.remove(&node);
+        state.deafened.remove(&node);
     }
 
     /// Freezes the box's link. Its other tasks are the caller's business.
@@ -277,7 +286,8 @@ impl State {
     }
 
     fn arrive(&mut self, node: NodeId, datagram: Bytes) {
-        let Some(port) = self.ports.get_mut(&node).filter(|_| !self.cut.contains(&node)) else { return };
+        let hears = !self.cut.contains(&node) && !self.deafened.contains(&node);
+        let Some(port) = self.ports.get_mut(&node).filter(|_| hears) else { return };
         if let Some(recording) = &mut self.recording {
             recording.push((node, datagram.clone()));
         }

@@ -114,7 +114,10 @@ impl Watch {
     pub fn handle_roll(&mut self, roll: Roll, arrival: &Arrival, courier: &mut Courier) {
         let now = courier.now();
         let standing = Standing { monitor: arrival.from, followers: roll.followers, heard_at: now };
+        // A monitor that can send but not receive finds everyone down, and would never fall silent.
+        let hears_no_one = roll.followers == 0 && roll.down.iter().any(|node| node == courier.me.0);
         let following = match &mut self.role {
+            _ if hears_no_one => false,
             Role::Follower { leader, .. } => leader.is_none_or(|leader| standing.displaces(&leader)),
             Role::Monitor(monitor) => monitor.yields_to(&standing, &self.findings, courier),
         };

@@ -62,6 +62,25 @@ async fn a_segment_that_is_cut_off_is_down_for_the_others_and_they_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_box_that_sends_but_hears_nothing_takes_no_other_with_it() {
+    // Each segment's monitor, and a follower.
+    for deaf in [0, 5, 7].map(NodeId) {
+        let rig = Rig::new(2, 5).await;
+        rig.network.deafen(deaf);
+        sleep_ms(2000).await;
+        for _ in 0..100 {
+            for link in rig.links.iter().filter(|link| link.id() != deaf) {
+                let health = link.health().borrow().clone();
+                assert!(health.down.iter().all(|&node| node == deaf), "{deaf} is deaf; {}: {health:?}", link.id());
+            }
+            sleep_ms(50).await;
+        }
+        rig.network.heal(deaf);
+        until_down(&rig.links, &[]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_box_that_was_paused_does_not_blame_the_others() {
     for sleeper in [0, 1, 3] {
         let rig = Rig::new(2, 5).await;
