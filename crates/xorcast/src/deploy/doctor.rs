@@ -109,16 +109,16 @@ impl Survey {
             "Check `systemctl status xorcast` there, the API's TCP port, and that api.crt and the token are current";
         let silent = self.silent.iter().filter_map(|(reason, names)| about(names, format_args!("{reason}. {advice}")));
         let running: BTreeSet<_> = self.answers.iter().map(|it| &it.diagnosis.name).collect();
-        let mut sides = BTreeMap::<Vec<_>, Vec<_>>::new();
-        for Answer { diagnosis, .. } in &self.answers {
-            let unheard = diagnosis.down.iter().filter(|name| running.contains(name)).collect();
-            sides.entry(unheard).or_default().push(&diagnosis.name);
-        }
-        let cut = sides.into_iter().filter_map(|(unheard, names)| {
-            let unheard = about(unheard, "they run, so check routes and firewalls for the link's UDP port")?;
-            about(names, format_args!("cannot hear {unheard}"))
-        });
-        silent.chain(cut).collect()
+        let unheard_by =
+            |it: &Diagnosis| BTreeSet::from_iter(it.down.iter().filter_map(|name| running.get(name).copied()));
+        let is_cut_off = |it: &Diagnosis| 2 * unheard_by(it).len() >= running.len().max(1);
+        let advice = "Check routes and firewalls for the link's UDP port";
+        let cut_off = self.those(is_cut_off, &format!("cannot hear most other boxes, although those run. {advice}"));
+        let (deaf, hearing): (Vec<_>, Vec<_>) =
+            self.answers.iter().map(|it| &it.diagnosis).partition(|it| is_cut_off(it));
+        let mut unheard: BTreeSet<_> = hearing.into_iter().flat_map(unheard_by).collect();
+        deaf.iter().for_each(|it| _ = unheard.remove(&it.name));
+        silent.chain(cut_off).chain(about(unheard, format_args!("running, but not heard by all. {advice}"))).collect()
     }
 
     fn multicast(&self) -> Vec<String> {
@@ -187,8 +187,9 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 8] = [
-            ("reachability", "b: cannot hear c: they run", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
+        let ailments: [Ailment; 9] = [
+            ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
+            ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
             ("multicast", "it does not reach every box of segment 3", |it| it.diagnosis.multicast_is_failing = true),
             ("clocks", "b: +4 s", |it| it.ahead_ms = (4000, 9000)),
             ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
