@@ -139,7 +139,7 @@ async fn read_output(world: &World<'_>, node: NodeId, job: &api::Job, patience: 
     let (pinned, output) = world.ask(node, patience, read).await.ok_or("no answer")?.map_err(|it| it.message)?;
     if world.history.jobs()[id].output.is_none() {
         world.history.count("jobs committed");
-        let is_routine = |kind| ["plan", "map", "shuffle", "reduce", "output", "wave"].contains(&kind);
+        let is_routine = |kind| ["plan", "map", "shuffle", "reduce", "output", "wave", "wave_end"].contains(&kind);
         for event in job.timeline.iter().filter(|event| !event.boxes.is_empty() && !is_routine(&*event.kind)) {
             world.history.count(format!("in committed jobs: {}", event.kind));
         }
