@@ -48,18 +48,29 @@ def main() -> None:
     schema = HERE / "tables/readings.sql"
     db = duckdb.connect()
     db.execute(schema.read_text())
-    db.execute("INSERT INTO readings BY NAME FROM read_csv(?, all_varchar = true)", [files])
-    db.execute("CREATE TABLE meters AS SELECT DISTINCT meter_id, 'T' || hash(meter_id) % 5 AS tariff FROM readings")
+    db.execute(
+        "INSERT INTO readings BY NAME FROM read_csv(?, all_varchar = true)", [files]
+    )
+    db.execute(
+        "CREATE TABLE meters AS SELECT DISTINCT meter_id, 'T' || hash(meter_id) % 5 AS tariff FROM readings"
+    )
     rows = len(db.table("readings"))
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         (folder / "meters/all").mkdir(parents=True)
         db.execute(f"COPY meters TO '{folder}/meters/all/meters.csv'")
-        (folder / "meters.sql").write_text("CREATE TABLE meters (meter_id VARCHAR, tariff VARCHAR)")
+        (folder / "meters.sql").write_text(
+            "CREATE TABLE meters (meter_id VARCHAR, tariff VARCHAR)"
+        )
         print(f"{rows} rows\n{'kind':16}{'xorcast':>8}{'DuckDB':>8}{'wall s':>8}")
         for kind in sys.argv[2:] or KINDS:
             (folder / "query.sql").write_text(KINDS[kind])
-            tables = [schema, Path(sys.argv[1]), folder / "meters.sql", folder / "meters"]
+            tables = [
+                schema,
+                Path(sys.argv[1]),
+                folder / "meters.sql",
+                folder / "meters",
+            ]
             command = [REFERENCE, folder / "query.sql", *tables]
             ours = subprocess.run(command, capture_output=True, check=False)
             times = re.search(r"query (\S+) s, (\S+) CPU", ours.stderr.decode())
@@ -67,10 +78,19 @@ def main() -> None:
                 print(f"{kind:16}{ours.stderr.decode().strip()}", flush=True)
                 continue
             start = time.process_time()
-            ((lines,),) = db.execute(f"COPY ({KINDS[kind]}) TO '/dev/null' (USE_TMP_FILE false)").fetchall()
+            ((lines,),) = db.execute(
+                f"COPY ({KINDS[kind]}) TO '/dev/null' (USE_TMP_FILE false)"
+            ).fetchall()
             theirs = time.process_time() - start
-            verdict = "" if ours.stdout.count(b"\n") == lines + 1 else "  the row counts differ"
-            print(f"{kind:16}{float(times[2]) / rows * 1e9:8.0f}{theirs / rows * 1e9:8.0f}{times[1]:>8}{verdict}", flush=True)
+            verdict = (
+                ""
+                if ours.stdout.count(b"\n") == lines + 1
+                else "  the row counts differ"
+            )
+            print(
+                f"{kind:16}{float(times[2]) / rows * 1e9:8.0f}{theirs / rows * 1e9:8.0f}{times[1]:>8}{verdict}",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -54,9 +54,7 @@ fn planned_otherwise() -> EngineError {
 
 impl Plan for SqlPlan {
     fn tables(&self) -> Vec<String> {
-        let mut sources = Vec::new();
-        collect_sources(&self.query.plan, false, &mut sources);
-        sources.iter().map(crate::leaf::source_name).sorted().collect()
+        self.query.tables.clone()
     }
 
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step> {

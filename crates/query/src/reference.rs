@@ -16,6 +16,7 @@ use xorcast_model::engine::{
 use xorcast_model::{Blob, MemoryBudget, Scratch};
 
 use crate::SqlEngine;
+use crate::run::keep_in;
 
 /// Plans are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
@@ -97,8 +98,13 @@ fn read_files(
     let progress = Mutex::new(Progress { bytes_total: files.iter().map(|file| file.2).sum(), ..Progress::default() });
     let read = files.par_iter().with_max_len(1).map(|(table, path, bytes)| {
         let mut chunks = Vec::new();
-        let mut keep = |chunk| Ok(chunks.push(scratch.keep(chunk)?));
-        let rows = SqlEngine.read_file(&table.definition, path, &path.display().to_string(), &mut keep)?;
+
+        let rows = SqlEngine.read_file(
+            &table.definition,
+            path,
+            &path.display().to_string(),
+            &mut keep_in(scratch, &mut chunks),
+        )?;
         let mut progress = progress.lock();
         progress.bytes_read += bytes;
         progress.rows_read += rows;
@@ -180,7 +186,7 @@ impl Machine {
         }
         streams.push(scratch.keep(stream)?);
         let mut result = Vec::new();
-        stage.reduce(&[task], streams, &AtomicBool::new(false), &mut |piece| Ok(result.push(scratch.keep(piece)?)))?;
+        stage.reduce(&[task], streams, &AtomicBool::new(false), &mut keep_in(scratch, &mut result))?;
         Ok(result)
     }
 }

@@ -54,7 +54,7 @@ impl Feed {
 }
 
 /// `rows` is given each leaf and the columns wanted of it. It may leave a leaf for later.
-pub fn bind(plan: LogicalPlan, rows: &dyn Fn(&Leaf, Vec<usize>) -> Result<Option<Feed>>) -> Result<LogicalPlan> {
+pub fn bind(plan: LogicalPlan, rows: &impl Fn(&Leaf, Vec<usize>) -> Result<Option<Feed>>) -> Result<LogicalPlan> {
     let bound = plan.transform_up_with_subqueries(|node| {
         let Some((leaf, scan)) = Leaf::of(&node) else { return Ok(Transformed::no(node)) };
         let Some(feed) = rows(leaf, leaf::projection(leaf, scan))? else { return Ok(Transformed::no(node)) };

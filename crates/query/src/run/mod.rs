@@ -17,6 +17,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_model::engine::Result;
+use xorcast_model::{Blob, Scratch};
 
 pub use self::execute::{Limits, check, execute};
 pub use self::sides::Sides;
@@ -30,6 +31,14 @@ pub fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows())).with_match_field_names(false);
     let columns = batch.columns()[..schema.fields().len()].to_vec();
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(failed)
+}
+
+/// A sink that adds to `blobs`.
+pub fn keep_in(scratch: &Scratch, blobs: &mut Vec<Blob>) -> impl FnMut(Bytes) -> Result<()> + Send {
+    |bytes| {
+        blobs.push(scratch.keep(bytes)?);
+        Ok(())
+    }
 }
 
 pub fn csv_rows(batch: &RecordBatch, columns: usize) -> Result<Bytes> {

@@ -13,7 +13,7 @@ use xorcast_model::Blob;
 use xorcast_model::engine::{Resources, Source};
 
 use super::feed::{self, Feed};
-use super::{Limits, decoded_bytes, execute, relabel};
+use super::{Limits, decoded_bytes, execute, keep_in, relabel};
 use crate::error::external;
 use crate::leaf::{self, Leaf, Origin};
 use crate::sql::{sort, total_order};
@@ -67,7 +67,7 @@ impl<'a> Sides<'a> {
     fn rows(&self, leaf: &Leaf, plan: &LogicalPlan) -> Result<Feed> {
         let sorted = sort(plan.clone(), total_order(Vec::new(), leaf::columns(plan.schema())), None);
         let (mut held, mut bytes, mut chunks) = (Vec::new(), 0, Vec::new());
-        let mut keep = |chunk| Ok(self.resources.scratch.keep(chunk).map(|chunk| chunks.push(chunk))?);
+        let mut keep = keep_in(&self.resources.scratch, &mut chunks);
         let mut writer = ChunkWriter::new(leaf.schema.clone());
         let mut emit = |batch: RecordBatch| {
             bytes += decoded_bytes(&batch);
@@ -82,6 +82,7 @@ impl<'a> Sides<'a> {
             return Ok(Feed::of_batches(held));
         }
         writer.finish(&mut keep).map_err(external)?;
+        drop(keep);
         Ok(stored(leaf, chunks.into(), (0..leaf.schema.fields().len()).collect()))
     }
 

@@ -36,7 +36,7 @@ impl Sorter {
         let rows = concat_batches(&first.schema(), &batches).map_err(failed)?;
         drop(batches);
         let mut order = (0..rows.num_rows() as u32).collect_vec();
-        let mut ties = Vec::from_iter([0..order.len()]);
+        let mut ties = std::iter::once(0..order.len()).collect_vec();
         for (column, bytes_of) in &self.0 {
             if ties.is_empty() {
                 break;

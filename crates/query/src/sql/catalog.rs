@@ -1,5 +1,7 @@
 //! All that SQL can reach: the job's tables, and a fixed set of functions.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
@@ -48,15 +50,22 @@ pub struct Catalog<'a> {
     tables: &'a [Table],
     /// A recursive query checks that no NULL can reach a NOT NULL column, and shuffled rows carry no such promise.
     all_nullable: bool,
+    used: RefCell<BTreeMap<&'a str, &'a Table>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
 }
 
 impl<'a> Catalog<'a> {
+    /// The tables that the query named, by name.
+    pub fn used(self) -> Vec<&'a Table> {
+        self.used.into_inner().into_values().collect()
+    }
+
     pub fn new(tables: &'a [Table], all_nullable: bool) -> Self {
         let ours: Arc<dyn ExprPlanner> = Arc::new(Operators);
         Self {
             tables,
             all_nullable,
+            used: RefCell::default(),
             planners: [ours].into_iter().chain(SESSION.expr_planners().iter().cloned()).collect(),
         }
     }
@@ -69,6 +78,7 @@ impl ContextProvider for Catalog<'_> {
             let known = self.tables.iter().map(Table::name).join(", ");
             return plan_err!("there is no table {name}; the tables are: {known}");
         };
+        self.used.borrow_mut().insert(table.name(), table);
         let lower = |field: &FieldRef| {
             Field::new(field.name().to_lowercase(), field.data_type().clone(), field.is_nullable() || self.all_nullable)
         };
@@ -94,7 +104,7 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(Arc::new(Microseconds))
+        Some(Arc::new(TypesOfTables))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
@@ -138,19 +148,20 @@ impl ContextProvider for Catalog<'_> {
     }
 }
 
-/// Gives times in a query the unit of times in a table, so that comparing them needs no cast.
+/// Gives type names the meaning that they have in a table.
 #[derive(Debug)]
-struct Microseconds;
+struct TypesOfTables;
 
-impl TypePlanner for Microseconds {
+impl TypePlanner for TypesOfTables {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
-        let zone = match sql_type {
-            ast::DataType::Timestamp(None, ast::TimezoneInfo::Tz | ast::TimezoneInfo::WithTimeZone) => {
-                Some("UTC".into())
-            }
-            ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => None,
+        use ast::DataType::{Datetime, Decimal, Numeric, Timestamp};
+        use ast::TimezoneInfo::{Tz, WithTimeZone};
+        let data_type = match sql_type {
+            Timestamp(None, Tz | WithTimeZone) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            Timestamp(None, _) | Datetime(None) => DataType::Timestamp(TimeUnit::Microsecond, None),
+            Decimal(ast::ExactNumberInfo::None) | Numeric(ast::ExactNumberInfo::None) => DataType::Decimal128(18, 3),
             _ => return Ok(None),
         };
-        Ok(Some(Arc::new(Field::new("", DataType::Timestamp(TimeUnit::Microsecond, zone), true))))
+        Ok(Some(Arc::new(Field::new("", data_type, true))))
     }
 }

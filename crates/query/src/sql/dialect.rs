@@ -26,7 +26,7 @@ const DATE_PARTS: [(&str, &str); 13] = [
 ];
 /// DataFusion gives these no sign, which would make `row_number() - 1` a decimal.
 const UNSIGNED: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
-const OTHER_NAMES: [(&str, &str); 1] = [("strftime", "to_char")];
+const OTHER_NAMES: [(&str, &str); 2] = [("strftime", "to_char"), ("strptime", "to_timestamp")];
 
 type Verdict = ControlFlow<&'static str>;
 

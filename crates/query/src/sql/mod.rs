@@ -36,6 +36,8 @@ pub struct Compiled {
     /// Rows that it does not tell apart print the same.
     pub order: Vec<SortExpr>,
     pub header: Vec<String>,
+    /// All that it names, even if the plan turns out not to read them.
+    pub tables: Vec<String>,
 }
 
 pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled> {
@@ -44,7 +46,8 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let catalog = catalog::Catalog::new(tables, parsed.is_recursive);
     let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&options.sql_parser))
         .sql_statement_to_plan(parsed.statement)?;
-    let header = plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), tables)).collect();
+    let tables = catalog.used();
+    let header = plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), &tables)).collect();
 
     let plan = SESSION.analyzer().execute_and_check(repairs::apply(plan)?, options, |_, _| {})?;
     let plan = semantics::apply(plan)?;
@@ -54,7 +57,7 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
 
     let (plan, order) = order::of_output(semantics::guard_conditions(plan)?)?;
-    Ok(Compiled { plan, order, header })
+    Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect() })
 }
 
 /// The shared session would number aliases across jobs, and boxes would then plan differently.

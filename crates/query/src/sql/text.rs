@@ -38,7 +38,7 @@ pub struct Spellings {
 }
 
 impl Spellings {
-    pub fn header(&self, name: &str, tables: &[Table]) -> String {
+    pub fn header(&self, name: &str, tables: &[&Table]) -> String {
         let made_up = name.strip_prefix(MADE_UP).and_then(|index| self.made_up.get(index.parse::<usize>().ok()?));
         let name = made_up.map_or(name, String::as_str);
         let declared = || {

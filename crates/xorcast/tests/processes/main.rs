@@ -2,6 +2,7 @@
 
 mod api;
 mod commands;
+mod corpus;
 mod deployment;
 mod faults;
 mod harness;
