@@ -42,7 +42,7 @@ requests! {
     57: Cancel => ();
     58: Describe => Bytes;
     59: Release => ();
-    60: EndWave => Mask;
+    60: EndWave => Drained;
     61: Drain => bool;
 }
 
@@ -181,8 +181,7 @@ pub struct WaveId {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginWave(pub WaveOrder);
 
-/// Asks a member to lead [`Drain`] and [`Close`], which can be done any number of times. The reply has the members that
-/// turned out to have no part in the wave.
+/// Asks a member to lead [`Drain`] and [`Close`], which can be done any number of times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndWave {
     pub stage: StageRef,
@@ -190,6 +189,14 @@ pub struct EndWave {
     pub cell: u16,
     pub invited: Mask,
     pub senders: Mask,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Drained {
+    /// The members that turned out to have no part in the wave.
+    pub absent: Mask,
+    /// The members that were given up on before they had sent all.
+    pub lagging: Mask,
 }
 
 /// Opens a wave. The reply has the length of each stream that the member holds, by batch and then by task.
@@ -243,7 +250,10 @@ pub struct Lengths {
 
 /// No more packets will come. The reply says whether the member's task began and has yet to be reported.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Close(pub WaveId);
+pub struct Close {
+    pub wave: WaveId,
+    pub lagging: Mask,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Cancel(pub WaveId);

@@ -6,21 +6,31 @@ use std::time::Duration;
 use tokio::time::Instant;
 use xorcast_model::NodeId;
 
-/// It doubles each time, so a passing hiccup costs a box one wave and lasting slowness costs the job little.
-const FIRST_SPELL: Duration = Duration::from_millis(1000);
-const DOUBLINGS_MAX: u32 = 6;
+/// Each spell is longer than the last, so a passing hiccup costs a box one wave and lasting slowness costs the job little.
+const GROWTH: u32 = 4;
+const SPELL_MAX: Duration = Duration::from_secs(60);
 
+#[derive(Clone, Copy)]
+pub enum Offence {
+    /// Its cell went on without it.
+    Late,
+    /// It fell behind with its tasks, or could not do one.
+    Slow,
+}
+
+/// When each box's latest spell ends, and how long it was.
 #[derive(Default)]
-pub struct Bench(BTreeMap<NodeId, (Instant, u32)>);
+pub struct Bench(BTreeMap<NodeId, (Instant, Duration)>);
 
 impl Bench {
-    pub fn add(&mut self, node: NodeId, doublings: u32, now: Instant) {
-        let (until, doubled) = self.0.entry(node).or_insert((now, 0));
-        if *until <= now || doublings > *doubled {
-            *doubled = (*doubled).max(doublings);
-            *until = now + FIRST_SPELL * (1 << (*doubled).min(DOUBLINGS_MAX));
-            *doubled += 1;
-        }
+    pub fn add(&mut self, node: NodeId, offence: Offence, now: Instant) {
+        let least = Duration::from_millis(match offence {
+            Offence::Late => 1500,
+            Offence::Slow => 6000,
+        });
+        let (until, spell) = self.0.entry(node).or_insert((now, Duration::ZERO));
+        *spell = (if *until <= now { *spell * GROWTH } else { *spell }).clamp(least, SPELL_MAX);
+        *until = now + *spell;
     }
 
     pub fn has(&self, node: NodeId, now: Instant) -> bool {

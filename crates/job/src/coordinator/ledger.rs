@@ -222,7 +222,10 @@ impl Ledger {
             let peer_bytes = median(pace.finished.iter().map(|&(_, bytes)| bytes))?;
             let by_peers = lag.mul_f64(2.0 * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + LATENESS;
             // Next to much smaller tasks, whose time is mostly fixed cost, the ratio says little.
-            return Some(by_peers.min(lag * 2 + lone_allowance(bytes)));
+            let allowance = by_peers.min(lag * 2 + lone_allowance(bytes));
+            // Many late tasks are more likely waiting for one faulty source than slow themselves.
+            let unfinished = pace.tasks - pace.finished.len();
+            return Some(if unfinished > 1 && unfinished * 5 > pace.tasks { allowance * 3 } else { allowance });
         }
         (pace.tasks < PEERS_MIN).then(|| lone_allowance(bytes))
     }

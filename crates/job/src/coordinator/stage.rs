@@ -14,7 +14,7 @@ use xorcast_model::{Digest, JobError, NodeId, Scratch, Shuffle, wire};
 use xorcast_net::{Class, Link};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::bench::Bench;
+use super::bench::{Bench, Offence};
 use super::deal::{self, SCHEDULED_TASK_BYTES_MAX};
 use super::desk::Phase;
 use super::journal::Journal;
@@ -35,8 +35,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The attempt fails when one bucket has gathered this much blame. One box's fault weighs 1.
 const BLAME_MAX: u32 = 40;
 const BLAME_FOR_MISSING_DATA: u32 = 14;
-/// A box that reduces slowly sits out for longer than one that was late for a wave.
-const LAGGARD_DOUBLINGS: u32 = 2;
 
 struct CellRun {
     outline: CellOutline,
@@ -50,7 +48,7 @@ struct CellRun {
 
 enum Event {
     WaveBegan { end: EndWave, lead: u8, outcome: Outcome<WaveSummary> },
-    WaveEnded { end: EndWave, absent: Mask },
+    WaveEnded { end: EndWave, drained: Drained },
     Probed { task: TaskId, exists: bool },
 }
 
@@ -91,7 +89,7 @@ pub async fn run(
     for (outline, prepared) in outlined.cells.iter().zip(&prepared) {
         left_out.extend(outline.nodes(outline.members_where(|_| true) & !prepared.ready));
     }
-    left_out.iter().for_each(|&node| bench.add(node, 0, Instant::now()));
+    left_out.iter().for_each(|&node| bench.add(node, Offence::Late, Instant::now()));
     let batches: Vec<_> = outlined.cells.iter().map(Batches::of).collect();
     let reducers: Vec<_> =
         prepared.iter().zip(&batches).map(|(cell, batches)| reducers(batches, cell.ready).count_ones()).collect();
@@ -153,7 +151,7 @@ impl StageRun<'_, '_> {
             self.fail(task, Failure::of_box("boxes keep going down"))?;
         }
         let late = self.ledger.late(now);
-        late.iter().for_each(|&node| self.bench.add(node, LAGGARD_DOUBLINGS, now));
+        late.iter().for_each(|&node| self.bench.add(node, Offence::Slow, now));
         let overtaken = late.iter().map(|&node| self.ledger.overtake(node)).sum();
         self.note_moved("straggler", late, overtaken);
         self.probe(now);
@@ -172,7 +170,7 @@ impl StageRun<'_, '_> {
         for (task, closed_at) in self.ledger.closed() {
             if self.probed_at.get(&task).unwrap_or(&closed_at).elapsed() >= PROBE_INTERVAL {
                 self.probed_at.insert(task, now);
-                let (link, close) = (self.link.clone(), Close(self.wave_id(task.wave)));
+                let (link, close) = (self.link.clone(), Close { wave: self.wave_id(task.wave), lagging: 0 });
                 let probe = async move { call(&link, task.node, Class::Control, &close).await.unwrap_or(false) };
                 self.events.push(probe.map(move |exists| Event::Probed { task, exists }).boxed());
             }
@@ -187,10 +185,12 @@ impl StageRun<'_, '_> {
                 self.on_wave_began(end, lead, outcome)?;
                 self.start_waves()
             }
-            Event::WaveEnded { end, absent } => {
+            Event::WaveEnded { end, drained: Drained { absent, lagging } } => {
+                let lagging = self.cells[usize::from(end.cell)].outline.nodes(lagging);
+                lagging.iter().for_each(|&node| self.bench.add(node, Offence::Late, Instant::now()));
                 self.cells[usize::from(end.cell)].waves_under_way -= 1;
                 self.ledger.close_wave(end.wave.number, Instant::now());
-                self.journal.note("wave_end", Vec::new(), format!("cell {}, wave {}", end.cell, end.wave.number));
+                self.journal.note("wave_end", lagging, format!("cell {}, wave {}", end.cell, end.wave.number));
                 self.fail_absent(&end, absent)?;
                 self.start_waves()
             }
@@ -212,7 +212,7 @@ impl StageRun<'_, '_> {
                 }
                 end.senders = ready;
                 let late = run.outline.nodes(end.invited & !ready);
-                late.iter().for_each(|&node| self.bench.add(node, 0, Instant::now()));
+                late.iter().for_each(|&node| self.bench.add(node, Offence::Late, Instant::now()));
                 self.journal.add_bytes("shuffle_sent", sent_bytes);
                 self.journal.add_bytes("shuffle_delivered", delivered_bytes);
                 let (cell, wave) = (end.cell, end.wave.number);
@@ -224,7 +224,7 @@ impl StageRun<'_, '_> {
             }
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
             Err(_) => {
-                self.bench.add(run.outline.node(lead), 0, Instant::now());
+                self.bench.add(run.outline.node(lead), Offence::Late, Instant::now());
                 leads.rotate_left(1);
             }
         }
@@ -251,7 +251,7 @@ impl StageRun<'_, '_> {
             Err(failure) => {
                 self.journal.note("task_failed", vec![node], failure.clone().into_job_error(node).to_string());
                 if matches!(failure, Failure::Box(_)) {
-                    self.bench.add(node, LAGGARD_DOUBLINGS, Instant::now());
+                    self.bench.add(node, Offence::Slow, Instant::now());
                 }
                 return self.fail(task, failure);
             }
@@ -370,9 +370,9 @@ impl StageRun<'_, '_> {
 
 async fn end_wave(link: Link, leads: Vec<NodeId>, end: EndWave) -> Event {
     for lead in leads.into_iter().filter(|&lead| link.is_up(lead)) {
-        if let Ok(absent) = call(&link, lead, Class::Control, &end).await {
-            return Event::WaveEnded { end, absent };
+        if let Ok(drained) = call(&link, lead, Class::Control, &end).await {
+            return Event::WaveEnded { end, drained };
         }
     }
-    Event::WaveEnded { absent: end.invited, end }
+    Event::WaveEnded { drained: Drained { absent: end.invited, lagging: 0 }, end }
 }

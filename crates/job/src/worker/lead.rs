@@ -16,17 +16,29 @@ use crate::batches::{Batches, CellOutline};
 use crate::census::Tally;
 use crate::protocol::*;
 
-/// Once half of the members have answered, the others get as long again, and this much more.
-const ANSWER_GRACE: Duration = Duration::from_millis(200);
-/// Giving up on a sender means repairing its share without XOR, and meanwhile the next wave keeps the segment busy.
-const SENDING_GRACE: Duration = Duration::from_secs(3);
+/// For maps and streams: once half of the members have answered, the others get as long again, and a little more.
+const ANSWERING: &[Patience] =
+    &[Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_millis(200) }];
+/// A sender that is given up on has its share repaired without XOR. That is cheap for a few. For many it would slow the
+/// other senders in turn.
+const SENDING: &[Patience] = &[
+    Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_secs(3) },
+    Patience { awaited_percent: 15, time_percent: 25, grace: Duration::from_millis(400) },
+];
 const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Once no more than this share of the members is awaited, they get this share of the time so far, and the grace.
+struct Patience {
+    awaited_percent: usize,
+    time_percent: u32,
+    grace: Duration,
+}
 
 pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell) -> Outcome<Prepared> {
     let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
     let outline = stage.outline(request.cell);
     let asked = multicall(&worker.env.link, &outline.nodes(request.usable), request.class(), &request);
-    let answers = answers_in_time(outline, request.usable, asked, ANSWER_GRACE).await?;
+    let answers = answers_in_time(outline, request.usable, asked, ANSWERING).await?;
 
     let (mut tally, mut prepared) = (Tally::default(), Prepared::default());
     for answer in answers.into_values() {
@@ -44,7 +56,7 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let (outline, batches) = (stage.outline(order.cell), stage.batches(order.cell));
     let invited = order.usable[usize::from(order.cell)];
     let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
-    let lengths = agree(batches, &order.tasks, answers_in_time(outline, invited, opening, ANSWER_GRACE).await?);
+    let lengths = agree(batches, &order.tasks, answers_in_time(outline, invited, opening, ANSWERING).await?);
     let (ready, wants) = (lengths.ready, batches.wants(&order.tasks, &lengths));
 
     // From here the wave ends by itself, so that its work is not lost with the coordinator.
@@ -62,14 +74,18 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     })
 }
 
-pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Mask> {
+pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained> {
     let (link, stage) = (&worker.env.link, worker.stage(request.stage).await?);
     let outline = stage.outline(request.cell);
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
-    let has_part = answers_in_time(outline, request.senders, draining, SENDING_GRACE).await?;
-    let closing = multicall(link, &outline.nodes(request.invited), Class::Control, &Close(request.wave));
+    let has_part = answers_in_time(outline, request.senders, draining, SENDING).await?;
+    let members =
+        |answer| has_part.iter().filter(|&(_, &given)| given == answer).fold(0, |mask, (member, _)| mask | 1 << member);
+    let (absent, lagging): (Mask, Mask) = (members(false), request.senders & !members(false) & !members(true));
+    let closing =
+        multicall(link, &outline.nodes(request.invited), Class::Control, &Close { wave: request.wave, lagging });
     stage.spawn(timeout(DELIVERY_TIME_MAX, closing.count()));
-    Ok(has_part.into_iter().filter(|&(_, has_part)| !has_part).fold(0, |absent, (member, _)| absent | 1 << member))
+    Ok(Drained { absent, lagging })
 }
 
 /// Takes answers until all have come or the rest lag too far behind their peers.
@@ -77,7 +93,7 @@ async fn answers_in_time<T>(
     outline: &CellOutline,
     asked: Mask,
     mut replies: impl Stream<Item = (NodeId, Outcome<T>)> + Unpin,
-    grace: Duration,
+    patience: &[Patience],
 ) -> Outcome<BTreeMap<u8, T>> {
     let began = Instant::now();
     let (mut answers, mut awaited, mut deadline) = (BTreeMap::new(), asked.count_ones() as usize, None);
@@ -93,9 +109,9 @@ async fn answers_in_time<T>(
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
             Err(failure) => tracing::debug!(%node, ?failure, "a member is left out"),
         }
-        if deadline.is_none() && answers.len() >= awaited {
-            deadline = Some(Instant::now() + began.elapsed() + grace);
-        }
+        let applies = |rule: &&Patience| awaited * 100 <= (answers.len() + awaited) * rule.awaited_percent;
+        let due = |rule: &Patience| Instant::now() + began.elapsed() * rule.time_percent / 100 + rule.grace;
+        deadline = patience.iter().filter(applies).map(due).chain(deadline).min();
     }
 }
 

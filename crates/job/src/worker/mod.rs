@@ -84,7 +84,7 @@ impl Worker {
         shared.serve(|worker, _, order| wave::open(worker, order));
         shared.serve(async |worker: Arc<Shared>, _, go: Go| worker.waves.go(go));
         shared.serve(async |worker: Arc<Shared>, _, Drain(wave)| Ok(worker.waves.drain(wave).await));
-        shared.serve(async |worker: Arc<Shared>, _, Close(wave)| Ok(worker.waves.close(wave)));
+        shared.serve(async |worker: Arc<Shared>, _, close: Close| Ok(worker.waves.close(close)));
         shared.serve(async |worker: Arc<Shared>, _, Cancel(wave)| {
             worker.waves.cancel_task(wave);
             Ok(())

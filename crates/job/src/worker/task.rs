@@ -25,9 +25,11 @@ use crate::results::Results;
 const INLINE_BYTES_MAX: u64 = 32 << 10;
 const REPORT_TRIES: u32 = 5;
 const REPORT_PAUSE: Duration = Duration::from_millis(300);
-/// A repair that takes longer than this, beyond its bytes at the slowest speed, gives way to a pull.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(1);
-const SLOWEST_REPAIR_BYTES_PER_S: f64 = 100e3;
+/// A repair that takes longer than this, beyond its bytes at the slowest speed, is asked of another holder. It doubles
+/// with each round. After the last, whole streams are pulled.
+const REPAIR_PATIENCE: Duration = Duration::from_millis(400);
+const SLOWEST_REPAIR_BYTES_PER_S: f64 = 400e3;
+const REPAIR_ROUNDS: u32 = 3;
 
 pub async fn run(
     worker: &Shared,
@@ -103,10 +105,12 @@ async fn take_decoded(
     lacking: Vec<u32>,
     traffic: &mut TaskTraffic,
 ) -> Outcome<(Vec<Blob>, Vec<u32>)> {
-    traffic.repaired = repair(stage, order, task, &mut received).await;
+    for round in 0..REPAIR_ROUNDS {
+        traffic.repaired += repair(stage, order, task, &mut received, round).await;
+    }
     let (seal, scratch) = (Seal::new(stage.key, order.cell, &task.ranges), stage.env.resources.scratch.clone());
     let check = move || {
-        let Received { decoder, gaps, mut senders, first_stream } = received;
+        let Received { decoder, gaps, mut senders, first_stream, .. } = received;
         gaps.iter().for_each(|gap| senders[(gap.stream - first_stream) as usize] = 0);
         let (arrived, mut still_lacking): (Vec<_>, Vec<_>) =
             lacking.iter().partition(|&&batch| senders[batch as usize] != 0);
@@ -127,10 +131,11 @@ async fn take_decoded(
     Ok((Vec::from_iter((!decoded.is_empty()).then_some(decoded)), still_lacking))
 }
 
-/// Asks holders, once, for just the bytes that were lost, and returns how many came. Gaps that stay are left listed.
-async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, received: &mut Received) -> u64 {
+/// Asks holders for just the bytes that were lost, and returns how many came. Gaps that stay are left listed.
+async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, received: &mut Received, round: u32) -> u64 {
     let (link, outline, batches) = (&stage.env.link, stage.outline(order.cell), stage.batches(order.cell));
-    let (up, first_stream) = (outline.members_where(|node| link.is_up(node)), received.first_stream);
+    let (up, first_stream) =
+        (outline.members_where(|node| link.is_up(node)) & !received.lagging, received.first_stream);
     let mut by_holder = BTreeMap::<u8, Vec<Gap>>::new();
     for gap in std::mem::take(&mut received.gaps) {
         match batches
@@ -147,19 +152,23 @@ async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, receive
         let request = Repair { stage: order.stage, cell: order.cell, ranges: task.ranges.clone(), pieces };
         let bytes: usize = gaps.iter().map(|gap| gap.span.len()).sum();
         let patience = REPAIR_PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_REPAIR_BYTES_PER_S);
-        let reply = timeout(patience, call(link, outline.node(holder), Class::Repair, &request)).await;
-        (gaps, reply.ok().and_then(Result::ok).filter(|reply| reply.len() == bytes))
+        let reply = timeout(patience * (1 << round), call(link, outline.node(holder), Class::Repair, &request)).await;
+        (holder, gaps, reply.ok().and_then(Result::ok).filter(|reply| reply.len() == bytes))
     };
     let mut repaired_bytes = 0;
-    for (gaps, reply) in join_all(by_holder.into_iter().map(ask)).await {
+    for (holder, gaps, reply) in join_all(by_holder.into_iter().map(ask)).await {
         match reply {
             Some(mut pieces) => {
                 repaired_bytes += pieces.len() as u64;
                 gaps.iter().for_each(|gap| received.decoder.fill(gap, &pieces.split_to(gap.span.len())));
             }
-            None => received.gaps.extend(gaps),
+            None => {
+                received.lagging |= 1 << holder;
+                received.gaps.extend(gaps);
+            }
         }
     }
+    received.gaps.sort_unstable_by_key(|gap| gap.stream);
     repaired_bytes
 }
 

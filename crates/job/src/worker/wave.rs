@@ -1,7 +1,7 @@
 //! A member's part in one wave: build its streams, send its XORs, decode the others'.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use xorcast_coding::{Decoder, Gap, Schedule, SideInformation, Want, encode};
+use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, Want, encode};
 use xorcast_model::engine::EngineError;
 use xorcast_model::{NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
@@ -55,6 +55,7 @@ struct Wave {
     packets: mpsc::Sender<Packet>,
     sent: CancellationToken,
     closed: CancellationToken,
+    lagging: OnceLock<Mask>,
     task_cancelled: CancellationToken,
 }
 
@@ -63,7 +64,9 @@ pub struct Received {
     pub decoder: Decoder,
     pub gaps: Vec<Gap>,
     /// For each batch, the members that its stream came from. None did if the schedule left it out.
-    pub senders: Vec<u32>,
+    pub senders: Vec<Mask>,
+    /// Members that are not worth asking for what is missing.
+    pub lagging: Mask,
     pub first_stream: u32,
 }
 
@@ -89,8 +92,9 @@ impl Waves {
         wave.begun.is_cancelled()
     }
 
-    pub fn close(&self, id: WaveId) -> bool {
-        self.get(id).is_some_and(|wave| {
+    pub fn close(&self, close: Close) -> bool {
+        self.get(close.wave).is_some_and(|wave| {
+            wave.lagging.get_or_init(|| close.lagging);
             wave.close();
             wave.begun.is_cancelled()
         })
@@ -174,6 +178,7 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
         packets,
         sent: CancellationToken::new(),
         closed: CancellationToken::new(),
+        lagging: OnceLock::new(),
         task_cancelled: CancellationToken::new(),
     });
     worker.waves.insert(wave.clone())?;
@@ -252,6 +257,7 @@ impl Exchange {
                 Received {
                     decoder: Decoder::new(&schedule, &wants, member, PACKET_BYTES),
                     gaps: Vec::new(),
+                    lagging: 0,
                     senders: wants[first_stream..][..batches.len()].iter().map(|want| want.holders).collect(),
                     first_stream: first_stream as u32,
                 }
@@ -296,6 +302,7 @@ impl Exchange {
         };
         tokio::join!(sending, decoding);
         wave.sent.cancel();
-        self.received.map(|received| Received { gaps: received.decoder.gaps(&self.schedule), ..received })
+        let lagging = wave.lagging.get().copied().unwrap_or(0);
+        self.received.map(|received| Received { gaps: received.decoder.gaps(&self.schedule), lagging, ..received })
     }
 }
