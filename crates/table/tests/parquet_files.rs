@@ -11,7 +11,7 @@ use arrow::array::{
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use common::{assert_refused, read};
-use xorcast_table::{ParquetWriter, Table, write_csv_rows};
+use xorcast_table::{ParquetWriter, write_csv_rows};
 
 fn file(batches: impl IntoIterator<Item = RecordBatch>) -> Vec<u8> {
     let mut batches = batches.into_iter().peekable();

@@ -112,42 +112,39 @@ impl Feed {
     /// Takes the files that are whole, marks what they complete, and says how long to wait before looking again.
     async fn pass(&mut self) -> Result<Duration> {
         let now_unix_ms = self.node.grid_unix_ms().await?;
-        let (now_unix_s, entries) = (now_unix_ms / 1000, self.folder.scan()?);
-        let mut claimed = Vec::new();
-        for entry in entries.iter().filter(|it| matches!(it.readiness, Readiness::Claimed | Readiness::Whole)) {
-            let is_new = claimed.iter().all(|earlier: &&Entry| earlier.name != entry.name);
-            if is_new && (entry.readiness == Readiness::Claimed || self.folder.claim(&entry.name)?) {
-                claimed.push(entry);
+        let (now_unix_s, claimed) = (now_unix_ms / 1000, self.claim()?);
+        let taker = Taker { node: &self.node, folder: &self.folder, table: &self.table, now_unix_s };
+        let takes: Vec<_> = claimed.iter().map(|entry| taker.take(&entry.name)).collect();
+        let outcomes: Vec<_> = stream::iter(takes).buffered(FILES_AT_ONCE_MAX).collect().await;
+        let (was_complete_through, mut acknowledged, mut first_error) = (self.complete_through(None), Vec::new(), None);
+        for (entry, outcome) in claimed.iter().zip(outcomes) {
+            match async { self.account_for(entry, outcome?, now_unix_s).await }.await {
+                Ok(is_acknowledged) => acknowledged.extend(is_acknowledged.then_some(&entry.name)),
+                Err(error) => first_error = first_error.or(Some(error)),
             }
+        }
+        let has_advanced = self.complete_through(None) > was_complete_through;
+        // Until the mark is in the log, these files are the only record that their window has ended.
+        self.mark(&acknowledged, has_advanced, now_unix_s).await?;
+        acknowledged.iter().try_for_each(|name| self.folder.remove(name))?;
+        first_error.map_or(Ok(()), Err)?;
+        Ok(if claimed.is_empty() { self.poll_delay(now_unix_ms) } else { Duration::ZERO })
+    }
+
+    fn claim(&self) -> Result<Vec<Entry>> {
+        let mut claimed = Vec::new();
+        for entry in self.folder.scan()? {
+            let is_ours = match entry.readiness {
+                Readiness::Claimed => true,
+                Readiness::Whole => self.folder.claim(&entry.name)?,
+                Readiness::Settling | Readiness::Open => false,
+            };
+            claimed.extend(is_ours.then_some(entry));
             if claimed.len() == PASS_FILES_MAX {
                 break;
             }
         }
-        let taker = Taker { node: &self.node, folder: &self.folder, table: &self.table, now_unix_s };
-        let takes: Vec<_> = claimed.iter().map(|entry| taker.take(&entry.name)).collect();
-        let outcomes: Vec<_> = stream::iter(takes).buffered(FILES_AT_ONCE_MAX).collect().await;
-        let (mut left, mut first_error) = (Vec::from_iter(&entries), None);
-        let (was_complete_through, mut acknowledged) = (self.complete_through(None), Vec::new());
-        for (entry, outcome) in claimed.iter().zip(outcomes) {
-            match async { self.account_for(entry, outcome?, now_unix_s).await }.await {
-                Ok(is_acknowledged) => {
-                    left.retain(|it| !std::ptr::eq(*it, *entry));
-                    acknowledged.extend(is_acknowledged.then(|| entry.name.clone()));
-                }
-                Err(error) => first_error = first_error.or(Some(error)),
-            }
-        }
-        let (open, closed): (Vec<&Entry>, Vec<_>) = left.iter().partition(|it| it.readiness == Readiness::Open);
-        if self.complete_through(None) > was_complete_through {
-            self.awaited = closed.iter().map(|it| it.name.clone()).collect();
-        }
-        self.awaited.retain(|name| closed.iter().any(|it| it.name == *name));
-        // A file that is still being written may have rows from when it was begun.
-        let begun_unix_s = open.iter().map(|it| now_unix_s - it.since_created.as_secs() as i64).min();
-        let marked = self.mark(self.complete_through(begun_unix_s.map(|begun| begun + SKEW_S_MAX))).await;
-        acknowledged.iter().try_for_each(|name| self.folder.remove(name))?;
-        first_error.map_or(marked, Err)?;
-        Ok(if claimed.is_empty() { self.poll_delay(now_unix_ms) } else { Duration::ZERO })
+        Ok(claimed)
     }
 
     /// Whether the file was acknowledged. If not, it has been set aside.
@@ -199,7 +196,19 @@ impl Feed {
         reach_unix_s.map_or(Window::EARLIEST, |reach| Window::containing(reach - i64::from(window_s), window_s))
     }
 
-    async fn mark(&mut self, through: Window) -> Result<()> {
+    async fn mark(&mut self, acknowledged: &[&OsString], has_advanced: bool, now_unix_s: i64) -> Result<()> {
+        if self.complete_through(None) <= self.marked {
+            return Ok(());
+        }
+        // A scan can miss a file and yet show one that came after it. This one begins later than both.
+        let mut left = self.folder.scan()?;
+        left.retain(|it| it.readiness != Readiness::Claimed || !acknowledged.contains(&&it.name));
+        let (open, closed): (Vec<_>, Vec<_>) = left.into_iter().partition(|it| it.readiness == Readiness::Open);
+        self.awaited =
+            closed.into_iter().map(|it| it.name).filter(|it| has_advanced || self.awaited.contains(it)).collect();
+        // A file that is still being written may have rows from when it was begun.
+        let begun_unix_s = open.iter().map(|it| now_unix_s - it.since_created.as_secs() as i64).min();
+        let through = self.complete_through(begun_unix_s.map(|begun| begun + SKEW_S_MAX));
         if through > self.marked && self.awaited.is_empty() {
             let (table, node, unix_ms) = (self.table.name.clone(), self.node.link.id(), (self.node.clock)());
             self.node.propose(Command::Mark { table, node, through, refused: Vec::new(), unix_ms }).await?;

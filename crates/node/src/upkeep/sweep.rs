@@ -14,6 +14,8 @@ use crate::{Node, Result};
 const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A pack goes at the second sweep that finds it unlisted, so readers of a moved object have at least this long.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
+const SWEEPS_PER_RETENTION: u32 = 8;
+const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(10);
 /// How soon a box notices a retention so short that it calls for more frequent sweeps.
 const RETENTION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 const IDS_PER_READ_MAX: usize = 8192;
@@ -67,13 +69,14 @@ pub(super) async fn remove_orphans(node: Node) {
     }
 }
 
-/// Waits for this share of the interval, and returns the interval. It is no longer than the shortest retention.
+/// Waits for this share of the interval, and returns the interval. Expired input goes within two of them.
 async fn wait(node: &Node, share: f64) -> Duration {
     let start = Instant::now();
     loop {
         let tables = node.catalog.tables(node.deadline()).await.unwrap_or_default();
         let retentions = tables.iter().filter_map(|table| table.retention_s).map(Duration::from_secs);
-        let interval = retentions.fold(SWEEP_INTERVAL, Duration::min);
+        let interval =
+            retentions.map(|it| it / SWEEPS_PER_RETENTION).fold(SWEEP_INTERVAL, Duration::min).max(SWEEP_INTERVAL_MIN);
         let due = start + interval.mul_f64(share);
         sleep_until(due.min(Instant::now() + RETENTION_CHECK_INTERVAL)).await;
         if Instant::now() >= due {
