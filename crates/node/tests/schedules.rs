@@ -183,6 +183,19 @@ async fn a_box_that_is_down_is_not_waited_for_nor_judged_by_windows_that_lacked_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_result_that_lacks_most_boxes_is_replaced_as_soon_as_they_deliver() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..1, 0).await;
+    assert_eq!(site.job(0, "", 30).await.missing_boxes.len(), 4);
+    site.deliver(1..3, 0).await;
+    site.assert_output(&site.job(0, ".2", 5).await, 0..3).await;
+    site.deliver(3..4, 0).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(site.nodes[0].jobs(None, 10).await.unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn missed_windows_are_caught_up_newest_first() {
     let site = Site::small().await;
     for index in -5..0 {

@@ -145,7 +145,9 @@ impl Outlook<'_> {
         let delay_ms =
             (i64::from(slot.schedule.window_s) * 1000 / RERUN_DELAY_DIVISOR) << RERUN_DOUBLINGS_MAX.min(runs - 1);
         let has_waited = self.now_unix_ms >= last.submitted.unix_ms + delay_ms;
-        has_changed && (has_waited || is_final_now == last.is_provisional())
+        // After a power cut the first result may lack most boxes, and with a few always away no final one comes soon.
+        let is_far_better = pinned.missing_boxes.len() > self.faults_max && gaps.missing_boxes.len() <= self.faults_max;
+        has_changed && (has_waited || is_far_better || is_final_now == last.is_provisional())
     }
 
     /// A job that was pinned just before a segment was cut off would wait for it.
