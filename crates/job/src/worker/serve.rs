@@ -41,7 +41,11 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     };
     let census = stage.env.cpu.brief(count).await?;
     // An earlier coordinator's tasks have had their airtime, so let them finish and be adopted.
-    drop(timeout(EARLIER_TASKS_WAIT_MAX, stage.working.write()).await);
+    let settling = async {
+        worker.waves.close_all(stage.key).await;
+        stage.working.write().await
+    };
+    drop(timeout(EARLIER_TASKS_WAIT_MAX, settling).await);
     Ok(Prepared { ready: 1 << member, census, finished: stage.finished.lock().clone() })
 }
 

@@ -5,13 +5,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, Want, encode};
 use xorcast_model::engine::EngineError;
-use xorcast_model::{NodeId, Shuffle, wire};
+use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,6 +29,11 @@ const PACKET_BYTES: usize = SPRAY_BYTES_MAX - HEADER_BYTES;
 const PACKETS_QUEUED_MAX: usize = 3000;
 /// A stage has two waves under way. Others have lost their coordinator, and only hold memory.
 const OPEN_WAVES_MAX: usize = 3;
+/// A member that has sent its part leaves the air to the others, so that the wave ends and its reduces can start. If that
+/// takes longer than this, a sender is stuck, and the next wave goes ahead.
+const YIELDING_TIME_MAX: Duration = Duration::from_millis(400);
+/// How long after its own part a member expects a wave to go on, if nobody says that it is over.
+const UNLED_TIME_MAX: Duration = Duration::from_millis(700);
 const GO_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Tag = [u8; TAG_BYTES];
@@ -53,6 +59,7 @@ struct Wave {
     lengths: Mutex<Option<oneshot::Sender<Lengths>>>,
     begun: CancellationToken,
     packets: mpsc::Sender<Packet>,
+    on_air: CancellationToken,
     sent: CancellationToken,
     closed: CancellationToken,
     lagging: OnceLock<Mask>,
@@ -98,6 +105,19 @@ impl Waves {
             wave.close();
             wave.begun.is_cancelled()
         })
+    }
+
+    /// Closes a stage's waves for a new coordinator, in case their leads were lost with the old one.
+    pub async fn close_all(&self, stage: Digest) {
+        let waves: Vec<_> = self.0.lock().values().filter(|wave| wave.order.stage.key == stage).cloned().collect();
+        let see_out = async |wave: Arc<Wave>| {
+            if wave.begun.is_cancelled() {
+                wave.sent.cancelled().await;
+                drop(timeout(UNLED_TIME_MAX, wave.closed.cancelled()).await);
+            }
+            wave.close();
+        };
+        join_all(waves.into_iter().map(see_out)).await;
     }
 
     pub fn cancel_task(&self, id: WaveId) {
@@ -176,6 +196,7 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
         lengths: Mutex::new(Some(give_lengths)),
         begun: CancellationToken::new(),
         packets,
+        on_air: CancellationToken::new(),
         sent: CancellationToken::new(),
         closed: CancellationToken::new(),
         lagging: OnceLock::new(),
@@ -194,7 +215,11 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
                 drop(hand_over.send(brought));
             }
         };
-        let task = task::run(&worker, &stage, &wave.order, member, received);
+        let task = async {
+            // Its pulls would otherwise take airtime from the wave before.
+            wave.on_air.cancelled().await;
+            task::run(&worker, &stage, &wave.order, member, received).await;
+        };
         tokio::join!(exchanging, wave.task_cancelled.run_until_cancelled(task));
     });
     Ok(lengths)
@@ -278,12 +303,19 @@ impl Exchange {
         let outline = stage.outline(wave.order.cell);
         let class = if wave.order.shuffle == Shuffle::Coded { Class::Coded } else { Class::Plain };
         let sending = wave.closed.run_until_cancelled(async {
-            if !self.packets.is_empty() {
+            if self.schedule.total_bytes() > 0 {
                 let _turn = worker.sending.lock().await;
+                wave.on_air.cancel();
                 stage.env.link.spray(PACKETS, class, &outline.cell.members, self.packets).await;
+                wave.sent.cancel();
+                sleep(YIELDING_TIME_MAX).await;
             }
-            wave.sent.cancel();
         });
+        let sending = async {
+            sending.await;
+            wave.on_air.cancel();
+            wave.sent.cancel();
+        };
         let decoding = async {
             loop {
                 let packet = tokio::select! { biased;
@@ -301,7 +333,6 @@ impl Exchange {
             }
         };
         tokio::join!(sending, decoding);
-        wave.sent.cancel();
         let lagging = wave.lagging.get().copied().unwrap_or(0);
         self.received.map(|received| Received { gaps: received.decoder.gaps(&self.schedule), lagging, ..received })
     }
