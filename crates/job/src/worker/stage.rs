@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -24,6 +25,8 @@ const UNITS_MAPPED_AT_ONCE: usize = 8;
 /// A holder that has lost more than this share of its objects, and more than these bytes, leaves the stage to others.
 const LOST_PERCENT_MAX: u64 = 10;
 const LOST_BYTES_MAX: u64 = 4 << 20;
+/// Requests for a unit take turns. Those that waited for a fetch that failed share its failure, or each would repeat it.
+const FAILURE_SHARING_TIME: Duration = Duration::from_millis(200);
 
 pub struct StageState {
     pub env: Env,
@@ -49,12 +52,14 @@ pub struct CellInput {
 }
 
 /// What one call of the map takes: some chunks of one batch and one input. All boxes cut a batch alike.
+#[derive(Default)]
 pub struct Unit {
     input: u16,
     /// Each chunk's object in the manifest, and its number there.
     chunks: Vec<(u32, u32)>,
     pub bytes: u64,
     mapped: OnceCell<Arc<dyn Mapped>>,
+    failed_fetch: Mutex<Option<(Instant, Failure)>>,
 }
 
 /// Map output, ready for a thread of its own to cut streams from.
@@ -169,6 +174,11 @@ impl StageState {
     }
 
     async fn map_unit(&self, stage: &Arc<dyn Stage>, input: &CellInput, unit: &Unit) -> Outcome<Arc<dyn Mapped>> {
+        if let Some((at, failure)) = &*unit.failed_fetch.lock()
+            && at.elapsed() < FAILURE_SHARING_TIME
+        {
+            return Err(failure.clone());
+        }
         let _permit = self.mapping.acquire().await;
         let Env { vault, cpu, .. } = &self.env;
         let (reader, objects, wanted) = (vault.clone(), input.objects.clone(), unit.chunks.clone());
@@ -180,7 +190,10 @@ impl StageState {
             let numbers: Vec<_> = of_one_object.iter().map(|&i| unit.chunks[i].1).collect();
             vault.fetch(&input.objects[unit.chunks[of_one_object[0]].0 as usize].1, &numbers).await
         });
-        for (&i, chunk) in lacking.iter().zip(try_join_all(fetches).await?.into_iter().flatten()) {
+        let fetched = try_join_all(fetches).await.map_err(Failure::from);
+        let fetched =
+            fetched.inspect_err(|failure| *unit.failed_fetch.lock() = Some((Instant::now(), failure.clone())))?;
+        for (&i, chunk) in lacking.iter().zip(fetched.into_iter().flatten()) {
             chunks[i] = Some(chunk);
         }
 
@@ -198,7 +211,7 @@ impl CellInput {
             for (chunk, batch) in (0..).zip(batches.of_chunks(object)) {
                 let units = &mut by_batch[batch as usize];
                 if units.last().is_none_or(|unit| unit.input != input || unit.bytes + chunk_bytes > UNIT_BYTES_MAX) {
-                    units.push(Unit { input, chunks: Vec::new(), bytes: 0, mapped: OnceCell::new() });
+                    units.push(Unit { input, ..Default::default() });
                 }
                 let unit = units.last_mut().expect("just made sure");
                 unit.chunks.push((number, chunk));
