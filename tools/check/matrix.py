@@ -6,6 +6,7 @@ import json
 import random
 import re
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter
@@ -106,6 +107,8 @@ def main() -> int:
     commands.add_parser("table", help="sum up results").add_argument("results", type=Path, nargs="+")
     args = parser.parse_args()
     if args.command == "run":
+        # So that the cluster of the current test is stopped too.
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
         results = run(args)
     else:
         results = [json.loads(line) for path in args.results for line in path.read_text().splitlines()]
