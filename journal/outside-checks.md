@@ -16,7 +16,7 @@ The simulator shares its code, and so its blind spots, with the product. It has 
 
 ## What they found
 
-No wrong or lost byte. Three faults that cost availability, none of which the simulator showed:
+No wrong or lost byte. Three faults cost availability:
 
 | Symptom | Cause |
 |---|---|
