@@ -85,12 +85,11 @@ impl<'a> Spread<'a> {
         self.send(targets);
         while !self.is_safe(&self.object) {
             let is_hopeful = self.is_safe(&self.with(self.pending.difference(&self.lagging)));
-            let top_up = self.top_up();
             if is_hopeful {
                 if !self.wait(|spread| spread.patience(TOP_UP_WAIT_MIN), |_| true).await {
                     self.lagging.clone_from(&self.pending);
                 }
-            } else if let Some(targets) = top_up {
+            } else if let Some(targets) = self.top_up() {
                 self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
                 self.top_ups += 1;
                 self.send(&targets);
@@ -212,11 +211,9 @@ impl<'a> Spread<'a> {
     }
 
     /// Boxes that would make the object safe without the lagging ones. Each top-up asks more spares than the last.
+    /// It looks at the whole grid, so it is not for every answer.
     fn top_up(&self) -> Option<Vec<NodeId>> {
         let hoped = self.with(self.pending.difference(&self.lagging));
-        if self.is_safe(&hoped) {
-            return None;
-        }
         let mut unasked = self.unasked();
         let Object { placement, .. } = &hoped;
         let (lacking, spares) = if self.content.protection == Protection::Copies {
