@@ -1,6 +1,7 @@
 //! The emulator of one segment. Its boxes attach by a Unix socket, and other emulators reach it by UDP.
 
 mod control;
+mod port;
 pub mod record;
 mod segment;
 pub mod stream;
@@ -11,7 +12,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 pub use control::EmulatorControl;
 use parking_lot::Mutex;
 use socket2::SockRef;
@@ -22,6 +23,7 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
 use xorcast_model::{NodeId, SegmentId, wire};
 
+use self::port::Port;
 use self::record::{COMMAND_V1, RECORDS_V1};
 use self::segment::Segment;
 use self::stream::{Stream, socket_path};
@@ -30,7 +32,7 @@ use crate::{ConfigError, Medium, NetworkConfig};
 /// A busy channel delivers in batches, because waking a box costs far more than a frame does. The timer rounds this
 /// up to 2 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
-/// How often we look whether a box that has stopped reading has started again.
+/// How often we look whether a box that frames wait for is ready for them.
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
 const NICENESS: i32 = -10;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -98,7 +100,7 @@ impl Emulator {
         };
         {
             let mut segment = self.segment.lock();
-            segment.backlogs.insert(node, BytesMut::new());
+            segment.ports.insert(node, Port::new(node));
             self.streams.lock().insert(node, stream.clone());
         }
         let mut received = BytesMut::new();
@@ -136,23 +138,25 @@ impl Emulator {
         }
     }
 
-    /// Returns whether the channel is busy, and whether some box has a backlog that it is not reading.
+    /// Returns whether the channel is busy, and whether frames still wait for some box.
     fn flush(&self) -> (bool, bool) {
         let mut segment = self.segment.lock();
         let mut streams = self.streams.lock();
-        segment.depart(self.started.elapsed());
+        let now = self.started.elapsed();
+        segment.depart(now);
         for (other, bundles) in std::mem::take(&mut segment.bundles) {
             let Ok(address) = emulator_address(&self.config, other) else { continue };
             bundles.iter().for_each(|bundle| _ = self.socket.try_send_to(bundle, address));
         }
-        segment.backlogs.retain(|node, backlog| {
-            let is_open =
-                backlog.is_empty() || streams[node].write(backlog).map(|written| backlog.advance(written)).is_ok();
+        let boxes = segment.ports.len();
+        segment.ports.retain(|node, port| {
+            let Some(due) = port.due(now, boxes) else { return true };
+            let is_open = streams[node].write(due).map(|written| port.note_written(now, written)).is_ok();
             if !is_open {
                 streams.remove(node);
             }
             is_open
         });
-        (segment.is_busy(), segment.backlogs.values().any(|backlog| !backlog.is_empty()))
+        (segment.is_busy(), segment.ports.values().any(|port| !port.is_empty()))
     }
 }

@@ -3,19 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::BytesMut;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xorcast_model::{NodeId, SegmentId};
 
 use super::control::Command;
+use super::port::Port;
 use super::record::{HEAD_BYTES, RECORDS_V1, Record};
 use crate::SegmentTraffic;
 use crate::channel::Channel;
 use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Header, Time};
 
-/// What waits for a box that is not reading, like its socket's buffer.
-const BACKLOG_BYTES_MAX: usize = 2 << 20;
 /// The most that one UDP datagram takes to another emulator.
 const BUNDLE_BYTES_MAX: usize = 32 << 10;
 
@@ -39,17 +37,17 @@ pub struct Segment {
     random: SmallRng,
     cut: BTreeSet<NodeId>,
     multicast_blocked: bool,
-    /// The records that wait for each attached box.
-    pub backlogs: BTreeMap<NodeId, BytesMut>,
+    /// One for each attached box.
+    pub ports: BTreeMap<NodeId, Port>,
     /// The UDP datagrams that wait for each other emulator.
     pub bundles: BTreeMap<SegmentId, Vec<Vec<u8>>>,
 }
 
 impl Segment {
     pub fn new(id: SegmentId, bits_per_second: u64, loss: f64) -> Self {
-        let (queue, cut, backlogs, bundles) = Default::default();
+        let (queue, cut, ports, bundles) = Default::default();
         let (channel, random) = (Channel::new(bits_per_second), SmallRng::from_os_rng());
-        Self { id, channel, queue, ticks: None, loss, random, cut, multicast_blocked: false, backlogs, bundles }
+        Self { id, channel, queue, ticks: None, loss, random, cut, multicast_blocked: false, ports, bundles }
     }
 
     pub fn obey(&mut self, command: Command) -> SegmentTraffic {
@@ -79,21 +77,20 @@ impl Segment {
         self.ticks.is_some() || !self.queue.is_empty()
     }
 
-    /// Moves the frames that have crossed the channel by now to `backlogs` and `bundles`.
+    /// Moves the frames that have crossed the channel by now to `ports` and `bundles`.
     pub fn depart(&mut self, now: Time) {
         let last = self.ticks.map_or(now, |[_, last]| last);
         self.ticks = self.channel.is_busy(last + BUSY_TIME_MIN).then_some([last, now]);
         while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {
-            let mut deliver = |node: NodeId, backlog: &mut BytesMut| {
+            let mut deliver = |node: NodeId, port: &mut Port, is_for_everyone: bool| {
                 let lost = self.cut.contains(&node) || self.loss > 0.0 && self.random.random_bool(self.loss);
-                // A real box has a socket for unicast, which multicast cannot fill.
-                if !lost && backlog.len() < BACKLOG_BYTES_MAX << usize::from(record.to.is_some()) {
-                    record.write(backlog);
+                if !lost {
+                    port.push(&record, is_for_everyone);
                 }
             };
             match record.to {
                 Some(node) if record.segment == self.id => {
-                    _ = self.backlogs.get_mut(&node).map(|backlog| deliver(node, backlog))
+                    _ = self.ports.get_mut(&node).map(|port| deliver(node, port, false))
                 }
                 Some(_) => {
                     let bundles = self.bundles.entry(record.segment).or_default();
@@ -110,9 +107,11 @@ impl Segment {
                     // On a real segment, each box's kernel applies this filter.
                     let audience = Header::read(&record.datagram).and_then(|(header, _)| header.audience);
                     let audience = audience.unwrap_or(Audience::EVERYONE);
-                    for (&node, backlog) in &mut self.backlogs {
-                        if audience.admits(node) && Some(node) != from {
-                            deliver(node, backlog);
+                    for (&node, port) in &mut self.ports {
+                        if Some(node) == from {
+                            port.note_multicast(now);
+                        } else if audience.admits(node) {
+                            deliver(node, port, audience == Audience::EVERYONE);
                         }
                     }
                 }
