@@ -31,6 +31,8 @@ const PROBES_MAX: u32 = 6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(35);
 /// After this many rounds of multicast repair that bring it nothing, a receiver is served by unicast.
 const FRUITLESS_REPAIRS_MAX: u32 = 2;
+/// A reply this short is a receipt. Behind its sender's own bulk it would make a busy box look like a slow one.
+const RECEIPT_BYTES_MAX: usize = 16;
 
 /// A message and its receiver, which is `None` for multicast.
 pub type OutgoingKey = (MessageId, Option<NodeId>);
@@ -150,6 +152,7 @@ impl Sending {
             transfer.scheduled = true;
             let lane = match transfer.outgoing.class {
                 Class::Control => Lane::Control,
+                _ if key.0.is_reply() && transfer.outgoing.len <= RECEIPT_BYTES_MAX => Lane::Control,
                 _ if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
                 _ => Lane::Bulk,
             };
