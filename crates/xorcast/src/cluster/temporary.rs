@@ -13,6 +13,9 @@ use crate::config::Config;
 use crate::exit::bad_file;
 use crate::files::temporary_folder;
 
+/// Removing a file can wait for the disk, and 400 boxes leave 150,000 of them.
+const REMOVERS_MAX: usize = 64;
+
 /// Its folder is under `TMPDIR` and goes with it. Its processes end with this one, even if this one is killed.
 pub struct TemporaryCluster {
     cluster: Cluster,
@@ -41,6 +44,20 @@ impl TemporaryCluster {
         }
         let cluster = Cluster::up(folder.path(), grid, only_segments, Lifetime::WithParent).await?;
         Ok(Self { cluster, _folder: folder })
+    }
+}
+
+impl Drop for TemporaryCluster {
+    fn drop(&mut self) {
+        // Whatever fails here is tried again as the fields are dropped.
+        _ = self.cluster.down();
+        let nodes = &self.cluster.state.nodes;
+        std::thread::scope(|scope| {
+            for nodes in nodes.chunks(nodes.len().div_ceil(REMOVERS_MAX).max(1)) {
+                let own = nodes.iter().filter(|node| node.data_dir.starts_with(&self.cluster.dir));
+                scope.spawn(|| own.for_each(|node| _ = fs::remove_dir_all(&node.data_dir)));
+            }
+        });
     }
 }
 
