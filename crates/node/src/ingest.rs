@@ -20,7 +20,7 @@ use crate::api::Acknowledged;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
-pub(crate) const FILES_AT_ONCE_MAX: usize = 4;
+pub const FILES_AT_ONCE_MAX: usize = 4;
 /// With the two limits around it, this keeps 32 MiB in flight. The rest waits in scratch, and spills if it must.
 const OBJECT_BYTES: usize = OBJECT_BYTES_MAX / 4;
 pub(crate) const PUTS_AT_ONCE_MAX: usize = 2;

@@ -21,7 +21,7 @@ mod time;
 mod upkeep;
 
 pub use error::{Error, ErrorKind, Result};
-pub use ingest::Delivery;
+pub use ingest::{Delivery, FILES_AT_ONCE_MAX};
 pub use node::{Clock, Node, Parts};
 pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};

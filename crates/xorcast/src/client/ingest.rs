@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
-use xorcast_model::{NodeId, Window};
+use xorcast_model::Window;
+use xorcast_node::Error;
 use xorcast_node::api::{Acknowledged, Ingest, Upload};
 use xorcast_node::http::INBOX_FOLDER;
-use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, json};
 use crate::cluster::NodeState;
@@ -16,10 +16,6 @@ use crate::exit::{bad_file, bad_input};
 use crate::input::InputFile;
 
 const LIVENESS_PERIOD: Duration = Duration::from_secs(2);
-/// A box waits for 10 s before it gives up, so these last about a minute.
-const TRIES_MAX: usize = 6;
-/// Each takes a socket or two.
-const BOXES_AT_ONCE_MAX: usize = 1000;
 
 impl Client {
     /// Returns once all the files are acknowledged. Large files may take any time, but a silent box is given up.
@@ -30,8 +26,7 @@ impl Client {
         window: Option<Window>,
         files: &[InputFile],
     ) -> Result<Vec<Acknowledged>> {
-        let node = self.nodes.lock().iter().find(|node| node.name == name).cloned();
-        let node = node.ok_or_else(|| bad_input(format!("there is no box {name:?} here")))?;
+        let node = self.named(name)?;
         let deliver = async {
             let files = stream::iter(files).then(|file| self.hand_over(&node, file)).try_collect().await?;
             let request = Ingest { table: table.to_owned(), window: window.map(|it| it.to_string()), files };
@@ -44,40 +39,9 @@ impl Client {
         }
     }
 
-    /// Gives box `i` the files of `dealt[i]`, all boxes at once, and returns the number of rows.
-    pub async fn ingest_dealt(
-        &self,
-        table: &str,
-        window: Window,
-        dealt: &[Vec<InputFile>],
-        progress: impl Fn(u64, u64),
-    ) -> Result<u64> {
-        let bytes_of = |files: &[InputFile]| files.iter().map(|file| file.bytes).sum::<u64>();
-        let bytes_total = dealt.iter().map(|files| bytes_of(files)).sum();
-        let ingest = async |(id, files): (u16, &Vec<InputFile>)| {
-            let acknowledged = self.insist(&NodeId(id).to_string(), table, window, files).await?;
-            anyhow::Ok((bytes_of(files), acknowledged.iter().map(|file| file.rows).sum::<u64>()))
-        };
-        let boxes = stream::iter((0..).zip(dealt).filter(|(_, files)| !files.is_empty()));
-        let mut finished = boxes.map(ingest).buffer_unordered(BOXES_AT_ONCE_MAX);
-        let (mut bytes_done, mut rows_done) = (0, 0);
-        while let Some((bytes, rows)) = finished.try_next().await? {
-            (bytes_done, rows_done) = (bytes_done + bytes, rows_done + rows);
-            progress(bytes_done, bytes_total);
-        }
-        Ok(rows_done)
-    }
-
-    /// Hands the files over again while the box cannot take them, as a user of `xorcast ingest` would.
-    async fn insist(&self, name: &str, table: &str, window: Window, files: &[InputFile]) -> Result<Vec<Acknowledged>> {
-        let is_passing = |error: &Error| error.kind == ErrorKind::Unavailable;
-        for _ in 1..TRIES_MAX {
-            match self.ingest(name, table, Some(window), files).await {
-                Err(error) if error.downcast_ref().is_some_and(is_passing) => {}
-                outcome => return outcome,
-            }
-        }
-        self.ingest(name, table, Some(window), files).await
+    pub(super) fn named(&self, name: &str) -> Result<NodeState> {
+        let node = self.nodes.lock().iter().find(|node| node.name == name).cloned();
+        node.ok_or_else(|| bad_input(format!("there is no box {name:?} here")))
     }
 
     /// A box that this machine started reads the file where it is. Any other is sent a copy.

@@ -1,5 +1,6 @@
 //! Talks to a cluster through whichever of its boxes answers first.
 
+mod deal;
 mod ingest;
 mod jobs;
 
