@@ -186,6 +186,9 @@ impl StageState {
         let mut chunks: Vec<_> = cpu.brief(move || wanted.iter().map(read).collect()).await;
 
         let lacking: Vec<_> = (0..chunks.len()).filter(|&i| chunks[i].is_none()).collect();
+        if !lacking.is_empty() {
+            tracing::debug!(chunks = lacking.len(), "fetching");
+        }
         let fetches = lacking.chunk_by(|&a, &b| unit.chunks[a].0 == unit.chunks[b].0).map(async |of_one_object| {
             let numbers: Vec<_> = of_one_object.iter().map(|&i| unit.chunks[i].1).collect();
             vault.fetch(&input.objects[unit.chunks[of_one_object[0]].0 as usize].1, &numbers).await

@@ -153,6 +153,7 @@ async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, receive
         let bytes: usize = gaps.iter().map(|gap| gap.span.len()).sum();
         let patience = REPAIR_PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_REPAIR_BYTES_PER_S);
         let reply = timeout(patience * (1 << round), call(link, outline.node(holder), Class::Repair, &request)).await;
+        tracing::debug!(holder, round, bytes, is_late = reply.is_err(), "repair");
         (holder, gaps, reply.ok().and_then(Result::ok).filter(|reply| reply.len() == bytes))
     };
     let mut repaired_bytes = 0;

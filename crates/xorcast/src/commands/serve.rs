@@ -60,6 +60,7 @@ pub struct EmulatorArgs {
 }
 
 pub async fn node(args: NodeArgs) -> Result<()> {
+    share_one_heap();
     start_logging(args.json_logs);
     let file = BoxFile::find(&args.config, args.name.as_deref())?;
     let dir = std::path::absolute(&args.config)?.with_file_name("");
@@ -140,4 +141,14 @@ fn start_logging(as_json: bool) {
     // It would report a failed write with `eprintln!`, which panics on a full disk.
     let logs = logs.log_internal_errors(false);
     if as_json { logs.json().flatten_event(true).init() } else { logs.init() }
+}
+
+/// With a heap for each thread, a box stays resident with the sum of its threads' peaks.
+#[allow(unsafe_code)]
+fn share_one_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this takes no pointers, and glibc locks its own settings.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
 }

@@ -1,0 +1,59 @@
+# Placement and the XOR schedule
+
+## The problem
+
+The published scheme has a batch for every set of r boxes. At 400 boxes and r=3 that is ten million batches and a
+billion groups, with pieces of 9 bytes. Coding also gains r only inside one broadcast domain. So each segment codes by
+itself, in a cell of at most 32 boxes, and what was left to choose was the design inside a cell, how chunks are dealt to
+its batches, and how a group shares out its sending.
+
+## The options
+
+`cargo run --release -p xorcast-coding --example gain` models one segment of 25 boxes: 140,000 meters on 150 very
+uneven feeders, keys of (feeder, minute), runs of about 150 bytes and chunks of 60 runs. It feeds the real scheduler.
+Each figure is plain bytes over coded bytes. The last three columns each change one thing from the "4 waves" column.
+
+| Design | Batches | 1 wave | 4 waves | 8 waves | Random slots | Padded | 2 dead |
+|---|---|---|---|---|---|---|---|
+| All subsets, r=2 | 300 | 2.00 | 2.00 | 2.00 | 2.00 | 1.91 | 1.72 |
+| All subsets, r=3 | 2,300 | 3.00 | 2.95 | 2.81 | 2.60 | 2.50 | 2.61 |
+| All subsets, r=4 | 12,650 | 2.93 | 2.25 | 1.85 | 2.00 | 1.95 | 2.25 |
+| Resolvable, r=3 | 64 | 2.00 | 2.00 | 2.00 | 2.00 | 1.97 | 1.72 |
+| Resolvable, r=4 | 216 | 3.00 | 3.00 | 3.00 | 3.00 | 2.85 | 2.62 |
+| **Resolvable, r=5** | 625 | 4.00 | **3.99** | 3.88 | 3.74 | 3.53 | 3.57 |
+| Resolvable, r=6 | 1,024 | 5.00 | 4.82 | 4.49 | 4.22 | 4.16 | 4.39 |
+
+**Padding loses 12 to 15%** at the useful designs. The papers cut each stream into equal pieces and pad a packet to its
+longest. Letting senders send unequal amounts makes a group cost `max(largest want, sum / (g - 1))`. The price is that
+every member must know every length before anyone sends, which is one round trip a wave.
+
+**Random slots lose 6 to 12%.** The key holds the minute, and a chunk holds one minute's rows, so a batch is a fair
+sample only if it gets the same number of chunks from each minute. With a random first slot for each file that number is
+Poisson. So a file asks one member of the cell for its slots, and consecutive slots tile the batches. If that member
+does not answer, the slot is random, and only gain is lost.
+
+**More batches need fewer waves.** All subsets at r=4 has streams of a few runs each, and gains less than r=3 does.
+
+## What the schedule leaves out
+
+The starting design had each packet name its slices by stream and byte range. At three or four slices of about 6 bytes
+that is 1.5% of a full packet, and more when streams are short. But every member already has all the lengths, so each
+works out the same schedule, and a packet needs only its wave's tag and its number: 7 bytes. A receiver works out from
+the schedule which byte ranges a lost packet held, and asks for those by name.
+
+The digest of each stream travels at its end, inside the XOR, so nobody has to distribute digests. It is seeded with the
+stream's name. `wrong_side_information_fails_the_digest_and_is_never_used` gives one box other map output of the same
+length, and shows the digest catching it.
+
+## Batches are what is held, not what was planned
+
+A box that is away during a broadcast does not hold its share of that file. A stage therefore splits each batch of the
+design by the holders that its chunks really have. The scheduler sees only masks, so these smaller batches code in
+smaller groups with no special case. It shows in real runs: after a burst of 350 files on one segment, 625 batches had
+become 1,525, and waves gained 3.7 to 3.9 where the model says 3.99.
+
+## The choice
+
+Without `-r`, a cell takes the design that gains most with r of at most 5 and at most 700 batches. For 25 boxes that is
+resolvable r=5. The cap on r is for flash and CPU: each copy is written and mapped. With `-r`, it takes all subsets if
+that needs at most 5,000 batches. [Performance](../docs/performance.md#replication) has the measured cost of each r.
