@@ -199,10 +199,11 @@ impl Ledger {
         Some(losers)
     }
 
-    /// The boxes with a task that lags its peers.
-    pub fn late(&self, now: Instant) -> BTreeSet<NodeId> {
+    /// The boxes with a task that lags its peers. In an idle cell a second copy costs nothing, so it is made sooner.
+    pub fn late(&self, now: Instant, is_idle: impl Fn(u16) -> bool) -> BTreeSet<NodeId> {
         let is_late = |id: &TaskId, task: &Task| {
             let lag = task.closed_at.map_or(Duration::ZERO, |closed_at| now - closed_at);
+            let lag = if is_idle(self.entries[task.buckets[0] as usize].bucket.cell) { lag * 3 / 2 } else { lag };
             let back_off = || {
                 BACK_OFF.pow(task.buckets.iter().map(|&n| self.entries[n as usize].moves).max().unwrap_or(0).min(12))
             };
@@ -295,12 +296,12 @@ mod tests {
         let (mut ledger, start) = (ledger(3), Instant::now());
         let ranges: Vec<_> = (0..3).map(|i| ledger.start(task(0, i), vec![i.into()]).0).collect();
         ledger.close_wave(0, start);
-        assert!(ledger.late(start + Duration::from_secs(60)).is_empty(), "all are equally slow");
+        assert!(ledger.late(start + Duration::from_secs(60), |_| false).is_empty(), "all are equally slow");
         for i in 0..2 {
             finish(&mut ledger, task(0, i), &ranges[usize::from(i)], start + Duration::from_secs(1));
         }
-        assert!(ledger.late(start + Duration::from_secs(2)).is_empty());
-        assert_eq!(ledger.late(start + Duration::from_secs(3)), [NodeId(2)].into());
+        assert!(ledger.late(start + Duration::from_secs(2), |_| false).is_empty());
+        assert_eq!(ledger.late(start + Duration::from_secs(3), |_| false), [NodeId(2)].into());
 
         ledger.overtake(NodeId(2));
         ledger.start(task(1, 0), vec![2]);

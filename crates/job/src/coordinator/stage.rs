@@ -150,7 +150,7 @@ impl StageRun<'_, '_> {
         for task in lost {
             self.fail(task, Failure::of_box("boxes keep going down"))?;
         }
-        let late = self.ledger.late(now);
+        let late = self.ledger.late(now, |cell| self.cells[usize::from(cell)].waves_under_way == 0);
         late.iter().for_each(|&node| self.bench.add(node, Offence::Slow, now));
         let overtaken = late.iter().map(|&node| self.ledger.overtake(node)).sum();
         self.note_moved("straggler", late, overtaken);

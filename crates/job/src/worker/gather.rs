@@ -63,11 +63,23 @@ impl<'a> Gatherer<'a> {
     fn gather(&self, cell: u16, batches: Vec<u32>, tried: Vec<NodeId>) -> BoxFuture<'_, Outcome<Vec<Blob>>> {
         async move {
             let parts = self.split(cell, batches, &tried)?;
+            if parts.iter().any(|(&server, (part, _))| self.is_unforeseen_rebuild(cell, server, part)) {
+                // A box that is cut off, or wakes after the job, finds every holder gone. It must not rebuild them all.
+                let request = Describe { stage: self.stage.key, part: StagePart::Nothing };
+                call(&self.stage.env.link, self.order.stage.coordinator, Class::Control, &request).await?;
+            }
             let gathering =
                 parts.into_iter().map(|(server, (part, selection))| self.part(cell, server, part, selection, &tried));
             Ok(try_join_all(gathering).await?.into_iter().flatten().collect())
         }
         .boxed()
+    }
+
+    fn is_unforeseen_rebuild(&self, cell: u16, server: NodeId, part: &[u32]) -> bool {
+        let (batches, server) = (self.stage.batches(cell), self.stage.outline(cell).member(server));
+        let is_rebuilt = |batch| server.is_none_or(|server| !batches.is_held_by(batch, server));
+        part.iter()
+            .any(|&batch| is_rebuilt(batch) && batches.holders(batch) & self.order.usable[usize::from(cell)] != 0)
     }
 
     fn split(&self, cell: u16, wanted: Vec<u32>, tried: &[NodeId]) -> Outcome<BTreeMap<NodeId, (Vec<u32>, Selection)>> {

@@ -16,9 +16,11 @@ use crate::batches::{Batches, CellOutline};
 use crate::census::Tally;
 use crate::protocol::*;
 
-/// For maps and streams: once half of the members have answered, the others get as long again, and a little more.
-const ANSWERING: &[Patience] =
-    &[Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_millis(200) }];
+/// For maps and streams. A member that is left out costs a wave a few percent of its gain.
+const ANSWERING: &[Patience] = &[
+    Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_millis(200) },
+    Patience { awaited_percent: 12, time_percent: 25, grace: Duration::from_millis(200) },
+];
 /// A sender that is given up on has its share repaired without XOR. That is cheap for a few. For many it would slow the
 /// other senders in turn.
 const SENDING: &[Patience] = &[
