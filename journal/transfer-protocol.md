@@ -64,6 +64,11 @@ only those that do not answer, which is what lets 10% loss pass without alarms.
 Timeouts run on a clock that stops while the box is kept from running, so a box that wakes has no one to blame. Of two
 monitors, the one with more recent followers stays, which keeps a healed or woken one from spreading its old view.
 
+A box behind an inbound firewall hears no monitor, becomes one and finds everyone down. On real UDP that took its segment
+with it. Refusing a roll call that has no followers and lists the listener as down was half a cure: in simulation, other
+segments still believed the box's summary 0.59 s after the fault, and whoever heard it took it to be up. So every frame
+now has a bit that says that its sender has heard no one for 320 ms, and such a frame is no sign of life.
+
 A slow box under full multicast fell behind and answered its roll call too late. Control frames now overtake bulk
 that has waited 50 ms. That was not enough on a saturated machine: boxes stopped for 90 ms in every 100 got about 3 ms of the
 rest, against the 8 that they needed, and were still seen as down now and then while the burst lasted. Under sprays they stay up.

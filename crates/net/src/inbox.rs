@@ -58,8 +58,15 @@ mod tests {
     fn control_overtakes_only_bulk_that_has_waited() {
         let datagram = |class| {
             let mut bytes = Vec::new();
-            Header { class, sender: Default::default(), audience: None, counter: 0, introduction: None }
-                .write(&mut bytes);
+            Header {
+                class,
+                sender: Default::default(),
+                isolated: false,
+                audience: None,
+                counter: 0,
+                introduction: None,
+            }
+            .write(&mut bytes);
             Bytes::from(bytes)
         };
         let (bulk, control, mut inbox) = (datagram(Class::Coded), datagram(Class::Control), Inbox::default());

@@ -58,8 +58,8 @@ struct State {
     /// By the millisecond in which they are due, since tokio's timers are no finer.
     hops: BTreeMap<u64, Vec<Hop>>,
     wake: Arc<Notify>,
-    cut: BTreeSet<NodeId>,
     deafened: BTreeSet<NodeId>,
+    muted: BTreeSet<NodeId>,
     side: BTreeSet<NodeId>,
     multicast_blocked: BTreeSet<SegmentId>,
     /// Stands in for the wall clock in incarnations.
@@ -93,8 +93,8 @@ impl Network {
             ports: BTreeMap::new(),
             hops: BTreeMap::new(),
             wake: wake.clone(),
-            cut: BTreeSet::new(),
             deafened: BTreeSet::new(),
+            muted: BTreeSet::new(),
             side: BTreeSet::new(),
             multicast_blocked: BTreeSet::new(),
             boots: 1 << 30,
@@ -142,7 +142,8 @@ impl Network {
     }
 
     pub fn cut(&self, node: NodeId) {
-        self.0.lock().cut.insert(node);
+        self.deafen(node);
+        self.mute(node);
     }
 
     /// The box can still send, as behind a firewall that drops what comes in.
@@ -150,9 +151,14 @@ impl Network {
         self.0.lock().deafened.insert(node);
     }
 
+    /// The box can still receive.
+    pub fn mute(&self, node: NodeId) {
+        self.0.lock().muted.insert(node);
+    }
+
     pub fn heal(&self, node: NodeId) {
         let mut state = self.0.lock();
-        state.cut.remove(&node);
+        state.muted.remove(&node);
         state.deafened.remove(&node);
     }
 
@@ -242,7 +248,7 @@ impl State {
     }
 
     fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
-        if self.cut.contains(&from) {
+        if self.muted.contains(&from) {
             return;
         }
         let Some(at) = self.cross_segment_of(from, &bytes) else { return };
@@ -286,7 +292,7 @@ impl State {
     }
 
     fn arrive(&mut self, node: NodeId, datagram: Bytes) {
-        let hears = !self.cut.contains(&node) && !self.deafened.contains(&node);
+        let hears = !self.deafened.contains(&node);
         let Some(port) = self.ports.get_mut(&node).filter(|_| hears) else { return };
         if let Some(recording) = &mut self.recording {
             recording.push((node, datagram.clone()));

@@ -19,6 +19,8 @@ use super::topology::{Segment, Topology};
 use crate::{Class, ConfigError, Counters, Incarnation, KeyRing};
 
 const HELLO_INTERVAL_MIN: Duration = Duration::from_millis(25);
+/// Every box hears a roll call or its answers more often than this, and no monitor reaches a verdict sooner.
+const ISOLATED_AFTER: Duration = Duration::from_millis(320);
 /// A peer that has missed this many of our frames might misread a short counter.
 const SHORT_FRAMES_MAX: u64 = 1 << (SHORT_COUNTER_BITS - 3);
 
@@ -45,6 +47,8 @@ pub struct Arrival<'a> {
     pub multicast: bool,
     /// It was certainly sent after we started.
     pub fresh: bool,
+    /// Its sender had heard no box lately.
+    pub isolated: bool,
     pub payload: &'a [u8],
 }
 
@@ -84,6 +88,7 @@ pub struct Courier {
     cluster_keys: Vec<Prk>,
     key: FrameKey,
     counter: u64,
+    heard_any_at: Time,
     peers: FxHashMap<NodeId, Peer>,
 }
 
@@ -103,6 +108,7 @@ impl Courier {
             cluster_keys: keys.keys.iter().map(extract).collect(),
             key: FrameKey::derive(&extract(keys.sending_key()?), me, incarnation),
             counter: first_counter,
+            heard_any_at: Time::ZERO,
             peers: FxHashMap::default(),
         })
     }
@@ -146,7 +152,7 @@ impl Courier {
         if node == self.me { Some(self.incarnation) } else { self.peers.get(&node)?.incarnation }
     }
 
-    /// When the last frame came that cannot have been a recording.
+    /// When the last frame came that cannot have been a recording, and whose sender could hear.
     pub fn heard_at(&self, node: NodeId) -> Option<Time> {
         self.peers.get(&node)?.heard_at
     }
@@ -229,7 +235,8 @@ impl Courier {
         let counter = self.counter;
         self.counter += 1;
         let mut bytes = Vec::with_capacity(payload[0].len() + payload[1].len() + 80);
-        Header { class, sender: self.me, audience, counter, introduction }.write(&mut bytes);
+        let isolated = self.now() >= self.heard_any_at + ISOLATED_AFTER;
+        Header { class, sender: self.me, isolated, audience, counter, introduction }.write(&mut bytes);
         let header_len = bytes.len();
         let mut bytes = postcard::to_extend(frame, bytes).expect("postcard can write every frame");
         payload.iter().for_each(|part| bytes.extend_from_slice(part));
@@ -259,7 +266,7 @@ impl Courier {
 
     fn try_open<'a>(&mut self, datagram: &[u8], plain: &'a mut Vec<u8>) -> Result<(Frame, Arrival<'a>), Dropped> {
         let (header, header_len) = Header::read(datagram).ok_or(Dropped::Damaged)?;
-        let (from, multicast) = (header.sender, header.audience.is_some());
+        let (from, isolated, multicast) = (header.sender, header.isolated, header.audience.is_some());
         if from == self.me || header.audience.is_some_and(|audience| !audience.admits(self.me)) {
             return Err(Dropped::NotOurs);
         }
@@ -291,6 +298,9 @@ impl Courier {
         }
         let fresh = session.fresh_from.is_some_and(|first| counter >= first);
         if fresh {
+            self.heard_any_at = self.clock.awake;
+        }
+        if fresh && !isolated {
             peer.heard_at = Some(self.clock.awake);
         }
         if let Frame::Hello(number) = frame {
@@ -300,7 +310,7 @@ impl Courier {
             self.greet(from);
             return Err(if tag == 0 { Dropped::NotOurs } else { Dropped::Late });
         }
-        Ok((frame, Arrival { from, class: header.class, counter, multicast, fresh, payload }))
+        Ok((frame, Arrival { from, class: header.class, counter, multicast, fresh, isolated, payload }))
     }
 
     /// Returns the whole counter, and a new session if the frame is not from the one that we have.

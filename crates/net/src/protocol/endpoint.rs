@@ -163,6 +163,7 @@ impl Endpoint {
             Frame::Claim(claim) => self.handle_claim(from, claim),
             Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
             Frame::Pulse { following, deaf } => context.health.handle_pulse(from, following, deaf, courier),
+            Frame::Summary(_) if arrival.isolated => {}
             Frame::Summary(summary) => context.health.handle_summary(from, summary, courier),
         }
     }

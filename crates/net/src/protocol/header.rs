@@ -1,7 +1,7 @@
 //! The part of a datagram that travels in the clear. It is authenticated with the rest.
 //!
 //! ```text
-//! always      version:3 class:3 long:1 multicast:1, sender:16
+//! always      isolated:1 version:2 class:3 long:1 multicast:1, sender:16
 //! multicast   audience:48
 //! short form  counter:24
 //! long form   counter:64, incarnation:64, age in ms:16, receiver's tag:32, acquainted:8
@@ -61,6 +61,8 @@ pub struct Introduction {
 pub struct Header {
     pub class: Class,
     pub sender: NodeId,
+    /// The sender has heard no box lately, so the frame does not show that it can be reached.
+    pub isolated: bool,
     /// Present in multicast frames.
     pub audience: Option<Audience>,
     /// The short form carries only the low bits.
@@ -76,7 +78,7 @@ impl Header {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         let form = u8::from(self.introduction.is_some()) << 1 | u8::from(self.audience.is_some());
-        out.put_u8(VERSION << 5 | (self.class as u8) << 2 | form);
+        out.put_u8(u8::from(self.isolated) << 7 | VERSION << 5 | (self.class as u8) << 2 | form);
         out.put_u16(self.sender.0);
         if let Some(audience) = self.audience {
             out.put_u32(audience.places);
@@ -93,9 +95,9 @@ impl Header {
     /// Returns the header and its length.
     pub fn read(mut bytes: &[u8]) -> Option<(Self, usize)> {
         let first = *bytes.first()?;
-        let (long, multicast) = (first & 2 != 0, first & 1 != 0);
+        let (isolated, long, multicast) = (first >> 7 != 0, first & 2 != 0, first & 1 != 0);
         let len = Self::len(multicast, long);
-        if first >> 5 != VERSION || bytes.len() < len {
+        if first >> 5 & 3 != VERSION || bytes.len() < len {
             return None;
         }
         let class = *Class::ALL.get(usize::from(bytes.get_u8() >> 2 & 7))?;
@@ -108,6 +110,6 @@ impl Header {
             receiver_tag: bytes.get_u32(),
             acquainted: bytes.get_u8() != 0,
         });
-        Some((Self { class, sender, audience, counter, introduction }, len))
+        Some((Self { class, sender, isolated, audience, counter, introduction }, len))
     }
 }

@@ -3,6 +3,8 @@
 //! One box of each segment, its monitor, calls the roll (see `monitor`). The others answer, and take their view of
 //! the whole grid from it, so an idle box wakes five times a second whatever the size of the grid. When the monitor
 //! falls silent, the others step in by rank. Of two monitors, the one with more followers stays.
+//!
+//! A box that hears no one marks its frames as isolated. They are no sign of life, so it is found down like any other.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -118,6 +120,8 @@ impl Watch {
         let hears_no_one = roll.followers == 0 && roll.down.iter().any(|node| node == courier.me.0);
         let following = match &mut self.role {
             _ if hears_no_one => false,
+            // A successor's first roll call is isolated too, so only the present monitor is left for that.
+            Role::Follower { leader: Some(leader), .. } if arrival.isolated && leader.monitor == arrival.from => false,
             Role::Follower { leader, .. } => leader.is_none_or(|leader| standing.displaces(&leader)),
             Role::Monitor(monitor) => monitor.yields_to(&standing, &self.findings, courier),
         };

@@ -62,21 +62,30 @@ async fn a_segment_that_is_cut_off_is_down_for_the_others_and_they_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_box_that_sends_but_hears_nothing_takes_no_other_with_it() {
-    // Each segment's monitor, and a follower.
-    for deaf in [0, 5, 7].map(NodeId) {
-        let rig = Rig::new(2, 5).await;
-        rig.network.deafen(deaf);
-        sleep_ms(2000).await;
-        for _ in 0..100 {
-            for link in rig.links.iter().filter(|link| link.id() != deaf) {
-                let health = link.health().borrow().clone();
-                assert!(health.down.iter().all(|&node| node == deaf), "{deaf} is deaf; {}: {health:?}", link.id());
+async fn a_box_that_is_cut_off_one_way_is_down_and_takes_no_other_with_it() {
+    // Each segment's monitor, a successor and a follower, at several points between two roll calls.
+    let victims = [0, 5, 6, 8].map(NodeId).into_iter().flat_map(|node| [0, 50, 100, 150].map(|ms| (node, ms)));
+    for (victim, offset_ms) in victims {
+        for (fault, cut) in [("deaf", Network::deafen as fn(&Network, NodeId)), ("mute", Network::mute)] {
+            let rig = Rig::new(2, 5).await;
+            sleep_ms(offset_ms).await;
+            cut(&rig.network, victim);
+            for ms in (0..6000).step_by(10) {
+                for link in rig.links.iter().filter(|link| link.id() != victim) {
+                    // Like a leader's heartbeats, these make the box heard everywhere.
+                    if ms % 120 == 0 {
+                        let (caller, to) = (rig.links[usize::from(victim.0)].clone(), link.id());
+                        tokio::spawn(async move { caller.call(to, ECHO, xorcast_net::Class::Control, noise(9)).await });
+                    }
+                    let down = link.health().borrow().down.clone();
+                    let is_right = down == [victim].into() || ms < 1200 && down.is_empty();
+                    assert!(is_right, "{victim} has been {fault} for {ms} ms, and {} misses {down:?}", link.id());
+                }
+                sleep_ms(10).await;
             }
-            sleep_ms(50).await;
+            rig.network.heal(victim);
+            assert!(until_down(&rig.links, &[]).await < 600);
         }
-        rig.network.heal(deaf);
-        until_down(&rig.links, &[]).await;
     }
 }
 
