@@ -24,6 +24,10 @@ pub enum Fault {
     Crash,
     Pause,
     Cut,
+    /// The box can send, but not receive.
+    Deaf,
+    /// It can receive, but not send.
+    Mute,
     Partition,
     Slow,
     FullDisk,
@@ -72,9 +76,11 @@ pub async fn strike(world: &World<'_>, images: &Images) {
     }
     let fault = match regime {
         // An old disk that no one can detect is only safe up to a limit.
-        Regime::Beyond => world.pick(&[Crash, Crash, Pause, Cut, Partition, FullDisk, Wipe, Wipe]),
-        _ => world.pick(&[Crash, Crash, Crash, Pause, Pause, Cut, Partition, Slow, FullDisk, Wipe, RollBack, Damage]),
+        Regime::Beyond => world.pick(&[Crash, Crash, Pause, Cut, Cut, Partition, FullDisk, Wipe, Wipe]),
+        _ => world
+            .pick(&[Crash, Crash, Crash, Pause, Pause, Cut, Cut, Partition, Slow, FullDisk, Wipe, RollBack, Damage]),
     };
+    let fault = if fault == Cut { world.pick(&[Cut, Deaf, Mute]) } else { fault };
     let stays = world.chance(match regime {
         _ if fault.loses_disk() => 0.0,
         Regime::Within => 0.6,
@@ -195,6 +201,8 @@ pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool,
             Fault::Crash | Fault::Partition => {}
             Fault::Pause => world.network.pause(node),
             Fault::Cut => world.network.cut(node),
+            Fault::Deaf => world.network.deafen(node),
+            Fault::Mute => world.network.mute(node),
             Fault::Slow => set_speed(world, node, SLOW_CPU_COST, SLOW_SYNC),
             Fault::FullDisk => disk.set_capacity(Some(0)),
             Fault::Wipe => disk.wipe(),
@@ -219,7 +227,7 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
         match fault {
             Fault::Partition => {}
             Fault::Pause => world.network.resume(node),
-            Fault::Cut => world.network.heal(node),
+            Fault::Cut | Fault::Deaf | Fault::Mute => world.network.heal(node),
             Fault::Slow => set_speed(world, node, world.scenario.cpu_cost, world.scenario.sync_latency),
             Fault::FullDisk => world.disks[&node].set_capacity(None),
             Fault::Crash | Fault::Wipe | Fault::RollBack | Fault::Damage => {
