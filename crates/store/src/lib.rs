@@ -47,7 +47,7 @@ pub trait Disk: Send + Sync + 'static {
         self.read_at(name, 0, usize::MAX).await
     }
 
-    /// A folder's files, sorted by name.
+    /// A folder's files, sorted by name. Those that were `put` are durable, whichever process wrote them.
     async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>>;
 
     /// Removing a missing file succeeds. A crash may bring the file back.

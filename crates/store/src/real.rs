@@ -143,6 +143,10 @@ impl Files {
                 files.push(FileInfo { name, bytes: metadata.len() });
             }
         }
+        if !files.is_empty() {
+            // A process that was killed within `put` may have renamed a file and not synced its folder.
+            sync_directory(&self.root.join(folder))?;
+        }
         files.sort();
         Ok(files)
     }

@@ -102,6 +102,10 @@ impl Log {
     /// `snapshot` is the last entry that the snapshot on the same disk covers.
     pub async fn load(disk: &dyn Disk, snapshot: Option<LogId>) -> io::Result<Self> {
         let mut bytes = record::read_or_empty(disk, FILE).await?;
+        if !bytes.is_empty() {
+            // Raft acknowledges what it finds here without writing it, and a killed process may not have synced it.
+            disk.sync(FILE).await?;
+        }
         let mut content = Content::default();
         while let Some(change) = record::take(&mut bytes)? {
             content.apply(record::decode(&change)?);
