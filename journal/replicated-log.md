@@ -28,6 +28,25 @@ Three holes in that showed on paper, and are closed:
 | A candidate forgets a term that it won, wins it again, and writes other entries under the same IDs | No voter grants the same vote twice |
 | An openraft leader never steps down. After most voters restart, its heartbeats keep the rest from voting | After 2 s without a majority it is restarted as a follower |
 
+## Replaced voters
+
+The argument above counts old disks among the present voters, whom a leader repairs. No one repairs a replaced voter's log,
+so those faults add up over the years. A test with s = 1 replaced the three founders one at a time, restored one from an
+image and wiped another, never with two faults at once. After a power cut the founders booted first, elected one of
+themselves and served a catalog that lacked a committed table. The simulator had missed it, because it limits the disks
+lost in a whole run.
+
+The leader's announcement now names the last committed change of the voters. Every box writes that down, and neither
+stands nor votes for an older log. This refuses no rightful winner, which has every committed entry, and costs one small
+write for each change. The other cure, having a replaced voter delete its log, was not built: it does nothing for a box that
+is later restored from an image, and it destroys what a forced recovery might need.
+
+## A log that was read but never synced
+
+Openraft takes the log that it finds at start-up to be durable, and acknowledges it without writing. After a process is
+killed, the end of that log may be only in the page cache. So it is synced before it is used. This came from reading the
+storage contract: the simulated disk drops unsynced writes at every crash, and cannot show it.
+
 ## After a power cut
 
 No one is proven then. The plan was a separate round in which three quarters of the voters compare logs. But a Raft

@@ -6,26 +6,29 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 
 use crate::message::{Reign, Report, Request};
-use crate::raft::FOLDER;
+use crate::raft::record;
 use crate::shared::Shared;
 
 /// Present on every box that has ever heard from a leader. Any one of them stops a second cluster being founded.
+/// It holds [`Shared::voters_changed_at`].
 const JOINED_FILE: &str = "catalog/joined";
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub async fn recall_cluster(shared: &Shared) -> io::Result<()> {
-    let has_joined = shared.disk.list(FOLDER).await?.iter().any(|file| file.name == JOINED_FILE);
-    shared.knows_of_a_cluster.fetch_or(has_joined, Ordering::Relaxed);
+    let mut joined = record::read_or_empty(&*shared.disk, JOINED_FILE).await?;
+    let has_heard = shared.knows_of_a_cluster.fetch_or(!joined.is_empty(), Ordering::Relaxed);
+    if let Some(content) = record::take(&mut joined)?.filter(|_| !has_heard) {
+        shared.voters_changed_at.send_replace(record::decode(&content)?);
+    }
     Ok(())
 }
 
@@ -35,6 +38,9 @@ pub fn accept(shared: &Shared, reign: Reign) {
     if shared.leader.borrow().is_none() || known.as_ref().is_none_or(|known| known.term <= reign.term) {
         shared.leader.send_if_modified(|leader| leader.replace(reign.leader) != Some(reign.leader));
         shared.knows_of_a_cluster.store(true, Ordering::Relaxed);
+        // It moves back only after a forced recovery that lost entries.
+        let changed_at = reign.voters_changed_at;
+        shared.voters_changed_at.send_if_modified(|known| std::mem::replace(known, changed_at) != changed_at);
         *known = Some(reign);
     }
 }
@@ -46,15 +52,20 @@ pub fn forget(shared: &Shared, node: NodeId) {
 pub async fn follow(shared: Arc<Shared>) {
     let (mut leader, mut health) = (shared.leader.subscribe(), shared.link.health());
     let mut pause = FIRST_PAUSE;
-    let mut is_recorded = false;
+    let (mut voters_changed_at, mut recorded) = (shared.voters_changed_at.subscribe(), None);
     loop {
         let known = *leader.borrow_and_update();
         match known {
             Some(node) if node != shared.link.id() && !shared.link.is_up(node) => forget(&shared, node),
             Some(_) => {
                 pause = FIRST_PAUSE;
-                is_recorded = is_recorded || shared.disk.put(JOINED_FILE, Bytes::from_static(&[1])).await.is_ok();
+                let at = *voters_changed_at.borrow_and_update();
+                if recorded != Some(at) && shared.disk.put(JOINED_FILE, record::frame(wire::encode(&at))).await.is_ok()
+                {
+                    recorded = Some(at);
+                }
                 tokio::select! { biased;
+                    _ = voters_changed_at.changed() => {}
                     _ = leader.changed() => {}
                     Ok(()) = health.changed() => {}
                 }

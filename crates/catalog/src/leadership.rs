@@ -76,7 +76,8 @@ impl Leadership {
 
     pub(crate) fn reign(&self) -> Reign {
         let voters = self.voter.metrics(|metrics| metrics.membership_config.voter_ids().collect());
-        Reign { leader: self.shared.link.id(), term: self.term, voters }
+        let voters_changed_at = *self.replica.borrow().meta.last_membership.log_id();
+        Reign { leader: self.shared.link.id(), term: self.term, voters, voters_changed_at }
     }
 
     pub(crate) async fn write(&self, proposal: Proposal) -> Result<Verdict, NoAnswer> {

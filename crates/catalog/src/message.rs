@@ -95,6 +95,8 @@ pub struct Reign {
     pub leader: NodeId,
     pub term: u64,
     pub voters: BTreeSet<NodeId>,
+    /// The last change of the voters that is committed.
+    pub voters_changed_at: Option<LogId>,
 }
 
 /// What a box knows about the cluster.

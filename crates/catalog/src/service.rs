@@ -152,6 +152,9 @@ async fn receive_snapshot(
 }
 
 async fn vote(shared: &Shared, request: VoteRequest<Types>, is_binding: bool, wakes_blank: bool) -> Answer<Ballot> {
+    if !wakes_blank && shared.is_outdated(request.last_log_id) {
+        return Err(NoAnswer::NotVoting);
+    }
     if !wakes_blank && matches!(*shared.seat.borrow(), Seat::Blank) {
         return Ok(Ballot { response: None, support: Support::Blank });
     }

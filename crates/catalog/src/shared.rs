@@ -18,6 +18,7 @@ use xorcast_net::{CallError, Class, Link};
 use xorcast_store::Disk;
 
 use crate::message::{NoAnswer, Reign, Report, Request, SERVICE};
+use crate::raft::LogId;
 use crate::raft::election::Support;
 use crate::raft::standing::Standing;
 use crate::seat::{Seat, Voter};
@@ -43,6 +44,8 @@ pub struct Shared {
     pub leader: watch::Sender<Option<NodeId>>,
     pub reign: Mutex<Option<Reign>>,
     pub knows_of_a_cluster: AtomicBool,
+    /// As a leader last told it, in this run or an earlier one.
+    pub voters_changed_at: watch::Sender<Option<LogId>>,
 }
 
 impl Shared {
@@ -62,6 +65,7 @@ impl Shared {
             leader: watch::Sender::new(None),
             reign: Mutex::new(None),
             knows_of_a_cluster: AtomicBool::new(false),
+            voters_changed_at: watch::Sender::new(None),
         }
     }
 
@@ -80,6 +84,12 @@ impl Shared {
         let standing = self.standing.lock();
         let run = standing.run;
         if standing.is_proven() { Support::Proven { run } } else { Support::Unproven { run } }
+    }
+
+    /// Whether a log that ends at `last` must not lead. Nothing repairs a replaced voter's log, so in time a whole set of
+    /// former voters could have old disks, and elect one of themselves.
+    pub fn is_outdated(&self, last: Option<LogId>) -> bool {
+        last < *self.voters_changed_at.borrow()
     }
 
     pub fn founders(&self) -> BTreeSet<NodeId> {

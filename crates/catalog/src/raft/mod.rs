@@ -4,7 +4,7 @@ pub mod election;
 pub mod log;
 pub mod machine;
 pub mod peer;
-mod record;
+pub mod record;
 pub mod standing;
 #[cfg(test)]
 mod tests;
@@ -19,8 +19,6 @@ use xorcast_model::{Digest, NodeId, wire};
 
 use crate::Command;
 use crate::state::Verdict;
-
-pub const FOLDER: &str = "catalog";
 
 pub type Runtime = DeterministicRng<openraft::impls::TokioRuntime>;
 

@@ -101,8 +101,12 @@ impl Peer {
             reached.and_then(Result::ok).map(drop).ok_or(NoAnswer::TooFewVoters)
         };
         let own_last = request.last_log_id;
+        let is_forced = shared.standing.lock().is_forced();
+        if !is_forced && shared.is_outdated(own_last) {
+            return Err(NoAnswer::NotVoting);
+        }
         // Blank boxes vote only to found the cluster, or on an operator's word.
-        let wakes_blank = own_last.is_none_or(|last| last.index == 0) || shared.standing.lock().is_forced();
+        let wakes_blank = own_last.is_none_or(|last| last.index == 0) || is_forced;
         let Ballot { response, support } = self.call(Request::Vote { request, is_binding, wakes_blank }).await?;
         if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
             if refusal.last_log_id > own_last {

@@ -103,6 +103,33 @@ async fn wiped_voters_do_not_found_a_second_cluster() {
     assert!(cluster.tables().await.is_err());
 }
 
+/// No leader repairs a replaced voter's log, so the faults of such boxes add up, however far apart they come.
+#[tokio::test(start_paused = true)]
+async fn replaced_voters_do_not_bring_back_their_old_log() {
+    let mut cluster = Cluster::up(3, 4, Config::new(1, 1)).await;
+    let founders = [0, 4, 8].map(NodeId);
+    let image = cluster.disks[&founders[1]].snapshot();
+    for node in founders {
+        cluster.crash(&[node]);
+        wait(30).await;
+        match node.0 {
+            4 => cluster.disks[&node].roll_back(&image),
+            8 => cluster.disks[&node].wipe(),
+            _ => {}
+        }
+        cluster.start(&[node]);
+        wait(15).await;
+    }
+    assert!(founders.iter().all(|node| !cluster.client().status().voters.contains(node)));
+    cluster.write("second").await.unwrap();
+
+    cluster.crash(&cluster.nodes());
+    cluster.start(&founders);
+    assert_eq!(cluster.tables().await.ok(), None);
+    cluster.start(&Vec::from_iter(cluster.nodes().into_iter().filter(|node| !founders.contains(node))));
+    assert_eq!(cluster.tables().await.unwrap(), ["first", "second"]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_wiped_minority_is_not_waited_for_once_every_voter_is_back() {
     let (mut cluster, voters) = second_commit_on_a_bare_majority(0).await;
