@@ -21,11 +21,12 @@ use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, pack};
 /// For members that are not needed for safety. Each that is left out costs the job coding gain.
 const GRACE_MIN: Duration = Duration::from_millis(300);
 const GRACE_MAX: Duration = Duration::from_secs(1);
-/// Before other boxes are asked in the place of those that lag.
+/// Before other boxes are asked in the place of those that lag. It doubles with each of the first top-ups.
 const TOP_UP_WAIT_MIN: Duration = Duration::from_millis(400);
 /// Before the whole object is sent again with a lower `k`.
 const REPLACE_WAIT_MIN: Duration = Duration::from_secs(2);
-/// The same two while no box has answered, beyond the time that the request may spend queueing.
+/// The same two while no box has answered, beyond the time that the request may spend queueing. Also before a top-up
+/// while more boxes lag than can be faulty.
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// For boxes that show signs of life, and without which the object cannot be safe.
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
@@ -86,7 +87,7 @@ impl<'a> Spread<'a> {
         while !self.is_safe(&self.object) {
             let is_hopeful = self.is_safe(&self.with(self.pending.difference(&self.lagging)));
             if is_hopeful {
-                if !self.wait(|spread| spread.patience(TOP_UP_WAIT_MIN), |_| true).await {
+                if !self.wait(Self::top_up_patience, |_| true).await {
                     self.lagging.clone_from(&self.pending);
                 }
             } else if let Some(targets) = self.top_up() {
@@ -125,6 +126,14 @@ impl<'a> Spread<'a> {
         } else {
             least.max(self.first_answer_time * 2).max(self.vault.airtime(self.object.bytes) * 4)
         }
+    }
+
+    /// A top-up is more load. Where load is the cause, most boxes lag together, and so do those asked in their place.
+    fn top_up_patience(&self) -> Duration {
+        let late = self.pending.difference(&self.lagging).count();
+        let is_general = late > self.object.placement.keepers.len().max(self.vault.0.config.s.into());
+        let least = if is_general { FIRST_ANSWER_WAIT } else { TOP_UP_WAIT_MIN * (1 << self.top_ups.min(3)) };
+        self.patience(least)
     }
 
     /// Twice the time for this box's backlog, if all boxes of its segment are as busy.
