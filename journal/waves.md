@@ -1,0 +1,73 @@
+# Waves, pulls and stragglers
+
+## The problem
+
+One dead member leaves its groups' packets useless, one dead reducer loses its keys, and an exporter can die half way
+through. The starting design met each with a mechanism of its own: regrouping inside a shuffle, a lead with state for
+each cell, pushed exports with heirs. Each would have needed its own argument that every chunk counts once.
+
+## What was built instead
+
+Two general mechanisms, and one argument for each.
+
+- **A wave is a small, whole shuffle** among the boxes that are ready for it. Regrouping is just the next wave. A lost
+  task's keys go back to a pool and are dealt over everyone, so they are coded again. The lead of a wave keeps nothing.
+- **Whatever packets did not bring, the reducer pulls.** Any box can answer for any batch, if need be from shards. Rows
+  from other segments are pulled the same way. A set of batches comes whole from one server or is split afresh, so a
+  half-finished export is simply dropped.
+
+Keys are 32-bit tokens, and a task is a list of token ranges. A pull names its ranges, so no table of keys has to reach
+400 boxes. The limit is that ranges cost airtime in every pull: only the heaviest 256 keys for each reducer are placed by
+locality, and a query keyed by meter is hashed across segments.
+
+## What went wrong, in order
+
+Times are for the main job with the warm clock, on machines of 8 cores, one for each segment.
+
+| Step | Quarter grid | Full grid | What it showed |
+|---|---|---|---|
+| DataFusion's own reduce | 179.6 s | | See [reduce operators](reduce-operators.md) |
+| Our reduce. Senders get twice the median time, plus 0.6 s | 20.4, 21.1 s | | A collapse, below |
+| Senders get 3 s more | 11.9 to 13.7 s | | The segment idled for a third of the shuffle |
+| Waves begin in turn | 10.8 to 12.0 s | 16.3 to 18.5 s, with faults | Two waves still ended together |
+| A member leaves the air to a wave until it ends | | 12.8 to 15.1 s | |
+
+**The collapse.** Some healthy senders always take half as long again as the median. Giving up on them made their
+receivers repair without XOR, at four times the airtime, which slowed the next wave's senders in turn. Only 62% of the
+scheduled bytes were decoded. The first guess was that the link lost packets. The emulator's count of coded bytes, well
+under what was scheduled, showed that they had never been sent.
+
+**Patience then cost too much.** With 3 s of grace, one box at a tenth of its speed held a wave for 5 s. Reducers that
+asked it for repairs were taken for stragglers, 11 at once, and one run took 22.6 s. The rule now depends on how many
+lag: giving up on a few senders is cheap, and on many is not. The same goes for reducers. If over a fifth of a wave is
+late, they are more likely waiting for one source than slow themselves.
+
+**Waves that end together.** Two waves are under way, so that one is built while the other is sent. At first both began
+at once under different leads, and each lead heard its own first. Beginning them in turn fixed the order but not the
+symptom: the link shares airtime by box, so boxes that had finished went on to the next wave and held back the last
+senders of this one. On the busiest segment three quarters of the reduce then began 7.8 s into the job, and 3.5 s of it
+was left when the air fell silent. Now a box that has sent its part waits up to 0.4 s for the wave to end, and starts its
+next pulls only with its next packets. Why a few boxes lag was not found. In one run their numbers were 8 apart, on a
+machine of 8 cores.
+
+**A box that comes back is a hazard.** Runs with faults showed up to 200 MB of repair airtime for 10 MB of repairs. Slow
+boxes were the first suspect, and runs with only slow boxes cleared them. Logging showed that boxes which had been cut
+off found every holder gone, chose themselves as the spare, and rebuilt whole cells once they were back, during the next
+job. A reducer now asks the coordinator before a rebuild that its wave did not foresee.
+
+**A benched reducer that was innocent.** A task that failed because its input was out of reach benched its box, so an
+attempt took 45 s to give up. Only a box's own failure benches it now.
+
+## Waiting for more boxes, or starting at once
+
+The unified framework trades latency for load: start with the first q boxes, and gain less. Here the choice is made for
+each wave, so a box that is left out costs one wave and not the job. With two of 25 left out the model's gain falls from
+3.99 to 3.57 ([placement](placement.md)), which is about 5% for each box. A wave is about 0.8 s of coded airtime, so
+leaving a box out costs about 0.04 s, and any wait for it costs more. The grace is therefore only long enough to ride
+out scheduling noise. The whole curve has not been measured.
+
+## Keeping work when the coordinator is lost
+
+A wave ends by itself once it has begun, and a box keeps its results until the job is released. A new coordinator's first
+request waits briefly for tasks that are still running, and takes every result that overlaps no other. In one run the
+leader was struck late in the shuffle, and its successor adopted 392 tasks and ran 38.
