@@ -11,7 +11,7 @@ pub fn explain(cut: &Cut) -> String {
     let mut lines = Vec::new();
     for (index, stage) in cut.stages.iter().enumerate() {
         lines.push(format!("Stage {}: {}", index + 1, purpose(stage)));
-        lines.extend(stage.inputs.iter().flat_map(input));
+        lines.extend(stage.inputs.iter().filter(|input| !input.stands_in).flat_map(input));
         let sides = stage.info().sides;
         if !sides.is_empty() {
             lines.push(format!("  give every box: {}", sides.iter().map(source_name).join(", ")));
@@ -59,7 +59,7 @@ fn input(input: &InputSpec) -> Vec<String> {
 fn steps(title: &str, plan: &LogicalPlan) -> Option<String> {
     let mut steps = Vec::new();
     collect_steps(plan, &mut steps);
-    (!steps.is_empty()).then(|| format!("{title}: {}", steps.join("; ")))
+    (!steps.is_empty()).then(|| format!("{title}: {}", steps.iter().dedup().join("; ")))
 }
 
 fn collect_steps(plan: &LogicalPlan, steps: &mut Vec<String>) {

@@ -25,6 +25,7 @@ use xorcast_model::engine::{OutputFormat, Source, StageId};
 
 use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
+pub use self::ship::is_whole_minutes;
 pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin, with_inputs};
 use crate::sql::Compiled;

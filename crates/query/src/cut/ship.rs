@@ -2,13 +2,13 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, internal_datafusion_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, SortExpr, lit};
 use itertools::Itertools;
 use xorcast_model::engine::StageId;
 
-use super::flow::{Branch, Keyed};
+use super::flow::{self, Branch, Keyed};
 use super::key::{self, Lineage};
 use super::{InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin};
@@ -21,29 +21,54 @@ pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
         let key: Option<Vec<Expr>> = keyed.key.iter().map(|part| values.trace(part)).collect();
         let key = key.ok_or_else(|| internal_datafusion_err!("a key has a variable that its port lacks"))?;
         // All ports must coarsen alike, so the first decides.
-        let shape =
-            shape.get_or_insert_with(|| run_keeping_shape(&key, port.branches[0].plan.schema(), keyed.merge.is_none()));
+        let shape = shape.get_or_insert_with(|| run_keeping_shape(&key, &port.branches[0].plan));
         let key = key.into_iter().zip(shape).filter_map(|(part, grain)| grain.apply(part)).collect_vec();
+        let is_port = |origin: &Origin| matches!(origin, Origin::Port(port) if *port == index);
 
-        if let [Branch { source: source @ Some(_), plan }] = &port.branches[..]
-            && let Some((map, key)) = before_cheap_steps(plan, &key)
-        {
-            let shuffled = leaf::scan(Origin::Port(index), map.schema());
-            let steps = replace_leaf(plan.clone(), |_| true, &shuffled)?;
-            reduce = replace_leaf(reduce, |origin| matches!(origin, Origin::Port(port) if *port == index), &steps)?;
-            let may_skip_map = matches!(map, LogicalPlan::Filter(_));
-            inputs.push(InputSpec {
-                source: source.clone(),
-                port: index,
-                map,
-                may_skip_map,
-                tokens: Tokens::Hash(key),
-            });
-        } else {
-            inputs.extend(feed(port.branches, index, &Tokens::Hash(key)));
+        let only = port.branches.iter().exactly_one().ok().filter(|branch| branch.source.is_some());
+        if let Some((input, steps)) = only.and_then(|branch| undecoded(branch, &key, index).transpose()).transpose()? {
+            reduce = replace_leaf(reduce, is_port, &steps)?;
+            inputs.push(input);
+            continue;
         }
+        let stand_in = only.filter(|_| keyed.merge.is_some()).and_then(|branch| uncombined(branch, &key).transpose());
+        if let Some((input, steps)) = stand_in.transpose()? {
+            let states = leaf::scan(Origin::Port(index), steps.schema());
+            let both = [states, steps].map(|plan| Branch { source: None, plan });
+            reduce = replace_leaf(reduce, is_port, &flow::union(both.into()))?;
+            inputs.push(input);
+        }
+        inputs.extend(feed(port.branches, index, &Tokens::Hash(key)));
     }
     Ok(stage(inputs, reduce, keyed.merge.map_or(Role::Rows, Role::Combines)))
+}
+
+/// An input that leaves the branch's steps to the reducer, and those steps.
+fn undecoded(branch: &Branch, key: &[Expr], port: usize) -> Result<Option<(InputSpec, LogicalPlan)>> {
+    let Some((map, key)) = before_cheap_steps(&branch.plan, key) else { return Ok(None) };
+    let steps = replace_leaf(branch.plan.clone(), |_| true, &leaf::scan(Origin::Port(port), map.schema()))?;
+    let (source, may_skip_map) = (branch.source.clone(), matches!(map, LogicalPlan::Filter(_)));
+    Ok(Some((InputSpec { source, port, map, may_skip_map, stands_in: false, tokens: Tokens::Hash(key) }, steps)))
+}
+
+/// The same for a branch that ends by combining, to stand in for it on a second port.
+fn uncombined(branch: &Branch, key: &[Expr]) -> Result<Option<(InputSpec, LogicalPlan)>> {
+    let (LogicalPlan::Aggregate(combine), Some(key), false) =
+        (&branch.plan, key_below(&branch.plan, key), key.is_empty())
+    else {
+        return Ok(None);
+    };
+    let rows = Branch { source: branch.source.clone(), plan: LogicalPlan::clone(&combine.input) };
+    let Some((input, steps)) = undecoded(&rows, &key, 1)? else { return Ok(None) };
+    Ok(Some((InputSpec { stands_in: true, ..input }, leaf::with_inputs(&branch.plan, [steps])?)))
+}
+
+/// The key in terms of the input of a projection or an aggregate.
+fn key_below(node: &LogicalPlan, key: &[Expr]) -> Option<Vec<Expr>> {
+    let inputs = leaf::columns(node.inputs().first()?.schema());
+    let lineage = inputs.into_iter().filter_map(|column| Some((column.try_as_col()?.clone(), column)));
+    let lineage = lineage.collect::<Lineage>().through(node);
+    key.iter().map(|part| lineage.trace(part)).collect()
 }
 
 pub fn sample(branches: &[Branch], order: &[SortExpr]) -> StageSpec {
@@ -59,13 +84,19 @@ pub fn ranges(branches: Vec<Branch>, query: &Compiled, splitters: StageId) -> St
 }
 
 fn feed(branches: Vec<Branch>, port: usize, tokens: &Tokens) -> Vec<InputSpec> {
-    let input =
-        |Branch { source, plan }| InputSpec { source, port, map: plan, may_skip_map: false, tokens: tokens.clone() };
+    let input = |Branch { source, plan }| InputSpec {
+        source,
+        port,
+        map: plan,
+        may_skip_map: false,
+        stands_in: false,
+        tokens: tokens.clone(),
+    };
     branches.into_iter().map(input).collect()
 }
 
 fn stage(mut inputs: Vec<InputSpec>, reduce: LogicalPlan, role: Role) -> StageSpec {
-    inputs.sort_by_key(|input| input.source.is_none());
+    inputs.sort_by_key(|input| (input.source.is_none(), input.stands_in));
     StageSpec { id: 0, inputs, reduce, role }
 }
 
@@ -95,11 +126,12 @@ impl Grain {
 
 /// Chunks hold runs of one series' minute. A key with a name and an instant in it is fine enough without its seconds
 /// and its measurements, and then leaves those runs whole.
-fn run_keeping_shape(key: &[Expr], schema: &DFSchema, has_runs: bool) -> Vec<Grain> {
-    let types = key.iter().map(|part| part.get_type(schema).unwrap_or(DataType::Null)).collect_vec();
+fn run_keeping_shape(key: &[Expr], plan: &LogicalPlan) -> Vec<Grain> {
+    let types = key.iter().map(|part| part.get_type(plan.schema()).unwrap_or(DataType::Null)).collect_vec();
+    let written = key_below(plan, key).unwrap_or_else(|| key.to_vec());
     let is_instant =
-        |index: usize| matches!((&key[index], &types[index]), (Expr::Column(_), DataType::Timestamp(_, None)));
-    let has_series = has_runs && (0..key.len()).any(is_instant) && types.iter().any(DataType::is_string);
+        |index: usize| matches!(types[index], DataType::Timestamp(_, None)) && !is_whole_minutes(&written[index]);
+    let has_series = (0..key.len()).any(is_instant) && types.iter().any(DataType::is_string);
     let grain = |index: usize| match &types[index] {
         _ if has_series && is_instant(index) => Grain::Minute,
         measure if has_series && (measure.is_floating() || measure.is_decimal()) => Grain::Dropped,
@@ -115,9 +147,7 @@ fn before_cheap_steps(plan: &LogicalPlan, key: &[Expr]) -> Option<(LogicalPlan, 
     loop {
         match node {
             LogicalPlan::Projection(projection) => {
-                let exprs = projection.expr.iter().map(|expr| expr.clone().unalias_nested().data);
-                let lineage: Lineage = projection.schema.columns().into_iter().zip(exprs).collect();
-                key = key.iter().map(|part| lineage.trace(part)).collect::<Option<_>>()?;
+                key = key_below(node, &key)?;
                 node = &projection.input;
             }
             LogicalPlan::Filter(filter) if Leaf::of(&filter.input).is_some() => break,
@@ -126,5 +156,17 @@ fn before_cheap_steps(plan: &LogicalPlan, key: &[Expr]) -> Option<(LogicalPlan, 
         }
     }
     let is_no_wider = node.schema().fields().len() <= plan.schema().fields().len();
-    (is_no_wider && key.iter().all(key::cannot_fail)).then(|| (node.clone(), key))
+    (is_no_wider && (Leaf::of(node).is_some() || key.iter().all(key::cannot_fail))).then(|| (node.clone(), key))
+}
+
+/// Whether `expr` rounds a time down to a whole number of minutes.
+pub fn is_whole_minutes(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    match (call.name(), call.args.first().and_then(Expr::as_literal), call.args.len()) {
+        ("date_trunc", Some(unit), 2) => {
+            unit.try_as_str().flatten().is_some_and(|unit| !unit.to_lowercase().contains("second"))
+        }
+        ("date_bin", Some(ScalarValue::IntervalMonthDayNano(Some(step))), 2) => step.nanoseconds % 60_000_000_000 == 0,
+        _ => false,
+    }
 }

@@ -43,6 +43,8 @@ pub struct InputSpec {
     pub map: LogicalPlan,
     /// The map is only a filter, which the reduce plan applies too. A batch that would keep most rows skips it.
     pub may_skip_map: bool,
+    /// It is not one of the stage's inputs, but takes the first one's place for a batch that combining does not shrink.
+    pub stands_in: bool,
     pub tokens: Tokens,
 }
 
@@ -65,7 +67,12 @@ impl StageSpec {
         collect_sources(&self.reduce, true, &mut sides);
         StageInfo {
             id: self.id,
-            inputs: self.inputs.iter().filter_map(|input| input.source.clone()).collect(),
+            inputs: self
+                .inputs
+                .iter()
+                .filter(|input| !input.stands_in)
+                .filter_map(|input| input.source.clone())
+                .collect(),
             sides,
             combines: matches!(self.role, Role::Combines(_) | Role::Samples),
             writes_output: matches!(self.role, Role::Writes { .. }),

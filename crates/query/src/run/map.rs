@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
-use datafusion::common::ScalarValue;
+
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use itertools::Itertools;
@@ -19,7 +19,7 @@ use super::feed::{self, Feed};
 use super::rank::{SAMPLES, Sampler, Splitters};
 use super::token::{KeyBytes, Tokenizer};
 use super::{Limits, Sides, decoded_bytes, execute, relabel};
-use crate::cut::{InputSpec, Tokens};
+use crate::cut::{InputSpec, Tokens, is_whole_minutes};
 use crate::error::failed;
 use crate::leaf::{self, Leaf};
 
@@ -34,21 +34,31 @@ const CHUNKS_PER_TRIED_CHUNK: usize = 12;
 
 /// What one map gave.
 #[derive(Default)]
-pub struct Parts(pub Vec<MapOutput>);
+pub struct Parts {
+    pub outputs: Vec<MapOutput>,
+    /// How many rows it has, or none if they are stored runs that were passed through.
+    pub rows: usize,
+    /// Set for rows in a stage that otherwise sends partial aggregates.
+    pub is_uncombined: bool,
+}
 
 impl Mapped for Parts {
     fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()> {
-        self.0.iter().try_for_each(|part| part.weigh(visit))
+        self.outputs.iter().try_for_each(|part| part.weigh(visit))
     }
 }
 
 impl Parts {
+    fn passed(output: MapOutput) -> Self {
+        Self { outputs: vec![output], ..Self::default() }
+    }
+
     pub fn of(mapped: &dyn Mapped) -> &Self {
         (mapped as &dyn Any).downcast_ref().expect("a stage is given only what it mapped")
     }
 
     pub fn each(&self) -> impl Iterator<Item = &dyn Mapped> {
-        self.0.iter().map(|part| part as &dyn Mapped)
+        self.outputs.iter().map(|part| part as &dyn Mapped)
     }
 }
 
@@ -81,7 +91,14 @@ impl<'a> PartsWriter<'a> {
     fn flush(&mut self) -> Result<()> {
         if !self.tokens.is_empty() {
             let Input { index, schema, .. } = self.input;
-            self.parts.0.push(MapOutput::from_batches(*index, schema, &self.batches, &self.tokens, self.scratch)?);
+            self.parts.rows += self.tokens.len();
+            self.parts.outputs.push(MapOutput::from_batches(
+                *index,
+                schema,
+                &self.batches,
+                &self.tokens,
+                self.scratch,
+            )?);
         }
         self.batches.clear();
         self.tokens.clear();
@@ -154,11 +171,11 @@ impl Input {
         if let Some((filter, pass)) = &self.unfiltered
             && keeps_most(filter, &pass.stored, chunks)?
         {
-            return Ok(Parts(vec![pass.map(self.index, chunks, scratch)?]));
+            return Ok(Parts::passed(pass.map(self.index, chunks, scratch)?));
         }
         let mut parts = PartsWriter::new(self, scratch);
         match &self.way {
-            Way::PassThrough(pass) => return Ok(Parts(vec![pass.map(self.index, chunks, scratch)?])),
+            Way::PassThrough(pass) => return Ok(Parts::passed(pass.map(self.index, chunks, scratch)?)),
             Way::Fast(fast) => fast.map(chunks, &mut |batch| parts.push(&batch))?,
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
             Way::Sample(plan, key) => {
@@ -170,11 +187,14 @@ impl Input {
     }
 }
 
+pub fn count_rows(stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
+    chunks.iter().map(|chunk| Ok(read_chunk(stored, chunk, &[])?.num_rows())).sum()
+}
+
 /// Judges by the same chunks on every holder.
 fn keeps_most(filter: &LogicalPlan, stored: &SchemaRef, chunks: &[Bytes]) -> Result<bool> {
     let tried = chunks.iter().step_by(CHUNKS_PER_TRIED_CHUNK).cloned().collect_vec();
-    let rows: usize =
-        tried.iter().map(|chunk| read_chunk(stored, chunk, &[]).map(|batch| batch.num_rows())).sum::<Result<_>>()?;
+    let rows = count_rows(stored, &tried)?;
     let mut kept = 0;
     execute(over_chunks(filter, &tried)?, Limits::default(), &mut |batch| {
         kept += batch.num_rows();
@@ -245,18 +265,7 @@ impl PassThrough {
 fn sees_only_minutes(expr: &Expr, time: &Expr) -> bool {
     let walk = expr.apply(|part| {
         Ok(match part {
-            Expr::ScalarFunction(call) if call.args.get(1) == Some(time) && call.args.len() == 2 => {
-                let is_coarse = match (call.name(), call.args[0].as_literal()) {
-                    ("date_trunc", Some(unit)) => {
-                        unit.try_as_str().flatten().is_some_and(|unit| !unit.to_lowercase().contains("second"))
-                    }
-                    ("date_bin", Some(ScalarValue::IntervalMonthDayNano(Some(step)))) => {
-                        step.nanoseconds % 60_000_000_000 == 0
-                    }
-                    _ => false,
-                };
-                if is_coarse { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Stop }
-            }
+            Expr::ScalarFunction(call) if is_whole_minutes(part) && call.args[1] == *time => TreeNodeRecursion::Jump,
             _ if part == time => TreeNodeRecursion::Stop,
             _ => TreeNodeRecursion::Continue,
         })

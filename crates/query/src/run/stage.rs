@@ -3,19 +3,23 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, write_stream};
 use xorcast_model::engine::{Mapped, Resources, Result, Sink, Source, Stage, TokenRange};
 use xorcast_model::{Blob, Scratch};
 
-use super::map::{Input, Parts, PartsWriter};
+use super::map::{Input, Parts, PartsWriter, count_rows};
 use super::rank::{self, SPLITTERS, Splitters};
 use super::reduce::{Reducer, bind_ports, shuffled};
 use super::{Limits, Sides, csv_rows, execute, relabel};
 use crate::cut::{Role, StageSpec};
 use crate::error::failed;
-use crate::leaf::stored_schema;
+use crate::leaf::{Leaf, stored_schema};
+
+/// A batch that has more groups than this share of its rows is sent as rows, which are far shorter than states.
+const COMBINED_PERCENT_MAX: usize = 60;
 
 pub struct SqlStage {
     inputs: Vec<Input>,
@@ -23,6 +27,8 @@ pub struct SqlStage {
     local: Parts,
     reducer: Reducer,
     role: Role,
+    /// The stored columns of the only input, if the input after it can stand in for it.
+    stand_in: Option<SchemaRef>,
     is_gathered: bool,
     resources: Resources,
 }
@@ -36,34 +42,51 @@ impl SqlStage {
             }
             _ => None,
         };
+        let stand_in = spec.inputs.iter().find(|input| input.stands_in);
+        let stand_in = stand_in
+            .and_then(|input| Leaf::of(input.map.inputs().first().unwrap_or(&&input.map)))
+            .map(|(leaf, _)| leaf.schema.clone());
         let (mut inputs, mut local) = (Vec::new(), Parts::default());
         for (index, input) in spec.inputs.into_iter().enumerate() {
             let is_local = input.source.is_none();
             let input = Input::new(index, input, sides, splitters.clone()).map_err(failed)?;
             if is_local {
-                local.0.extend(input.map(&[], Limits::of(resources), &resources.scratch)?.0);
+                local.outputs.extend(input.map(&[], Limits::of(resources), &resources.scratch)?.outputs);
             }
             inputs.push(input);
         }
         let reducer = Reducer::new(sides.bind(spec.reduce).map_err(failed)?);
-        Ok(Self { inputs, local, reducer, role: spec.role, is_gathered, resources: resources.clone() })
+        Ok(Self { inputs, local, reducer, role: spec.role, stand_in, is_gathered, resources: resources.clone() })
     }
 }
 
 impl Stage for SqlStage {
     fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
-        Ok(Arc::new(self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch)?))
+        let map = |input: usize| self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch);
+        let parts = map(input)?;
+        if let Some(stored) = &self.stand_in
+            && parts.rows * 100 > count_rows(stored, chunks)? * COMBINED_PERCENT_MAX
+        {
+            drop(parts);
+            return Ok(Arc::new(Parts { is_uncombined: true, ..map(input + 1)? }));
+        }
+        Ok(Arc::new(parts))
     }
 
     fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
         let parts = mapped.iter().flat_map(|mapped| Parts::of(*mapped).each()).collect_vec();
         let (Role::Combines(merge), 2..) = (&self.role, mapped.len()) else { return write_stream(&parts, ranges, out) };
+        let kind = |is_uncombined| {
+            let all = mapped.iter().map(|mapped| Parts::of(*mapped));
+            all.filter(|parts| parts.is_uncombined == is_uncombined).flat_map(Parts::each).collect_vec()
+        };
+        write_stream(&kind(true), ranges, out)?;
         let mut states = Vec::new();
-        write_stream(&parts, ranges, &mut states)?;
+        write_stream(&kind(false), ranges, &mut states)?;
         if states.is_empty() {
             return Ok(());
         }
-        // All inputs of such a stage have the same columns and go to the same port.
+        // All inputs that give states have the same columns and go to the same port.
         let scratch = Scratch::unlimited();
         let states = [scratch.keep(states)?];
         let plan = bind_ports(merge, &|port| shuffled(&self.inputs, port, &states))?;

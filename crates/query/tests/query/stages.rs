@@ -68,3 +68,17 @@ fn combining_sends_less_than_rows() {
     let (totals, load) = (bytes("feeder totals"), bytes("feeder load"));
     assert!(totals.0 && !load.0 && totals.1 * 3 < load.1, "{totals:?}, {load:?}");
 }
+
+#[test]
+fn rows_are_sent_where_combining_would_not_shrink_them() {
+    let bytes = |aggregate| {
+        let mut cluster = Cluster::new(0);
+        let sql = format!(
+            "SELECT meter_id, date_trunc('second', ts), {aggregate}(kw), sum(kvar) FROM readings GROUP BY 1, 2"
+        );
+        cluster.run(&corpus::tables(0), &sql).unwrap();
+        (cluster.stages[0].combines, cluster.shuffled_bytes)
+    };
+    let (sums, medians) = (bytes("sum"), bytes("median"));
+    assert!(sums.0 && !medians.0 && sums.1 < medians.1 * 5 / 4, "{sums:?}, {medians:?}");
+}
