@@ -36,7 +36,11 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     options.optimizer.enable_leaf_expression_pushdown = false;
     options.optimizer.enable_dynamic_filter_pushdown = false;
     config = config.set_str("datafusion.execution.time_zone", "UTC");
-    let mut state = SessionStateBuilder::new().with_config(config).with_default_features().build();
+    let mut state = SessionStateBuilder::new()
+        .with_config(config)
+        .with_default_features()
+        .with_physical_optimizer_rules(super::resort::physical_rules())
+        .build();
     for function in xorcast_operators::aggregate_functions() {
         state.register_udaf(function).expect("a session accepts any function");
     }

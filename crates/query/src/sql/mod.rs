@@ -6,6 +6,7 @@ mod dialect;
 mod functions;
 mod order;
 mod repairs;
+mod resort;
 mod semantics;
 mod text;
 mod ties;

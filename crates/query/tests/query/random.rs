@@ -126,7 +126,7 @@ fn check(seed: u64) -> Option<String> {
 
 #[test]
 fn stages_give_what_one_task_gives() {
-    let seeds = std::env::var("SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
     let complaints: Vec<String> = (0..seeds).into_par_iter().filter_map(check).collect();
     let shortest = complaints.iter().sorted_by_key(|text| text.lines().next().map(str::len)).take(10);
     assert!(complaints.is_empty(), "{} failed:\n{}", complaints.len(), shortest.format("\n"));
