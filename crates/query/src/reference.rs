@@ -24,6 +24,8 @@ const STACK_BYTES: usize = 16 << 20;
 const THREAD_BYTES_MIN: usize = 128 << 20;
 /// The size of a map's batch, and of a reduce task. Smaller ones are used if threads would be idle.
 const WORK_BYTES: std::ops::RangeInclusive<usize> = (64 << 10)..=(4 << 20);
+/// A stored byte may need this much memory while it is mapped or sorted.
+const WORKING_BYTES_PER_BYTE: usize = 128;
 /// Tasks are cut at multiples of this many tokens.
 const BIN_BITS: u32 = 14;
 
@@ -128,6 +130,13 @@ impl Machine {
         self.stored.get(source).cloned().unwrap_or_default()
     }
 
+    fn work_bytes(&self, total_bytes: usize) -> usize {
+        let fair_share = total_bytes / (4 * rayon::current_num_threads());
+        fair_share
+            .min(self.resources.working_bytes_max / WORKING_BYTES_PER_BYTE)
+            .clamp(*WORK_BYTES.start(), *WORK_BYTES.end())
+    }
+
     fn all_chunks(&self, sources: &[Source]) -> Vec<Vec<Blob>> {
         sources.iter().map(|source| self.chunks(source)).collect()
     }
@@ -148,7 +157,7 @@ impl Machine {
                 let results = tasks.par_iter().with_max_len(1).map(|&task| self.reduce(&*stage, &mapped, task));
                 Ok(results.collect::<Result<Vec<_>>>()?.concat())
             };
-            let tasks = cut_tasks(&mapped)?;
+            let tasks = cut_tasks(&mapped, |bytes| self.work_bytes(bytes))?;
             if info.writes_output {
                 file(plan.output_header())?;
                 for wave in tasks.chunks(rayon::current_num_threads()) {
@@ -166,7 +175,7 @@ impl Machine {
         let mut batches = Vec::new();
         for (input, chunks) in self.all_chunks(&info.inputs).into_iter().enumerate() {
             let bytes = total_bytes(&chunks);
-            let batch_chunks = (chunks.len() * work_bytes(bytes) / bytes.max(1)).max(1);
+            let batch_chunks = (chunks.len() * self.work_bytes(bytes) / bytes.max(1)).max(1);
             batches.extend(chunks.chunks(batch_chunks).map(|batch| (input, batch.to_vec())));
         }
         let map = |(input, batch): &(usize, Vec<Blob>)| {
@@ -191,12 +200,8 @@ impl Machine {
     }
 }
 
-fn work_bytes(total_bytes: usize) -> usize {
-    (total_bytes / (4 * rayon::current_num_threads())).clamp(*WORK_BYTES.start(), *WORK_BYTES.end())
-}
-
 /// Ranges of about equal weight that cover every token.
-fn cut_tasks(mapped: &[&dyn Mapped]) -> Result<Vec<TokenRange>> {
+fn cut_tasks(mapped: &[&dyn Mapped], work_bytes: impl Fn(usize) -> usize) -> Result<Vec<TokenRange>> {
     let mut bins = vec![0; 1 << (Token::BITS - BIN_BITS)];
     for one in mapped {
         one.weigh(&mut |token, bytes| bins[(token >> BIN_BITS) as usize] += bytes as usize)?;

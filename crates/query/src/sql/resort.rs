@@ -25,10 +25,9 @@ struct Resort;
 
 impl PhysicalOptimizerRule for Resort {
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        let resorted =
-            plan.transform_up(|node| {
-                let mut orders = node.required_input_ordering().into_iter();
-                node.map_children(|input| match orders.next().flatten().map(|choices| choices.into_single()) {
+        let resorted = plan.transform_up(|node| {
+            let mut orders = node.required_input_ordering().into_iter();
+            node.map_children(|input| match orders.next().flatten().map(|choices| choices.into_single()) {
                     Some(order) if !input.equivalence_properties().ordering_satisfy_requirement(order.clone())? => {
                         Ok(Transformed::yes(Arc::new(
                             SortExec::new(order.into(), input).with_preserve_partitioning(true),
@@ -36,7 +35,7 @@ impl PhysicalOptimizerRule for Resort {
                     }
                     _ => Ok(Transformed::no(input)),
                 })
-            })?;
+        })?;
         Ok(resorted.data)
     }
 

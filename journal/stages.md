@@ -1,0 +1,96 @@
+# Cutting a query into stages
+
+## The problem
+
+Airtime is the scarce thing, and only the first shuffle of a job can be coded, because only stored input has r copies.
+Its map is also paid r times. So a plan should shuffle once, and should not decode rows in order to do it.
+
+## Where to cut
+
+DataFusion marks exchanges in its physical plan, one for each operator whose key differs from the last. The main job has
+three keys: (feeder, meter, ts), (feeder, ts) and (feeder, minute). We cut the optimized *logical* plan ourselves
+instead (`crates/query/src/cut`). An open stage remembers which columns still hold a shuffled row's values. When the next
+operator's key is a function of the stage's key, the stage takes the coarser key and no shuffle is added. A cut of the
+physical plan was not built.
+
+All figures below are from one segment of 12 boxes at r=3, with 30.6 million rows, as the emulator's bytes for the
+whole job. The losing plans were forced by writing a key as `feeder_id || ''`, which the planner does not see through.
+The machine was busy, so the seconds are rough.
+
+| Main job | Airtime | Seconds |
+|---|---|---|
+| One shuffle, by (feeder, minute) | 19.8 MB | 1.5 |
+| A second shuffle before the GROUP BY | 193.8 MB | 9.2 |
+
+The second shuffle costs nine times the first. Its rows are stored as an intermediate result, and then sent without XOR.
+
+We do not coarsen to what two keys merely have in common. (meter, ts) and (feeder, minute) share only the minute, which
+would give 15 tasks for 400 boxes, and the planner has no statistics to tell that case from a good one.
+
+## Combine, or code the rows
+
+| GROUP BY | Coded rows | Combined, at d90a853 | Combined, with the fallback |
+|---|---|---|---|
+| feeder, minute (`feeder_totals.sql`) | 18.7 MB | 0.59 MB | 0.55 MB |
+| feeder, ts | 8.7 MB | 4.9 MB | 3.1 MB |
+| meter, ts (a row for each group) | 9.7 MB | 368.6 MB, 22.5 s | 35.1 MB, 15.6 s |
+
+The coded rows of the first line were forced by adding a median, so they carry one more column.
+
+Whether a stage combines must be said before any row is seen, since a combining stage maps each batch once and has no
+XOR. The first rule was only a guess from types: a text column with a raw timestamp is shuffled as rows. That guess is
+wrong for (feeder, ts), where it costs 2.8 times the bytes. It is kept because the opposite mistake cost 38 times.
+
+That opposite mistake was still open to any key the guess does not recognise, such as `date_trunc('second', ts)`. So a
+map now counts its groups, and sends the batch's stored runs instead when it has more than 60 groups for 100 rows. The
+threshold is high because states shrink again when a box merges its batches. The worst case is now the uncoded rows.
+It is still slow, because the reducer aggregates those rows twice.
+
+## Filters
+
+The first version guessed from the predicate: `IS NOT NULL` and `<>` went to the reducer, and all else ran in the map.
+For `WHERE kw > 0.01` before a median, that map decoded and re-encoded nearly every row. The map now tries the filter on
+one chunk in twelve, and passes the batch through if 80% of those rows survive. The choice depends only on the chunks, so
+all holders make the same one.
+
+| ns a row, 3.1 million rows | Map | Streams | Reduce |
+|---|---|---|---|
+| Filter in the map, at 2affa48 | 114 | 40 | 48 |
+| Passed through | 27 | 1 | 13 |
+
+The codec and the operators also changed between those two builds.
+
+## Plans that depend on sizes
+
+Whether a result is broadcast, finished on one box or shuffled again depends on its size, but a worker is told only a
+stage's id. Sending a serialized plan would have needed a wire format for our own functions. The id instead holds the
+stage's number in its low byte, and in its high byte the answers to the first eight questions about size. Any box repeats
+the cut from those. A ninth question is answered "large", which is always safe.
+
+## Sorting
+
+A sort was the slowest kind of query, at about 2,200 ns a row against DuckDB's 1,000. Four things changed after 2affa48:
+
+- The sample decodes one chunk in eight. Its map fell from 163 to 48 ns a row on TeraSort, and from 55 to 7 on readings.
+- Ties are broken by every output column, so a token first depended on the whole row. The sample now records how many
+  columns its splitters need, and only those are read. The map of a sort of readings fell from 644 to 453 ns a row.
+- A task that fits in memory is sorted one column at a time: 1,045 to 844 ns a row for the reduce, printing included.
+- The reference run sizes its batches by its memory. Sorting 31 million rows within 512 MiB had peaked at 1,405 MiB, and
+  now peaks at 508 MiB.
+
+We expected the second change to help TeraSort most, and it did not show there: 662 ns a row before and 704 after. Two
+fifths of that profile was the kernel clearing pages. User time for the whole run of 6 million records fell from 14.9 to
+12.5 s. The sort of readings is still twice DuckDB's cost, because rows in the order of a measurement form no runs.
+
+## Memory
+
+With DataFusion's `FairSpillPool` (at 424853e), a sort of 2 million rows failed in 128 MiB. The sort may fill the pool,
+and its merge, which cannot spill, then asks for more. Our pool makes an operator spill at a third. A median of the whole
+table failed for another reason: with no groups, DataFusion adds up an accumulator's growth and never subtracts what it
+spills. The pool does not count that operator.
+
+## The reference run
+
+It drives the same stages on threads, so it is as fast as the cluster's own code and spills in the same way. It is
+therefore no independent check of the cut. Two others are: DuckDB's answers in `tests/sql`, and random queries that are
+run both in stages and, over the same rows written as constants, with no stage at all.
