@@ -84,7 +84,7 @@ fifths of that profile was the kernel clearing pages. User time for the whole ru
 
 ## Memory
 
-With DataFusion's `FairSpillPool` (at 424853e), a sort of 2 million rows failed in 128 MiB. The sort may fill the pool,
+With DataFusion's `FairSpillPool` (until 2affa48), a sort of 2 million rows failed in 128 MiB. The sort may fill the pool,
 and its merge, which cannot spill, then asks for more. Our pool makes an operator spill at a third. A median of the whole
 table failed for another reason: with no groups, DataFusion adds up an accumulator's growth and never subtracts what it
 spills. The pool does not count that operator.
