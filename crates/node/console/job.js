@@ -5,6 +5,8 @@ import { badge, bar, count, duration, el, figures, names, note, percent, size, t
 import { secondsOf, stateOf } from "./overview.js";
 
 const PHASES = new Set(["plan", "map", "shuffle", "reduce", "output"]);
+/** What it means when a routine event names boxes. */
+const LABELS = new Map(Object.entries({ wave: "missed a wave", wave_end: "slow to send" }));
 
 /** @param {Job} job */
 export function describe(job) {
@@ -41,7 +43,7 @@ function warning({ missing_boxes, refused_files, left_out_segments }) {
 }
 
 /** @type {(event: JobEvent) => string} */
-const label = ({ kind }) => (kind === "wave" ? "missed a wave" : kind.replaceAll("_", " "));
+const label = ({ kind }) => LABELS.get(kind) ?? kind.replaceAll("_", " ");
 
 /** @param {JobEvent[]} events */
 function boxesOf(events) {
