@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ const RESERVED_BYTES: u64 = 64 << 20;
 const CACHED_CHUNKS_MAX: usize = 400_000;
 /// What an index takes by itself, in chunks.
 const INDEX_OVERHEAD_CHUNKS: usize = 8;
+const SLOW_WRITE_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PackInfo {
@@ -64,6 +66,8 @@ struct State {
     /// Cached indexes with their weights, the oldest first.
     cached: VecDeque<(ObjectId, usize)>,
     cached_chunks: usize,
+    /// When the slowest recent write ended, and how long it took.
+    slow_write: Option<(Instant, Duration)>,
 }
 
 pub struct Shelf {
@@ -87,6 +91,11 @@ impl Shelf {
         self.state.lock().entries.values().map(|entry| entry.info).collect()
     }
 
+    pub fn slowest_recent_write(&self) -> Duration {
+        let recent = self.state.lock().slow_write.filter(|(at, _)| at.elapsed() < SLOW_WRITE_MEMORY);
+        recent.map_or(Duration::ZERO, |(_, took)| took)
+    }
+
     pub fn with_entry<T>(&self, id: ObjectId, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
         self.state.lock().entries.get_mut(&id).map(change)
     }
@@ -107,7 +116,11 @@ impl Shelf {
             if shelf.disk.free_bytes().await? < RESERVED_BYTES + info.bytes {
                 return Err(Refusal::DiskFull);
             }
+            let began = Instant::now();
             shelf.disk.put(&info.name(), pack).await?;
+            if began.elapsed() >= shelf.slowest_recent_write() {
+                shelf.state.lock().slow_write = Some((Instant::now(), began.elapsed()));
+            }
             shelf.state.lock().entries.insert(id, Entry::new(info));
             Ok(shard)
         };

@@ -28,6 +28,8 @@ const REPLACE_WAIT_MIN: Duration = Duration::from_secs(2);
 /// The same two while no box has answered, beyond the time that the request may spend queueing. Also before a top-up
 /// while more boxes lag than can be faulty.
 const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(3);
+/// The most that a slow disk of our own makes any of these.
+const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// For boxes that show signs of life, and without which the object cannot be safe.
 const LAST_RESORT_WAIT: Duration = Duration::from_secs(60);
 /// How often a wait looks at which boxes are down.
@@ -114,7 +116,7 @@ impl<'a> Spread<'a> {
         let grace = (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX);
         let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
         while self.pending.difference(&self.lagging).any(|&node| is_awaited(node))
-            && self.wait(|_| grace, is_awaited).await
+            && self.wait(|spread| grace.max(spread.disk_patience()), is_awaited).await
         {}
         self.pending.iter().for_each(|&node| peers.missed(node));
     }
@@ -124,8 +126,14 @@ impl<'a> Spread<'a> {
         if is_queueing {
             FIRST_ANSWER_WAIT + self.queueing_time_max()
         } else {
-            least.max(self.first_answer_time * 2).max(self.vault.airtime(self.object.bytes) * 4)
+            let for_traffic = (self.first_answer_time * 2).max(self.vault.airtime(self.object.bytes) * 4);
+            least.max(for_traffic).max(self.disk_patience())
         }
+    }
+
+    /// A busy disk is quick for most writes and stalls for a few. Others' disks get the same writes as ours.
+    fn disk_patience(&self) -> Duration {
+        (self.vault.0.shelf.slowest_recent_write() * 3).min(DISK_WAIT_MAX)
     }
 
     /// A top-up is more load. Where load is the cause, most boxes lag together, and so do those asked in their place.

@@ -115,6 +115,29 @@ async fn a_box_that_is_a_little_late_is_listed_and_one_that_is_always_late_loses
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stall_of_most_disks_adds_no_load() {
+    let cluster = Cluster::start(2, 25, 12, 3).await;
+    cluster.disks[5..].iter().for_each(|disk| disk.set_sync_latency(Duration::from_secs(1)));
+    let object = cluster.vaults[0].put(chunks(1, 10), INPUT).await.unwrap();
+    assert_eq!(keepers(&object), (0..25).collect());
+    assert_eq!(cluster.airtime(1).ingest, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_whose_own_disk_stalls_expects_the_same_of_others() {
+    let cluster = Cluster::start(2, 25, 12, 3).await;
+    let set_latency = |disks: std::ops::Range<usize>, ms| {
+        cluster.disks[disks].iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(ms)));
+    };
+    set_latency(0..25, 700);
+    cluster.vaults[0].put(chunks(1, 10), INPUT).await.unwrap();
+    set_latency(0..19, 0);
+    assert_eq!(keepers(&cluster.vaults[0].put(chunks(2, 10), INPUT).await.unwrap()), (0..25).collect());
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(!keepers(&cluster.vaults[0].put(chunks(3, 10), INPUT).await.unwrap()).contains(&24));
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_boxes_are_waited_for_when_there_are_no_others() {
     let cluster = Cluster::start(1, 3, 2, 1).await;
     cluster.disks[2].set_sync_latency(Duration::from_secs(30));

@@ -22,7 +22,9 @@ use crate::input::InputFile;
 
 /// Enough for every box of the largest cell, so that a segment's air stays full.
 const FILES_PER_SEGMENT_MAX: usize = 32 * FILES_AT_ONCE_MAX;
-const FILES_PER_CORE_MAX: usize = 8;
+const FILES_PER_CORE_MAX: usize = 4;
+/// A file this large spends its time in the parser and on the air, so such a box counts as one file on the machine.
+const LARGE_FILE_BYTES_MIN: u64 = 8 << 20;
 /// A box that cannot take its files is given up when it has failed for this long, and no other box has finished.
 const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -46,7 +48,8 @@ impl Client {
         let ingest = async |(id, files): (u16, &Vec<InputFile>)| {
             let (node, at_once) = (self.named(&NodeId(id).to_string())?, files.len().min(FILES_AT_ONCE_MAX) as u32);
             let _on_segment = segments[&node.segment].acquire_many(at_once).await?;
-            let _on_machine = machine.acquire_many(at_once).await?;
+            let are_large = bytes_of(files) / files.len() as u64 >= LARGE_FILE_BYTES_MIN;
+            let _on_machine = machine.acquire_many(if are_large { 1 } else { at_once }).await?;
             let acknowledged = self.insist(&node.name, table, window, files, &progressed).await?;
             progressed.set(Instant::now());
             anyhow::Ok((bytes_of(files), acknowledged.iter().map(|file| file.rows).sum::<u64>()))
