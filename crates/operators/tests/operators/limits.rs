@@ -62,6 +62,18 @@ fn a_cancelled_task_gives_no_rows() {
 }
 
 #[test]
+fn a_condition_guards_the_next() {
+    let answer = |test| {
+        let sql = format!("SELECT meter, count(*) FROM t WHERE {test} GROUP BY 1");
+        Case::new(&one_key(100), &sql, 1 << 27).unwrap().ours()
+    };
+    // Most readings pass the guard, which is when DataFusion's own AND divides by zero.
+    let guarded = answer("rev <> 1 AND 1 / (rev - 1) = -1").unwrap();
+    assert_eq!((guarded.len(), guarded), (100, answer("rev = 0").unwrap()));
+    assert!(answer("1 / (rev - 1) = -1").is_err());
+}
+
+#[test]
 fn an_overflow_names_its_column() {
     let sql = "SELECT meter, sum(9223372036854775000 + rev) AS big FROM t GROUP BY 1";
     let error = Case::new(&one_key(100), sql, 1 << 27).unwrap().ours().unwrap_err().to_string();

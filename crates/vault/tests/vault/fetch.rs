@@ -101,7 +101,8 @@ async fn a_wrong_pack_with_good_checksums_is_left_out() {
         cluster.restart(bad).await;
         cluster.kill((holder != bad).then_some(holder));
         settle().await;
-        for node in (0..8).filter(|&node| node != holder) {
+        assert_eq!(cluster.vaults[bad].read_held(&object, 0), None);
+        for node in (0..8).filter(|&node| node != holder || node == bad) {
             assert_eq!(cluster.read(node, &object).await, right);
         }
     }
