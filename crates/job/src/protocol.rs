@@ -122,6 +122,7 @@ pub fn multicall<R: Request>(
 /// plan, the side inputs and every chunk of every batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StageSpec {
+    pub semantics: u32,
     pub job: Digest,
     pub query: Query,
     pub info: StageInfo,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use xorcast_coding::CELL_MEMBERS_MAX;
-use xorcast_model::engine::StageInfo;
+use xorcast_model::engine::{STAGE_SEMANTICS, StageInfo};
 use xorcast_model::{Cell, Design, Digest, wire};
 use xorcast_net::Link;
 
@@ -36,7 +36,14 @@ pub fn outline(link: &Link, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Byte
         CellOutline { cell, kept: kept.into_iter().collect(), manifest: Digest::of(manifest) }
     };
     let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
-    let spec = StageSpec { job: job.key, query: job.query.clone(), info: info.clone(), sides, cells };
+    let spec = StageSpec {
+        semantics: STAGE_SEMANTICS,
+        job: job.key,
+        query: job.query.clone(),
+        info: info.clone(),
+        sides,
+        cells,
+    };
     Outlined { spec: wire::encode_compressed(&spec), cells: spec.cells, manifests, input_bytes }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use xorcast_model::engine::{EngineError, Mapped, Resources, Stage, TokenRange};
+use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Stage, TokenRange};
 use xorcast_model::{Blob, Digest, NodeId, Object, wire};
 use xorcast_net::Class;
 
@@ -80,6 +80,9 @@ impl MapOutput {
 
 impl StageState {
     pub fn new(env: &Env, named: StageRef, mut spec: StageSpec, stop: CancellationToken) -> Outcome<Self> {
+        if spec.semantics != STAGE_SEMANTICS {
+            return Err(Failure::of_box("the box runs a release that would map differently"));
+        }
         let resources = Resources { scratch: env.resources.scratch.for_job(), ..env.resources };
         let keep = |chunks: Vec<Bytes>| chunks.into_iter().map(|chunk| resources.scratch.keep(chunk)).collect();
         Ok(Self {
