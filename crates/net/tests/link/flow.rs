@@ -34,6 +34,19 @@ async fn one_sender_or_many_fill_the_segment_and_leave_control_quick() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_receipt_does_not_wait_for_its_senders_bulk() {
+    let rig = Rig::new(1, 25).await;
+    let uploads = rig.links[2..].iter().flat_map(|link| [link; 8]);
+    let uploads = join_all(uploads.map(|link| link.call(NodeId(1), ECHO, Class::Ingest, noise(300_000))));
+    let receipt = async {
+        sleep_ms(500).await;
+        timed(rig.links[0].call(NodeId(2), ECHO, Class::Ingest, noise(2))).await.1
+    };
+    let (_, ms) = tokio::join!(uploads, receipt);
+    assert!(ms < 100, "{ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
 async fn pulls_from_many_segments_share_the_airtime_with_sprays() {
     let rig = Rig::new(8, 25).await;
     let sizes = |index: usize| if index.is_multiple_of(100) { 2_000_000 } else { 2000 << (index % 5) };
