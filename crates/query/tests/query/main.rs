@@ -3,6 +3,7 @@
 mod cluster;
 mod corpus;
 mod exactness;
+mod generator;
 mod large;
 mod random;
 mod refusals;

@@ -5,8 +5,11 @@ mod commands;
 mod corpus;
 mod deployment;
 mod faults;
+#[path = "../../../query/tests/query/generator.rs"]
+mod generator;
 mod harness;
 mod one_shot;
 mod openapi;
+mod random;
 mod several_machines;
 mod spool;
