@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArguments, Ident,
-    Join, JoinConstraint, JoinOperator, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
-    TableAlias, TableFactor, TableWithJoins, Value, VisitorMut, WildcardAdditionalOptions,
+    CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins, UnaryOperator, Value,
+    ValueWithSpan, VisitorMut, WildcardAdditionalOptions,
 };
 
 /// Each `part(time)` is `date_part('part', time)`.
@@ -82,7 +83,17 @@ impl VisitorMut for Dialect {
             {
                 *expr = cast(expr.clone(), DataType::BigInt(None));
             }
-            Expr::Function(call) => respell(call),
+            Expr::Function(call) => return respell(call),
+            Expr::SimilarTo { .. } => {
+                return ControlFlow::Break("SIMILAR TO means different things in different dialects: use LIKE or ~");
+            }
+            Expr::Substring { substring_from: Some(start), .. }
+                if matches!(**start, Expr::UnaryOp { op: UnaryOperator::Minus, .. }) =>
+            {
+                return ControlFlow::Break(
+                    "a negative start means different things in different dialects: use right()",
+                );
+            }
             // 1.5 is a decimal, but 1.5e0 is a float.
             Expr::Value(value) => {
                 if let Value::Number(digits, _) = &value.value
@@ -109,7 +120,7 @@ fn text(text: &str) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_owned()))
 }
 
-fn respell(call: &mut Function) {
+fn respell(call: &mut Function) -> Verdict {
     let name = call.name.to_string().to_lowercase();
     let find = |names: &[(&str, &'static str)]| names.iter().find(|(theirs, _)| *theirs == name).map(|(_, ours)| *ours);
     if let (Some(part), FunctionArguments::List(list)) = (find(&DATE_PARTS), &mut call.args) {
@@ -117,7 +128,28 @@ fn respell(call: &mut Function) {
         call.name = Ident::new("date_part").into();
     } else if let Some(ours) = find(&OTHER_NAMES) {
         call.name = Ident::new(ours).into();
+        if let FunctionArguments::List(list) = &mut call.args {
+            return list.args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, name == "strptime"));
+        }
     }
+    ControlFlow::Continue(())
+}
+
+/// In DuckDB `%f` is microseconds and `%g` milliseconds. DataFusion would read ".25" as 25 nanoseconds, and `%g` as a year.
+fn respell_fractions(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
+    let FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(ValueWithSpan {
+        value: Value::SingleQuotedString(pattern),
+        ..
+    }))) = argument
+    else {
+        return ControlFlow::Break("the pattern of strftime or strptime must be text in quotes");
+    };
+    let respell = |part: &str| {
+        let part = if is_parsing { part.replace(".%f", "%.f").replace(".%g", "%.f") } else { part.to_owned() };
+        part.replace("%f", "%6f").replace("%g", "%3f")
+    };
+    *pattern = pattern.split("%%").map(respell).collect::<Vec<_>>().join("%%");
+    ControlFlow::Continue(())
 }
 
 /// DataFusion would take the shared column from one side, and give NULL for the rows that only the other has.

@@ -4,6 +4,7 @@ mod arithmetic;
 mod catalog;
 mod dialect;
 mod functions;
+mod intervals;
 mod order;
 mod repairs;
 mod resort;

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 
 use super::arithmetic::{can_fail, checked};
 use super::functions::canonical;
+use super::intervals::by_length;
 use crate::leaf::{aliased, columns, project};
 
 /// It must run before constants are folded.
@@ -71,7 +72,7 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     let is_from_exact = matches!(&expr, Expr::Cast(cast)
         if cast.expr.get_type(schema).is_ok_and(|from| from.is_integer() || from.is_decimal()));
     let is_new_float = makes_a_value && !is_from_exact && expr.get_type(schema).is_ok_and(|t| t.is_floating());
-    let expr = checked(expr, schema, place)?;
+    let expr = checked(by_length(expr, schema)?, schema, place)?;
     Ok(if is_new_float { canonical(expr) } else { expr })
 }
 
