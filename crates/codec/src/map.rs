@@ -22,6 +22,8 @@ const MAP_SORT_BYTES_MAX: usize = SORT_BYTES_MAX / 2;
 const TOKEN_PAGE_BYTES_MIN: usize = 96;
 /// Otherwise pages are this long, to keep the index small.
 const SHARED_PAGE_BYTES: usize = 512;
+/// The index stays in memory when its records do not. With a page for each token, it could be a seventh of their size.
+const SPILLED_PAGES_MAX: usize = 1024;
 const ZSTD_SAMPLE_BYTES: usize = 8 << 10;
 
 /// How rows get their tokens.
@@ -205,13 +207,12 @@ impl Builder {
         let len = u32::try_from(records.len()).map_err(|_| EngineError::Query("one map gave over 4 GiB".into()))?;
         records.shrink_to_fit();
         let is_compressible = layouts.iter().any(Layout::has_text) && is_compressible(&records);
-        Ok(MapOutput {
-            input,
-            layouts,
-            is_compressible,
-            records: scratch.keep(records)?,
-            index: Index::new(pages, len),
-        })
+        let records = scratch.keep(records)?;
+        if records.in_memory().is_none() && pages.len() > SPILLED_PAGES_MAX {
+            let join = |pages: &[Page]| Page { last: pages[pages.len() - 1].last, ..pages[0] };
+            pages = pages.chunks(pages.len().div_ceil(SPILLED_PAGES_MAX)).map(join).collect();
+        }
+        Ok(MapOutput { input, layouts, is_compressible, records, index: Index::new(pages, len) })
     }
 }
 
@@ -220,4 +221,38 @@ fn is_compressible(records: &[u8]) -> bool {
     let sample = &records[records.len().saturating_sub(ZSTD_SAMPLE_BYTES) / 2..];
     let sample = &sample[..sample.len().min(ZSTD_SAMPLE_BYTES)];
     frame::compress(sample).len() * 5 <= sample.len() * 4
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, StringArray};
+    use xorcast_model::MemoryBudget;
+    use xorcast_model::engine::TokenRange;
+
+    use super::*;
+    use crate::write_stream;
+
+    #[test]
+    fn a_large_output_on_disk_has_long_pages_and_gives_the_same_streams() {
+        let tokens: Vec<Token> = (0..10_000).map(|row| row * 1000).collect();
+        let text: ArrayRef = Arc::new(StringArray::from_iter_values(tokens.iter().map(|it| format!("{it:x<200}."))));
+        let rows = [RecordBatch::try_from_iter([("text", text)]).unwrap()];
+        let [in_memory, spilled] = [usize::MAX, 0].map(|budget| {
+            let scratch = Scratch::new(MemoryBudget::new(budget), std::env::temp_dir());
+            MapOutput::from_batches(0, &rows[0].schema(), &rows, &tokens, &scratch).unwrap()
+        });
+        let range = |first, last| TokenRange { first, last };
+        assert!(spilled.index.span(range(5000, 5000)).len() > 2 * in_memory.index.span(range(5000, 5000)).len());
+        for first in (0..10_000_000).step_by(99_500) {
+            let ranges = [range(first, first + 1000), range(first + 2500, first + 30_000)];
+            let streams = [&in_memory, &spilled].map(|output| {
+                let mut stream = Vec::new();
+                write_stream(&[output], &ranges, &mut stream).unwrap();
+                stream
+            });
+            assert!(!streams[0].is_empty() && streams[0] == streams[1]);
+        }
+    }
 }
