@@ -41,14 +41,8 @@ async fn failover(seed: u64, loss: f64, gone: usize) -> Duration {
     let mut cluster = Cluster::up(2, 15, Config::new(12, seed)).await;
     cluster.network.set_conditions(conditions(loss));
     sleep(Duration::from_millis(seed * 7)).await;
-    let mut lost = cluster.with_role(Role::Follower)[..gone - 1].to_vec();
-    lost.push(cluster.leader());
     let struck = Instant::now();
-    match seed % 3 {
-        0 => cluster.crash(&lost),
-        1 => lost.iter().for_each(|&node| cluster.network.pause(node)),
-        _ => cluster.network.partition(&lost),
-    }
+    cluster.lose_leader_and(gone - 1, seed);
     cluster.write("second").await.unwrap();
     let elapsed = struck.elapsed();
     cluster.crash(&cluster.nodes());

@@ -19,7 +19,6 @@ pub use terasort::TeraSort;
 
 pub const SCHEMA_SQL: &str = include_str!("../../../examples/schema.sql");
 pub const FEEDER_LOAD_SQL: &str = include_str!("../../../examples/feeder_load.sql");
-pub const FEEDER_TOTALS_SQL: &str = include_str!("../../../examples/feeder_totals.sql");
 pub const TERASORT_SCHEMA_SQL: &str = include_str!("../../../examples/terasort/schema.sql");
 pub const TERASORT_SQL: &str = include_str!("../../../examples/terasort/job.sql");
 

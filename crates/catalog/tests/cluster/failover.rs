@@ -28,14 +28,8 @@ async fn every_box_reads_what_another_wrote() {
 async fn thirteen_voters_carry_on_without_the_leader_and_eleven_others() {
     for seed in 0..9 {
         let mut cluster = Cluster::up(2, 15, Config::new(12, seed)).await;
-        let mut lost = cluster.with_role(Role::Follower)[..11].to_vec();
-        lost.push(cluster.leader());
         let struck = Instant::now();
-        match seed % 3 {
-            0 => cluster.crash(&lost),
-            1 => lost.iter().for_each(|&node| cluster.network.pause(node)),
-            _ => cluster.network.partition(&lost),
-        }
+        cluster.lose_leader_and(11, seed);
         cluster.write("second").await.unwrap();
         // Simulated time: this checks the timers, not the machine.
         assert!(struck.elapsed() < Duration::from_millis(1_500), "seed {seed}: {:?}", struck.elapsed());

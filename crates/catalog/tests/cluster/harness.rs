@@ -65,6 +65,17 @@ impl Cluster {
         }
     }
 
+    /// Crashes, pauses or cuts off the leader and some followers. The seed chooses which of the three.
+    pub fn lose_leader_and(&mut self, followers: usize, seed: u64) {
+        let mut lost = self.with_role(Role::Follower)[..followers].to_vec();
+        lost.push(self.leader());
+        match seed % 3 {
+            0 => self.crash(&lost),
+            1 => lost.iter().for_each(|&node| self.network.pause(node)),
+            _ => self.network.partition(&lost),
+        }
+    }
+
     pub fn with_role(&self, role: Role) -> Vec<NodeId> {
         self.running.iter().filter(|(_, catalog)| catalog.status().role == role).map(|(&node, _)| node).collect()
     }
