@@ -70,8 +70,6 @@ pub struct Status {
     pub leader: Option<NodeId>,
     pub term: Option<u64>,
     pub voters: BTreeSet<NodeId>,
-    /// The index of the last entry in this box's log.
-    pub log_index: Option<u64>,
     pub disk_is_failing: bool,
 }
 
@@ -146,7 +144,6 @@ impl Catalog {
             leader,
             term: reign.map(|reign| reign.term),
             voters,
-            log_index: voter.as_ref().and_then(|voter| voter.log.last()).map(|last| last.index),
             disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
         }
     }
