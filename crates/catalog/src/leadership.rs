@@ -44,6 +44,11 @@ impl Leadership {
         read(&self.replica.borrow().state)
     }
 
+    /// As committed. During a change, both the old voters and the new.
+    pub fn voters(&self) -> Vec<NodeId> {
+        self.replica.borrow().meta.last_membership.voter_ids().collect()
+    }
+
     /// Resolves once the state has changed since this last resolved.
     pub async fn changed(&mut self) {
         self.replica.changed().await.expect("the voter holds the sender");

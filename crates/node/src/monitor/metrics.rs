@@ -38,10 +38,12 @@ impl Node {
     pub fn metrics(&self) -> Result<String> {
         let mut page = Page::default();
         self.write_own(&mut page)?;
-        self.if_leading(|state| {
-            self.write_grid(&mut page);
-            write_jobs(&mut page, state);
-            write_slots(&mut page, &slots::recent(state, (self.clock)()));
+        self.if_leading(|lead| {
+            lead.state(|state| {
+                self.write_grid(&mut page);
+                write_jobs(&mut page, state);
+                write_slots(&mut page, &slots::recent(state, (self.clock)()));
+            })
         });
         Ok(page.0)
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
-use xorcast_catalog::State;
+use xorcast_catalog::{Leadership, State};
 use xorcast_model::wire;
 use xorcast_net::{Class, Service};
 
@@ -25,14 +25,17 @@ const REDUNDANCY: Service = Service(81);
 pub(crate) fn serve(node: &Node) {
     let own = node.clone();
     node.link.serve(SLOTS, move |_, _| {
-        std::future::ready(wire::encode(&own.if_leading(|state| slots::recent(state, (own.clock)()))))
+        std::future::ready(wire::encode(
+            &own.if_leading(|lead| lead.state(|state| slots::recent(state, (own.clock)()))),
+        ))
     });
     let own = node.clone();
     node.link.serve(REDUNDANCY, move |_, _| {
         let own = own.clone();
         async move {
-            let (state, judge) = (own.if_leading(State::clone), own.clone());
-            wire::encode(&own.cpu.brief(move || state.map(|state| redundancy::count(&judge, &state))).await)
+            let (log, judge) = (own.if_leading(|lead| (lead.state(State::clone), lead.voters())), own.clone());
+            let count = move || log.map(|(state, voters)| redundancy::count(&judge, &state, &voters));
+            wire::encode(&own.cpu.brief(count).await)
         }
     });
 }
@@ -48,8 +51,8 @@ impl Node {
         self.ask_leader(REDUNDANCY).await
     }
 
-    fn if_leading<T>(&self, read: impl FnOnce(&State) -> T) -> Option<T> {
-        self.catalog.lead().now_or_never().map(|lead| lead.state(read))
+    fn if_leading<T>(&self, read: impl FnOnce(Leadership) -> T) -> Option<T> {
+        self.catalog.lead().now_or_never().map(read)
     }
 
     async fn ask_leader<T: DeserializeOwned>(&self, service: Service) -> Result<T> {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use xorcast_catalog::{Owner, State};
+use xorcast_model::NodeId;
 use xorcast_vault::Protection;
 
 use crate::Node;
@@ -11,10 +12,13 @@ pub struct Redundancy {
     pub objects: u64,
     /// Short of copies, by the log's lists. It does not ask the boxes whether they still have theirs.
     pub exposed: u64,
+    /// Voters that are down or gone, and whose place no other box has taken yet.
+    pub voters_away: u64,
 }
 
-pub(super) fn count(node: &Node, state: &State) -> Redundancy {
-    let mut redundancy = Redundancy::default();
+pub(super) fn count(node: &Node, state: &State, voters: &[NodeId]) -> Redundancy {
+    let voters_away = voters.iter().filter(|&&voter| !node.link.is_up(voter)).count() as u64;
+    let mut redundancy = Redundancy { voters_away, ..Redundancy::default() };
     for (owner, mut object) in state.objects() {
         let protection = if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards };
         object.placement.keepers.retain(|keeper| node.link.is_up(keeper.node));

@@ -34,7 +34,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         inventory: Option<PathBuf>,
     },
-    /// Take a real box out of the grid, and wait until others have made up for its copies
+    /// Take a real box out of the grid, and wait until others have made up for its copies and its vote
     Drain {
         #[command(flatten)]
         cluster: ClusterArg,
@@ -179,11 +179,12 @@ async fn drain(mut authority: Authority, dir: &Path, name: &str) -> Result<()> {
             "{name} feeds {table}: let its spool run empty, remove that folder, and run `table stop-feeding`"
         );
     }
-    let Redundancy { exposed, .. } = client.get("/v1/redundancy", &()).await?;
+    let Redundancy { exposed, voters_away, .. } = client.get("/v1/redundancy", &()).await?;
     ensure!(
         exposed == 0,
         "{exposed} objects are short of copies: bring back the boxes that are down, or wait for repair"
     );
+    ensure!(voters_away == 0, "{voters_away} voters are away: bring them back, or wait until they are replaced");
     authority.publish(format!("drained {name}")).await
 }
 
@@ -191,10 +192,10 @@ async fn wait_for_repair(dir: &Path) -> Result<()> {
     let mut shown = 0;
     loop {
         match Client::open(dir)?.get("/v1/redundancy", &()).await? {
-            Redundancy { objects, exposed: 0 } => {
+            Redundancy { objects, exposed: 0, voters_away: 0 } => {
                 return print(format_args!("All {objects} objects have their copies."));
             }
-            Redundancy { exposed, .. } if std::mem::replace(&mut shown, exposed) != exposed => {
+            Redundancy { exposed: exposed @ 1.., .. } if std::mem::replace(&mut shown, exposed) != exposed => {
                 eprintln!("{exposed} objects await repair, which goes on if you interrupt this");
             }
             _ => {}
