@@ -124,14 +124,15 @@ fn lock(data_dir: &Path) -> Result<File> {
     Ok(lock)
 }
 
-/// Of 512 MiB, 200 go to what a job keeps and 128 to a reduce. The rest is for the program, the log and the link.
+/// Of 512 MiB, 112 go to what a job keeps and 128 to a reduce. The rest is for the program, waves under way, the log and
+/// the link.
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join("scratch");
     if dir.exists() {
         fs::remove_dir_all(&dir).map_err(bad_file(&dir))?;
     }
     fs::create_dir(&dir).map_err(bad_file(&dir))?;
-    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 64 * 25), dir);
+    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 32 * 7), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }
 

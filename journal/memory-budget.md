@@ -1,0 +1,32 @@
+# Dividing a box's memory
+
+A box must stay under 512 MiB resident. The main job does, but it compresses well. So the budget was tried on input that
+does not: a total sort of 34 million random 100-byte records on four boxes of four threads, at r=3 and 1,000 Mbit/s. Each
+box maps 2 GB. One is paused for 20 s once the shuffle has begun. The figure is the largest `VmHWM` of one run, on a
+shared machine. The output's digest matched an independent sort every time.
+
+| Change | MiB |
+|---|---|
+| None: a job keeps 200 MiB in memory | 622 |
+| The index of spilled map output has at most 1,024 pages | 566 |
+| **That, and a job keeps 112 MiB** | **474** |
+
+The index had a page for each of 16,384 tokens in each 4 MB map, and stayed in memory when its records did not. The
+guess was that it explained the whole excess, and it explained half. The map now stays level at 330 MiB of heap with 200
+kept. The peak comes in the shuffle, whose streams, packets and results are bounded by size and number but are not
+charged to the budget. The program's own pages are 70 MiB.
+
+Shorter runs, cancelled 13 s into the shuffle, tried other ways at 200 MiB:
+
+| Setting | MiB |
+|---|---|
+| As it is | 575 |
+| Two threads | 551 |
+| glibc's mmap threshold fixed at 1 MiB | 519 |
+
+Neither is enough, so the share was cut. The main job's map output takes 3 bytes for each row and holder, which comes to
+about 85 MiB for a box of a busy segment at r=5. That still fits.
+
+Small map outputs keep their whole index, because the main job looks up mostly empty ranges, and a long page would turn
+each into a read. Spilled input in very many small batches can therefore still have an index of up to a seventh of its
+size.
