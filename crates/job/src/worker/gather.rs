@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 use xorcast_model::{Blob, JobError, NodeId};
 use xorcast_net::Class;
 
@@ -25,6 +25,9 @@ const SMALL_TASK_BYTES_MAX: u64 = 12 << 20;
 const LARGE_PULLS_AT_ONCE: usize = 6;
 /// When none of a task's pulls has moved for this long, another holder is asked too. It doubles with each one asked.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// More pulls than this share the air, and all end late together. Asking for them twice would only add to the crowd.
+const LAGGING_PULLS_MAX: usize = 5;
+const CROWDED_PATIENCE_FACTOR: u32 = 16;
 /// Rebuilding from shards takes longer, and asking twice doubles its airtime.
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// A page takes at least its bytes at this speed before it counts as stuck.
@@ -38,13 +41,20 @@ pub struct Gatherer<'a> {
     task: &'a TaskOrder,
     permits: Semaphore,
     moved_at: Mutex<Instant>,
+    permits_max: usize,
 }
 
 impl<'a> Gatherer<'a> {
     pub fn new(stage: &'a StageState, order: &'a WaveOrder, task: &'a TaskOrder) -> Self {
-        let permits =
-            Semaphore::new(if task.bytes > SMALL_TASK_BYTES_MAX { LARGE_PULLS_AT_ONCE } else { PULLS_AT_ONCE });
-        Self { stage, order, task, permits, moved_at: Mutex::new(Instant::now()) }
+        let permits_max = if task.bytes > SMALL_TASK_BYTES_MAX { LARGE_PULLS_AT_ONCE } else { PULLS_AT_ONCE };
+        Self {
+            stage,
+            order,
+            task,
+            permits: Semaphore::new(permits_max),
+            moved_at: Mutex::new(Instant::now()),
+            permits_max,
+        }
     }
 
     pub async fn whole_cell(&self, cell: u16) -> Outcome<Vec<Blob>> {
@@ -153,11 +163,12 @@ impl<'a> Gatherer<'a> {
 
     async fn stall(&self, since: Instant, patience: Duration) {
         loop {
-            let due = since.max(*self.moved_at.lock()) + patience;
-            if due <= Instant::now() {
+            let is_crowded = self.permits_max - self.permits.available_permits() > LAGGING_PULLS_MAX;
+            let quiet_for = since.max(*self.moved_at.lock()).elapsed();
+            if quiet_for >= patience * if is_crowded { CROWDED_PATIENCE_FACTOR } else { 1 } {
                 return;
             }
-            sleep_until(due).await;
+            sleep(if quiet_for < patience { patience - quiet_for } else { patience }).await;
         }
     }
 
