@@ -11,9 +11,6 @@ use parking_lot::Mutex;
 use xorcast_model::engine::OutputFormat;
 use xorcast_query::{Reference, TableFiles};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// The files in the boxes' folders under `dir`.
 fn files(dir: &Path) -> std::io::Result<Vec<PathBuf>> {
     let boxes = dir.read_dir()?.flatten().flat_map(|folder| folder.path().read_dir());

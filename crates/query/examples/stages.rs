@@ -17,9 +17,6 @@ use rayon::prelude::*;
 use xorcast_model::engine::{Mapped, Plan, Query, QueryTable, Resources, Source, Step, Token, TokenRange};
 use xorcast_model::{Blob, Scratch};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// About as on a busy box.
 const BATCH_CHUNKS: usize = 25;
 const TASK_BYTES: usize = 4 << 20;

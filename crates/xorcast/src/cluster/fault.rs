@@ -47,15 +47,15 @@ impl Cluster {
             Fault::Kill => self.kill(positions),
             Fault::Pause => {
                 positions.iter().try_for_each(|&position| self.stop_throttle(position).map(drop))?;
-                self.signal(positions, Signal::Stop)
+                self.signal(positions, Signal::STOP)
             }
-            Fault::Resume => self.signal(positions, Signal::Cont),
+            Fault::Resume => self.signal(positions, Signal::CONT),
             Fault::Slow => positions.iter().try_for_each(|&position| self.start_throttle(position)),
             Fault::Cut => self.set_cut(positions, true).await,
             Fault::Heal => {
                 for &position in positions {
                     if self.stop_throttle(position)? {
-                        self.signal(&[position], Signal::Cont)?;
+                        self.signal(&[position], Signal::CONT)?;
                     }
                 }
                 self.set_cut(positions, false).await

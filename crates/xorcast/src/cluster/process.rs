@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitidOptions};
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 /// Tells a child which process it must not outlive.
@@ -17,7 +17,7 @@ const PARENT_VARIABLE: &str = "XORCAST_PARENT_PID";
 const EXIT_WAIT_MAX: Duration = Duration::from_secs(60);
 /// A throttled process runs for the first and sleeps for the second.
 const THROTTLE_CYCLE: [(Signal, Duration); 2] =
-    [(Signal::Cont, Duration::from_millis(10)), (Signal::Stop, Duration::from_millis(90))];
+    [(Signal::CONT, Duration::from_millis(10)), (Signal::STOP, Duration::from_millis(90))];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lifetime {
@@ -132,7 +132,7 @@ impl Process {
 pub fn kill_all<'a>(processes: impl IntoIterator<Item = &'a Process>) -> Result<()> {
     let processes: Vec<_> = processes.into_iter().collect();
     for process in &processes {
-        process.signal(Signal::Kill).with_context(|| format!("cannot kill process {}", process.pid))?;
+        process.signal(Signal::KILL).with_context(|| format!("cannot kill process {}", process.pid))?;
     }
     let deadline = std::time::Instant::now() + EXIT_WAIT_MAX;
     for process in processes {
@@ -143,7 +143,7 @@ pub fn kill_all<'a>(processes: impl IntoIterator<Item = &'a Process>) -> Result<
         if let Some(descriptor) = process.open() {
             // Reaps it if it is our child, and fails harmlessly if not.
             let id = WaitId::PidFd(std::os::fd::AsFd::as_fd(&descriptor));
-            _ = process::waitid(id, WaitidOptions::EXITED | WaitidOptions::NOHANG);
+            _ = process::waitid(id, WaitIdOptions::EXITED | WaitIdOptions::NOHANG);
         }
     }
     Ok(())
@@ -152,7 +152,7 @@ pub fn kill_all<'a>(processes: impl IntoIterator<Item = &'a Process>) -> Result<
 /// The child's half of [`Lifetime::WithParent`].
 pub fn bind_to_parent() -> Result<()> {
     let Ok(parent) = std::env::var(PARENT_VARIABLE) else { return Ok(()) };
-    process::set_parent_process_death_signal(Some(Signal::Kill))?;
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
     if std::os::unix::process::parent_id().to_string() != parent {
         bail!("the process that started this one has ended");
     }
