@@ -17,14 +17,20 @@ struct Grid {
 }
 
 impl Grid {
-    /// Boxes `b1`, `b2` and so on, with s = 1 and a small table.
-    fn start(boxes: usize) -> Self {
+    /// Boxes `b1`, `b2` and so on, with s = 1.
+    fn start_empty(boxes: usize) -> Self {
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
         let mut grid = Self { site: Site::new(), network, running: BTreeMap::new() };
         grid.write_inventory(1..=boxes);
         grid.site.ok("cluster init --cluster c --inventory inventory.csv -s 1");
         (1..=boxes).for_each(|index| grid.install(index));
         grid.wait_until_well();
+        grid
+    }
+
+    /// With a small table.
+    fn start(boxes: usize) -> Self {
+        let grid = Self::start_empty(boxes);
         let site = &grid.site;
         site.write("t.sql", "CREATE TABLE t (k VARCHAR NOT NULL, v BIGINT)");
         site.write("a.csv", "k,v\nx,1\ny,2\nx,3\n");
@@ -151,6 +157,15 @@ fn a_revoked_box_and_all_that_it_knew_are_shut_out() {
     for secret in ["c/authority.toml", "c/boxes/b2.toml", "c/read.token"] {
         assert_eq!(grid.site.path(secret).metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
+}
+
+#[test]
+fn a_drained_voter_has_a_successor_even_if_nothing_needs_repair() {
+    let mut grid = Grid::start_empty(5);
+    grid.site.ok("cluster drain --cluster c b3");
+    grid.stop(2);
+    grid.site.write("t.sql", "CREATE TABLE t (k VARCHAR)");
+    grid.site.ok("table create --cluster c --schema t.sql");
 }
 
 #[test]
