@@ -14,7 +14,7 @@ const WAVES_WANTED: u64 = 4;
 const STREAM_BYTES_MIN: u64 = 3 << 10;
 /// What a member holds for one wave is r times the quota.
 const SIDE_INFORMATION_BYTES_MAX: u64 = 24 << 20;
-const QUOTA_BYTES_MAX: u64 = 8 << 20;
+const QUOTA_BYTES_MAX: u64 = 5 << 20;
 /// A larger bucket has no partners for XOR, and is pulled in pages.
 pub const SCHEDULED_TASK_BYTES_MAX: u64 = 12 << 20;
 /// Less is not worth a box's round of pulls.

@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, Either, select, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
+use xorcast_coding::members_of;
 use xorcast_model::{Blob, JobError, NodeId};
 use xorcast_net::Class;
 
@@ -103,10 +104,18 @@ impl<'a> Gatherer<'a> {
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
 
-        let is_share = wanted.len() == batches.len() && usable != 0;
+        // A holder on the bench is still quicker than a rebuild, for the few batches that have no other.
+        let benched_holder = |batch| {
+            let holders = batches.holders(batch);
+            (holders & usable == 0 && holders.count_ones() > 1).then(|| members_of(holders & candidates).next())?
+        };
+        let is_share =
+            wanted.len() == batches.len() && usable != 0 && wanted.iter().all(|&batch| benched_holder(batch).is_none());
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for batch in wanted {
-            let member = batches.server(batch, usable, turn).map(|member| outline.node(member));
+            let member = benched_holder(batch)
+                .or_else(|| batches.server(batch, usable, turn))
+                .map(|member| outline.node(member));
             let server = member.or_else(|| rendezvous(batch, outsiders.iter().copied(), |node| node.0.into()));
             let server = server.filter(|_| tried.len() < SERVERS_TRIED_MAX).ok_or_else(|| {
                 let reason = "no box could give some of the input".to_owned();
