@@ -141,12 +141,12 @@ impl Client {
                 }
                 Some((turn, answer)) = asked.next() => {
                     is_asked[turn] = false;
-                    match answer {
+                    match answer.map_err(|miss| miss.at(&nodes[turn])) {
                         Ok(answer) => {
                             self.prefer(&nodes[turn].name);
                             return Ok(answer);
                         }
-                        // The port of a dead box may have gone to another cluster, so one such answer is not final.
+                        // One box may not have heard of a new token yet.
                         Err(Miss::Said(error)) if error.kind == ErrorKind::Unauthorized && !was_unauthorized => {
                             (was_unauthorized, next_turn) = (true, Instant::now());
                         }
@@ -200,8 +200,16 @@ impl From<reqwest::Error> for Miss {
 }
 
 impl Miss {
-    fn into_error(self, node: &NodeState) -> Error {
+    /// The port of a box that has stopped may have gone to another cluster, which does not know our token.
+    fn at(self, node: &NodeState) -> Self {
         match self {
+            Self::Said(error) if error.kind == ErrorKind::Unauthorized && node.has_stopped() => Self::Refused,
+            miss => miss,
+        }
+    }
+
+    fn into_error(self, node: &NodeState) -> Error {
+        match self.at(node) {
             Self::Refused => Error::unavailable(format!("{} is not running", node.name)),
             Self::Silent(cause) => Error::unavailable(format!("{} did not answer: {cause}", node.name)),
             Self::Said(error) if error.kind == ErrorKind::Unavailable => {

@@ -52,6 +52,11 @@ impl NodeState {
         self.process.as_ref()
     }
 
+    /// Only known of the boxes of a local cluster, which answer without TLS.
+    pub fn has_stopped(&self) -> bool {
+        self.api.starts_with("http:") && !self.process().is_some_and(Process::is_alive)
+    }
+
     pub fn set_process(&mut self, process: Option<Process>) {
         self.pid = process.as_ref().map(|process| process.pid);
         self.process = process;

@@ -87,6 +87,17 @@ fn with_too_many_faults_commands_end_with_a_reason_and_work_again_later() {
 }
 
 #[test]
+fn another_cluster_on_the_ports_of_dead_boxes_is_not_taken_for_them() {
+    let (site, other) = (Site::with_small_table(), Site::with_small_table());
+    site.ok("cluster fault --cluster c kill n000 n001 n002 n003");
+    let mut state = site.json("c/cluster.json");
+    (0..4).for_each(|index| state["nodes"][index]["api"] = other.node(index)["api"].take());
+    site.write("c/cluster.json", &state.to_string());
+    site.fails(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} a.csv"), 4, "n001 is not running");
+    assert_eq!(site.ok_json("status --cluster c --json")["name"], "n004");
+}
+
+#[test]
 fn a_job_whose_input_is_away_fails_at_its_deadline_or_is_cancelled_and_can_run_again() {
     let site = Site::with_readings(1, 6, 100_000);
     site.ok("cluster up --cluster c --nodes-per-segment 6 -r 1 -s 0");
