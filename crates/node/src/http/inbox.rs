@@ -32,8 +32,12 @@ impl Inbox {
         Ok(inbox)
     }
 
+    /// A restart empties the inbox, which is no fault of the file.
     pub fn claim(&self, key: &str) -> Result<Claimed> {
-        self.path_of(key).map(Claimed)
+        let path = self.path_of(key)?;
+        let gone =
+            |_| Error::unavailable(format!("this box has no upload {key}, perhaps after a restart: send it again"));
+        path.symlink_metadata().map_err(gone).map(|_| Claimed(path))
     }
 
     fn path_of(&self, key: &str) -> Result<PathBuf> {
@@ -70,5 +74,20 @@ impl Inbox {
 impl Drop for Claimed {
     fn drop(&mut self) {
         _ = std::fs::remove_file(&self.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErrorKind;
+
+    #[test]
+    fn an_upload_that_a_restart_removed_can_be_sent_again() {
+        let dir = tempfile::tempdir().unwrap();
+        Inbox::open(dir.path()).unwrap();
+        std::fs::write(dir.path().join(INBOX_FOLDER).join("key"), "rows").unwrap();
+        let restarted = Inbox::open(dir.path()).unwrap();
+        assert_eq!(restarted.claim("key").err().map(|error| error.kind), Some(ErrorKind::Unavailable));
     }
 }
