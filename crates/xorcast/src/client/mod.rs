@@ -210,6 +210,7 @@ impl Miss {
 
     fn into_error(self, node: &NodeState) -> Error {
         match self.at(node) {
+            Self::Silent(_) if node.has_stopped() => Self::Refused.into_error(node),
             Self::Refused => Error::unavailable(format!("{} is not running", node.name)),
             Self::Silent(cause) => Error::unavailable(format!("{} did not answer: {cause}", node.name)),
             Self::Said(error) if error.kind == ErrorKind::Unavailable => {
