@@ -30,3 +30,9 @@ about 85 MiB for a box of a busy segment at r=5. That still fits.
 Small map outputs keep their whole index, because the main job looks up mostly empty ranges, and a long page would turn
 each into a read. Spilled input in very many small batches can therefore still have an index of up to a seventh of its
 size.
+
+## The estimate was wrong
+
+At 112 MiB the main job did spill. On the quarter grid with faults, the busiest box wrote 172 MB a window at the median and
+341 MB at worst, against 105 and 163 MB at 200 MiB. So the largest task was cut from 8 to 5 MiB, which shrinks what the
+shuffle holds outside the budget, and **a job keeps 144 MiB**. The same figures are then 139 and 201 MB.

@@ -71,3 +71,14 @@ out scheduling noise. The whole curve has not been measured.
 A wave ends by itself once it has begun, and a box keeps its results until the job is released. A new coordinator's first
 request waits briefly for tasks that are still running, and takes every result that overlaps no other. In one run the
 leader was struck late in the shuffle, and its successor adopted 392 tasks and ran 38.
+
+## Asking twice on a busy segment
+
+A task asks another holder when none of its pulls has moved for half a second. Without locality, each task has dozens of
+long pulls that share the air and end together, so nearly all were asked for twice: the busiest segment carried 1,030 MB
+where about 630 were due, and the full grid took 48 s. A task with more than five pulls under way now waits 16 times as
+long. Dead boxes do not depend on this, because calls to them fail. That gave 745 MB and 39 s.
+
+A sort showed a similar loop. Storing its output slowed the senders, they were benched, and their batches were rebuilt:
+1,654 MB of repair for 301 MB of coded packets. A holder on the bench is now asked before any rebuild.
+That halved the repair, to 890 MB, and the sort went from 281 to 217 s. The rest of that loop is still there.
