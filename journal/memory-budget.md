@@ -36,3 +36,4 @@ size.
 At 112 MiB the main job did spill. On the quarter grid with faults, the busiest box wrote 172 MB a window at the median and
 341 MB at worst, against 105 and 163 MB at 200 MiB. So the largest task was cut from 8 to 5 MiB, which shrinks what the
 shuffle holds outside the budget, and **a job keeps 144 MiB**. The same figures are then 139 and 201 MB.
+The sort above, run again with these settings, peaked at 432 MiB.
