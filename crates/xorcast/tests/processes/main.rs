@@ -13,3 +13,4 @@ mod openapi;
 mod random;
 mod several_machines;
 mod spool;
+mod stored_formats;
