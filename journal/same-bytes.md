@@ -55,8 +55,10 @@ Random queries found no difference between stages and one task in 5,000 seeds, o
 
 One more came from reading DataFusion's `AND`. It skips its right side only when few rows of a batch pass the left, so
 `n <> 0 AND 9 // n > 1` could fail or not as the rows were dealt. A right side with checked arithmetic or a cast now
-becomes a `CASE`. Other functions that can fail, such as `to_timestamp`, are not guarded in this way. There the dealing
-of rows can decide whether a job fails, but not what it answers.
+becomes a `CASE`. That list of what can fail left out `to_timestamp`, `abs`, `chr`, a pattern from a column and more, for
+which the dealing of rows still decided whether the job failed. The list now names what *cannot* fail, so a function that
+nobody thought of is guarded. A three-valued guard must write one side twice, which doubles with each level of nesting if
+it is always the right side. It repeats the shorter one.
 
 The run on real processes found what the stand-in cluster could not. A table that the optimizer dropped, as under
 `LIMIT 0`, was not pinned, so the boxes could not plan the query. A plan now lists every table that it names.

@@ -7,7 +7,6 @@ use arrow::compute::kernels::numeric;
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type, TimeUnit};
 use arrow::error::ArrowError;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
@@ -82,12 +81,7 @@ pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     Ok(ScalarUDF::new_from_impl(function).call(args))
 }
 
-pub fn can_fail(expr: &Expr) -> bool {
-    let is_checked = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(call) if call.func.inner().is::<Checked>()));
-    expr.exists(is_checked).unwrap_or(true)
-}
-
-fn cast_is_risky(from: &DataType, to: &DataType) -> bool {
+pub fn cast_is_risky(from: &DataType, to: &DataType) -> bool {
     let is_narrowing = from.is_numeric() && !(from.is_integer() && from.primitive_width() <= to.primitive_width());
     (from.is_string() && (to.is_numeric() || to.is_temporal()))
         || (to.is_integer() && is_narrowing && from != to)

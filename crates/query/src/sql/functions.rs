@@ -121,6 +121,11 @@ pub fn canonical_floats(values: &ArrayRef) -> ArrayRef {
     }
 }
 
+/// Maths gives a NaN where it has no answer.
+pub fn is_total(function: &ScalarUDF) -> bool {
+    function.inner().is::<Maths>() || function.inner().is::<Canonical>()
+}
+
 pub fn canonical(float: Expr) -> Expr {
     ScalarUDF::new_from_impl(Canonical(Signature::any(1, Volatility::Immutable))).call(vec![float])
 }

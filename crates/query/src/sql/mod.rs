@@ -4,6 +4,7 @@ mod arithmetic;
 mod catalog;
 mod dialect;
 mod functions;
+mod guards;
 mod intervals;
 mod order;
 mod repairs;
@@ -58,7 +59,7 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
     let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
 
-    let (plan, order) = order::of_output(semantics::guard_conditions(plan)?)?;
+    let (plan, order) = order::of_output(guards::apply(plan)?)?;
     Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect() })
 }
 

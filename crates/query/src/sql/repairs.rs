@@ -55,10 +55,12 @@ fn floats_win(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
             let inner = subquery.subquery.schema().field(0).data_type();
-            if inner.is_floating() {
-                widen_decimal(expr, schema);
-            } else if inner.is_decimal() && is_float(expr, schema) {
-                subquery.subquery = Arc::new(widen_columns(&subquery.subquery, &[true])?);
+            let outer = expr.get_type(schema).unwrap_or(DataType::Null);
+            let float = widest_float([inner.clone(), outer]);
+            if inner.is_decimal() && float.is_some() {
+                subquery.subquery = Arc::new(widen_columns(&subquery.subquery, &[float])?);
+            } else {
+                widen_decimal(expr, &float, schema);
             }
         }
         _ => {}
@@ -66,37 +68,37 @@ fn floats_win(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(expr)
 }
 
-fn is_float(expr: &Expr, schema: &DFSchema) -> bool {
-    expr.get_type(schema).is_ok_and(|data_type| data_type.is_floating())
+/// A FLOAT that was read from 2.555 equals that decimal only as a FLOAT.
+fn widest_float(types: impl IntoIterator<Item = DataType>) -> Option<DataType> {
+    types.into_iter().filter(DataType::is_floating).max_by_key(DataType::primitive_width)
 }
 
 fn widen(exprs: Vec<&mut Expr>, schema: &DFSchema) {
-    if exprs.iter().any(|expr| is_float(expr, schema)) {
-        exprs.into_iter().for_each(|expr| widen_decimal(expr, schema));
+    let float = widest_float(exprs.iter().flat_map(|expr| expr.get_type(schema)));
+    exprs.into_iter().for_each(|expr| widen_decimal(expr, &float, schema));
+}
+
+fn widen_decimal(expr: &mut Expr, float: &Option<DataType>, schema: &DFSchema) {
+    if let Some(float) = float
+        && expr.get_type(schema).is_ok_and(|data_type| data_type.is_decimal())
+    {
+        *expr = cast(std::mem::take(expr), float.clone());
     }
 }
 
-fn widen_decimal(expr: &mut Expr, schema: &DFSchema) {
-    if expr.get_type(schema).is_ok_and(|data_type| data_type.is_decimal()) {
-        *expr = cast(std::mem::take(expr), DataType::Float64);
-    }
-}
-
-fn widen_columns(plan: &LogicalPlan, meets_float: &[bool]) -> Result<LogicalPlan> {
+fn widen_columns(plan: &LogicalPlan, floats: &[Option<DataType>]) -> Result<LogicalPlan> {
     let mut exprs = columns(plan.schema());
-    for (expr, _) in exprs.iter_mut().zip(meets_float).filter(|(_, meets)| **meets) {
-        widen_decimal(expr, plan.schema());
-    }
+    exprs.iter_mut().zip(floats).for_each(|(expr, float)| widen_decimal(expr, float, plan.schema()));
     project(plan.clone(), aliased(exprs, plan.schema()))
 }
 
 fn floats_win_in_union(union: Union) -> Result<LogicalPlan> {
-    let has_float = |index| union.inputs.iter().any(|input| input.schema().field(index).data_type().is_floating());
-    let meets_float = (0..union.schema.fields().len()).map(has_float).collect_vec();
-    if !meets_float.contains(&true) {
+    let float = |index| widest_float(union.inputs.iter().map(|input| input.schema().field(index).data_type().clone()));
+    let floats = (0..union.schema.fields().len()).map(float).collect_vec();
+    if floats.iter().all(Option::is_none) {
         return Ok(LogicalPlan::Union(union));
     }
-    let inputs = union.inputs.iter().map(|input| widen_columns(input, &meets_float).map(Arc::new)).try_collect()?;
+    let inputs = union.inputs.iter().map(|input| widen_columns(input, &floats).map(Arc::new)).try_collect()?;
     Union::try_new_with_loose_types(inputs).map(LogicalPlan::Union)
 }
 

@@ -2,15 +2,12 @@
 
 use arrow::array::timezone::Tz;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, WindowFunctionDefinition, binary_expr, case,
-    lit,
-};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, WindowFunctionDefinition};
 
-use super::arithmetic::{can_fail, checked};
+use super::arithmetic::checked;
 use super::functions::canonical;
 use super::intervals::by_length;
 use crate::leaf::{aliased, columns, project};
@@ -28,31 +25,6 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         canonical_results(node.data).map(Transformed::yes)
     })?;
     Ok(rewritten.data)
-}
-
-/// DataFusion skips the right side of AND or OR only in some batches, so `n <> 0 AND 9 // n > 1` would fail or not
-/// as the rows happened to be dealt. A CASE decides for each row. The optimizer would undo it, so this runs last.
-pub fn guard_conditions(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let guard = |expr| match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) if can_fail(&right) => {
-            let decides = op == Operator::Or;
-            let unknown = binary_expr(lit(ScalarValue::Boolean(None)), op, *right.clone());
-            case(*left)
-                .when(lit(decides), lit(decides))
-                .when(lit(!decides), *right)
-                .otherwise(unknown)
-                .map(Transformed::yes)
-        }
-        other => Ok(Transformed::no(other)),
-    };
-    let guarded = plan.transform_up_with_subqueries(|node| {
-        let names = NamePreserver::new(&node);
-        node.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(expr.transform_up(guard)?.update_data(|expr| name.restore(expr)))
-        })
-    })?;
-    Ok(guarded.data)
 }
 
 fn place(expr: &Expr) -> String {

@@ -77,6 +77,37 @@ fn arithmetic_that_does_not_fit_names_its_column() {
 }
 
 #[test]
+fn a_condition_guards_whatever_can_fail_after_it() {
+    // DataFusion by itself would skip the bad row only in a batch where few rows pass.
+    for (column_type, good, bad, guard, test) in [
+        ("VARCHAR", "2027-01-05", "never", "v <> 'never'", "to_timestamp(v) > '2020-01-01'"),
+        ("VARCHAR", "a", "(", "v <> '('", "k ~ v"),
+        ("VARCHAR", "true", "maybe", "v <> 'maybe'", "v::BOOLEAN"),
+        ("BIGINT", "5", "-9223372036854775808", "v > 0", "abs(v) = 5"),
+        ("BIGINT", "3", "13", "v < 13", "make_date(2027, v::INTEGER, 1) > '2020-01-01'"),
+        ("BIGINT", "65", "-1", "v > 0", "chr(v) = 'A'"),
+    ] {
+        let values = [good, good, good, bad, good, good, good];
+        let count = |condition: String| {
+            answer(column_type, &values, &format!("SELECT count(*) FILTER (WHERE {condition}) AS n FROM t"))
+        };
+        assert_eq!(count(format!("{guard} AND {test}")).as_deref(), Ok("n\n6\n"), "{test}");
+        assert_eq!(count(format!("NOT ({guard}) OR {test}")).as_deref(), Ok("n\n7\n"), "{test}");
+        assert!(count(format!("{test} AND {guard}")).is_err(), "{test}");
+    }
+}
+
+#[test]
+fn guards_that_nest_do_not_multiply() {
+    let nested =
+        (0..20).fold("abs(v) = 1".to_owned(), |inner, at| format!("v <> {} AND (v = -{at} OR {inner})", at + 5));
+    assert_eq!(
+        answer("BIGINT", &["1", "2", "-3", ""], &format!("SELECT v FROM t WHERE {nested}")).unwrap(),
+        "v\n-3\n1\n"
+    );
+}
+
+#[test]
 fn there_is_one_zero_and_one_nan() {
     let sql = "SELECT v, count(*) AS n, min(-v) AS least, bool_and(v = -v) AS same FROM t GROUP BY v";
     let output = answer("DOUBLE", &["0.0", "-0.0", "NaN", "-NaN"], sql).unwrap();

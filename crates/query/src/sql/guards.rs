@@ -1,0 +1,80 @@
+//! Makes the left side of AND and OR guard the right side, row by row.
+//!
+//! DataFusion skips the right side only in some batches, so `n <> 0 AND 9 // n > 1` would fail or not as the rows
+//! happened to be dealt. A CASE decides for each row.
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
+
+use super::arithmetic::cast_is_risky;
+use super::functions::is_total;
+
+const TOTAL_FUNCTIONS: [&str; 6] = ["lower", "upper", "character_length", "starts_with", "ends_with", "contains"];
+
+/// The optimizer would undo it, so this runs last.
+pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let guarded = plan.transform_up_with_subqueries(|node| {
+        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(|expr| guard(expr, &schema))?.update_data(|expr| name.restore(expr)))
+        })
+    })?;
+    Ok(guarded.data)
+}
+
+fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let (left, op, right) = match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })
+            if can_fail(&right, schema) =>
+        {
+            (*left, op, *right)
+        }
+        other => return Ok(Transformed::no(other)),
+    };
+    let decides = op == Operator::Or;
+    let mut guarded = case(left.clone()).when(lit(decides), lit(decides));
+    // A NULL on the left needs one side twice. Repeating the longer one would double with each level of nesting.
+    let guarded = if size(&left) < size(&right) {
+        guarded.otherwise(binary_expr(left, op, right))
+    } else {
+        guarded.when(lit(!decides), right.clone()).otherwise(binary_expr(lit(ScalarValue::Boolean(None)), op, right))
+    };
+    guarded.map(Transformed::yes)
+}
+
+fn size(expr: &Expr) -> usize {
+    let mut size = 0;
+    _ = expr.apply(|_| {
+        size += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    size
+}
+
+/// Whatever is not known to work for every value is taken to fail for some.
+fn can_fail(expr: &Expr, schema: &DFSchema) -> bool {
+    use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
+    let is_total = |part: &Expr| match part {
+        Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::ScalarSubquery(_) => true,
+        Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsTrue(_) | Expr::IsNotTrue(_) => true,
+        Expr::IsFalse(_) | Expr::IsNotFalse(_) | Expr::Between(_) | Expr::InList(_) | Expr::Case(_) => true,
+        Expr::Like(like) => like.pattern.as_literal().is_some(),
+        Expr::BinaryExpr(binary) => {
+            matches!(binary.op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+                || part.get_type(schema).is_ok_and(|result| result.is_floating())
+        }
+        Expr::Cast(cast) => cast.expr.get_type(schema).is_ok_and(|from| cast_is_total(&from, cast.field.data_type())),
+        Expr::ScalarFunction(call) => is_total(&call.func) || TOTAL_FUNCTIONS.contains(&call.name()),
+        _ => false,
+    };
+    expr.exists(|part| Ok(!is_total(part))).unwrap_or(true)
+}
+
+fn cast_is_total(from: &DataType, to: &DataType) -> bool {
+    (from.is_string() && to.is_string()) || (from.is_numeric() && to.is_numeric() && !cast_is_risky(from, to))
+}
