@@ -44,6 +44,7 @@ requests! {
     59: Release => ();
     60: EndWave => Drained;
     61: Drain => bool;
+    62: Store => Vec<OutputPart>;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -317,6 +318,22 @@ pub struct TaskResult {
 pub enum TaskOutput {
     Inline(Vec<Bytes>),
     Stored(Vec<OutputPart>),
+    Held(Held),
+}
+
+/// A result that only its reducer has, until it is asked to [`Store`] it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Held {
+    pub node: NodeId,
+    pub bytes: u64,
+    /// The size of its task, in case that has to be done again.
+    pub task_bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Store {
+    pub stage: StageRef,
+    pub ranges: Vec<TokenRange>,
 }
 
 /// Where a task's bytes came from.

@@ -16,6 +16,7 @@ const FRAME_BYTES_MAX: usize = 1 << 20;
 const ZSTD_LEVEL: i32 = 1;
 
 /// Chunks in order, each with the bytes that it stands for.
+#[derive(Clone)]
 pub struct Results {
     scratch: Scratch,
     chunks: Vec<(Blob, u64)>,
@@ -48,6 +49,11 @@ impl Results {
 
     pub fn bytes(&self) -> u64 {
         self.chunks.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// After compression.
+    pub fn stored_bytes(&self) -> u64 {
+        self.chunks.iter().map(|(chunk, _)| chunk.len() as u64).sum()
     }
 
     pub async fn read(self, env: &Env) -> Outcome<Vec<Bytes>> {

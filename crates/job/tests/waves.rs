@@ -219,6 +219,31 @@ async fn a_new_coordinator_keeps_the_finished_work() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_output_stays_off_the_air_until_the_shuffle_is_over() {
+    let cluster = Cluster::start(SMALL).await;
+    let output_airtime = || cluster.network.traffic(SegmentId(0)).by_class.output;
+    let watch = async {
+        cluster.reach("sort", Phase::Output).await;
+        output_airtime()
+    };
+    let (_, before) = tokio::join!(cluster.run("sort"), watch);
+    assert!(before < output_airtime() / 10, "{before} of {}", output_airtime());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_is_lost_or_stuck_before_it_is_stored_is_reduced_again() {
+    let cluster = Cluster::start(SMALL).await;
+    let strike = async {
+        cluster.reach("sort", Phase::Output).await;
+        cluster.kill(3);
+        cluster.boxes[12].cpu.set_simulated_cost(Duration::from_secs(1000));
+    };
+    let (stats, ()) = tokio::join!(cluster.run("sort"), strike);
+    let lost = stats.timeline.iter().find(|event| event.kind == "result_lost");
+    assert_eq!(lost.map(|event| &event.nodes[..]), Some(&[NodeId(3), NodeId(12)][..]), "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn too_many_faults_fail_the_job_and_name_boxes() {
     let cluster = Cluster::start(Setup { s: 1, ..SMALL }).await;
     (8..15).for_each(|node| cluster.kill(node));

@@ -9,6 +9,8 @@ use xorcast_model::engine::TokenRange;
 use xorcast_model::{Blob, NodeId, OutputPart};
 
 use super::buckets::{Bucket, is_exact_cover};
+use super::copies::Part;
+use crate::protocol::Held;
 
 /// A task is late when it has taken twice as long as its peers for its size, and this much more.
 const LATENESS: Duration = Duration::from_millis(800);
@@ -22,6 +24,7 @@ const BACK_OFF: u32 = 3;
 pub enum Kept {
     Inline(Vec<Blob>),
     Stored(Vec<OutputPart>),
+    Held(Held),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +95,32 @@ impl Ledger {
         assert!(is_exact_cover(covered), "a stage's results must cover every token exactly once");
         self.results.sort_by_key(|(ranges, _)| ranges[0]);
         self.results.into_iter().map(|(_, kept)| kept).collect()
+    }
+
+    /// Takes out the results that are not stored yet. Each must come back, by `add_stored` or `reopen`.
+    pub fn take_held(&mut self) -> Vec<Part> {
+        let mut parts = Vec::new();
+        for (ranges, kept) in std::mem::take(&mut self.results) {
+            match kept {
+                Kept::Held(held) => parts.push(Part { ranges, held }),
+                kept => self.results.push((ranges, kept)),
+            }
+        }
+        parts
+    }
+
+    pub fn add_stored(&mut self, part: Part, stored: Vec<OutputPart>) {
+        self.results.push((part.ranges, Kept::Stored(stored)));
+    }
+
+    /// The result was lost, and its tokens wait in `cell` to be reduced again.
+    pub fn reopen(&mut self, part: Part, cell: u16) {
+        for &range in &part.ranges {
+            let bucket = Bucket { range, bytes: part.held.task_bytes / part.ranges.len() as u64, cell };
+            self.pools[usize::from(cell)].insert(self.entries.len() as u32);
+            self.entries.push(Entry { bucket, owner: Owner::Pool, moves: 0, failures: 0 });
+            self.buckets_left += 1;
+        }
     }
 
     pub fn has_waiting(&self, cell: u16) -> bool {

@@ -2,6 +2,7 @@
 
 mod bench;
 mod buckets;
+mod copies;
 mod deal;
 mod desk;
 mod journal;
@@ -84,6 +85,7 @@ impl Run<'_> {
                         bytes += parts.iter().map(|part| part.bytes).sum::<u64>();
                         dataset.objects.extend(parts.into_iter().map(|part| part.object));
                     }
+                    ledger::Kept::Held(_) => unreachable!("a stage ends with its results stored"),
                 }
             }
             finished.push((info.id, bytes));

@@ -44,6 +44,7 @@ pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
             Kept::Inline(chunks.into_iter().map(|chunk| scratch.keep(chunk)).collect::<Result<_, _>>()?)
         }
         TaskOutput::Stored(parts) => Kept::Stored(parts),
+        TaskOutput::Held(held) => Kept::Held(held),
     })
 }
 

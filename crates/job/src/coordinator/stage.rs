@@ -15,6 +15,7 @@ use xorcast_net::{Class, Link};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::bench::{Bench, Offence};
+use super::copies;
 use super::deal::{self, SCHEDULED_TASK_BYTES_MAX};
 use super::desk::Phase;
 use super::journal::Journal;
@@ -65,6 +66,8 @@ struct StageRun<'a, 'j> {
     ledger: Ledger,
     bench: Bench,
     waves: u32,
+    /// The most blame of each round of storing, added up.
+    storing_blame: u32,
     probed_at: BTreeMap<TaskId, Instant>,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
 }
@@ -121,20 +124,26 @@ pub async fn run(
         ledger,
         bench,
         waves: 0,
+        storing_blame: 0,
         probed_at: BTreeMap::new(),
         events: FuturesUnordered::new(),
     };
 
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while !run.ledger.is_complete() {
-        tokio::select! { biased;
-            Some((node, ended)) = inbox.reports.recv() => run.on_report(node, ended)?,
-            Some(event) = run.events.next() => run.on_event(event)?,
-            _ = ticks.tick() => run.on_tick()?,
+    loop {
+        while !run.ledger.is_complete() {
+            tokio::select! { biased;
+                Some((node, ended)) = inbox.reports.recv() => run.on_report(node, ended)?,
+                Some(event) = run.events.next() => run.on_event(event)?,
+                _ = ticks.tick() => run.on_tick()?,
+            }
+        }
+        run.store_held().await?;
+        if run.ledger.is_complete() {
+            return Ok(run.ledger.into_results());
         }
     }
-    Ok(run.ledger.into_results())
 }
 
 /// Members that hold nothing would get all their rows without XOR, so they reduce only as a last resort.
@@ -143,6 +152,31 @@ fn reducers(batches: &Batches, usable: Mask) -> Mask {
 }
 
 impl StageRun<'_, '_> {
+    /// A result that is lost before it is stored goes back to be reduced again.
+    async fn store_held(&mut self) -> Outcome<()> {
+        self.journal.enter(if self.info.writes_output { Phase::Output } else { Phase::Reduce });
+        let (mut nodes, mut lost, mut worst) = (BTreeSet::new(), 0, None::<(u32, JobError)>);
+        for (part, outcome) in copies::make(self.link, self.stage, self.ledger.take_held(), self.storing_blame).await {
+            let node = part.held.node;
+            match outcome {
+                Ok(stored) => self.ledger.add_stored(part, stored),
+                Err(failure) => {
+                    let blame = blame(&failure)?;
+                    worst = worst.filter(|&(most, _)| most >= blame).or(Some((blame, failure.into_job_error(node))));
+                    let cell = self.cells.iter().position(|cell| cell.outline.member(node).is_some());
+                    self.ledger.reopen(part, cell.unwrap_or(0) as u16);
+                    nodes.insert(node);
+                    lost += 1;
+                }
+            }
+        }
+        let Some((blame, error)) = worst else { return Ok(()) };
+        nodes.iter().for_each(|&node| self.bench.add(node, Offence::Slow, Instant::now()));
+        self.note_moved("result_lost", nodes, lost);
+        self.storing_blame += blame;
+        if self.storing_blame >= BLAME_MAX { Err(Failure::Job(error)) } else { Ok(()) }
+    }
+
     fn on_tick(&mut self) -> Outcome<()> {
         let now = Instant::now();
         let lost: Vec<_> = self.ledger.running().filter(|task| !self.link.is_up(task.node)).collect();
@@ -271,12 +305,7 @@ impl StageRun<'_, '_> {
     }
 
     fn fail(&mut self, task: TaskId, failure: Failure) -> Outcome<()> {
-        let blame = match failure {
-            Failure::Job(JobError::Query(_)) => return Err(failure),
-            Failure::Job(JobError::Unavailable { .. }) => BLAME_FOR_MISSING_DATA,
-            Failure::Box(_) => 1,
-        };
-        if self.ledger.fail(task, blame) >= BLAME_MAX {
+        if self.ledger.fail(task, blame(&failure)?) >= BLAME_MAX {
             Err(Failure::Job(failure.into_job_error(task.node)))
         } else {
             Ok(())
@@ -365,6 +394,15 @@ impl StageRun<'_, '_> {
         let run = &mut self.cells[usize::from(cell)];
         (run.waves_under_way, run.is_beginning) = (run.waves_under_way + 1, true);
         self.journal.count("waves", 1);
+    }
+}
+
+/// An error in the query fails the job at once.
+fn blame(failure: &Failure) -> Outcome<u32> {
+    match failure {
+        Failure::Job(JobError::Query(_)) => Err(failure.clone()),
+        Failure::Job(JobError::Unavailable { .. }) => Ok(BLAME_FOR_MISSING_DATA),
+        Failure::Box(_) => Ok(1),
     }
 }
 

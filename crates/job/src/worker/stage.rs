@@ -18,6 +18,7 @@ use xorcast_net::Class;
 use crate::Env;
 use crate::batches::{Batches, CellOutline};
 use crate::protocol::*;
+use crate::results::Results;
 
 const UNIT_BYTES_MAX: u64 = 4 << 20;
 /// Enough to hide the round trips of rebuilding batches from shards.
@@ -35,6 +36,8 @@ pub struct StageState {
     pub spec: StageSpec,
     pub stop: CancellationToken,
     pub finished: Mutex<Vec<TaskResult>>,
+    /// The finished results that are not stored yet.
+    pub held: Mutex<BTreeMap<Vec<TokenRange>, Results>>,
     /// Each task holds this for reading until it has its result.
     pub working: RwLock<()>,
     sides: Vec<Vec<Blob>>,
@@ -91,6 +94,7 @@ impl StageState {
             key: named.key,
             stop,
             finished: Mutex::default(),
+            held: Mutex::default(),
             working: RwLock::default(),
             lease: Mutex::new((named.coordinator, Instant::now())),
             engine: OnceCell::new(),

@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join, try_join_all};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use xorcast_coding::Gap;
-use xorcast_model::Blob;
+use xorcast_model::{Blob, OutputPart};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
@@ -23,6 +23,9 @@ use crate::results::Results;
 
 /// A result of more bytes is stored, and only its place is reported.
 const INLINE_BYTES_MAX: u64 = 32 << 10;
+/// A result this many times smaller than its task is stored at once. A larger one would take the shuffle's airtime, and
+/// is held until the coordinator asks.
+const STORED_AT_ONCE_DIVISOR: u64 = 16;
 const REPORT_TRIES: u32 = 5;
 const REPORT_PAUSE: Duration = Duration::from_millis(300);
 /// A repair that takes longer than this, beyond its bytes at the slowest speed, is asked of another holder. It doubles
@@ -195,11 +198,34 @@ async fn reduce(worker: &Shared, stage: &StageState, task: &TaskOrder, streams: 
         engine.reduce(&ranges, streams, &cancelled, &mut sink).map(|()| results)
     };
     let results = env.cpu.heavy(reduce).await?;
-    Ok(if writes_output {
-        TaskOutput::Stored(results.store(env, Purpose::Output).await?)
-    } else if results.bytes() > INLINE_BYTES_MAX {
-        TaskOutput::Stored(results.store(env, Purpose::Intermediate { job: stage.spec.job }).await?)
-    } else {
+    let bytes = results.stored_bytes();
+    Ok(if !writes_output && bytes <= INLINE_BYTES_MAX {
         TaskOutput::Inline(results.read(env).await?)
+    } else if bytes * STORED_AT_ONCE_DIVISOR <= task.bytes {
+        TaskOutput::Stored(results.store(env, purpose(stage)).await?)
+    } else {
+        stage.held.lock().insert(task.ranges.clone(), results);
+        TaskOutput::Held(Held { node: env.link.id(), bytes, task_bytes: task.bytes })
     })
+}
+
+fn purpose(stage: &StageState) -> Purpose {
+    if stage.spec.info.writes_output { Purpose::Output } else { Purpose::Intermediate { job: stage.spec.job } }
+}
+
+pub async fn store(worker: Arc<Shared>, Store { stage, ranges }: Store) -> Outcome<Vec<OutputPart>> {
+    let stage = worker.stage(stage).await?;
+    let held = stage.held.lock().get(&ranges).cloned();
+    if let Some(results) = held {
+        let parts = results.store(&stage.env, purpose(&stage)).await?;
+        for result in stage.finished.lock().iter_mut().filter(|result| result.ranges == ranges) {
+            result.output = TaskOutput::Stored(parts.clone());
+        }
+        stage.held.lock().remove(&ranges);
+    }
+    let stored = |result: &TaskResult| match &result.output {
+        TaskOutput::Stored(parts) if result.ranges == ranges => Some(parts.clone()),
+        _ => None,
+    };
+    stage.finished.lock().iter().find_map(stored).ok_or_else(|| Failure::of_box("the box has lost its result"))
 }
