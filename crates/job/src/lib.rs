@@ -54,9 +54,3 @@ pub struct JobSpec {
     pub tables: BTreeMap<String, Vec<Object>>,
     pub shuffle: Shuffle,
 }
-
-/// An experiment. With `-- wait for Q` as its first line, a query runs on the first Q boxes of each cell to finish their
-/// map, and on no others, however slow they become.
-fn quorum(query: &Query) -> Option<usize> {
-    query.sql.lines().next()?.strip_prefix("-- wait for ")?.parse().ok()
-}

@@ -65,7 +65,6 @@ struct StageRun<'a, 'j> {
     cells: Vec<CellRun>,
     ledger: Ledger,
     bench: Bench,
-    quorum: Option<Vec<Mask>>,
     waves: u32,
     /// The most blame of each round of storing, added up.
     storing_blame: u32,
@@ -100,7 +99,6 @@ pub async fn run(
     if reducers.iter().all(|&count| count == 0) {
         return Err(no_reducers(left_out));
     }
-    let quorum = crate::quorum(&job.query).map(|_| prepared.iter().map(|cell| cell.ready).collect());
     let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, info.writes_output, scratch)?;
     journal.count("tasks_adopted", adopted as u64);
     if !left_out.is_empty() {
@@ -125,7 +123,6 @@ pub async fn run(
         cells,
         ledger,
         bench,
-        quorum,
         waves: 0,
         storing_blame: 0,
         probed_at: BTreeMap::new(),
@@ -187,8 +184,7 @@ impl StageRun<'_, '_> {
         for task in lost {
             self.fail(task, Failure::of_box("boxes keep going down"))?;
         }
-        let mut late = self.ledger.late(now, |cell| self.cells[usize::from(cell)].waves_under_way == 0);
-        late.retain(|_| self.quorum.is_none());
+        let late = self.ledger.late(now, |cell| self.cells[usize::from(cell)].waves_under_way == 0);
         late.iter().for_each(|&node| self.bench.add(node, Offence::Slow, now));
         let overtaken = late.iter().map(|&node| self.ledger.overtake(node)).sum();
         self.note_moved("straggler", late, overtaken);
@@ -327,9 +323,6 @@ impl StageRun<'_, '_> {
 
     /// The members of each cell that are up and not on the bench. If that leaves none at all, the bench is ignored.
     fn usable(&self) -> Vec<Mask> {
-        if let Some(quorum) = &self.quorum {
-            return quorum.clone();
-        }
         let now = Instant::now();
         let members = |is_chosen: &dyn Fn(NodeId) -> bool| {
             self.cells.iter().map(|cell| cell.outline.members_where(is_chosen)).collect()

@@ -40,10 +40,7 @@ pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell
     let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
     let outline = stage.outline(request.cell);
     let asked = multicall(&worker.env.link, &outline.nodes(request.usable), request.class(), &request);
-    let answers = match crate::quorum(&stage.spec.query) {
-        Some(q) => answers_in_time(outline, request.usable, asked.take(q), &[]).await?,
-        None => answers_in_time(outline, request.usable, asked, ANSWERING).await?,
-    };
+    let answers = answers_in_time(outline, request.usable, asked, ANSWERING).await?;
 
     let (mut tally, mut prepared) = (Tally::default(), Prepared::default());
     for answer in answers.into_values() {
@@ -61,8 +58,7 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let (outline, batches) = (stage.outline(order.cell), stage.batches(order.cell));
     let invited = order.usable[usize::from(order.cell)];
     let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
-    let patience = if crate::quorum(&stage.spec.query).is_some() { &[] } else { ANSWERING };
-    let lengths = agree(batches, &order.tasks, answers_in_time(outline, invited, opening, patience).await?);
+    let lengths = agree(batches, &order.tasks, answers_in_time(outline, invited, opening, ANSWERING).await?);
     let (ready, wants) = (lengths.ready, batches.wants(&order.tasks, &lengths));
 
     // From here the wave ends by itself, so that its work is not lost with the coordinator.
@@ -84,8 +80,7 @@ pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained>
     let (link, stage) = (&worker.env.link, worker.stage(request.stage).await?);
     let outline = stage.outline(request.cell);
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
-    let patience = if crate::quorum(&stage.spec.query).is_some() { &[] } else { SENDING };
-    let has_part = answers_in_time(outline, request.senders, draining, patience).await?;
+    let has_part = answers_in_time(outline, request.senders, draining, SENDING).await?;
     let members =
         |answer| has_part.iter().filter(|&(_, &given)| given == answer).fold(0, |mask, (member, _)| mask | 1 << member);
     let (absent, lagging): (Mask, Mask) = (members(false), request.senders & !members(false) & !members(true));
