@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use crate::cut::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{Leaf, Origin, collect_sources, named, source_name};
+use crate::run::Fast;
 
 pub fn explain(cut: &Cut) -> String {
     let mut lines = Vec::new();
@@ -17,6 +18,8 @@ pub fn explain(cut: &Cut) -> String {
             lines.push(format!("  give every box: {}", sides.iter().map(source_name).join(", ")));
         }
         lines.extend(steps("  reduce", &stage.reduce));
+        let fast = Fast::for_reduce(&stage.reduce).filter(|_| stage.inputs.len() == 1);
+        lines.extend(fast.map(|fast| format!("    on runs: {}", fast.operator_names().join("; "))));
     }
     if let Some(finish) = &cut.finish {
         let mut sources = Vec::new();

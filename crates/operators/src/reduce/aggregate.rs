@@ -19,6 +19,10 @@ pub struct Aggregate {
 }
 
 impl Operator for Aggregate {
+    fn name(&self) -> &'static str {
+        "groups"
+    }
+
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         let mut table = self.table()?;
         let (mut keys, mut keys_bytes) = (vec![Vec::new(); self.keys.all.len()], 0);

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Result, ScalarValue, not_impl_err};
+use datafusion::common::{Result, not_impl_err};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    self as logical, Expr, ExprSchemable, LogicalPlan, SortExpr, WindowFunctionDefinition, lit,
+    self as logical, Expr, ExprSchemable, LogicalPlan, SortExpr, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::physical_planner::create_window_expr;
 use itertools::Itertools;
@@ -197,17 +198,25 @@ impl Compiler<'_> {
 fn only_one_passes(mut column: usize, later: &[LogicalPlan]) -> bool {
     for node in later {
         let number = Expr::Column(node.inputs()[0].schema().qualified_field(column).into());
+        let signed = cast(number.clone(), DataType::Int64);
         match node {
             LogicalPlan::SubqueryAlias(_) => {}
             LogicalPlan::Projection(projection) => {
-                match projection.expr.iter().position(|expr| expr.clone().unalias_nested().data == number) {
+                match projection
+                    .expr
+                    .iter()
+                    .position(|expr| [&number, &signed].contains(&&expr.clone().unalias_nested().data))
+                {
                     Some(place) => column = place,
                     None => return false,
                 }
             }
             LogicalPlan::Filter(filter) => {
-                let bound = |value: u64| lit(ScalarValue::UInt64(Some(value)));
-                let tests = [number.clone().eq(bound(1)), number.clone().lt_eq(bound(1)), number.lt(bound(2))];
+                let tests = [(number, lit(1_u64), lit(2_u64)), (signed, lit(1_i64), lit(2_i64))]
+                    .map(|(number, one, two)| {
+                        [number.clone().eq(one.clone()), number.clone().lt_eq(one), number.lt(two)]
+                    })
+                    .concat();
                 if split_conjunction(&filter.predicate).into_iter().any(|test| tests.contains(test)) {
                     return true;
                 }

@@ -41,6 +41,10 @@ pub struct DeferredWindow {
 }
 
 impl Operator for DeferredWindow {
+    fn name(&self) -> &'static str {
+        "totals in one pass"
+    }
+
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         let (mut table, mut frames, first) = (self.aggregate.table()?, input.frames(), self.ledger.lock().partitions);
         let mut next = move || {

@@ -20,6 +20,10 @@ pub struct FirstRow {
 }
 
 impl Operator for FirstRow {
+    fn name(&self) -> &'static str {
+        "first row of each partition"
+    }
+
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         // The first of the firsts is the first, so a partition need not fit in memory.
         let (mut held, mut held_bytes, mut thin_at_bytes) = (vec![], 0, input.bytes_max() / 8);

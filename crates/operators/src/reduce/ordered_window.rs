@@ -39,6 +39,10 @@ pub enum Call {
 }
 
 impl Operator for OrderedWindow {
+    fn name(&self) -> &'static str {
+        "sorted window"
+    }
+
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {
         let (mut frames, mut bytes) = (Vec::new(), 0);
         for frame in input.frames() {

@@ -20,7 +20,7 @@ use super::frame::{Frame, batch_of, nullable, relabel};
 use super::head::Classes;
 use super::source::Source;
 use super::streams::{Spool, Streams};
-use super::task::Task;
+use super::task::{Step, Task};
 use crate::with_resources;
 
 pub type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
@@ -50,6 +50,16 @@ impl Pipeline {
 
     pub fn leaf(&self) -> &LogicalPlan {
         self.chain[0].inputs()[0]
+    }
+
+    /// The operators that it runs, first to last.
+    pub fn operator_names(&self) -> Vec<&'static str> {
+        let shapes = vec![Shape::Unknown; self.leaf().schema().fields().len()];
+        let steps = compile(&self.chain, shapes, 0, &self.props).expect("checked when it was made");
+        steps
+            .iter()
+            .filter_map(|step| if let Step::Operate(operator, _) = step { Some(operator.name()) } else { None })
+            .collect()
     }
 
     pub fn is_whole_plan(&self) -> bool {

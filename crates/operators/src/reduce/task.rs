@@ -21,6 +21,9 @@ pub type Frames<'a> = Box<dyn Iterator<Item = Result<Frame>> + 'a>;
 
 /// An operator that has partitions or groups.
 pub trait Operator: Debug {
+    /// For people.
+    fn name(&self) -> &'static str;
+
     /// `input` holds whole partitions. The last operator of a chain reads all of it before it returns.
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>>;
 }

@@ -13,6 +13,10 @@ use super::task::{Frames, Input, Operator, single};
 pub struct WholeWindow(pub Aggregate);
 
 impl Operator for WholeWindow {
+    fn name(&self) -> &'static str {
+        "totals in two passes"
+    }
+
     /// One pass works out the results, and a second gives them to the rows. Rows that are too many to keep in between
     /// are decoded again.
     fn run<'a>(&'a self, input: Input<'a>) -> Result<Frames<'a>> {

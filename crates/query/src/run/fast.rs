@@ -15,13 +15,13 @@ use super::reduce::bind_ports;
 use super::{Emit, Limits, execute};
 use crate::error::{external, failed};
 use crate::leaf::{self, Leaf, Origin};
-use crate::sql::SESSION;
+use crate::sql::{SESSION, relies_on_row_order};
 
 pub struct Fast(Pipeline);
 
 impl Fast {
     /// The plan's first leaf must be the only one that is not yet bound to rows.
-    pub fn new(plan: &LogicalPlan) -> Option<Self> {
+    fn new(plan: &LogicalPlan) -> Option<Self> {
         let pipeline = Pipeline::new(plan, SESSION.execution_props())?;
         let mut unbound = 0;
         let count = |node: &LogicalPlan| {
@@ -30,6 +30,14 @@ impl Fast {
         };
         plan.apply_with_subqueries(count).ok()?;
         (unbound == 1 && Leaf::of(pipeline.leaf()).is_some()).then_some(Self(pipeline))
+    }
+
+    pub fn for_reduce(plan: &LogicalPlan) -> Option<Self> {
+        Self::new(plan).filter(|_| !relies_on_row_order(plan))
+    }
+
+    pub fn operator_names(&self) -> Vec<&'static str> {
+        self.0.operator_names()
     }
 
     pub fn for_map(plan: &LogicalPlan) -> Option<Self> {

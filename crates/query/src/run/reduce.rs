@@ -19,7 +19,6 @@ use super::token::Tokenizer;
 use super::{Emit, Limits, decoded_bytes, execute, relabel};
 use crate::error::failed;
 use crate::leaf::Origin;
-use crate::sql::relies_on_row_order;
 
 /// A join or a window needs a few times the memory of its rows.
 const WORKING_BYTES_PER_ROW_BYTE: usize = 4;
@@ -43,7 +42,7 @@ impl Reducer {
         Self {
             holds_its_rows: plan.exists(holds).unwrap_or(true),
             sorter: Sorter::new(&plan),
-            fast: Fast::new(&plan).filter(|_| !relies_on_row_order(&plan)),
+            fast: Fast::for_reduce(&plan),
             plan,
         }
     }
