@@ -21,14 +21,18 @@ struct Arguments {
     /// Random records to sort, in place of readings
     #[arg(long)]
     terasort: bool,
+    /// All but the last minute as Parquet
+    #[arg(long = "compact")]
+    is_compact: bool,
 }
 
 fn main() -> std::io::Result<()> {
-    let Arguments { dir, segments, nodes_per_segment, rows, shape, seed, terasort } = Arguments::parse();
+    let Arguments { dir, segments, nodes_per_segment, rows, shape, seed, terasort, is_compact } = Arguments::parse();
     let written = if terasort {
         TeraSort { boxes: segments * nodes_per_segment, rows: rows as u64, seed }.write(&dir, &|_, _| ())?
     } else {
-        Meters { segments, nodes_per_segment, rows: rows as u64, shape, seed, boxes: None }.write(&dir, &|_, _| ())?
+        Meters { segments, nodes_per_segment, rows: rows as u64, shape, seed, boxes: None, is_compact }
+            .write(&dir, &|_, _| ())?
     };
     println!("{} rows, {} bytes, {} files", written.rows, written.bytes, written.files);
     Ok(())

@@ -35,13 +35,13 @@ impl<'a> Folder<'a> {
         Ok(Self { input, file_count: file_count as u64, written: Mutex::default(), progress })
     }
 
-    pub fn write(&self, node: usize, file: usize, csv: &[u8], rows: usize) -> io::Result<()> {
+    pub fn write(&self, node: usize, file: usize, ending: &str, content: &[u8], rows: usize) -> io::Result<()> {
         let folder = self.input.join(format!("n{node:03}"));
         fs::create_dir_all(&folder)?;
-        fs::write(folder.join(format!("{file:02}.csv")), csv)?;
+        fs::write(folder.join(format!("{file:02}.{ending}")), content)?;
         let mut written = self.written.lock().expect("the progress callback does not panic");
         written.rows += rows as u64;
-        written.bytes += csv.len() as u64;
+        written.bytes += content.len() as u64;
         written.files += 1;
         (self.progress)(written.files, self.file_count);
         Ok(())

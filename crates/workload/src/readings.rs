@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
 use rayon::prelude::*;
-use xorcast_table::{Table, csv_header, write_csv_rows};
+use xorcast_table::{ParquetWriter, Table, csv_header, write_csv_rows};
 
 use crate::folder::{Folder, Progress, Written, require};
 use crate::grid::{METER_NUMBERS, Shape, Site, lay_out};
@@ -19,6 +19,7 @@ use crate::meter::Meter;
 use crate::{FEEDER_LOAD_SQL, SCHEMA_SQL, WINDOW_S, WINDOW_START_UNIX_S, random_for};
 
 const BOXES_MAX: usize = 65_536;
+const MINUTES: usize = WINDOW_S / 60;
 const LOST_SHARE: f64 = 0.01;
 const CORRECTED_SHARE: f64 = 0.005;
 const CORRECTION_DELAY_S: f64 = 120.0;
@@ -36,6 +37,8 @@ pub struct Meters {
     pub seed: u64,
     /// Writes only these boxes' files, which are the same as in the whole.
     pub boxes: Option<Range<usize>>,
+    /// Writes all but the last minute as Parquet, which has the same rows in a seventh of the space.
+    pub is_compact: bool,
 }
 
 struct Arrival {
@@ -55,7 +58,7 @@ impl Meters {
         require((1..=BOXES_MAX).contains(&box_count), "a grid has 1 to 65,536 boxes")?;
         require(!boxes.is_empty() && boxes.end <= box_count, "the range of boxes must lie inside the grid")?;
         require(self.rows > 0 && meter_count <= METER_NUMBERS as u64 / 10, "a window has 1 to 9e10 rows")?;
-        let folder = Folder::create(dir, SCHEMA_SQL, FEEDER_LOAD_SQL, boxes.len() * WINDOW_S / 60, progress)?;
+        let folder = Folder::create(dir, SCHEMA_SQL, FEEDER_LOAD_SQL, boxes.len() * MINUTES, progress)?;
         let schema = Table::parse(SCHEMA_SQL).map_err(io::Error::other)?.schema();
         let heard = lay_out(self.segments, self.nodes_per_segment, meter_count as usize, self.shape, self.seed);
         boxes
@@ -72,24 +75,43 @@ impl Meters {
             .map(|site| [format!("M{:09}", site.meter_number), format!("F{:04}", site.feeder_number)])
             .collect();
         let mut arrivals: Vec<Vec<Arrival>> = (0..WINDOW_S).map(|_| Vec::new()).collect();
-        let mut csv = Vec::new();
-        for minute in 0..WINDOW_S / 60 {
-            csv.clear();
-            csv.extend(csv_header(schema));
+        for minute in 0..MINUTES {
             let mut row_count = 0;
-            for second in minute * 60..(minute + 1) * 60 {
+            let seconds = (minute * 60..(minute + 1) * 60).map(|second| {
                 for (site, meter) in meters.iter_mut().enumerate() {
                     send(meter.read(), site, second, random, &mut arrivals);
                 }
                 let mut rows = std::mem::take(&mut arrivals[second]);
                 rows.sort_by_key(|row| row.fraction);
-                write_csv_rows(&batch(&rows, &names, schema), &mut csv).map_err(io::Error::other)?;
                 row_count += rows.len();
-            }
-            folder.write(node, minute, &csv, row_count)?;
+                batch(&rows, &names, schema)
+            });
+            let (ending, content) = if self.is_compact && minute + 1 < MINUTES {
+                ("parquet", parquet(schema, seconds)?)
+            } else {
+                ("csv", csv(schema, seconds)?)
+            };
+            folder.write(node, minute, ending, &content, row_count)?;
         }
         Ok(())
     }
+}
+
+fn csv(schema: &SchemaRef, batches: impl Iterator<Item = RecordBatch>) -> io::Result<Vec<u8>> {
+    let mut file = csv_header(schema);
+    for batch in batches {
+        write_csv_rows(&batch, &mut file).map_err(io::Error::other)?;
+    }
+    Ok(file)
+}
+
+fn parquet(schema: &SchemaRef, batches: impl Iterator<Item = RecordBatch>) -> io::Result<Vec<u8>> {
+    let (mut writer, mut file) = (ParquetWriter::new(schema).map_err(io::Error::other)?, Vec::new());
+    for batch in batches {
+        file.extend(writer.write(&batch).map_err(io::Error::other)?);
+    }
+    file.extend(writer.finish().map_err(io::Error::other)?);
+    Ok(file)
 }
 
 /// Files a reading, and perhaps its correction, under the second when each arrives. All do so within the window.

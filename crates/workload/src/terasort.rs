@@ -38,7 +38,7 @@ impl TeraSort {
                     csv.push(end);
                 }
             }
-            folder.write(file % self.boxes, file / self.boxes, &csv, row_count as usize)
+            folder.write(file % self.boxes, file / self.boxes, "csv", &csv, row_count as usize)
         })?;
         Ok(folder.finish())
     }

@@ -13,7 +13,7 @@ use xorcast_table::Table;
 use xorcast_workload::{Meters, Shape, TeraSort, WINDOW};
 
 fn meters(shape: Shape) -> Meters {
-    Meters { segments: 4, nodes_per_segment: 2, rows: 900_000, shape, seed: 7, boxes: None }
+    Meters { segments: 4, nodes_per_segment: 2, rows: 900_000, shape, seed: 7, boxes: None, is_compact: false }
 }
 
 fn files(dir: &Path) -> BTreeMap<PathBuf, String> {
@@ -45,6 +45,23 @@ fn the_bytes_depend_on_the_seed_and_not_on_threads_or_the_range_of_boxes() {
     assert_eq!((whole.len(), part.len()), (8 * 15, 3 * 15));
     assert!(part.iter().all(|(path, text)| whole[path] == *text));
     assert_ne!(whole, made(&Meters { seed: 8, ..small }));
+}
+
+#[test]
+fn a_compact_workload_has_the_same_rows() {
+    let table = Table::parse(xorcast_workload::SCHEMA_SQL).unwrap();
+    let read_back = |is_compact, names: [&str; 2]| {
+        let (dir, mut text) = (tempdir().unwrap(), Vec::new());
+        Meters { rows: 50_000, is_compact, ..meters(Shape::Metro) }.write(dir.path(), &|_, _| ()).unwrap();
+        for batch in names.iter().flat_map(|name| table.read(&dir.path().join("input/n001").join(name), name).unwrap())
+        {
+            xorcast_table::write_csv_rows(&batch.unwrap(), &mut text).unwrap();
+        }
+        String::from_utf8(text).unwrap()
+    };
+    let plain = read_back(false, ["13.csv", "14.csv"]);
+    assert!(plain.lines().count() > 100);
+    assert_eq!(read_back(true, ["13.parquet", "14.csv"]), plain);
 }
 
 #[test]

@@ -30,19 +30,20 @@ pub struct Recipe {
     pub seed: u64,
     /// Only these boxes' files are needed.
     pub boxes: Option<Range<usize>>,
+    pub is_compact: bool,
 }
 
 impl Recipe {
     /// Writes `input/`, `schema.sql` and `job.sql` into `dir`.
     pub async fn write(self, dir: &Path) -> Result<()> {
-        let Self { workload, size, rows, shape, seed, boxes } = self;
+        let Self { workload, size, rows, shape, seed, boxes, is_compact } = self;
         let (segments, nodes_per_segment, dir) = (usize::from(size.0), usize::from(size.1), dir.to_owned());
         let work = tokio::task::spawn_blocking(move || {
             let step = Step::begin("Making the input");
             let progress = |done, total| step.show_share(done, total);
             let written = match workload {
                 Workload::Meters => {
-                    Meters { segments, nodes_per_segment, rows, shape, seed, boxes }.write(&dir, &progress)
+                    Meters { segments, nodes_per_segment, rows, shape, seed, boxes, is_compact }.write(&dir, &progress)
                 }
                 Workload::Terasort => {
                     TeraSort { boxes: segments * nodes_per_segment, rows, seed }.write(&dir, &progress)

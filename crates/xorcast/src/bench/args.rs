@@ -37,6 +37,9 @@ pub struct Args {
     /// metro, local or scattered
     #[arg(long, default_value_t)]
     pub shape: Shape,
+    /// Make all but the last minute as Parquet, in a seventh of the space
+    #[arg(long)]
+    pub compact: bool,
     /// For the input and the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -130,7 +133,7 @@ impl Preset {
             Self::Terasort => {
                 &["--workload terasort --rows 12e6 --segments 1 --nodes-per-segment 16 --mbps 100 -s 0 --clock placed"]
             }
-            Self::Tenfold => &["--segments 1 --nodes-per-segment 25 --rows 1.2625e9"],
+            Self::Tenfold => &["--segments 1 --nodes-per-segment 25 --rows 1.2625e9 --compact"],
             Self::Thousand => &["--segments 40 --nodes-per-segment 25 --rows 1e6 --clock placed"],
             Self::Busiest => &[FULL_GRID, TWELVE_FAULTS, "--busiest"],
         }

@@ -109,7 +109,17 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             (args.only_segment.iter().map(first_box).min(), args.only_segment.iter().map(first_box).max());
         let rows = args.rows.unwrap_or(ROWS_PER_BOX * boxes as u64);
         let boxes = first.zip(last).map(|(first, last)| first..last + usize::from(size.1));
-        Recipe { workload: args.workload, size, rows, shape: args.shape, seed: args.seed, boxes }.write(folder).await?;
+        Recipe {
+            workload: args.workload,
+            size,
+            rows,
+            shape: args.shape,
+            seed: args.seed,
+            boxes,
+            is_compact: args.compact,
+        }
+        .write(folder)
+        .await?;
     }
     let mut files = TaskArgs::of_folder(args.data.as_deref().unwrap_or(folder));
     files.sql = args.sql.clone().unwrap_or(files.sql);

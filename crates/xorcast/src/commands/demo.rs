@@ -59,9 +59,17 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     let step = Step::begin(format_args!("Starting {boxes} boxes"));
     let mut cluster = step.during(TemporaryCluster::up(&grid)).await?;
     step.end();
-    Recipe { workload: Workload::Meters, size, rows, shape: Default::default(), seed: 1, boxes: None }
-        .write(folder.path())
-        .await?;
+    Recipe {
+        workload: Workload::Meters,
+        size,
+        rows,
+        shape: Default::default(),
+        seed: 1,
+        boxes: None,
+        is_compact: false,
+    }
+    .write(folder.path())
+    .await?;
     let task = Task::read(&TaskArgs::of_folder(folder.path()), OutputFormat::Csv)?;
     let output = folder.path().join("output.csv");
     task.reference(&output, REFERENCE_MEMORY_MIB).await?;

@@ -27,7 +27,15 @@ impl Site {
     /// With the main job's input, and its reference result as `expected.csv`.
     pub fn with_readings(segments: usize, nodes_per_segment: usize, rows: u64) -> Self {
         let site = Self::new();
-        let meters = Meters { segments, nodes_per_segment, rows, shape: Default::default(), seed: 7, boxes: None };
+        let meters = Meters {
+            segments,
+            nodes_per_segment,
+            rows,
+            shape: Default::default(),
+            seed: 7,
+            boxes: None,
+            is_compact: false,
+        };
         meters.write(site.0.path(), &|_, _| {}).unwrap();
         site.ok(&format!("reference {TASK} --output expected.csv"));
         site
