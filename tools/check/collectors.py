@@ -1,29 +1,31 @@
-"""Stands in for the collectors: hands a workload's files to the boxes' spools, window after window."""
+"""Stands in for the collectors: hands a workload's files to this machine's spools, window after window."""
 
 import os
 import time
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from itertools import product
 from pathlib import Path
 
+from diary import Diary, sync
 from product import Cluster, Json
 
 WORKLOAD_S = 900
 WORKLOAD_FILES = 15
 TABLE = "readings"
-FILE_PERIOD_S_MIN = 2
+FILE_PERIOD_S_MIN = 4
 """A box ends a window when a file reaches its last second, so only the last file may."""
+THINNING = 101
+"""Each window lacks another row in this many, so that no two of a day have the same answer."""
 
 
 @dataclass
 class Window:
-    close: int
+    number: int
     start: int
+    close: int
     schedule: str
     table: str
-    rows: int | None = None
-    """Handed over so far, if they are counted."""
-    troubles: set[str] = field(default_factory=set)
     jobs: dict[str, Json] = field(default_factory=dict)
 
     @property
@@ -33,6 +35,9 @@ class Window:
     def results(self) -> list[Json]:
         committed = (job for job in list(self.jobs.values()) if job["state"] == "committed")
         return sorted(committed, key=lambda job: job["position"])
+
+    def is_settled(self) -> bool:
+        return any(not job["provisional"] for job in self.results()[-1:])
 
 
 def stamp(unix_s: float) -> str:
@@ -44,102 +49,124 @@ def sleep_until(unix_s: float) -> None:
 
 
 class Collectors:
-    """Squeezes the workload's 15 minutes into each window, and keeps a link to every file for the reference run."""
+    """Squeezes the workload's 15 minutes into each window. Any machine can make any box's files again."""
 
-    def __init__(self, cluster: Cluster, data: Path, work: Path, window_s: int) -> None:
-        self.cluster, self.data, self.work, self.window_s = cluster, data, work, window_s
+    def __init__(self, data: Path, work: Path, window_s: int) -> None:
+        self.data, self.work, self.window_s = data, work, window_s
         folders = sorted((data / "input").iterdir())
         self.files = {folder.name: files for folder in folders if (files := sorted(folder.iterdir()))}
-        self.steps = next(steps for steps in (15, 5, 3, 1) if window_s >= steps * FILE_PERIOD_S_MIN)
-        self.lines: dict[Path, list[tuple[bytes, bytes]]] = {}
-        self.header = b""
-        self.times: dict[bytes, bytes] = {}
-        self.seconds: dict[bytes, int] = {}
+        self.steps = WORKLOAD_FILES
+        self.load()
 
-    def open(self, count: int) -> list[Window]:
-        for path in (path for files in self.files.values() for path in files):
-            self.header, *lines = path.read_bytes().splitlines(keepends=True)
-            self.lines[path] = [(line[: line.index(b",")], line[line.index(b",") :]) for line in lines]
-        times = {text for lines in self.lines.values() for text, _ in lines}
+    def load(self) -> None:
+        self.steps = next((steps for steps in (15, 5, 3) if self.window_s >= steps * FILE_PERIOD_S_MIN), 1)
+        share = WORKLOAD_FILES // self.steps
+        self.lines: dict[tuple[str, int], list[bytes]] = {key: [] for key in product(self.files, range(self.steps))}
+        for box, paths in self.files.items():
+            for minute, path in enumerate(paths):
+                self.header, *lines = path.read_bytes().splitlines(keepends=True)
+                self.lines[box, minute // share] += lines
+        times = {line[: line.index(b",")] for lines in self.lines.values() for line in lines}
         self.seconds = {text: int(datetime.fromisoformat(text.decode()).timestamp()) % WORKLOAD_S for text in times}
-        self.create(TABLE, self.window_s)
-        first = (int(time.time()) + 2) // self.window_s + 1
-        starts = [index * self.window_s for index in range(first, first + count)]
-        self.schedule("load", TABLE, starts[0])
-        return [Window(start + self.window_s, start, "load", TABLE, rows=0) for start in starts]
 
-    def create(self, table: str, window_s: int) -> None:
-        schema = (self.data / "schema.sql").read_text().strip().removesuffix(";").replace(TABLE, table, 1)
-        (self.work / "schema.sql").write_text(f"{schema} WITH (window_seconds = {window_s})")
-        self.cluster.run("table", "create", "--schema", self.work / "schema.sql")
-        for box in self.files:
-            self.spool(box, table).mkdir()
+    def plan(self, not_before: float, count: int) -> list[Window]:
+        first = int(not_before) // self.window_s + 1
+        starts = [(first + number) * self.window_s for number in range(count)]
+        return [Window(number, start, start + self.window_s, "load", TABLE) for number, start in enumerate(starts)]
 
-    def schedule(self, name: str, table: str, start: int) -> None:
-        (self.work / "job.sql").write_text(
-            (self.data / "job.sql").read_text().replace(f"FROM {TABLE}", f"FROM {table}")
-        )
-        columns = ["--key", "feeder_id", "--count", "readings"]
-        self.cluster.run(
-            "schedule", "set", "--name", name, "--sql", self.work / "job.sql", *columns, "--from", stamp(start)
-        )
+    def open(self, cluster: Cluster, windows: list[Window]) -> None:
+        """Changes nothing the second time, so every machine does it."""
+        for first in {window.table: window for window in reversed(windows)}.values():
+            schema = (self.data / "schema.sql").read_text().strip().removesuffix(";").replace(TABLE, first.table, 1)
+            (self.work / "schema.sql").write_text(f"{schema} WITH (window_seconds = {first.close - first.start})")
+            cluster.run("table", "create", "--schema", self.work / "schema.sql")
+            sql = (self.data / "job.sql").read_text().replace(f"FROM {TABLE}", f"FROM {first.table}")
+            (self.work / "job.sql").write_text(sql)
+            options = ["--key", "feeder_id", "--count", "readings", "--from", stamp(first.start)]
+            cluster.run("schedule", "set", "--name", first.schedule, "--sql", self.work / "job.sql", *options)
+            for spool in self.spools(cluster, first).values():
+                spool.mkdir(exist_ok=True)
+                sync(spool.parent)
 
-    def spool(self, box: str, table: str) -> Path:
-        return self.cluster.folder / "spool" / box / table
+    def spools(self, cluster: Cluster, window: Window) -> dict[str, Path]:
+        return {box: cluster.folder / "spool" / box / window.table for box in cluster.boxes() if box in self.files}
 
-    def kept(self, window: Window) -> Path:
-        return self.work / "fed" / str(window.close)
+    def run(self, cluster: Cluster, windows: list[Window], diary: Diary) -> None:
+        """Each file is moved in when the time that it covers is over.
 
-    def run(self, windows: list[Window]) -> None:
-        for window in windows:
-            self.feed(window)
-
-    def feed(self, window: Window) -> None:
-        """Each file is moved in when the time that it covers is over."""
-        for step in range(self.steps):
-            drafts = [draft for box in self.files for draft in self.prepare(window, box, step)]
+        None is moved in twice, even after a power cut, because that would make up for a file that the grid had lost.
+        """
+        drafted = max((note["turn"] for note in diary.of("drafted")), default=-1)
+        for turn, (window, step) in enumerate(product(windows, range(self.steps))):
+            if turn < drafted:
+                continue
+            spools = self.spools(cluster, window)
+            if turn > drafted:
+                self.draft(window, step, spools)
+                diary.note("drafted", turn=turn)
+            drafts = [draft for spool in spools.values() for draft in sorted(spool.glob(".*.draft"), key=is_end)]
             sleep_until(window.close - self.window_s * (1 - (step + 1) / self.steps))
             for draft in drafts:
-                draft.rename(draft.with_name(draft.name.removeprefix(".")))
+                draft.rename(draft.with_name(draft.stem.removeprefix(".")))
+            for spool in spools.values():
+                sync(spool)
 
-    def prepare(self, window: Window, box: str, step: int) -> list[Path]:
-        scale, share = self.window_s / WORKLOAD_S, WORKLOAD_FILES // self.steps
-        if step == 0 and box == next(iter(self.files)):
-            self.times = {text: stamp(window.start + s * scale).encode() for text, s in self.seconds.items()}
-        paths = self.files[box][step * share : (step + 1) * share]
-        lines = [self.times[text] + rest for path in paths for text, rest in self.lines[path]]
-        kept = self.kept(window) / box / f"{window.close}-{step:02}.csv"
-        kept.parent.mkdir(parents=True, exist_ok=True)
-        kept.write_bytes(self.header + b"".join(lines))
-        window.rows = (window.rows or 0) + len(lines)
-        return [self.draft(kept, self.spool(box, window.table) / kept.name)]
+    def draft(self, window: Window, step: int, spools: dict[str, Path]) -> None:
+        times = self.times(window)
+        for box, spool in spools.items():
+            drafts = {f"{window.close}-{step:02}.csv": self.content(window, box, step, times)}
+            # A box with a meter or two may have no reading in the window's last second.
+            if step == self.steps - 1:
+                drafts[f"{window.name}.end"] = b""
+            for name, content in drafts.items():
+                (spool / f".{name}.draft").write_bytes(content)
+                sync(spool / f".{name}.draft")
+            sync(spool)
 
-    @staticmethod
-    def draft(source: Path, target: Path) -> Path:
-        draft = target.with_name(f".{target.name}")
-        os.link(source, draft)
-        return draft
+    def write_all(self, window: Window, folder: Path) -> None:
+        times = self.times(window)
+        for box, step in self.lines:
+            (folder / f"{box}-{step:02}.csv").write_bytes(self.content(window, box, step, times))
+
+    def rows(self, window: Window) -> int | None:
+        """Handed over in the whole grid, if they are counted."""
+        return sum(len(lines) - len(lines[window.number % THINNING :: THINNING]) for lines in self.lines.values())
+
+    def times(self, window: Window) -> dict[bytes, bytes]:
+        scale = self.window_s / WORKLOAD_S
+        return {text: stamp(window.start + second * scale).encode() for text, second in self.seconds.items()}
+
+    def content(self, window: Window, box: str, step: int, times: dict[bytes, bytes]) -> bytes:
+        lines = self.lines[box, step].copy()
+        del lines[window.number % THINNING :: THINNING]
+        width = len(next(iter(times)))
+        return self.header + b"".join([times[line[:width]] + line[width:] for line in lines])
+
+
+def is_end(draft: Path) -> bool:
+    return draft.stem.endswith(".end")
 
 
 class AsIsCollectors(Collectors):
-    """Hands over the files unchanged, so that a large workload costs no copying and keeps its answer.
+    """Hands over the files unchanged, as hard links, so that a large workload costs no copying and keeps its answer.
 
     Their rows have fixed times. So each window gets a table of its own, whose first window runs from 1970 to the close.
     """
 
-    def open(self, count: int) -> list[Window]:
-        self.steps = WORKLOAD_FILES
-        start = int(time.time()) + 3 + count
-        windows = [Window(start + (i + 1) * self.window_s, 0, f"load-{i}", f"{TABLE}_{i}") for i in range(count)]
-        for window in windows:
-            self.create(window.table, window.close)
-            self.schedule(window.schedule, window.table, 0)
-        return windows
+    def load(self) -> None:
+        pass
 
-    def prepare(self, window: Window, box: str, step: int) -> list[Path]:
-        spool = self.spool(box, window.table)
-        drafts = [self.draft(path, spool / path.name) for path in self.files[box][step : step + 1]]
-        if step == self.steps - 1:
-            (self.work / "empty").touch()
-            drafts.append(self.draft(self.work / "empty", spool / f"{window.name}.end"))
-        return drafts
+    def plan(self, not_before: float, count: int) -> list[Window]:
+        closes = [int(not_before) + count + (number + 1) * self.window_s for number in range(count)]
+        return [Window(i, 0, close, f"load-{i}", f"{TABLE}_{i}") for i, close in enumerate(closes)]
+
+    def draft(self, window: Window, step: int, spools: dict[str, Path]) -> None:
+        for box, spool in spools.items():
+            for path in self.files[box][step : step + 1]:
+                (spool / f".{path.name}.draft").unlink(missing_ok=True)
+                os.link(path, spool / f".{path.name}.draft")
+            if step == self.steps - 1:
+                (spool / f".{window.name}.end.draft").touch()
+
+    def rows(self, window: Window) -> int | None:
+        return None

@@ -1,239 +1,166 @@
 #!/usr/bin/env python3
-"""Runs scheduled windows through the spools of a local cluster while its boxes fail, and checks every result.
+"""Runs scheduled windows through the spools of a cluster while its boxes fail, and checks every result.
 
-Exits with 0 if every result matches the reference run on its pinned input, no final result lacks a row, and every
-window ends with a final result that matches the reference run on the files that were handed over.
+Exits with 0 if every result matches the reference run on its pinned input, no final result lacks a row, every window
+ends with a final result that matches the reference run on the files that were handed over, and nothing keeps growing.
+
+On several machines, run the same command on each with its own --only-segment, and again after a power cut. Then give
+every machine's D/soak.jsonl to soak_report.py, and stop the cluster.
 """
 
 import argparse
-import json
 import shutil
-import statistics
 import sys
 import tempfile
-import threading
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from collectors import TABLE, AsIsCollectors, Collectors, Window
-from product import Cluster, Command, Json, Violation, require, sha256
-from weather import EVENTS, Weather
+from collectors import TABLE, AsIsCollectors, Collectors, Window, sleep_until
+from diary import Diary
+from levels import measure
+from product import Cluster, Json, Violation
+from results import Results
+from soak_report import report
+from weather import EVENTS, Day, Weather
 
-CHECK_S_MAX = 3600
-DISKS_MEASURED_MAX = 8
-ROWS_SHOWN_MAX = 12
+OPENING_S = 3
+LEVEL_READINGS_MAX = 48
+LEVEL_RETENTIONS_MIN = 4
+"""A day must outlast its retention this many times for the disk to be level by noon."""
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options, such as -s, go to `cluster up`.")
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        epilog="Other options, such as -s and --only-segment, go to `cluster up`.",
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        allow_abbrev=False,
+    )
     add = parser.add_argument
     add("program", type=Path)
     add("--data", type=Path, required=True, help="a workload folder: input/, schema.sql and job.sql")
-    add("--as-is", action="store_true", help="keep the rows' times; needs expected.csv, on TMPDIR's file system")
+    add("--as-is", action="store_true", help="keep the rows' times; needs expected.csv, on the cluster's file system")
+    add("--cluster", type=Path, metavar="D", help="from `cluster init --hosts` [default: a new one under TMPDIR]")
+    add("--start", type=int, metavar="UNIX_S", help="with --cluster: a time by which every machine's boxes will be up")
     add("--windows", type=int, default=12)
     add("--window-seconds", type=int, default=10)
     add("--faulty", type=int, default=0, help="boxes that are killed, paused, slow or cut off at any time")
-    add("--fault-windows", type=float, default=2, help="how long each fault lasts")
-    add("--events", nargs="*", choices=EVENTS, help="without names, all of them")
+    add("--fault-windows", type=float, default=2, help="how long a fault lasts on average")
+    add("--events", nargs="*", choices=list(EVENTS), help="without names, all of them")
     add("--retention-windows", type=int, help="[default: a day]")
     add("--late-after", type=float, metavar="SECONDS", help="[default: a window's length]")
     add("--settle", type=float, default=300, metavar="SECONDS", help="how long to wait for the last final result")
-    add("--provisional-checks", type=int, default=sys.maxsize, help="check only so many against their pinned input")
     add("--checkers", type=int, default=2, help="checks that run at once")
     add("--seed", type=int, default=1)
-    add("--json", type=Path)
+    add("--diary", type=Path, help="where to keep a copy of the diary, which has every figure")
     arguments, grid = parser.parse_known_args()
-    arguments.grid, arguments.program = grid, arguments.program.resolve()
-    arguments.events = EVENTS if arguments.events == [] else arguments.events or []
+    if (arguments.cluster is None) != (arguments.start is None):
+        parser.error("--cluster and --start go together")
+    arguments.up, arguments.program = ["cluster", "up", *grid], arguments.program.resolve()
+    arguments.events = list(EVENTS) if arguments.events == [] else arguments.events or []
     return arguments
 
 
-def size_of(folder: Path) -> int:
-    total = 0
-    for path in folder.rglob("*"):
-        with suppress(OSError):
-            total += path.stat().st_size
-    return total
-
-
-def measure(cluster: Cluster) -> dict[str, float]:
-    """The most that any box has. Stored data is measured on a few boxes only."""
-    boxes = list(cluster.boxes().values())
-    memory_kib, open_files = 0, 0
-    for box in boxes:
-        with suppress(OSError, IndexError):
-            process = Path(f"/proc/{box.pid}")
-            memory_kib = max(memory_kib, int((process / "status").read_text().split("VmRSS:")[1].split()[0]))
-            open_files = max(open_files, len(list((process / "fd").iterdir())))
-    some = boxes[:: -(-len(boxes) // DISKS_MEASURED_MAX)]
-    return {
-        "memory_mib": memory_kib / 1024,
-        "open_files": open_files,
-        "log_mb": max(size_of(box.data_dir / "catalog") for box in boxes) / 1e6,
-        "disk_mb": max(size_of(box.data_dir) for box in some) / 1e6,
-    }
-
-
 class Soak:
-    def __init__(self, arguments: argparse.Namespace, cluster: Cluster, work: Path) -> None:
-        self.arguments, self.cluster, self.work = arguments, cluster, work
-        kind = AsIsCollectors if arguments.as_is else Collectors
-        self.collectors = kind(cluster, arguments.data, work, arguments.window_seconds)
-        self.windows = self.collectors.open(arguments.windows)
-        self.checkers = ThreadPoolExecutor(arguments.checkers)
-        self.checks: dict[str, Future[None]] = {}
-        self.provisional_checks = 0
-        self.unchecked: set[str] = set()
-        self.levels: list[dict[str, float]] = []
-        self.is_calm = threading.Event()
-        if arguments.retention_windows:
-            seconds = arguments.retention_windows * arguments.window_seconds
-            cluster.run("table", "retention", "--table", TABLE, "--seconds", seconds)
-
-    def run(self) -> Json:
-        arguments = self.arguments
-        weather = Weather(self.cluster, self.windows, arguments.window_seconds, arguments.faulty, arguments.seed)
+    def __init__(self, arguments: argparse.Namespace, cluster: Cluster, diary: Diary) -> None:
+        self.arguments, self.cluster, self.diary = arguments, cluster, diary
         with ThreadPoolExecutor() as pool:
-            feeding = pool.submit(self.collectors.run, self.windows)
-            storm = pool.submit(weather.run, arguments.events, arguments.fault_windows)
-            while not (feeding.done() and storm.done()):
+            up = pool.submit(cluster.run, *arguments.up)
+            kind = AsIsCollectors if arguments.as_is else Collectors
+            self.collectors = kind(arguments.data, cluster.folder, arguments.window_seconds)
+            up.result()
+        self.windows = self.collectors.plan(arguments.start or time.time() + OPENING_S, arguments.windows)
+        self.results = Results(cluster, self.collectors, self.windows, diary, arguments.checkers)
+        boxes = tomllib.loads((cluster.folder / "grid.toml").read_text())["network"]["boxes"]
+        self.segments: dict[str, int] = {box["name"]: box["segment"] for box in boxes}
+        self.own_segments = {box.segment for box in cluster.boxes().values()}
+        if diary.notes:
+            diary.note("resumed", since=diary.notes[-1]["at"], boxes=list(cluster.boxes()))
+        else:
+            self.collectors.open(cluster, self.windows)
+            if arguments.retention_windows and not arguments.as_is:
+                seconds = arguments.retention_windows * arguments.window_seconds
+                cluster.run("table", "retention", "--table", TABLE, "--seconds", seconds)
+
+    def is_ours(self, window: Window) -> bool:
+        """Each window's results are checked by one machine."""
+        return window.number % len(set(self.segments.values())) in self.own_segments
+
+    def run(self) -> None:
+        arguments, window_s = self.arguments, self.arguments.window_seconds
+        day = Day(self.segments, self.windows[0].close - window_s, self.windows[-1].close, window_s)
+        faults = day.timetable(arguments.seed, arguments.events, arguments.faulty, arguments.fault_windows)
+        with ThreadPoolExecutor() as pool:
+            chores = [
+                pool.submit(self.collectors.run, self.cluster, self.windows, self.diary),
+                pool.submit(Weather(self.cluster, day, faults, self.diary, arguments.up).run),
+                pool.submit(self.read_levels),
+            ]
+            while not all(chore.done() for chore in chores):
                 self.look()
-            feeding.result()
-            storm.result()
+            for chore in chores:
+                chore.result()
         deadline = time.time() + arguments.settle
-        while not all(map(is_settled, self.windows)) and time.time() < deadline:
+        while not all(window.is_settled() for window in self.windows) and time.time() < deadline:
             self.look()
-        self.look(limit=1000)
-        self.is_calm.set()
-        last_checks = [self.checkers.submit(self.check_last, window) for window in self.windows]
-        failures = [str(error) for check in [*self.checks.values(), *last_checks] if (error := check.exception())]
-        failures += [
-            f"{path} is still in the spool" for path in (self.cluster.folder / "spool").rglob("*.*") if path.is_file()
-        ]
-        return self.report(failures, weather.strikes)
+        self.results.finish(self.is_ours)
+        for path in (self.cluster.folder / "spool").rglob("*.csv*"):
+            self.diary.note("failure", text=f"{path} is still in the spool")
+        self.diary.note(
+            "end",
+            windows=[describe(window) for window in self.windows],
+            late_after_s=arguments.late_after or window_s,
+            must_be_level=0 < (arguments.retention_windows or 0) * LEVEL_RETENTIONS_MIN <= arguments.windows,
+        )
 
-    def look(self, limit: int = 50) -> None:
+    def look(self) -> None:
         time.sleep(1)
-        listing = self.cluster.start("job", "list", "--json", "--limit", limit).wait()
-        by_name = {(window.schedule, window.name): window for window in self.windows}
-        for job in reversed(json.loads(listing.stdout) if listing.code == 0 else []):
-            window, job_id = by_name[job["schedule"], job["windows"][0]], job["job_id"]
-            window.jobs[job_id] = job
-            if job["state"] == "committed" and job_id not in self.checks:
-                self.checks[job_id] = self.checkers.submit(self.check, window, job)
-                lacks = f"lacks {len(job['missing_boxes'])} boxes" if job["provisional"] else "final"
-                print(f"{job_id}: {after_close(window, job):.1f} s after the close, {lacks}", flush=True)
-        if len(self.levels) < sum(window.close < time.time() for window in self.windows):
-            self.levels.append({"window": sum(w.close < time.time() for w in self.windows), **measure(self.cluster)})
+        self.results.look(self.is_ours)
 
-    def check(self, window: Window, job: Json) -> None:
-        rows = job["input"][window.table]["rows"]
-        if job["provisional"]:
-            self.provisional_checks += 1
-            if self.provisional_checks > self.arguments.provisional_checks:
-                self.unchecked.add(job["job_id"])
-                return
-        elif window.rows is not None:
-            require(rows == window.rows, f"{job['job_id']} is final with {rows} of {window.rows} rows")
-        if self.arguments.as_is:
-            # A large reference run would slow the boxes down.
-            self.is_calm.wait()
-        if self.arguments.as_is and not job["provisional"]:
-            self.require_output(job, self.arguments.data / "expected.csv")
-            return
-        # Exit code 4 also comes while the input is out of reach.
-        while True:
-            was_calm = self.is_calm.is_set()
-            end = self.cluster.start("audit", "verify", "--job-id", job["job_id"]).wait(CHECK_S_MAX)
-            if end.code == 0 or was_calm or "SHA-256" in end.stderr or "expired" in end.stderr:
-                return require(end.code == 0, f"{job['job_id']}: {end}")
-            time.sleep(1)
-
-    def check_last(self, window: Window) -> None:
-        require(is_settled(window), f"window {window.name} of {window.schedule} has no final result")
-        if not self.arguments.as_is:
-            data, expected = self.arguments.data, self.work / f"expected-{window.close}.csv"
-            task = ["--input", self.collectors.kept(window), "--schema", data / "schema.sql", "--sql", data / "job.sql"]
-            Command([self.cluster.program, "reference", *task, "--output", expected]).succeed()
-            self.require_output(window.results()[-1], expected)
-
-    def require_output(self, job: Json, expected: Path) -> None:
-        with tempfile.NamedTemporaryFile(dir=self.work) as output:
-            self.cluster.run("job", "fetch", "--job-id", job["job_id"], "--output", output.name)
-            is_right = sha256(Path(output.name).read_bytes()) == sha256(expected.read_bytes())
-        require(is_right, f"{job['job_id']} differs from {expected}")
-
-    def report(self, failures: list[str], strikes: int) -> Json:
-        def describe(window: Window) -> Json:
-            results = window.results()
-            return {
-                "window": f"{window.schedule}@{window.name}",
-                "started_s": results[0]["submitted_unix_ms"] / 1e3 - window.close if results else None,
-                "first_s": min((after_close(window, job) for job in results), default=None),
-                "final_s": after_close(window, results[-1]) if is_settled(window) else None,
-                "missing_boxes": len(results[0]["missing_boxes"]) if results else None,
-                "results": len(results),
-                "troubles": sorted(window.troubles),
-                "seconds": results[0]["seconds"] if results else {},
-            }
-
-        return {
-            "windows": [describe(window) for window in self.windows],
-            "checked": len(self.checks) - len(self.unchecked),
-            "unchecked": sorted(self.unchecked),
-            "strikes": strikes,
-            "levels": self.levels,
-            "failures": failures,
-        }
+    def read_levels(self) -> None:
+        """Halfway through a window, so as not to slow its predecessor's job."""
+        for window in self.windows[:: -(-len(self.windows) // LEVEL_READINGS_MAX)]:
+            if (due := window.close - self.arguments.window_seconds / 2) > time.time():
+                sleep_until(due)
+                levels = measure(self.cluster, self.results.committed())
+                self.diary.note("levels", window=window.number + 1, levels=levels)
 
 
-def after_close(window: Window, job: Json) -> float:
-    return float(job["ended_unix_ms"]) / 1e3 - window.close
-
-
-def is_settled(window: Window) -> bool:
-    return any(not job["provisional"] for job in window.results()[-1:])
-
-
-def show(report: Json, late_after_s: float) -> None:
-    windows, levels = report["windows"], report["levels"]
-    print(f"\n{len(windows)} windows, {report['strikes']} faults, {report['checked']} results checked", end="")
-    print(f", {len(report['unchecked'])} not checked")
-    for title, key in [("first", "first_s"), ("final", "final_s")]:
-        if times := [window[key] for window in windows if window[key] is not None]:
-            print(f"close to {title} result: median {statistics.median(times):.1f} s, worst {max(times):.1f} s")
-    for window in windows:
-        if window["first_s"] is not None and window["first_s"] > late_after_s:
-            cause = ", ".join(window["troubles"]) or "no event"
-            print(
-                f"late: {window['window']}, {window['first_s']:.1f} s, started at {window['started_s']:.1f} s ({cause})"
-            )
-    print("window  memory MiB  open files  log MB  disk MB   (the most on one box)")
-    for level in levels[:: max(1, -(-len(levels) // ROWS_SHOWN_MAX))]:
-        print("{window:6}  {memory_mib:10.0f}  {open_files:10}  {log_mb:6.2f}  {disk_mb:7.1f}".format(**level))
-    print(*(f"FAILED: {failure}" for failure in report["failures"]), sep="\n", end="\n" if report["failures"] else "")
+def describe(window: Window) -> Json:
+    results = window.results()
+    return {
+        "close": window.close,
+        "started_s": results[0]["submitted_unix_ms"] / 1e3 - window.close if results else None,
+        "first_s": results[0]["ended_unix_ms"] / 1e3 - window.close if results else None,
+        "final_s": results[-1]["ended_unix_ms"] / 1e3 - window.close if window.is_settled() else None,
+        "results": [job["job_id"] for job in results],
+        "first": {key: results[0][key] for key in ["missing_boxes", "seconds", "timeline"]} if results else None,
+    }
 
 
 def main() -> int:
     arguments = parse_arguments()
-    work = Path(tempfile.mkdtemp(prefix="xorcast-soak."))
-    cluster = Cluster(arguments.program, work / "cluster")
+    folder = arguments.cluster or Path(tempfile.mkdtemp(prefix="xorcast-soak."))
+    cluster, diary = Cluster(arguments.program, folder.resolve()), Diary(folder / "soak.jsonl")
     try:
-        cluster.run("cluster", "up", *arguments.grid)
-        report = Soak(arguments, cluster, work).run()
+        Soak(arguments, cluster, diary).run()
     except Violation as violation:
-        sys.exit(f"{violation}\nSee {work}")
+        sys.exit(f"{violation}\nSee {folder}")
     finally:
-        cluster.start("cluster", "down").wait()
-    show(report, arguments.late_after or arguments.window_seconds)
-    if arguments.json:
-        arguments.json.write_text(json.dumps(report, indent=1))
-    if report["failures"]:
-        print(f"See {work}")
+        if arguments.diary:
+            shutil.copyfile(diary.path, arguments.diary)
+        # Other machines may still need these boxes for their checks.
+        if not arguments.cluster:
+            cluster.start("cluster", "down").wait()
+    if arguments.cluster:
+        print(f"This machine's part is in {diary.path}")
+        return len(diary.of("failure")) > 0
+    if report(diary.notes):
+        print(f"See {folder}")
         return 1
-    shutil.rmtree(work)
+    shutil.rmtree(folder)
     return 0
 
 

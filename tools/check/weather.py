@@ -1,119 +1,132 @@
-"""The faults of a day: a changing set of faulty boxes, and a few larger events."""
+"""The faults of a day: a changing set of faulty boxes, and a few larger events on top of them.
+
+Every machine draws the same timetable from the seed, and carries out the part that falls on its own boxes.
+"""
 
 import random
 import resource
 import time
-from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from itertools import cycle
 
-from collectors import Window, sleep_until
-from product import Cluster
+from collectors import sleep_until
+from diary import Diary
+from product import MENDS, Cluster
 
-CURES = {"kill": "restart", "pause": "resume", "slow": "heal", "cut": "heal", "wipe": "restart"}
-EVENTS = ["wipe", "full-disk", "rolling-restart", "segment-cut", "power-cut"]
+EVENTS = {"rolling-restart": 0.05, "power-cut": 0.3, "wipe": 0.45, "full-disk": 0.6, "segment-cut": 0.75}
+"""When each begins, as a share of the day. Those that restart every box come first, or they would hide a leak."""
+ROLLING_RESTART_SHARE = 0.2
+EVENT_WINDOWS = 2
+ON_A_VOTER = {"wipe", "full-disk"}
+
+
+@dataclass(frozen=True)
+class Fault:
+    action: str
+    boxes: tuple[str, ...]
+    begin: float
+    end: float
+    event: str = ""
+
+    def overlaps(self, other: "Fault") -> bool:
+        return self.begin <= other.end and other.begin <= self.end
+
+
+@dataclass(frozen=True)
+class Day:
+    segments: dict[str, int]
+    """By box, for the whole grid."""
+    begin: float
+    end: float
+    window_s: int
+
+    def timetable(self, seed: int, events: list[str], faulty: int, fault_windows: float) -> list[Fault]:
+        draw, kinds = random.Random(seed), cycle(["kill", "pause", "slow", "cut"])
+        faults = [fault for event in events if event != "rolling-restart" for fault in self.event(event, draw)]
+        for _ in range(faulty):
+            begin, end = self.begin, self.end + self.window_s
+            while begin < end:
+                span_s = draw.uniform(0.5, 1.5) * fault_windows * self.window_s
+                fault = Fault(next(kinds), (), begin, min(end, begin + span_s))
+                faults.append(replace(fault, boxes=(draw.choice(self.spared(faults, fault)),)))
+                begin = fault.end
+        if "rolling-restart" in events:
+            faults += [it for it in self.event("rolling-restart", draw) if it.boxes[0] in self.spared(faults, it)]
+        return faults
+
+    def spared(self, faults: list[Fault], during: Fault) -> list[str]:
+        """A cure for one fault must not end another."""
+        certain = (fault for fault in faults if fault.event not in {*ON_A_VOTER, "power-cut"})
+        return sorted(set(self.segments) - {box for fault in certain if fault.overlaps(during) for box in fault.boxes})
+
+    def event(self, event: str, draw: random.Random) -> list[Fault]:
+        begin = self.begin + (self.end - self.begin) * EVENTS[event]
+        end, boxes = begin + EVENT_WINDOWS * self.window_s, tuple(self.segments)
+        if event == "rolling-restart":
+            step_s = (self.end - self.begin) * ROLLING_RESTART_SHARE / len(boxes)
+            turns = enumerate(draw.sample(boxes, len(boxes)))
+            return [Fault("restart", (box,), begin + i * step_s, begin + i * step_s, event) for i, box in turns]
+        if event == "power-cut":
+            return [Fault(event, boxes, begin, begin + self.window_s, event)]
+        if event in ON_A_VOTER:
+            # Voters change, so this box only stands for its machine, which picks one when the time comes.
+            return [Fault(event, (draw.choice(boxes),), begin, end, event)]
+        segment = draw.choice(list(self.segments.values()))
+        return [Fault("cut", tuple(box for box in boxes if self.segments[box] == segment), begin, end, event)]
 
 
 class Weather:
-    def __init__(self, cluster: Cluster, windows: list[Window], window_s: int, faulty: int, seed: int) -> None:
-        self.cluster, self.windows, self.window_s, self.faulty_count = cluster, windows, window_s, faulty
-        self.random, self.kinds = random.Random(seed), cycle(["kill", "pause", "slow", "cut"])
-        self.boxes = cluster.boxes()
-        self.faulty: deque[tuple[str, str]] = deque()
-        self.next_change = 0.0
-        self.strikes = 0
+    def __init__(self, cluster: Cluster, day: Day, faults: list[Fault], diary: Diary, up: list[str]) -> None:
+        self.cluster, self.day, self.faults, self.diary, self.up = cluster, day, faults, diary, up
+        self.here = set(cluster.boxes())
+        self.in_force: dict[Fault, list[str]] = {}
 
-    def run(self, events: list[str], fault_windows: float) -> None:
-        """Returns with every box mended, once the last window has a result or has missed its slot."""
-        self.change_s = self.window_s * fault_windows / max(1, self.faulty_count)
-        happenings: dict[str, Callable[[], None]] = {
-            "wipe": self.wipe_a_voter,
-            "full-disk": self.fill_a_disk,
-            "rolling-restart": self.restart_one_by_one,
-            "segment-cut": self.cut_a_segment,
-            "power-cut": self.cut_the_power,
-        }
-        start, end = self.windows[0].close - self.window_s, self.windows[-1].close
-        for index, event in enumerate(events):
-            self.churn_until(start + (end - start) * (index + 1) / (len(events) + 2))
-            with self.trouble(event):
-                happenings[event]()
-        self.churn_until(end)
-        while not self.windows[-1].results() and time.time() < end + self.window_s:
-            time.sleep(0.1)
-        self.keep_faulty(0)
+    def run(self) -> None:
+        """Returns with every box mended. After a power cut, the faults that are due begin again."""
+        own = [fault for fault in self.faults if self.here.intersection(fault.boxes) and fault.end >= time.time()]
+        changes = [(fault.begin, False, fault) for fault in own] + [(fault.end, True, fault) for fault in own]
+        for at, is_end, fault in sorted(changes, key=lambda change: change[:2]):
+            sleep_until(at)
+            if is_end:
+                self.mend(fault)
+            else:
+                self.strike(fault)
 
-    @contextmanager
-    def trouble(self, event: str) -> Iterator[None]:
-        began = time.time()
-        print(f"{event} begins", flush=True)
-        yield
-        for window in self.windows:
-            if began - self.window_s < window.close < time.time() + self.window_s:
-                window.troubles.add(event)
+    def strike(self, fault: Fault) -> None:
+        boxes = [self.voter(fault)] if fault.action in ON_A_VOTER else sorted(self.here.intersection(fault.boxes))
+        if fault.action == "power-cut":
+            self.cluster.run("cluster", "down")
+        elif fault.action == "full-disk":
+            self.limit_files(boxes[0], 0)
+        elif not self.is_dark():
+            self.cluster.fault(fault.action, boxes)
+        self.in_force[fault] = boxes
+        self.diary.note("struck", action=fault.action, event=fault.event, boxes=boxes, due=fault.begin)
 
-    def churn(self, count: int, spared: str = "") -> None:
-        if time.time() >= self.next_change:
-            self.next_change = time.time() + self.change_s
-            self.keep_faulty(max(0, count - 1))
-        self.keep_faulty(count, spared)
+    def mend(self, fault: Fault) -> None:
+        boxes = self.in_force.pop(fault)
+        if fault.action == "power-cut":
+            self.cluster.run(*self.up)
+            for other in list(self.in_force):
+                self.strike(other)
+        elif fault.action == "full-disk":
+            self.limit_files(boxes[0], resource.RLIM_INFINITY)
+        elif fault.action in MENDS and not self.is_dark():
+            self.cluster.fault(MENDS[fault.action], boxes)
+        self.diary.note("mended", action=fault.action, event=fault.event, boxes=boxes, due=fault.end)
 
-    def churn_until(self, unix_s: float, room: int = 0, spared: str = "") -> None:
-        while time.time() < unix_s:
-            self.churn(max(0, self.faulty_count - room), spared)
-            sleep_until(min(unix_s, self.next_change))
+    def is_dark(self) -> bool:
+        return any(fault.action == "power-cut" for fault in self.in_force)
 
-    def keep_faulty(self, count: int, spared: str = "") -> None:
-        while len(self.faulty) > count:
-            box, kind = self.faulty.popleft()
-            self.cluster.fault(CURES[kind], [box])
-        while len(self.faulty) < count:
-            self.strike(self.random.choice(self.healthy(spared)), next(self.kinds))
+    def voter(self, fault: Fault) -> str:
+        """In a grid so small that every voter here has a fault coming, one of them gets both."""
+        spared = self.day.spared(self.faults, fault)
+        boxes = [box for box in self.cluster.status()["boxes"] if box["name"] in self.here]
+        return str(max(boxes, key=lambda box: (box["is_voter"], box["name"] in spared, box["is_up"]))["name"])
 
-    def healthy(self, spared: str = "") -> list[str]:
-        return sorted(set(self.boxes) - {box for box, _ in self.faulty} - {spared})
-
-    def strike(self, box: str, kind: str) -> None:
-        self.cluster.fault(kind, [box])
-        self.faulty.append((box, kind))
-        self.strikes += 1
-
-    def make_room(self) -> None:
-        self.keep_faulty(max(0, self.faulty_count - 1))
-
-    def wipe_a_voter(self) -> None:
-        self.make_room()
-        voters = [box["name"] for box in self.cluster.status()["boxes"] if box["is_voter"]]
-        self.strike(self.random.choice([box for box in voters if box in self.healthy()]), "wipe")
-
-    def fill_a_disk(self) -> None:
+    def limit_files(self, name: str, bytes_max: int) -> None:
         """A box whose files may not grow finds every write refused."""
-        self.make_room()
-        box = self.cluster.boxes()[self.random.choice(self.healthy())]
-        assert box.pid
-        before = resource.prlimit(box.pid, resource.RLIMIT_FSIZE)
-        resource.prlimit(box.pid, resource.RLIMIT_FSIZE, (0, before[1]))
-        self.churn_until(time.time() + 2 * self.window_s, room=1, spared=box.name)
-        resource.prlimit(box.pid, resource.RLIMIT_FSIZE, before)
-
-    def restart_one_by_one(self) -> None:
-        for box in self.boxes:
-            self.churn(max(0, self.faulty_count - 1))
-            if box in self.healthy() and time.time() < self.windows[-1].close:
-                self.cluster.fault("restart", [box])
-
-    def cut_a_segment(self) -> None:
-        """The other boxes are mended first, or a small grid would lose its majority."""
-        self.keep_faulty(0)
-        segment = self.random.choice(list(self.boxes.values())).segment
-        cut = [box.name for box in self.boxes.values() if box.segment == segment]
-        self.cluster.fault("cut", cut)
-        time.sleep(2 * self.window_s)
-        self.cluster.fault("heal", cut)
-
-    def cut_the_power(self) -> None:
-        self.cluster.fault("kill", self.boxes)
-        self.faulty.clear()
-        time.sleep(self.window_s)
-        self.cluster.run("cluster", "up")
+        if pid := self.cluster.boxes()[name].pid:
+            with suppress(ProcessLookupError):
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (bytes_max, resource.RLIM_INFINITY))

@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""Reports on a soak run from the diaries of all its machines. Exits with 0 if it kept every promise."""
+
+import argparse
+import statistics
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from diary import of_kind, read
+from product import Json
+
+ROWS_SHOWN_MAX = 16
+GROWTH_MAX = 1.25
+"""Of a level's peak in the day's last fifth, over its peak in the fifth that begins at noon."""
+
+
+def report(notes: list[Json]) -> list[str]:
+    """Prints the report, and returns the failures."""
+    if not (ends := of_kind(notes, "end")):
+        return ["the run has not ended"]
+    day = max(ends, key=lambda end: end["at"])
+    failures = [note["text"] for note in of_kind(notes, "failure")]
+    committed = {job_id for window in day["windows"] for job_id in window["results"]}
+    checked = {note["job_id"] for note in of_kind(notes, "checked")}
+    whole = {note["window"] for note in of_kind(notes, "whole")}
+    print(f"\n{len(checked)} of {len(committed)} results match the reference run on their pinned input")
+    print(f"{len(whole)} of {len(day['windows'])} windows end with a result that has every file handed over")
+    if checked != committed or len(whole) < len(day["windows"]):
+        failures.append("not every result has passed its check")
+    show_faults(notes, day)
+    show_times(notes, day)
+    failures += show_levels(notes, day)
+    print(*(f"FAILED: {failure}\n" for failure in failures), sep="", end="")
+    return failures
+
+
+def show_faults(notes: list[Json], day: Json) -> None:
+    strikes = Counter(note["event"] or note["action"] for note in of_kind(notes, "struck"))
+    print("faults:", ", ".join(f"{count} {name}" for name, count in strikes.items()) or "none")
+    counts = [len(faulty_at(notes, window["close"])) for window in day["windows"]]
+    print(f"faulty boxes at a close: least {min(counts)}, median {statistics.median(counts):g}, most {max(counts)}")
+
+
+def faulty_at(notes: list[Json], unix_s: float) -> dict[str, str]:
+    faulty: dict[str, str] = {}
+    for note in sorted((note for note in notes if "boxes" in note and note["at"] < unix_s), key=lambda it: it["at"]):
+        for box in note["boxes"]:
+            faulty.pop(box, None)
+            if note["kind"] == "struck":
+                faulty[box] = note["action"]
+    return faulty
+
+
+def events(notes: list[Json]) -> list[tuple[str, float, float]]:
+    """Each with its begin and end."""
+    times = defaultdict(list)
+    for note in notes:
+        if note.get("event"):
+            times[note["event"]].append(note["at"])
+    outages = [("power cut", note["since"], note["at"]) for note in of_kind(notes, "resumed")]
+    return [(event, min(ats), max(ats)) for event, ats in times.items()] + outages
+
+
+def show_times(notes: list[Json], day: Json) -> None:
+    for title in ["first", "final"]:
+        if times := [window[f"{title}_s"] for window in day["windows"] if window[f"{title}_s"] is not None]:
+            print(f"close to {title} result: median {statistics.median(times):.1f} s, worst {max(times):.1f} s")
+    for number, window in enumerate(day["windows"], 1):
+        close, first_s = window["close"], window["first_s"]
+        if first_s is not None and first_s > day["late_after_s"]:
+            causes = {event for event, begin, end in events(notes) if begin < close + first_s and close < end}
+            cause = ", ".join(sorted(causes)) or "no event"
+            print(f"late: window {number}, {first_s:.1f} s, started at {window['started_s']:.1f} s ({cause})")
+
+
+def show_levels(notes: list[Json], day: Json) -> list[str]:
+    levels: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for note in of_kind(notes, "levels"):
+        for name, figures in note["levels"].items():
+            if figures:
+                levels[name][note["window"]] += figures
+    numbers = sorted({number for by_window in levels.values() for number in by_window})
+    print("window", *(f"{name:>15}" for name in levels), "  (the mean box, and the fullest)")
+    for number in numbers[:: -max(1, -(-len(numbers) // ROWS_SHOWN_MAX))][::-1]:
+        rows = [by_window.get(number, [0]) for by_window in levels.values()]
+        print(f"{number:6}", *(f"{statistics.mean(row):7.1f} {max(row):7.1f}" for row in rows))
+    if not day["must_be_level"]:
+        return []
+
+    def peak(by_window: dict[int, list[float]], begin: float) -> float:
+        count = len(day["windows"])
+        return max(max(row) for number, row in by_window.items() if begin <= number / count <= begin + 0.2)
+
+    peaks = {name: (peak(by_window, 0.5), peak(by_window, 0.8)) for name, by_window in levels.items()}
+    return [f"{name} grew from {noon} to {last}" for name, (noon, last) in peaks.items() if last > noon * GROWTH_MAX]
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("diaries", type=Path, nargs="+")
+    sys.exit(bool(report([note for path in parser.parse_args().diaries for note in read(path)])))
