@@ -8,6 +8,8 @@ pub type Mask = u32;
 pub const CELL_MEMBERS_MAX: usize = Mask::BITS as usize;
 /// Beyond this, streams are too short to be worth their digests.
 const BATCHES_MAX: u64 = 200_000;
+/// More are used only on request.
+const PRACTICAL_BATCHES_MAX: u32 = 5000;
 
 pub fn members_of(mut mask: Mask) -> impl Iterator<Item = u8> + Clone {
     std::iter::from_fn(move || {
@@ -47,23 +49,32 @@ impl Layout {
         Self::new(cell.design, cell.members.len())
     }
 
-    /// The design for a cell, with `r` cut to its size. Without an `r`, the one that gains most with few batches.
+    /// The design for a cell, with `r` cut to its size. Without an `r`, the one to start with, before anything
+    /// has been measured: it gains most with few batches.
     pub fn choose(members: usize, r: Option<u8>) -> Design {
         const AUTO_R_MAX: u8 = 5;
         /// All subsets gain more, as long as every batch still gets a fair sample of the keys.
         const AUTO_BATCHES_MAX: u32 = 700;
-        const SUBSETS_BATCHES_MAX: u32 = 5000;
         let fits = |design, batches_max| Self::new(design, members).filter(|layout| layout.batches <= batches_max);
         let largest_r = r.unwrap_or(AUTO_R_MAX.min(members.div_ceil(2) as u8)).clamp(1, members.max(1) as u8);
         let candidates = (1..=largest_r).rev().flat_map(|r| [Design::Subsets { r }, Design::Resolvable { r }]);
         let chosen = match r {
-            Some(_) => candidates.filter_map(|design| fits(design, SUBSETS_BATCHES_MAX)).next(),
+            Some(_) => candidates.filter_map(|design| fits(design, PRACTICAL_BATCHES_MAX)).next(),
             None => candidates
                 .filter_map(|design| fits(design, AUTO_BATCHES_MAX))
-                .filter(|layout| layout.holding().count_ones() as usize * 8 >= members * 7)
+                .filter(Self::is_practical)
                 .max_by_key(|layout| (layout.gain(), std::cmp::Reverse(layout.r()))),
         };
         chosen.map_or(Design::Subsets { r: 1 }, |layout| layout.design)
+    }
+
+    /// Whether it has few batches, and leaves few members idle.
+    pub(crate) fn is_practical(&self) -> bool {
+        self.batches <= PRACTICAL_BATCHES_MAX && self.holding().count_ones() * 8 >= self.members * 7
+    }
+
+    pub fn design(&self) -> Design {
+        self.design
     }
 
     pub fn r(&self) -> u8 {

@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use xorcast_catalog::PAGE_ITEMS_MAX;
 use xorcast_coding::Layout;
 use xorcast_model::engine::{OutputFormat, Step};
-use xorcast_model::{Design, SegmentId, Window};
-use xorcast_vault::Purpose;
+use xorcast_model::{Cell, SegmentId, Window};
 
 use crate::jobs::parse_windows;
+use crate::placement::name_of;
 use crate::{Node, Result, api};
 
 impl Node {
@@ -23,10 +22,14 @@ impl Node {
         }
         let plan = self.plan(query).await?;
         let mut lines = vec![plan.explain()];
-        let window = windows.first().copied().unwrap_or(Window { start_unix_s: 0 });
-        let cells = self.link.grid().segments().into_iter();
-        lines
-            .extend(cells.filter_map(|segment| self.describe_cell(segment, window, by_segment.get(&segment).copied())));
+        let (placement, _) = self.placement_plan().await?;
+        let survey = self.survey_workload(&placement).await?;
+        let window = windows.first().copied().or(survey.as_ref().map(|it| it.newest));
+        for segment in self.link.grid().segments() {
+            let cell = self.cell_under(&placement, segment, window.unwrap_or(Window { start_unix_s: 0 }));
+            lines.extend(cell.and_then(|cell| describe_cell(segment, &cell, by_segment.get(&segment).copied())));
+            lines.extend(survey.as_ref().and_then(|survey| self.placement_reasons(&placement, survey, segment)));
+        }
         lines.push(
             match plan.next_step(&[])? {
                 Step::Finish(_) => "Coding will not help: nothing is shuffled.",
@@ -52,37 +55,25 @@ impl Node {
         let current = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.into_values().next_back();
         let mut total = current.iter().flat_map(|version| &version.files).map(bytes_of).sum();
         for &window in windows {
-            let mut after = None;
-            loop {
-                let page = self.catalog.files(table.to_owned(), window, after, PAGE_ITEMS_MAX, self.deadline()).await?;
-                for file in &page {
-                    *by_segment.entry(file.segment).or_default() += bytes_of(file);
-                    total += bytes_of(file);
-                }
-                let Some(last) = page.last() else { break };
-                after = Some((last.node, last.name.clone()));
-            }
+            let add = |file: &xorcast_catalog::File| {
+                *by_segment.entry(file.segment).or_default() += bytes_of(file);
+                total += bytes_of(file);
+            };
+            self.visit_files(table, window, add).await?;
         }
         Ok(total)
     }
+}
 
-    fn describe_cell(&self, segment: SegmentId, window: Window, bytes: Option<u64>) -> Option<String> {
-        let cell = self.vault.cell(segment, Purpose::Input { window })?;
-        let (layout, members) = (Layout::of(&cell)?, cell.members.len());
-        let design = match cell.design {
-            Design::Subsets { .. } => "subsets",
-            Design::Resolvable { .. } => "resolvable",
-        };
-        let (r, batches, gain) = (layout.r(), layout.batches(), layout.gain());
-        let mut line = format!(
-            "segment {}: a cell of {members} boxes, {design}, r={r}, {batches} batches, gain {gain}",
-            segment.0
-        );
-        if let Some(input_mb) = bytes.map(|bytes| bytes as f64 / 1e6) {
-            let plain_mb = input_mb * (1.0 - f64::from(r) / members as f64);
-            let coded_mb = plain_mb / f64::from(gain);
-            line += &format!("; input {input_mb:.2} MB, shuffle {coded_mb:.2} MB coded or {plain_mb:.2} MB plain");
-        }
-        Some(line)
+fn describe_cell(segment: SegmentId, cell: &Cell, bytes: Option<u64>) -> Option<String> {
+    let (layout, members, design) = (Layout::of(cell)?, cell.members.len(), name_of(cell.design));
+    let (r, batches, gain) = (layout.r(), layout.batches(), layout.gain());
+    let mut line =
+        format!("segment {}: a cell of {members} boxes, {design}, {batches} batches, gain {gain}", segment.0);
+    if let Some(input_mb) = bytes.map(|bytes| bytes as f64 / 1e6) {
+        let plain_mb = input_mb * (1.0 - f64::from(r) / members as f64);
+        let coded_mb = plain_mb / f64::from(gain);
+        line += &format!("; input {input_mb:.2} MB, shuffle {coded_mb:.2} MB coded or {plain_mb:.2} MB plain");
     }
+    Some(line)
 }

@@ -120,10 +120,11 @@ impl Node {
 
     pub(crate) async fn put(&self, blobs: Vec<Blob>, window: Window) -> Result<Object> {
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
+        let design = self.design_for(window).await?;
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
         let deadline = self.deadline();
         loop {
-            match self.vault.put(Vec::clone(&chunks), Purpose::Input { window }).await {
+            match self.vault.put_by(Vec::clone(&chunks), Purpose::Input { window }, design).await {
                 Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,
                 outcome => return Ok(outcome?),
             }

@@ -10,6 +10,7 @@ mod jobs;
 pub mod monitor;
 mod node;
 mod output;
+mod placement;
 mod policy;
 mod retention;
 mod runner;

@@ -14,7 +14,7 @@ use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::{Vault, VaultConfig};
 
-use crate::{Policy, Result, ingest, runner, schedule, time};
+use crate::{Policy, Result, ingest, placement, runner, schedule, time};
 
 /// Long enough for an election or two. After it, a box says that it cannot reach the log.
 const LOG_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -49,6 +49,7 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) ingesting: Arc<Semaphore>,
     pub(crate) grid_time: Arc<time::GridTime>,
+    pub(crate) known_plan: Arc<placement::KnownPlan>,
     pub(crate) tallies: Arc<schedule::Tallies>,
     stop: CancellationToken,
 }
@@ -64,7 +65,7 @@ impl Node {
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let ingesting = Arc::new(Semaphore::new(ingest::FILES_AT_ONCE_MAX));
-        let (grid_time, tallies) = Default::default();
+        let (grid_time, known_plan, tallies) = Default::default();
         let node = Self {
             link,
             vault,
@@ -77,6 +78,7 @@ impl Node {
             clock,
             ingesting,
             grid_time,
+            known_plan,
             tallies,
             stop,
         };
@@ -85,6 +87,7 @@ impl Node {
         node.spawn(runner::run(node.clone()));
         time::serve(&node);
         node.spawn(schedule::run(node.clone()));
+        node.spawn(placement::run(node.clone()));
         crate::upkeep::start(&node);
         Ok(node)
     }

@@ -7,15 +7,19 @@ use xorcast_model::{Design, Grid};
 use crate::{Error, Result};
 
 const DEFAULT_FAULTS_MAX: usize = 12;
+const DEFAULT_FLASH_GB_PER_DAY: u32 = 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Policy {
     /// The most faulty boxes that a job may ask to survive. Every acknowledged file survives this many.
     pub faults_max: u8,
-    /// The boxes that hold each chunk whole. Without it, each cell takes the design that gains most.
+    /// The boxes that hold each chunk whole. Without it, each segment follows what is measured on it.
     pub r: Option<u8>,
     pub design: Option<DesignKind>,
+    /// What a box may write, if `r` is left open. A lower budget means a lower r, and slower jobs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flash_gb_per_day: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +46,9 @@ impl Policy {
         if self.r == Some(0) || (self.design.is_some() && self.r.is_none()) {
             return Err(Error::invalid("r must be at least 1, and a design needs an r"));
         }
+        if self.flash_gb_per_day == Some(0) {
+            return Err(Error::invalid("the flash budget must be at least 1 GB a day"));
+        }
         let Some(design) = self.fixed_design() else { return Ok(()) };
         let cells = grid.segments().into_iter().map(|segment| grid.nodes_on(segment).count().min(CELL_MEMBERS_MAX));
         match cells.into_iter().find(|&members| Layout::new(design, members).is_none()) {
@@ -51,6 +58,10 @@ impl Policy {
             ))),
             None => Ok(()),
         }
+    }
+
+    pub(crate) fn flash_bytes_per_day_max(&self) -> f64 {
+        f64::from(self.flash_gb_per_day.unwrap_or(DEFAULT_FLASH_GB_PER_DAY)) * 1e9
     }
 
     pub(crate) fn fixed_design(&self) -> Option<Design> {

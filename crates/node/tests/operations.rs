@@ -26,7 +26,7 @@ async fn start(scratch_bytes: usize) -> (Network, Vec<Node>) {
             cpu: Cpu::simulated(),
             engine: Arc::new(Toy::default()),
             resources: Resources { scratch, working_bytes_max: 1 << 20 },
-            policy: Policy { faults_max: 2, r: Some(2), design: None },
+            policy: Policy { faults_max: 2, r: Some(2), ..Policy::default() },
             clock: Arc::new(|| 0),
             log: LogConfig::new(2, id.into()),
         })

@@ -48,7 +48,7 @@ impl Site {
                 cpu: cpu.clone(),
                 engine: Arc::new(Toy::default()),
                 resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
-                policy: Policy { faults_max: s, r: Some(2), design: None },
+                policy: Policy { faults_max: s, r: Some(2), ..Policy::default() },
                 clock: Arc::new(move || start_unix_ms + started.elapsed().as_millis() as i64),
                 log: LogConfig::new(s.into(), id.0.into()),
             })

@@ -48,7 +48,7 @@ impl Cluster {
             cpu: Cpu::simulated(),
             engine: Arc::new(Toy::default()),
             resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
-            policy: Policy { faults_max: S, r: Some(2), design: None },
+            policy: Policy { faults_max: S, r: Some(2), ..Policy::default() },
             clock: Arc::new(|| 0),
             log: xorcast_node::LogConfig::new(S.into(), self.boots),
         };

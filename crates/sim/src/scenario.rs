@@ -53,7 +53,7 @@ impl Scenario {
         let faults_max = if is_full || rng.random_bool(0.5) { most } else { rng.random_range(0..=most) };
         let r = pick(rng, &[None, None, Some(1), Some(2), Some(3), Some(3), Some(4)]);
         let design = r.and(pick(rng, &[None, Some(DesignKind::Subsets), Some(DesignKind::Resolvable)]));
-        let policy = Policy { faults_max, r, design };
+        let policy = Policy { faults_max, r, design, ..Policy::default() };
         let micros = |rng: &mut SmallRng, choices| Duration::from_micros(pick(rng, choices));
         Self {
             seed,
@@ -86,7 +86,7 @@ impl Scenario {
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sizes: Vec<_> = self.grid.segments().into_iter().map(|it| self.grid.nodes_on(it).count()).collect();
-        let Policy { faults_max, r, design } = self.policy;
+        let Policy { faults_max, r, design, .. } = self.policy;
         let (seed, regime, loss) = (self.seed, self.regime, self.conditions.loss);
         write!(f, "seed {seed}: {regime:?}, segments of {sizes:?}, s = {faults_max}, r = {r:?} {design:?}, loss {loss}")
     }

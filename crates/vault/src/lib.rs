@@ -113,9 +113,11 @@ impl Vault {
         Ok(vault)
     }
 
-    /// Where boxes of `segment` place input or a stage's result. `None` if the segment has no boxes.
-    pub fn cell(&self, segment: SegmentId, purpose: Purpose) -> Option<Cell> {
-        plan::cell(&self.0.link.grid(), segment, purpose, &self.0.config)
+    /// Where boxes of `segment` place input or a stage's result. `None` if the segment has no boxes. A `design`
+    /// that fits the cell overrides the configuration.
+    pub fn cell(&self, segment: SegmentId, purpose: Purpose, design: Option<Design>) -> Option<Cell> {
+        let config = VaultConfig { design: design.or(self.0.config.design), ..self.0.config };
+        plan::cell(&self.0.link.grid(), segment, purpose, &config)
     }
 
     /// Whether this box has a pack of the object, in which it has seen no damage.

@@ -33,6 +33,16 @@ pub type Failures = BTreeMap<NodeId, Refusal>;
 impl Vault {
     /// Returns when every chunk is fsynced so as to survive the loss of any s more boxes.
     pub async fn put(&self, chunks: Vec<Bytes>, purpose: Purpose) -> Result<Object, VaultError> {
+        self.put_by(chunks, purpose, None).await
+    }
+
+    /// `put`, with a design for [`Self::cell`].
+    pub async fn put_by(
+        &self,
+        chunks: Vec<Bytes>,
+        purpose: Purpose,
+        design: Option<Design>,
+    ) -> Result<Object, VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > OBJECT_BYTES_MAX || count > OBJECT_CHUNKS_MAX {
             return Err(VaultError::TooLarge { bytes: bytes as u64, chunks: count as u64 });
@@ -44,7 +54,7 @@ impl Vault {
         };
         let me = self.0.link.id();
         let segment = self.0.link.grid().segment_of(me).filter(|_| protection == Protection::Shards);
-        let cell = segment.and_then(|segment| self.cell(segment, purpose));
+        let cell = segment.and_then(|segment| self.cell(segment, purpose, design));
         let slot = async {
             match cell {
                 Some(cell) => (self.first_slot(&cell, purpose, count as u32).await, cell),

@@ -64,7 +64,7 @@ async fn a_large_segment_rotates_its_cell() {
     for start_unix_s in (0..20).map(|window| window * 900) {
         let purpose = Purpose::Input { window: Window { start_unix_s } };
         let object = cluster.vaults[0].put(chunks(1, 3), purpose).await.unwrap();
-        assert_eq!(Some(&object.placement.cell), cluster.vaults[59].cell(SegmentId(0), purpose).as_ref());
+        assert_eq!(Some(&object.placement.cell), cluster.vaults[59].cell(SegmentId(0), purpose, None).as_ref());
         assert_eq!((object.placement.kept_mask().count_ones(), object.placement.keepers.len()), (25, 25));
         used.extend(keepers(&object));
     }

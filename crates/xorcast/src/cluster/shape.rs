@@ -35,12 +35,15 @@ pub struct GridArgs {
     /// The share of frames that each receiver loses, independently [default: 0]
     #[arg(long, value_name = "FRACTION", allow_negative_numbers = true)]
     pub loss: Option<f64>,
-    /// Boxes that hold and map each chunk [default: chosen for each cell]
+    /// Boxes that hold and map each chunk [default: automatic]
     #[arg(short, value_name = "R", value_parser = clap::value_parser!(u8).range(1..=32))]
     pub r: Option<u8>,
-    /// Which sets of R boxes hold chunks [default: chosen for each cell]
+    /// Which sets of R boxes hold chunks [default: automatic]
     #[arg(long, requires = "r")]
     pub design: Option<DesignArg>,
+    /// What an automatic R may make a box write [default: 12]
+    #[arg(long, value_name = "GB")]
+    pub flash_gb_per_day: Option<u32>,
     /// The most faulty boxes that a job may ask to survive [default: 12, or as many as the boxes allow]
     #[arg(short, value_name = "S")]
     pub s: Option<u8>,
@@ -109,7 +112,12 @@ impl GridArgs {
 
     pub fn create(&self, dir: &Path, network: NetworkConfig) -> Result<Config> {
         let faults_max = self.s.unwrap_or(Policy::default_faults_max(&network.grid()));
-        let policy = Policy { faults_max, r: self.r, design: self.design.map(Into::into) };
+        let policy = Policy {
+            faults_max,
+            r: self.r,
+            design: self.design.map(Into::into),
+            flash_gb_per_day: self.flash_gb_per_day,
+        };
         let memory_mib = self.memory_mib.unwrap_or(MEMORY_MIB);
         let node = NodeConfig {
             data_root: DATA_ROOT.into(),
@@ -143,6 +151,7 @@ impl GridArgs {
         if self.r.is_some() {
             (config.policy.r, config.policy.design) = (self.r, self.design.map(Into::into));
         }
+        config.policy.flash_gb_per_day = self.flash_gb_per_day.or(config.policy.flash_gb_per_day);
         config.node.memory_mib = self.memory_mib.unwrap_or(config.node.memory_mib);
         config.node.threads = self.threads.or(config.node.threads);
         config.save()
