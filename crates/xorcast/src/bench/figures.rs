@@ -16,6 +16,8 @@ pub struct SegmentFigures {
     pub segment: SegmentId,
     pub seconds: f64,
     pub ingest_s: f64,
+    /// The ingest before the clock started.
+    pub untimed_s: f64,
     /// In bytes, by the emulator's count.
     pub airtime: Airtime,
     pub airtime_after_submission: Airtime,
@@ -82,6 +84,8 @@ impl Run {
         add("time.total_s", self.seconds);
         add("time.ingest_s", self.seconds - self.job_s());
         add("time.submit_to_commit_s", self.job_s());
+        add("time.submit_to_reduced_s", self.job_s() - self.job.seconds.get("output").unwrap_or(&0.0));
+        add("time.with_untimed_ingest_s", self.seconds + max(&|it| it.untimed_s));
         self.job.seconds.iter().for_each(|(phase, &seconds)| add(&format!("phase.{phase}_s"), seconds));
         add("busiest_segment.airtime_s", max(&|it| on_air_s(&it.airtime)));
         add("busiest_segment.airtime_after_submission_s", max(&|it| on_air_s(&it.airtime_after_submission)));

@@ -80,6 +80,7 @@ pub async fn bench(args: Args) -> Result<()> {
         "clock": args.clock,
         "output_sha256": expected_sha256,
         "input": session.inputs(),
+        "explanation": session.explanation().await?,
         "summary": summaries,
         "without_faults": without_faults,
         "runs": runs,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_model::{SegmentId, Shuffle, Window};
 use xorcast_net::Airtime;
-use xorcast_node::api::{Job, Status, Submit};
+use xorcast_node::api::{Explain, Explanation, Job, Status, Submit};
 
 use super::args::{Args, Clock};
 use super::faults::{self, Strike};
@@ -20,8 +20,10 @@ use crate::cluster::process::Usage;
 use crate::cluster::{Cluster, Fault, TemporaryCluster};
 use crate::input::{InputFile, deal};
 use crate::progress::Step;
-use crate::task::{Task, WINDOW};
+use crate::task::Task;
 
+/// Of the untimed files. It is later than every run's window, so that no change of design comes between the two.
+const WINDOW: Window = Window { start_unix_s: 900 << 20 };
 /// Time for every machine to read the notes before the clock starts.
 const START_DELAY: Duration = Duration::from_secs(2);
 /// Likewise before the cluster stops, and then before another takes its ports.
@@ -115,6 +117,12 @@ impl<'a> Session<'a> {
         &self.cluster
     }
 
+    /// The plan, each cell's design, and what the cluster would choose now that it has run the job.
+    pub async fn explanation(&self) -> Result<String> {
+        let request = Explain { sql: self.task.sql.clone(), windows: Vec::new() };
+        Ok(self.client.post::<Explanation>("/v1/explain", &request).await?.text)
+    }
+
     pub fn draw_faults(&self, span_s: f64, seed: u64) -> Vec<Strike> {
         let busiest = self.inputs.iter().max_by_key(|input| input.bytes).map(|input| input.segment);
         let boxes =
@@ -192,6 +200,7 @@ impl<'a> Session<'a> {
         let figures_of = |(i, segment): (usize, SegmentId)| {
             let mut figures = SegmentFigures {
                 segment,
+                untimed_s: self.inputs.iter().map(|input| input.untimed_s).fold(0.0, f64::max),
                 airtime: after.airtime[i].since(&before.airtime[i]),
                 airtime_after_submission: after.airtime[i].since(&at_submission[i]),
                 emulator_cpu_s: after.emulators[i].cpu_s - before.emulators[i].cpu_s,
