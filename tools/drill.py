@@ -20,6 +20,8 @@ from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
 
+from namespaces import Segments
+
 SEGMENTS, HOSTS, WINDOW_S, METERS = 2, 8, 10, 200
 BOXES = [f"sub-{i:02}" for i in range(SEGMENTS * HOSTS)]
 EXAMPLES = Path(__file__).resolve().parent.parent / "examples"
@@ -30,10 +32,6 @@ def stamp(unix_s: float) -> str:
     return datetime.fromtimestamp(unix_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
-def address(index: int) -> str:
-    return f"10.200.{index // HOSTS}.{10 + index % HOSTS}"
-
-
 def wait(what: str, holds: Callable[[], bool]) -> None:
     deadline = time.monotonic() + WAIT_S_MAX
     while not holds():
@@ -42,36 +40,16 @@ def wait(what: str, holds: Callable[[], bool]) -> None:
         time.sleep(0.3)
 
 
-def make_namespaces(prefix: str, cleanup: ExitStack) -> None:
-    """PREFIX-0, PREFIX-1 and so on, with a bridge for each segment and a router in PREFIX-fabric."""
-
-    def ip(words: str) -> None:
-        subprocess.run(["ip", *words.split()], check=True)
-
-    for name in ["fabric", *range(len(BOXES))]:
-        ip(f"netns add {prefix}-{name}")
-        cleanup.callback(ip, f"netns del {prefix}-{name}")
-    ip(f"netns exec {prefix}-fabric sysctl -qw net.ipv4.ip_forward=1")
-    for segment in range(SEGMENTS):
-        ip(f"-n {prefix}-fabric link add seg{segment} up type bridge mcast_snooping 0")
-        ip(f"-n {prefix}-fabric addr add 10.200.{segment}.1/24 dev seg{segment}")
-    for i in range(len(BOXES)):
-        ip(f"-n {prefix}-fabric link add port{i} up master seg{i // HOSTS} type veth peer name eth0 netns {prefix}-{i}")
-        for words in [f"addr add {address(i)}/24 dev eth0", "link set eth0 up", "link set lo up"]:
-            ip(f"-n {prefix}-{i} {words}")
-        ip(f"-n {prefix}-{i} route add default via 10.200.{i // HOSTS}.1")
-
-
 class Drill:
-    def __init__(self, program: Path, prefix: str, user: str, work: Path) -> None:
-        self.program, self.prefix, self.user, self.work = str(program), prefix, user, work
+    def __init__(self, program: Path, segments: Segments, user: str, work: Path) -> None:
+        self.program, self.segments, self.user, self.work = str(program), segments, user, work
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.collecting = set(BOXES)
         self.windows: list[int] = []
         self.is_over = threading.Event()
 
     def attempt(self, words: str) -> subprocess.CompletedProcess[str]:
-        command = ["ip", "netns", "exec", f"{self.prefix}-fabric", self.program, *words.split()]
+        command = [*self.segments.inside("fabric", ""), self.program, *words.split()]
         return subprocess.run(command, cwd=self.work, capture_output=True, text=True, check=False)
 
     def xorcast(self, words: str) -> str:
@@ -90,9 +68,9 @@ class Drill:
         as_the_unit = f"setpriv --reuid {self.user} --regid {self.user} --clear-groups --no-new-privs"
         lease = "--inh-caps +lease --ambient-caps +lease --bounding-set -all,+lease"
         node = "node --config box.toml --data-dir data --spool-dir spool --json-logs"
-        enter = f"ip netns exec {self.prefix}-{BOXES.index(name)} {as_the_unit} {lease}"
+        enter = self.segments.inside(BOXES.index(name), f"{as_the_unit} {lease}")
         with (self.work / f"{name}.log").open("a") as log:
-            command = [*enter.split(), self.program, *node.split()]
+            command = [*enter, self.program, *node.split()]
             self.running[name] = subprocess.Popen(command, cwd=self.work / name, stderr=log)
 
     def stop(self, name: str) -> None:
@@ -136,7 +114,7 @@ class Drill:
         wait("windows close", lambda: len(self.windows) >= goal)
 
     def deploy(self) -> None:
-        rows = [f"{name},{address(i)},{i // HOSTS},200" for i, name in enumerate(BOXES)]
+        rows = [f"{name},{self.segments.address(i)},{i // HOSTS},200" for i, name in enumerate(BOXES)]
         (self.work / "inventory.csv").write_text("\n".join(["name,address,segment,mbps", *rows]))
         schema = (EXAMPLES / "schema.sql").read_text().strip().rstrip(";")
         (self.work / "schema.sql").write_text(f"{schema} WITH (window_seconds = {WINDOW_S})")
@@ -195,17 +173,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
     parser.add_argument("--user", default="root", help="who runs the boxes")
-    parser.add_argument("--namespaces", metavar="PREFIX", help="use these, laid out as make_namespaces would")
+    parser.add_argument("--namespaces", metavar="PREFIX", help="use these, laid out as namespaces.py would")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="work here, and leave the logs")
     args = parser.parse_args()
     with ExitStack() as cleanup:
         work = args.keep or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         work.mkdir(exist_ok=True)
         work.chmod(0o755)
-        prefix = args.namespaces or f"drill{random.randrange(10**6)}"
+        segments = Segments(args.namespaces or f"drill{random.randrange(10**6)}", SEGMENTS, HOSTS)
         if not args.namespaces:
-            make_namespaces(prefix, cleanup)
-        drill = Drill(args.program.resolve(), prefix, args.user, work.resolve())
+            segments.make(cleanup)
+        drill = Drill(args.program.resolve(), segments, args.user, work.resolve())
         cleanup.callback(drill.stop_all)
         drill.deploy()
         drill.disturb()
