@@ -19,4 +19,6 @@ mod voters;
 
 pub use catalog::{Catalog, Config, Error, Result, Role, Status};
 pub use leadership::Leadership;
+#[doc(hidden)]
+pub use raft::fuzz;
 pub use state::*;

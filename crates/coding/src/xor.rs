@@ -73,11 +73,10 @@ impl Decoder {
         index: usize,
         packet: &mut [u8],
     ) -> bool {
-        let span = self.packet_span(schedule, sender, index);
-        match self.heard_by_sender.get_mut(usize::from(sender)).and_then(|heard| heard.get_mut(index)) {
-            Some(heard) if !*heard && packet.len() == span.len() => *heard = true,
-            _ => return false,
-        }
+        let is_awaited = self.heard_by_sender.get(usize::from(sender)).and_then(|it| it.get(index)) == Some(&false);
+        let span = is_awaited.then(|| self.packet_span(schedule, sender, index));
+        let Some(span) = span.filter(|span| span.len() == packet.len()) else { return false };
+        self.heard_by_sender[usize::from(sender)][index] = true;
         for block in
             schedule.blocks_within(sender, span.clone()).filter(|block| block.receivers & 1 << self.receiver != 0)
         {

@@ -21,3 +21,5 @@ pub use types::{
     Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, SPRAY_BYTES_MAX, SegmentTraffic,
     Service,
 };
+#[doc(hidden)]
+pub use {emulator::fuzz as fuzz_emulator, protocol::fuzz as fuzz_protocol};

@@ -122,7 +122,7 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
     });
 }
 
-fn own_pack(request: &[u8], me: NodeId) -> Option<KeepPack> {
+pub fn own_pack(request: &[u8], me: NodeId) -> Option<KeepPack> {
     let KeepChunks { object, job, manifest, chunks } = wire::decode(request).ok()?;
     let shard = object.placement.keepers.iter().find(|keeper| keeper.node == me)?.shard;
     (object.placement.k > 0).then(|| KeepPack { job, pack: pack::build(&object, &manifest, &chunks, me, shard) })

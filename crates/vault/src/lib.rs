@@ -5,6 +5,8 @@
 
 mod asker;
 mod fetch;
+#[doc(hidden)]
+pub mod fuzz;
 mod keeper;
 mod pack;
 mod peers;

@@ -78,8 +78,11 @@ pub fn build(object: &Object, manifest: &Manifest, chunks: &[Bytes], node: NodeI
         }
         pieces.push(PieceInfo { is_whole, checksum: checksum(&body[start..]) });
     }
-    let header = wire::encode(&Header { id: object.id, k, shard, manifest: manifest.clone(), pieces });
-    [&MAGIC_AND_VERSION, &(header.len() as u32).to_le_bytes(), &checksum(&header), &header[..], &body].concat().into()
+    assemble(&wire::encode(&Header { id: object.id, k, shard, manifest: manifest.clone(), pieces }), &body)
+}
+
+pub fn assemble(header: &[u8], body: &[u8]) -> Bytes {
+    [&MAGIC_AND_VERSION, &(header.len() as u32).to_le_bytes(), &checksum(header), header, body].concat().into()
 }
 
 /// A pack's header, checked, and where its pieces lie.

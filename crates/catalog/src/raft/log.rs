@@ -20,7 +20,7 @@ use xorcast_store::Disk;
 
 use super::{Entry, LogId, Types, Vote, record};
 
-const FILE: &str = "catalog/log";
+pub(super) const FILE: &str = "catalog/log";
 const RETRY: Duration = Duration::from_millis(500);
 /// Keeps one replication message to about 10 ms of a segment's airtime.
 const BATCH_BYTES_MAX: usize = 256 << 10;

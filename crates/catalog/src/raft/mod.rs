@@ -1,6 +1,7 @@
 //! What openraft needs from us: a log, a state machine and a network.
 
 pub mod election;
+pub mod fuzz;
 pub mod log;
 pub mod machine;
 pub mod peer;

@@ -1,6 +1,7 @@
 //! The emulator of one segment. Its boxes attach by a Unix socket, and other emulators reach it by UDP.
 
 mod control;
+pub mod fuzz;
 mod port;
 pub mod record;
 mod segment;

@@ -16,8 +16,7 @@ mod context;
 mod courier;
 mod endpoint;
 mod frame;
-#[cfg(test)]
-mod fuzz;
+pub mod fuzz;
 mod gossip;
 mod header;
 mod health;

@@ -1,0 +1,47 @@
+//! Fuzz targets for every decoder of ours. `docs/simulation.md` says how to run them.
+//!
+//! A target that needs a crate's private parts stands in that crate's `fuzz.rs`.
+
+mod codec;
+mod log;
+#[path = "../../codec/tests/common/mod.rs"]
+mod tables;
+mod xor;
+
+use xorcast_net::{fuzz_emulator, fuzz_protocol};
+
+pub struct Target {
+    pub name: &'static str,
+    run: fn(&[u8]),
+    /// Valid inputs, from which a fuzzer starts.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    /// For inputs of up to [`INPUT_BYTES_MAX`].
+    memory_mib_max: u64,
+}
+
+pub const INPUT_BYTES_MAX: usize = 4096;
+
+pub const TARGETS: [Target; 8] = [
+    // Each of four boxes may set 112 MiB aside for the messages that are announced to it.
+    Target { name: "link", run: |it| _ = fuzz_protocol::run(it), seeds: fuzz_protocol::seeds, memory_mib_max: 512 },
+    Target { name: "emulator", run: fuzz_emulator::run, seeds: fuzz_emulator::seeds, memory_mib_max: 1 },
+    Target { name: "pack", run: xorcast_vault::fuzz::run, seeds: xorcast_vault::fuzz::seeds, memory_mib_max: 4 },
+    Target { name: "log", run: xorcast_catalog::fuzz::run, seeds: log::seeds, memory_mib_max: 4 },
+    Target { name: "chunk", run: codec::chunk, seeds: codec::chunk_seeds, memory_mib_max: 64 },
+    Target { name: "stream", run: codec::stream, seeds: codec::stream_seeds, memory_mib_max: 64 },
+    Target { name: "rows", run: codec::rows, seeds: codec::rows_seeds, memory_mib_max: 64 },
+    Target { name: "xor", run: xor::run, seeds: xor::seeds, memory_mib_max: 4 },
+];
+
+impl Target {
+    pub fn named(name: &str) -> &'static Self {
+        let names = TARGETS.map(|target| target.name);
+        TARGETS.iter().find(|target| target.name == name).unwrap_or_else(|| panic!("the targets are {names:?}"))
+    }
+
+    /// Panics if the decoder does, gives a wrong answer, or takes too much memory.
+    pub fn check(&self, input: &[u8]) {
+        let bytes = allocation_counter::measure(|| (self.run)(input)).bytes_max;
+        assert!(bytes <= self.memory_mib_max << 20, "{} bytes of input took {bytes} of memory", input.len());
+    }
+}

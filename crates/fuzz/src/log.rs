@@ -1,0 +1,41 @@
+//! Seeds for the catalog's target.
+
+use xorcast_catalog::fuzz::SEPARATOR;
+use xorcast_catalog::{Command, File, Owner, Stamp, Submission};
+use xorcast_model::{
+    Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, wire,
+};
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (window, node, by, name) = (Window { start_unix_s: 0 }, NodeId(0), Stamp::default, String::from);
+    let object = |id| {
+        let cell = Cell { members: vec![node], design: Design::Subsets { r: 1 } };
+        let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers: Vec::new() };
+        Object { id: ObjectId(id), digest: Digest([0; 16]), chunks: 1, bytes: 1, placement }
+    };
+    let file = |id| {
+        let (segment, content) = (SegmentId(0), Digest([id as u8; 16]));
+        File { node, segment, name: format!("{id}"), content, rows: 1, objects: vec![object(id)] }
+    };
+    let submit = || {
+        let (windows, tables) = ([window].into(), [name("t"), name("l")].into());
+        Command::Submit(Submission { id: name("j"), windows, tables, ..Submission::default() })
+    };
+    let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };
+    let commands = [
+        Command::CreateTable { name: name("t"), definition: name("t"), is_lookup: false, by: by() },
+        Command::CreateTable { name: name("l"), definition: name("l"), is_lookup: true, by: by() },
+        Command::LoadLookup { table: name("l"), files: vec![file(1)], by: by() },
+        Command::AddFile { table: name("t"), window, file: file(2), unix_ms: 0 },
+        submit(),
+        Command::StartFeeding { table: name("t"), node, from: window },
+        Command::LoadLookup { table: name("l"), files: vec![file(3)], by: by() },
+        Command::Fail { job: name("j"), attempt: 1, error: JobError::Query(name("")), unix_ms: 0 },
+        submit(),
+        Command::Commit { job: name("j"), attempt: 2, output, stats: Default::default(), unix_ms: 0 },
+        Command::ReplaceObject { owner: Owner::Output { job: name("j") }, old: object(5), new: object(6) },
+        Command::Expire { now_unix_ms: 5_000, default_retention_s: 1 },
+        Command::DropTable { name: name("t"), by: by() },
+    ];
+    vec![commands.map(|command| wire::encode(&command).to_vec()).join(&SEPARATOR)]
+}
