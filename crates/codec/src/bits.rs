@@ -136,6 +136,12 @@ impl BitWriter {
         }
     }
 
+    /// The bytes so far. It then starts again.
+    pub fn drain(&mut self) -> &[u8] {
+        self.align();
+        &self.bytes[..std::mem::take(&mut self.filled)]
+    }
+
     pub fn finish(mut self) -> Vec<u8> {
         self.align();
         self.bytes.truncate(self.filled);
@@ -254,4 +260,13 @@ pub fn word_at(bytes: &[u8], offset: usize) -> u64 {
         Some(word) => u64::from_le_bytes(*word),
         None => padded(bytes, offset),
     }
+}
+
+/// Brings the first `bytes_max` of each part into the cache. The misses overlap here, while a reader would wait for each.
+pub fn prefetch<'a>(parts: impl Iterator<Item = &'a [u8]>, bytes_max: usize) {
+    let touch = |sum: u8, part: &[u8]| {
+        let part = &part[..part.len().min(bytes_max)];
+        part.iter().step_by(64).chain(part.last()).fold(sum, |sum, &byte| sum ^ byte)
+    };
+    std::hint::black_box(parts.fold(0, touch));
 }

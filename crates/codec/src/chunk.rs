@@ -116,15 +116,20 @@ fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize]) -> Bytes {
 }
 
 pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes) -> Result<Runs> {
+    let runs = read_heads(kinds, chunk)?;
+    ensure(runs.row_count()? <= CHUNK_ROWS_MAX)?;
+    Ok(runs)
+}
+
+/// Does not look at the bodies, so it sets no bound on what they decode to.
+pub(crate) fn read_heads(kinds: &[Kind], chunk: &Bytes) -> Result<Runs> {
     let (check, frame) = chunk.split_first_chunk().ok_or(Damaged)?;
     let header = Header::read(frame, frame.len())?;
     if *check != schema_check(kinds) {
         return Err(EngineError::Local("a chunk was written with other columns".into()));
     }
     ensure(header.payload.end == frame.len())?;
-    let runs = header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds)?;
-    ensure(runs.row_count()? <= CHUNK_ROWS_MAX)?;
-    Ok(runs)
+    Ok(header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds)?)
 }
 
 /// The listed columns of a chunk that was written with this schema.

@@ -22,8 +22,11 @@ pub const HEADER_BYTES_MAX: usize = 24;
 /// Shorter text is not worth zstd's own header, and longer text is not compressed, which bounds what a frame inflates to.
 const ZSTD_BYTES: std::ops::RangeInclusive<usize> = 96..=16 << 20;
 const ZSTD_LEVEL: i32 = 1;
+const FRONT_KEPT_BYTES_MAX: usize = 256 << 10;
 
 thread_local! {
+    /// Working space for all that comes before the bodies, and for their lengths. Most frames are a few dozen runs.
+    static FRONT: RefCell<(BlockWriter, Lane)> = RefCell::default();
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(ZSTD_LEVEL).expect("a valid level"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
@@ -47,41 +50,50 @@ pub fn write<'a>(
     out: &mut Vec<u8>,
 ) {
     assert!((1..=FRAME_RUNS_MAX).contains(&bodies.len()));
-    let mut writer = BlockWriter::default();
-    layout.write(&mut writer.out);
-    writer.out.count(bodies.len() - 1);
-    for (index, column) in layout.heads() {
-        writer.write_lane(column.stored_kind(), &heads[index]);
-    }
-    let lengths = Lane { values: bodies.clone().map(|body| body.len() as i64).collect(), ..Lane::default() };
-    if !layout.is_flat {
-        writer.write_lane(Kind::Integer, &lengths);
-    }
-    let front = writer.out.finish();
-    let len = front.len() + lengths.values.iter().sum::<i64>() as usize;
-
     let start = out.len();
-    write_header(input, false, len, out);
-    out.reserve(len);
-    out.extend_from_slice(&front);
+    let len = FRONT.with_borrow_mut(|(writer, lengths)| {
+        // A panic that was caught may have left something.
+        writer.out.drain();
+        layout.write(&mut writer.out);
+        writer.out.count(bodies.len() - 1);
+        for (index, column) in layout.heads() {
+            writer.write_lane(column.stored_kind(), &heads[index]);
+        }
+        lengths.clear();
+        lengths.values.extend(bodies.clone().map(|body| body.len() as i64));
+        if !layout.is_flat {
+            writer.write_lane(Kind::Integer, lengths);
+        }
+        let front_len = writer.out.align();
+        let len = front_len + lengths.values.iter().sum::<i64>() as usize;
+        write_header(input, false, len, &mut writer.out);
+        out.reserve(HEADER_BYTES_MAX + len);
+        let (front, header) = writer.out.drain().split_at(front_len);
+        out.extend_from_slice(header);
+        out.extend_from_slice(front);
+        if front_len > FRONT_KEPT_BYTES_MAX {
+            *writer = BlockWriter::default();
+        }
+        len
+    });
     bodies.for_each(|body| out.extend_from_slice(body));
     if try_zstd && layout.has_text() && ZSTD_BYTES.contains(&len) {
         let compressed = compress(&out[out.len() - len..]);
         if compressed.len() < len - len / 32 {
             out.truncate(start);
-            write_header(input, true, compressed.len(), out);
+            let mut header = BitWriter::default();
+            write_header(input, true, compressed.len(), &mut header);
+            out.extend(header.finish());
             out.extend_from_slice(&compressed);
         }
     }
 }
 
-fn write_header(input: usize, is_compressed: bool, len: usize, out: &mut Vec<u8>) {
-    let mut header = BitWriter::default();
+fn write_header(input: usize, is_compressed: bool, len: usize, header: &mut BitWriter) {
     header.put(VERSION, VERSION_BITS);
     header.count(input);
     header.flag(is_compressed);
     header.number(len as u64);
-    out.extend(header.finish());
 }
 
 pub struct Header {

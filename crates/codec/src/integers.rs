@@ -1,6 +1,8 @@
 //! Codes a short block of integers, whose length the reader knows, in the cheapest of a few ways.
 
-use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, unzigzag, width, zigzag};
+use std::hint::select_unpredictable;
+
+use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, low_bits, unzigzag, width, zigzag};
 use crate::{Decoded, smooth};
 
 pub const BLOCK_LEN_MAX: usize = 256;
@@ -125,13 +127,17 @@ fn write_packed(out: &mut BitWriter, values: &[i64], least: i64, bits: u32, repe
     out.signed(least);
     out.put(u64::from(bits - 1), 6);
     let distances = values.iter().map(|value| value.wrapping_sub(least) as u64);
-    if out.flag(repeats) {
-        let mut last = 0;
+    let mut last = 0;
+    if out.flag(repeats) && bits < STEP_BITS_MAX {
+        out.put_each(distances.map(|distance| {
+            let is_new = std::mem::replace(&mut last, distance) != distance;
+            select_unpredictable(is_new, (distance << 1 | 1, bits + 1), (0, 1))
+        }));
+    } else if repeats {
         for distance in distances {
-            if out.flag(distance != last) {
+            if out.flag(std::mem::replace(&mut last, distance) != distance) {
                 out.put(distance, bits);
             }
-            last = distance;
         }
     } else if bits <= STEP_BITS_MAX {
         out.put_each(distances.map(|distance| (distance, bits)));
@@ -170,18 +176,33 @@ fn read_unscaled(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Dec
         STEPS => read_steps(bits, base, &mut values[1..]),
         SMOOTH => smooth::read(bits, base, &mut values[1..]),
         PACKED => {
-            let (span_bits, repeats) = (bits.take(6) as u32 + 1, bits.flag());
-            let mut distance = 0;
-            for value in values {
-                if !repeats || bits.flag() {
-                    distance = bits.take(span_bits);
-                }
-                *value = base.wrapping_add(distance as i64);
-            }
+            read_packed(bits, base, values);
             Ok(())
         }
         _ => Err(crate::Damaged),
     }
+}
+
+fn read_packed(source: &mut BitReader<'_>, least: i64, values: &mut [i64]) {
+    let mut bits = *source;
+    let (span_bits, repeats) = (bits.take(6) as u32 + 1, bits.flag());
+    let mut distance = 0;
+    if !repeats {
+        values.iter_mut().for_each(|value| *value = least.wrapping_add(bits.take(span_bits) as i64));
+    } else if span_bits < STEP_BITS_MAX {
+        for value in values {
+            let (word, is_new) = (bits.peek() >> 1, bits.peek() & 1 == 1);
+            distance = select_unpredictable(is_new, low_bits(word, span_bits), distance);
+            bits.skip(select_unpredictable(is_new, span_bits + 1, 1));
+            *value = least.wrapping_add(distance as i64);
+        }
+    } else {
+        for value in values {
+            distance = if bits.flag() { bits.take(span_bits) } else { distance };
+            *value = least.wrapping_add(distance as i64);
+        }
+    }
+    *source = bits;
 }
 
 fn read_steps(bits: &mut BitReader<'_>, mut value: i64, values: &mut [i64]) -> Decoded<()> {

@@ -7,13 +7,13 @@ use xorcast_model::engine::{EngineError, Mapped, Result, Token};
 use xorcast_model::{Blob, Scratch};
 
 use crate::arrays::{Rows, batch_of, project};
-use crate::chunk::{SORT_BYTES_MAX, read_runs, slices};
+use crate::chunk::{SORT_BYTES_MAX, read_heads, read_runs, slices};
 use crate::cut::cut;
 use crate::frame;
 use crate::index::{Index, Page};
-use crate::lane::{Kind, Lane};
+use crate::lane::Kind;
 use crate::layout::{Layout, Role};
-use crate::record::{self, Record};
+use crate::record::{Field, Format, Formats, PADDING_BYTES, Pile};
 use crate::runs::{Runs, mask};
 
 /// A box runs several maps at once, so each sorts less at a time than ingest does.
@@ -63,7 +63,7 @@ impl Key<'_> {
 
 pub struct MapOutput {
     pub(crate) input: usize,
-    pub(crate) layouts: Vec<Layout>,
+    pub(crate) formats: Formats,
     pub(crate) records: Blob,
     pub(crate) is_compressible: bool,
     pub(crate) index: Index,
@@ -82,32 +82,37 @@ impl MapOutput {
         let (key_schema, projected_kinds) = (project(schema, key.columns)?, Kind::all(&*project(schema, projection)?));
         let kinds = Kind::all(schema);
         let wanted = mask(kinds.len(), projection.iter().chain(key.columns).copied());
-        let (mut whole, mut recut) = (Builder::default(), Builder::default());
-        let mut heads = Rows::new(key.columns.len());
-        let mut rows = Rows::new(kinds.len());
-        for (index, chunk) in chunks.iter().enumerate() {
-            let runs = read_runs(&kinds, chunk)?;
-            if key.is_known_from_heads(&runs.layout) {
-                for (lane, &column) in heads.lanes.iter_mut().zip(key.columns) {
-                    runs.decode_heads(column, 0..runs.len(), lane)?;
-                }
-                heads.len += runs.len();
-                whole.parts.push(runs.project(projection)?);
-            } else {
-                runs.decode_all(&wanted, &mut rows)?;
+        let (mut builder, mut rows) = (Builder::default(), Rows::new(kinds.len()));
+        // For the runs that stay whole, in order: their keys, and each chunk's pile and number of runs.
+        let (mut keys, mut whole) = (Rows::new(key.columns.len()), Vec::with_capacity(chunks.len()));
+        let mut odd = Vec::new();
+        for chunk in chunks {
+            let runs = read_heads(&kinds, chunk)?;
+            if !key.is_known_from_heads(&runs.layout) {
+                odd.push(chunk);
+                continue;
             }
-            if rows.len > 0 && (index + 1 == chunks.len() || rows.memory_bytes() >= MAP_SORT_BYTES_MAX) {
+            for (lane, &column) in keys.lanes.iter_mut().zip(key.columns) {
+                runs.decode_heads(column, 0..runs.len(), lane)?;
+            }
+            keys.len += runs.len();
+            whole.push((runs.len(), builder.pile(runs.project(projection)?)));
+        }
+        if keys.len > 0 {
+            let mut tokens = &key.tokens_of(&batch_of(key_schema, keys.lanes.iter(), keys.len)?)?[..];
+            for (count, pile) in whole {
+                builder.piles[pile].tokens.extend(tokens.split_off(..count).expect("one for each run"));
+            }
+        }
+        for (index, chunk) in odd.iter().enumerate() {
+            read_runs(&kinds, chunk)?.decode_all(&wanted, &mut rows)?;
+            if index + 1 == odd.len() || rows.memory_bytes() >= MAP_SORT_BYTES_MAX {
                 let rows = rows.take();
                 let tokens = key.tokens_of(&rows.to_batch(schema, key.columns)?)?;
-                recut.add(rows.project(projection), &projected_kinds, &tokens);
+                builder.add(rows.project(projection), &projected_kinds, &tokens);
             }
         }
-        if heads.len > 0 {
-            whole.tokens = key.tokens_of(&batch_of(key_schema, heads.lanes.iter(), heads.len)?)?;
-        }
-        whole.parts.extend(recut.parts);
-        whole.tokens.extend(recut.tokens);
-        whole.finish(input, scratch)
+        builder.finish(input, scratch)
     }
 
     /// Maps any rows. `tokens` has one for each row of each batch in turn.
@@ -136,13 +141,10 @@ impl MapOutput {
 impl Mapped for MapOutput {
     fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()> {
         let bytes = self.records.read_all()?;
-        // A frame packs each number of a head into about two bytes less than a record does.
-        let savings: Vec<usize> = self.layouts.iter().map(|layout| layout.heads().count() * 2).collect();
-        let mut records = Record::all(&bytes).peekable();
+        let mut records = self.formats.read(&bytes, bytes.len() - PADDING_BYTES).peekable();
         let mut weight = 0;
         while let Some(record) = records.next() {
-            let len = record.head_and_body.len();
-            weight += len.saturating_sub(savings[record.layout]).max(len / 4).max(1) as u32;
+            weight += record.weight() as u32;
             if records.peek().is_none_or(|next| next.token != record.token) {
                 visit(record.token, std::mem::take(&mut weight));
             }
@@ -153,67 +155,79 @@ impl Mapped for MapOutput {
 
 #[derive(Default)]
 struct Builder {
-    parts: Vec<Runs>,
-    /// One for each run of each part in turn.
-    tokens: Vec<Token>,
+    piles: Vec<Pile>,
 }
 
 impl Builder {
+    /// Says which pile the runs went to. It then lacks their tokens.
+    fn pile(&mut self, runs: Runs) -> usize {
+        let pile = self.piles.iter().position(|pile| pile.layout == runs.layout).unwrap_or_else(|| {
+            self.piles.push(Pile::new(runs.layout.clone()));
+            self.piles.len() - 1
+        });
+        self.piles[pile].add(runs);
+        pile
+    }
+
     fn add(&mut self, rows: Rows, kinds: &[Kind], tokens: &[Token]) {
         let cut = cut(rows, kinds, Some(tokens));
-        self.tokens.extend(cut.members.iter().map(|&row| tokens[row as usize]));
-        self.parts.push(cut.runs);
+        let pile = self.pile(cut.runs);
+        self.piles[pile].tokens.extend(cut.members.iter().map(|&row| tokens[row as usize]));
     }
 
     fn finish(self, input: usize, scratch: &Scratch) -> Result<MapOutput> {
-        let mut layouts: Vec<Layout> = Vec::new();
-        // For each run: its layout, its part and its place there.
-        let mut places = Vec::with_capacity(self.tokens.len());
-        for (part, runs) in self.parts.iter().enumerate() {
-            let layout = layouts.iter().position(|layout| *layout == runs.layout).unwrap_or_else(|| {
-                layouts.push(runs.layout.clone());
-                layouts.len() - 1
-            });
-            places.extend((0..runs.len() as u32).map(|run| (layout as u32, part as u32, run)));
-        }
-        let mut order: Vec<u64> =
-            (0..).zip(&self.tokens).map(|(place, &token)| u64::from(token) << 32 | place).collect();
-        order.sort_unstable();
-        let by_token = || order.chunk_by(|a, b| a >> 32 == b >> 32);
+        let (number, fields_start) = Field::of_formats(self.piles.len());
+        let tail_lens = Vec::from_iter(self.piles.iter().map(Pile::tail_lens));
+        let piles = || self.piles.iter().zip(&tail_lens);
+        let formats = Vec::from_iter(piles().map(|(pile, lens)| Format::fitting(pile, lens, fields_start)));
 
-        let heads_bytes = |runs: &Runs| runs.heads.iter().map(Lane::memory_bytes).sum::<usize>();
-        let bytes: usize = self.parts.iter().map(|runs| runs.bodies.len() + heads_bytes(runs)).sum();
-        let page_bytes = if by_token().count() * TOKEN_PAGE_BYTES_MIN <= bytes { 0 } else { SHARED_PAGE_BYTES };
-        let (mut records, mut head) = (Vec::with_capacity(bytes + 8 * order.len()), Vec::new());
-        let mut pages: Vec<Page> = Vec::new();
-        for entries in by_token() {
-            let token = (entries[0] >> 32) as Token;
-            match pages.last_mut() {
-                Some(page) if records.len() - (page.offset as usize) < page_bytes => page.last = token,
-                _ => pages.push(Page { first: token, last: token, offset: records.len() as u32 }),
-            }
-            for &entry in entries {
-                let (layout, part, run) = places[entry as u32 as usize];
-                record::write(
-                    &mut records,
-                    &mut head,
-                    token,
-                    layout as usize,
-                    &self.parts[part as usize],
-                    run as usize,
-                );
-            }
+        // For each run of each pile in turn, its record's length, and then its start.
+        let (mut places, mut order) = (Vec::new(), Vec::new());
+        for ((pile, lens), format) in piles().zip(&formats) {
+            order.extend(pile.tokens.iter().zip(places.len() as u64..).map(|(&token, at)| u64::from(token) << 32 | at));
+            places.extend(lens.iter().map(|len| format.fixed_bytes as u32 + len));
         }
-        let len = u32::try_from(records.len()).map_err(|_| EngineError::Query("one map gave over 4 GiB".into()))?;
-        records.shrink_to_fit();
-        let is_compressible = layouts.iter().any(Layout::has_text) && is_compressible(&records);
+        let len = u32::try_from(places.iter().map(|&len| u64::from(len)).sum::<u64>())
+            .map_err(|_| EngineError::Query("one map gave over 4 GiB".into()))?;
+        let mut pages = lay_out(order, &mut places, len);
+
+        let (mut records, mut starts) = (vec![0; len as usize + PADDING_BYTES], &places[..]);
+        for (index, ((pile, lens), format)) in piles().zip(&formats).enumerate() {
+            let starts = starts.split_off(..lens.len()).expect("one for each run");
+            format.write(pile, lens, (number, index), starts, &mut records);
+        }
+        let is_compressible = formats.iter().any(|format| format.layout.has_text()) && is_compressible(&records);
         let records = scratch.keep(records)?;
         if records.in_memory().is_none() && pages.len() > SPILLED_PAGES_MAX {
             let join = |pages: &[Page]| Page { last: pages[pages.len() - 1].last, ..pages[0] };
             pages = pages.chunks(pages.len().div_ceil(SPILLED_PAGES_MAX)).map(join).collect();
         }
-        Ok(MapOutput { input, layouts, is_compressible, records, index: Index::new(pages, len) })
+        let formats = Formats { number, each: formats };
+        Ok(MapOutput { input, formats, is_compressible, records, index: Index::new(pages, len) })
     }
+}
+
+/// Puts records in the order of their tokens, turning their lengths into their starts. Each of `order` is a token above
+/// its record's place in `places`.
+fn lay_out(mut order: Vec<u64>, places: &mut [u32], len: u32) -> Vec<Page> {
+    order.sort_unstable();
+    let tokens = order.windows(2).filter(|pair| pair[0] >> 32 != pair[1] >> 32).count() + 1;
+    let page_bytes = if tokens * TOKEN_PAGE_BYTES_MIN <= len as usize { 0 } else { SHARED_PAGE_BYTES };
+    // Whether a run starts a page is a toss-up, so the next page is always written and only sometimes kept.
+    let mut pages = vec![Page { first: 0, last: 0, offset: 0 }; tokens.min(len as usize / page_bytes.max(1) + 1) + 1];
+    let (mut count, mut offset, mut full_at, mut last) = (0, 0, 0, u64::MAX);
+    for entry in order {
+        let token = (entry >> 32) as Token;
+        let starts_page = (entry >> 32 != last) & (offset as usize >= full_at);
+        pages[count] = Page { first: token, last: token, offset };
+        count += usize::from(starts_page);
+        full_at = std::hint::select_unpredictable(starts_page, offset as usize + page_bytes, full_at);
+        pages[count - 1].last = token;
+        last = entry >> 32;
+        offset += std::mem::replace(&mut places[entry as u32 as usize], offset);
+    }
+    pages.truncate(count);
+    pages
 }
 
 /// Every holder compresses each stream anew, which costs more time than the link saves unless a fifth goes.

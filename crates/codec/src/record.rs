@@ -1,96 +1,233 @@
-//! One run in map output: its token, its length, its layout's number, its head and its body.
+//! One run in map output: its token, the number of its format, some fields of fixed width, and a tail of text and body.
 //!
 //! Records never leave the process that wrote them, so they are trusted, and built for speed before size.
 
+use bytes::Bytes;
 use xorcast_model::engine::Token;
 
-use crate::bits::{unzigzag, width, word_at, zigzag};
+use crate::bits::{width, word_at};
 use crate::lane::{Kind, Lane};
 use crate::layout::Layout;
 use crate::runs::Runs;
 
-/// In place of a number's length in bytes.
-const NULL: u8 = u8::MAX;
+/// Fields are written as whole words, so this much must follow the last record.
+pub const PADDING_BYTES: usize = 8;
+/// So many records stay in the nearest cache while each of their fields is written in turn.
+const WRITTEN_AT_ONCE_MAX: usize = 128;
 
-#[inline]
-fn put(out: &mut Vec<u8>, number: u64) {
-    let len = width(number).div_ceil(8) as usize;
-    let end = out.len() + 1 + len;
-    out.push(len as u8);
-    out.extend_from_slice(&number.to_le_bytes());
-    out.truncate(end);
+/// A number, as its distance from the least of its kind, in as few bytes as the greatest needs.
+#[derive(Clone, Copy)]
+pub struct Field {
+    offset: usize,
+    mask: u64,
+    least: i64,
 }
 
-#[inline]
-fn take(bytes: &mut &[u8]) -> u64 {
-    let len = u32::from(bytes[0]);
-    let number = word_at(bytes, 1) & u64::MAX.checked_shr(64 - 8 * len).unwrap_or(0);
-    *bytes = &bytes[1 + len as usize..];
-    number
-}
+impl Field {
+    const TOKEN: Self = Self { offset: 0, mask: Token::MAX as u64, least: 0 };
 
-/// `head` is working space.
-pub fn write(out: &mut Vec<u8>, head: &mut Vec<u8>, token: Token, layout: usize, runs: &Runs, run: usize) {
-    head.clear();
-    put(head, layout as u64);
-    for (index, column) in runs.layout.heads() {
-        let lane = &runs.heads[index];
-        match column.stored_kind() {
-            _ if lane.is_null(run) => head.push(NULL),
-            Kind::Bytes => {
-                put(head, lane.bytes_at(run).len() as u64);
-                head.extend_from_slice(lane.bytes_at(run));
-            }
-            Kind::Wide => [lane.values[run], lane.high[run]].into_iter().for_each(|half| put(head, zigzag(half))),
-            _ => put(head, zigzag(lane.values[run])),
+    /// The field that holds the number of a record's format, and where it ends.
+    pub fn of_formats(count: usize) -> (Self, usize) {
+        let mut end = size_of::<Token>();
+        (Self::fitting(0..count as i64, &mut end), end)
+    }
+
+    /// Starts at `end`, and moves it.
+    fn fitting(values: impl Iterator<Item = i64>, end: &mut usize) -> Self {
+        let (least, most) = values.fold((i64::MAX, i64::MIN), |(least, most), it| (least.min(it), most.max(it)));
+        let (offset, bytes) = (*end, width(most.wrapping_sub(least) as u64).div_ceil(8));
+        *end += bytes as usize;
+        Self { offset, mask: u64::MAX.checked_shr(64 - 8 * bytes).unwrap_or(0), least }
+    }
+
+    #[inline(always)]
+    fn get(&self, record: &[u8]) -> i64 {
+        self.least.wrapping_add((word_at(record, self.offset) & self.mask) as i64)
+    }
+
+    /// `out` began as zeros, so adding a whole word leaves the neighbours as they are.
+    #[inline(always)]
+    fn put_each(&self, out: &mut [u8], starts: &[u32], values: impl Iterator<Item = i64>) {
+        for (&start, value) in starts.iter().zip(values).filter(|_| self.mask != 0) {
+            let word = out[start as usize + self.offset..].first_chunk_mut().expect("padding follows");
+            *word = (u64::from_le_bytes(*word) | value.wrapping_sub(self.least) as u64).to_le_bytes();
         }
     }
-    let body = runs.body(run);
-    out.extend_from_slice(&token.to_le_bytes());
-    put(out, (head.len() + body.len()) as u64);
-    out.extend_from_slice(head);
-    out.extend_from_slice(body);
+}
+
+/// The runs of one layout that a map has met, with their bodies still where they were read.
+pub struct Pile {
+    pub layout: Layout,
+    pub heads: Vec<Lane>,
+    /// Each part's bodies, and how many runs it has.
+    parts: Vec<(Bytes, usize)>,
+    body_lens: Vec<u32>,
+    pub tokens: Vec<Token>,
+}
+
+impl Pile {
+    pub fn new(layout: Layout) -> Self {
+        let heads = Lane::many(layout.columns.len());
+        Self { layout, heads, parts: Vec::new(), body_lens: Vec::new(), tokens: Vec::new() }
+    }
+
+    pub fn add(&mut self, runs: Runs) {
+        for (index, column) in self.layout.heads() {
+            self.heads[index].gather(column.stored_kind(), &runs.heads[index], 0..runs.len());
+        }
+        let mut start = 0;
+        self.body_lens.extend(runs.ends.iter().map(|&end| (end - std::mem::replace(&mut start, end)) as u32));
+        self.parts.push((runs.bodies, runs.ends.len()));
+    }
+
+    fn texts(&self) -> impl Iterator<Item = &Lane> {
+        self.heads.iter().filter(|lane| !lane.bytes.is_empty())
+    }
+
+    pub fn tail_lens(&self) -> Vec<u32> {
+        let mut lens = self.body_lens.clone();
+        for lane in self.texts() {
+            lens.iter_mut().enumerate().for_each(|(run, len)| *len += lane.bytes_at(run).len() as u32);
+        }
+        lens
+    }
+}
+
+/// Where the records of one layout have their fields.
+pub struct Format {
+    pub layout: Layout,
+    tail_len: Field,
+    heads: Vec<HeadFields>,
+    /// All of a record but its tail.
+    pub fixed_bytes: usize,
+}
+
+struct HeadFields {
+    column: usize,
+    is_text: bool,
+    /// For text, its length.
+    value: Field,
+    high: Option<Field>,
+    is_null: Option<Field>,
+}
+
+impl Format {
+    /// Its fields start at `end`.
+    pub fn fitting(pile: &Pile, tail_lens: &[u32], mut end: usize) -> Self {
+        let tail_len = Field::fitting(tail_lens.iter().map(|&len| len.into()), &mut end);
+        let heads = pile.layout.heads().map(|(index, column)| {
+            let (lane, kind) = (&pile.heads[index], column.stored_kind());
+            let value = match kind {
+                Kind::Bytes => Field::fitting((0..lane.len()).map(|run| lane.bytes_at(run).len() as i64), &mut end),
+                _ => Field::fitting(lane.values.iter().copied(), &mut end),
+            };
+            let high = (kind == Kind::Wide).then(|| Field::fitting(lane.high.iter().copied(), &mut end));
+            let is_null = (!lane.nulls.is_empty()).then(|| Field::fitting(0..2, &mut end));
+            HeadFields { column: index, is_text: kind == Kind::Bytes, value, high, is_null }
+        });
+        Self { layout: pile.layout.clone(), tail_len, heads: heads.collect(), fixed_bytes: end }
+    }
+
+    /// Writes each run at its start. Chunks are read from end to end, which the processor foresees, and it is `out` that
+    /// is visited at random, while it is still in the cache from being cleared.
+    pub fn write(&self, pile: &Pile, tail_lens: &[u32], number: (Field, usize), starts: &[u32], out: &mut [u8]) {
+        let (texts, mut first) = (Vec::from_iter(pile.texts()), 0);
+        for (bodies, count) in &pile.parts {
+            let mut bodies = &bodies[..];
+            for start in (first..first + count).step_by(WRITTEN_AT_ONCE_MAX) {
+                let runs = start..(first + count).min(start + WRITTEN_AT_ONCE_MAX);
+                let starts = &starts[runs.clone()];
+                Field::TOKEN.put_each(out, starts, pile.tokens[runs.clone()].iter().map(|&token| token.into()));
+                number.0.put_each(out, starts, std::iter::repeat(number.1 as i64));
+                self.tail_len.put_each(out, starts, tail_lens[runs.clone()].iter().map(|&len| len.into()));
+                self.heads.iter().for_each(|head| head.write(&pile.heads[head.column], runs.clone(), starts, out));
+                for (run, &start) in runs.zip(starts) {
+                    let body = bodies.split_off(..pile.body_lens[run] as usize).expect("the lengths add up");
+                    let mut at = start as usize + self.fixed_bytes;
+                    for text in texts.iter().map(|lane| lane.bytes_at(run)) {
+                        out[at..][..text.len()].copy_from_slice(text);
+                        at += text.len();
+                    }
+                    out[at..][..body.len()].copy_from_slice(body);
+                }
+            }
+            first += count;
+        }
+    }
+}
+
+impl HeadFields {
+    fn write(&self, lane: &Lane, runs: std::ops::Range<usize>, starts: &[u32], out: &mut [u8]) {
+        if self.is_text {
+            self.value.put_each(out, starts, runs.clone().map(|run| lane.bytes_at(run).len() as i64));
+        } else {
+            self.value.put_each(out, starts, lane.values[runs.clone()].iter().copied());
+        }
+        if let Some(high) = self.high {
+            high.put_each(out, starts, lane.high[runs.clone()].iter().copied());
+        }
+        if let Some(is_null) = self.is_null {
+            for &run in lane.nulls_in(&runs) {
+                is_null.put_each(out, &starts[run as usize - runs.start..], std::iter::once(1));
+            }
+        }
+    }
+}
+
+/// All that it takes to read the records of one map.
+pub struct Formats {
+    pub number: Field,
+    pub each: Vec<Format>,
+}
+
+impl Formats {
+    /// The records in the first `len` of `bytes`. Those that follow only spare the slow reading of a short word.
+    #[inline]
+    pub fn read<'a>(&'a self, bytes: &'a [u8], len: usize) -> impl Iterator<Item = Record<'a>> {
+        let mut at = 0;
+        std::iter::from_fn(move || {
+            let fields = bytes.get(at..).filter(|_| at < len)?;
+            let format = &self.each[self.number.get(fields) as usize];
+            let tail = &fields[format.fixed_bytes..][..format.tail_len.get(fields) as usize];
+            at += format.fixed_bytes + tail.len();
+            Some(Record { token: Field::TOKEN.get(fields) as Token, format, fields, tail })
+        })
+    }
 }
 
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
     pub token: Token,
-    pub layout: usize,
-    pub head_and_body: &'a [u8],
+    pub format: &'a Format,
+    fields: &'a [u8],
+    /// Once [`take_heads`] has taken the text, the body.
+    pub tail: &'a [u8],
 }
 
-impl<'a> Record<'a> {
-    pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let (token, mut rest) = bytes.split_first_chunk()?;
-            let len = take(&mut rest) as usize;
-            let mut own;
-            (own, bytes) = rest.split_at(len);
-            let layout = take(&mut own) as usize;
-            Some(Self { token: Token::from_le_bytes(*token), layout, head_and_body: own })
-        })
+impl Record<'_> {
+    /// About what it adds to a stream, where a head's numbers take bits and not whole bytes.
+    pub fn weight(&self) -> usize {
+        self.tail.len() + ((self.format.fixed_bytes - size_of::<Token>()) * 3 / 4).max(1)
     }
+}
 
-    /// Appends the head to `heads` and returns the body.
-    #[inline]
-    pub fn split(&self, layout: &Layout, heads: &mut [Lane]) -> &'a [u8] {
-        let mut rest = self.head_and_body;
-        for (index, column) in layout.heads() {
-            let (lane, kind) = (&mut heads[index], column.stored_kind());
-            if rest[0] == NULL {
-                lane.push_null(kind);
-                rest = &rest[1..];
-            } else if kind == Kind::Bytes {
-                let len = take(&mut rest) as usize;
-                lane.push_bytes(&rest[..len]);
-                rest = &rest[len..];
-            } else {
-                lane.values.push(unzigzag(take(&mut rest)));
-                if kind == Kind::Wide {
-                    lane.high.push(unzigzag(take(&mut rest)));
-                }
-            }
+/// Appends the heads of records that all have this layout.
+pub fn take_heads(records: &mut [Record<'_>], layout: &Layout, heads: &mut [Lane]) {
+    for (place, (index, column)) in layout.heads().enumerate() {
+        let lane = &mut heads[index];
+        let fields = || records.iter().map(|record| (&record.format.heads[place], record.fields));
+        let is_null = |(head, fields): (&HeadFields, _)| head.is_null.is_some_and(|field| field.get(fields) == 1);
+        lane.nulls.extend((lane.values.len() as u32..).zip(fields()).filter(|(_, it)| is_null(*it)).map(|(at, _)| at));
+        if column.stored_kind() == Kind::Wide {
+            lane.high.extend(fields().flat_map(|(head, fields)| Some(head.high?.get(fields))));
         }
-        rest
+        if column.stored_kind() != Kind::Bytes {
+            lane.values.extend(fields().map(|(head, fields)| head.value.get(fields)));
+            continue;
+        }
+        for record in records.iter_mut() {
+            let len = record.format.heads[place].value.get(record.fields) as usize;
+            lane.push_bytes(record.tail.split_off(..len).expect("the tail has the text"));
+        }
     }
 }

@@ -9,6 +9,7 @@ use xorcast_model::Blob;
 use xorcast_model::engine::Result;
 
 use crate::arrays::{Rows, batch_of, project};
+use crate::bits::prefetch;
 use crate::chunk::{SORT_BYTES_MAX, read_runs};
 use crate::cut::cut_by;
 use crate::lane::{Kind, Lane};
@@ -148,14 +149,10 @@ impl RunSet {
         std::mem::replace(&mut self.heads, RecordBatch::new_empty(Schema::empty().into())).into_parts().1
     }
 
-    /// Brings these runs into the cache. Their misses overlap here, while decoding would wait for each in turn.
+    /// Brings these runs into the cache.
     pub fn prefetch(&self, runs: impl Iterator<Item = usize>) {
-        let touch = |sum: u8, run: usize| {
-            let place = self.places[run];
-            let body = self.frames[place.frame as usize].body(place.start as usize);
-            body.iter().step_by(64).chain(body.last()).fold(sum, |sum, &byte| sum ^ byte)
-        };
-        std::hint::black_box(runs.fold(0, touch));
+        let places = runs.map(|run| self.places[run]);
+        prefetch(places.map(|place| self.frames[place.frame as usize].body(place.start as usize)), usize::MAX);
     }
 
     /// Appends a run to `lanes`, one for each column of the schema, but for the `constant` ones. Returns its length.

@@ -103,24 +103,39 @@ pub fn read(source: &mut BitReader<'_>, first: i64, values: &mut [i64]) -> Decod
     let mut bits = *source;
     let gains = MEMORIES.get(bits.take(2) as usize).ok_or(Damaged)?;
     let shift = bits.count(SHIFT_MAX as usize)? as u32;
-    let mut average = Average::new(gains, first);
-    for value in values {
-        let word = bits.peek();
-        let quotient = (word | 1 << JUMP_QUOTIENT).trailing_zeros();
-        if quotient < JUMP_QUOTIENT {
-            bits.skip(quotient + 1 + shift);
-            let error = unzigzag(u64::from(quotient) << shift | low_bits(word >> 1 >> quotient, shift));
-            *value = average.expected().wrapping_add(error);
-            average.observe(error);
-        } else {
-            std::hint::cold_path();
-            bits.skip(JUMP_QUOTIENT + shift);
-            let quotient = bits.number().wrapping_add(JUMP_QUOTIENT.into());
-            let error = unzigzag(quotient << shift | low_bits(word >> JUMP_QUOTIENT, shift));
-            *value = average.expected().wrapping_add(error);
-            average = Average::new(gains, *value);
-        }
+    let average = Average::new(gains, first);
+    if 3 * (JUMP_QUOTIENT + shift) <= STEP_BITS_MAX {
+        read_codes::<3>(&mut bits, shift, average, values);
+    } else {
+        read_codes::<1>(&mut bits, shift, average, values);
     }
     *source = bits;
     Ok(())
+}
+
+/// Each code's place waits for the one before, so a load is shared by as many as are sure to fit in it.
+#[inline(always)]
+fn read_codes<const PER_LOAD: usize>(bits: &mut BitReader<'_>, shift: u32, mut average: Average, values: &mut [i64]) {
+    let mut values = values.iter_mut();
+    loop {
+        let mut word = bits.peek();
+        for _ in 0..PER_LOAD {
+            let Some(value) = values.next() else { return };
+            if low_bits(word, JUMP_QUOTIENT) == 0 {
+                std::hint::cold_path();
+                bits.skip(JUMP_QUOTIENT + shift);
+                let quotient = bits.number().wrapping_add(JUMP_QUOTIENT.into());
+                let error = unzigzag(quotient << shift | low_bits(word >> JUMP_QUOTIENT, shift));
+                *value = average.expected().wrapping_add(error);
+                average = Average::new(average.gains, *value);
+                break;
+            }
+            let quotient = word.trailing_zeros();
+            let error = unzigzag(u64::from(quotient) << shift | low_bits(word >> 1 >> quotient, shift));
+            word = word >> (shift + 1) >> quotient;
+            bits.skip(quotient + 1 + shift);
+            *value = average.expected().wrapping_add(error);
+            average.observe(error);
+        }
+    }
 }

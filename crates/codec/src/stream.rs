@@ -6,16 +6,19 @@ use std::ops::Range;
 use bytes::Bytes;
 use xorcast_model::engine::{Mapped, Result, TokenRange};
 
+use crate::bits::prefetch;
 use crate::frame::{self, FRAME_RUNS_MAX};
 use crate::lane::Lane;
 use crate::layout::Layout;
 use crate::map::MapOutput;
-use crate::record::Record;
+use crate::record::{Format, Record, take_heads};
 
 /// A reader holds one frame at a time. A frame ends at the run that takes it past this.
 const FRAME_BYTES_MAX: usize = 128 << 10;
 /// On disk, spans this close are read together.
 const READ_GAP_BYTES_MAX: usize = 4 << 10;
+/// The processor foresees the rest of a longer span.
+const PREFETCHED_BYTES_MAX: usize = 512;
 
 /// Where one range's records lie: in the map output if that is in memory, and otherwise in one of the reads.
 struct Span<'a> {
@@ -46,7 +49,7 @@ struct Family<'a> {
 
 /// Appends the rows of `mapped`, which must be [`MapOutput`]s, whose tokens lie in the sorted and disjoint `ranges`.
 /// It appends nothing if there are none. The bytes do not depend on the machine, or on where the blobs are kept.
-pub fn write_stream(mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+pub fn write_stream<'a>(mapped: &[&'a dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
     let outputs = mapped.iter().map(|&mapped| (mapped as &dyn Any).downcast_ref::<MapOutput>().expect("a MapOutput"));
     // All spans are found before any is read, so that the processor can overlap its cache misses.
     let mut spans = Vec::with_capacity(ranges.len());
@@ -60,25 +63,24 @@ pub fn write_stream(mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec
         }
     }
 
+    let from_start = |span: &Span<'a>| span.output.records.in_memory().unwrap_or_else(|| &reads[span.read]);
+    prefetch(spans.iter().map(|span| &from_start(span)[span.bytes.clone()]), PREFETCHED_BYTES_MAX);
+
     let mut families: Vec<Family<'_>> = Vec::new();
-    let mut last: Option<(&Layout, usize)> = None;
-    for Span { output, range, bytes, read } in &spans {
-        let bytes = &output.records.in_memory().unwrap_or_else(|| &reads[*read])[bytes.clone()];
-        for record in Record::all(bytes).filter(|record| (range.first..=range.last).contains(&record.token)) {
-            let (input, layout) = (output.input, &output.layouts[record.layout]);
+    let mut last: Option<(&Format, usize)> = None;
+    for span @ Span { output, range, bytes, .. } in &spans {
+        let records = output.formats.read(&from_start(span)[bytes.start..], bytes.len());
+        for record in records.filter(|record| (range.first..=range.last).contains(&record.token)) {
+            let (input, layout) = (output.input, &record.format.layout);
             let family = match last {
-                Some((known, family)) if std::ptr::eq(known, layout) => family,
+                Some((known, family)) if std::ptr::eq(known, record.format) => family,
                 _ => families.iter().position(|it| it.input == input && it.layout == layout).unwrap_or_else(|| {
-                    families.push(Family {
-                        input,
-                        layout,
-                        try_zstd: false,
-                        records: Vec::with_capacity(4 * spans.len()),
-                    });
+                    let records = Vec::with_capacity(4 * spans.len());
+                    families.push(Family { input, layout, try_zstd: false, records });
                     families.len() - 1
                 }),
             };
-            last = Some((layout, family));
+            last = Some((record.format, family));
             families[family].try_zstd |= output.is_compressible;
             families[family].records.push(record);
         }
@@ -92,18 +94,19 @@ impl Family<'_> {
         // Side by side, the runs of one key write what they share once.
         self.records.sort_by_key(|record| record.token);
         let mut heads = Lane::many(self.layout.columns.len());
-        let runs_max = self.records.len().min(FRAME_RUNS_MAX);
-        self.layout.heads().for_each(|(index, _)| heads[index].values.reserve(runs_max));
-        let (mut bodies, mut bytes) = (Vec::with_capacity(runs_max), 0);
-        for (index, record) in self.records.iter().enumerate() {
-            bodies.push(record.split(self.layout, &mut heads));
-            bytes += record.head_and_body.len();
-            if bodies.len() == FRAME_RUNS_MAX || bytes >= FRAME_BYTES_MAX || index + 1 == self.records.len() {
-                frame::write(self.input, self.layout, &heads, bodies.iter().copied(), self.try_zstd, out);
-                heads.iter_mut().for_each(Lane::clear);
-                bodies.clear();
-                bytes = 0;
-            }
+        let mut rest = &mut self.records[..];
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let has_room = |record: &&Record| {
+                let before = bytes;
+                bytes += record.weight();
+                before < FRAME_BYTES_MAX
+            };
+            let count = rest.iter().take(FRAME_RUNS_MAX).take_while(has_room).count();
+            let own = rest.split_off_mut(..count).expect("counted in it");
+            heads.iter_mut().for_each(Lane::clear);
+            take_heads(own, self.layout, &mut heads);
+            frame::write(self.input, self.layout, &heads, own.iter().map(|record| record.tail), self.try_zstd, out);
         }
     }
 }

@@ -1,10 +1,9 @@
 //! Turns names such as `M000123456` into numbers, when a column has only a few patterns of prefix and digits.
 
-use std::iter::repeat_n;
 use std::ops::Range;
 
 use crate::bits::{BitReader, BitWriter, word_at};
-use crate::lane::{Kind, Lane};
+use crate::lane::Lane;
 use crate::{Damaged, Decoded};
 
 /// Every frame repeats its templates, so they must stay short.
@@ -15,29 +14,59 @@ const DIGITS_MAX: usize = 18;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Template {
-    prefix: Vec<u8>,
+    /// Padded with zeros.
+    prefix: [u8; PREFIX_BYTES_MAX],
+    prefix_len: usize,
     digits: usize,
     /// How many names fit it.
     names: i64,
 }
 
 impl Template {
-    fn new(prefix: Vec<u8>, digits: usize) -> Self {
-        Self { prefix, digits, names: 10_i64.pow(digits as u32) }
+    fn new(bytes: impl ExactSizeIterator<Item = u8>, digits: usize) -> Self {
+        let (mut prefix, prefix_len) = ([0; PREFIX_BYTES_MAX], bytes.len());
+        prefix.iter_mut().zip(bytes).for_each(|(slot, byte)| *slot = byte);
+        Self { prefix, prefix_len, digits, names: 10_i64.pow(digits as u32) }
+    }
+
+    fn prefix(&self) -> &[u8] {
+        &self.prefix[..self.prefix_len]
+    }
+
+    fn len(&self) -> usize {
+        self.prefix_len + self.digits
+    }
+
+    /// Writes whole words, so `out` needs room for a padded prefix and a word past the name.
+    #[inline(always)]
+    fn render(&self, number: u64, out: &mut [u8]) {
+        out[..PREFIX_BYTES_MAX].copy_from_slice(&self.prefix);
+        let mut at = self.prefix_len;
+        let mut put = |number: u64, count: usize| {
+            out[at..at + 8].copy_from_slice(&(eight_digits(number % 100_000_000) >> (64 - 8 * count)).to_le_bytes());
+            at += count;
+        };
+        if self.digits > 16 {
+            put(number / 10_u64.pow(16), self.digits - 16);
+        }
+        if self.digits > 8 {
+            put(number / 10_u64.pow(8), (self.digits - 8).min(8));
+        }
+        if self.digits > 0 {
+            put(number, self.digits.min(8));
+        }
     }
 
     fn fitting(name: &[u8]) -> Option<Self> {
         let digits = name.iter().rev().take(DIGITS_MAX).take_while(|byte| byte.is_ascii_digit()).count();
         let prefix = &name[..name.len() - digits];
-        (prefix.len() <= PREFIX_BYTES_MAX).then(|| Self::new(prefix.to_vec(), digits))
+        (prefix.len() <= PREFIX_BYTES_MAX).then(|| Self::new(prefix.iter().copied(), digits))
     }
 
     /// The number of the name at `bytes[name]`. Whole words are read, and what lies past the name is ignored.
     #[inline(always)]
     fn parse(&self, bytes: &[u8], name: &Range<usize>) -> Option<i64> {
-        if name.len() != self.prefix.len() + self.digits
-            || bytes[name.start..].iter().zip(&self.prefix).any(|(a, b)| a != b)
-        {
+        if name.len() != self.len() || bytes[name.start..].iter().zip(self.prefix()).any(|(a, b)| a != b) {
             return None;
         }
         let (mut number, mut at) = (0, name.end - self.digits);
@@ -48,6 +77,16 @@ impl Template {
         }
         Some(number)
     }
+}
+
+/// The text of a number below 10^8, its first digit in the lowest byte. Each step halves all parts at once.
+#[inline(always)]
+fn eight_digits(number: u64) -> u64 {
+    let fours = (number / 10_000) | ((number % 10_000) << 32);
+    let hundreds = ((fours * 10_486) >> 20) & 0x0000_007f_0000_007f;
+    let pairs = hundreds | ((fours - 100 * hundreds) << 16);
+    let tens = ((pairs * 103) >> 10) & 0x000f_000f_000f_000f;
+    tens | ((pairs - 10 * tens) << 8) | 0x3030_3030_3030_3030
 }
 
 /// The number in a word's first `count` bytes, if they are all digits.
@@ -106,41 +145,60 @@ impl Templates {
 
     /// Appends the names in these rows of `numbers`.
     pub fn render(&self, numbers: &Lane, rows: Range<usize>, names: &mut Lane) -> Decoded<()> {
+        let longest = self.0.iter().map(Template::len).max().unwrap_or(0);
+        let mut end = names.bytes.len();
+        names.bytes.resize(end + rows.len() * longest + PREFIX_BYTES_MAX + 8, 0);
+        names.values.reserve(rows.len());
         for row in rows {
             if numbers.is_null(row) {
-                names.push_null(Kind::Bytes);
-                continue;
+                names.nulls.push(names.len() as u32);
+            } else {
+                let mut number = numbers.values[row] as u64;
+                let mut templates = self.0.iter();
+                let mut template = templates.next().ok_or(Damaged)?;
+                while let Some(rest) = number.checked_sub(template.names as u64) {
+                    (number, template) = (rest, templates.next().ok_or(Damaged)?);
+                }
+                template.render(number, &mut names.bytes[end..]);
+                end += template.len();
             }
-            let mut number = numbers.values[row] as u64;
-            let mut templates = self.0.iter();
-            let mut template = templates.next().ok_or(Damaged)?;
-            while let Some(rest) = number.checked_sub(template.names as u64) {
-                (number, template) = (rest, templates.next().ok_or(Damaged)?);
-            }
-            names.bytes.extend(template.prefix.iter().copied().chain(repeat_n(b'0', template.digits)));
-            names.values.push(names.bytes.len() as i64);
-            for digit in names.bytes.iter_mut().rev().take(template.digits) {
-                *digit += (number % 10) as u8;
-                number /= 10;
-            }
+            names.values.push(end as i64);
         }
+        names.bytes.truncate(end);
         Ok(())
     }
 
     pub fn write(&self, out: &mut BitWriter) {
         out.count(self.0.len());
-        for Template { prefix, digits, .. } in &self.0 {
-            out.count(*digits);
-            out.count(prefix.len());
-            prefix.iter().for_each(|&byte| out.put(byte.into(), 8));
+        for template in &self.0 {
+            out.count(template.digits);
+            out.count(template.prefix_len);
+            out.put_each(template.prefix().iter().map(|&byte| (byte.into(), 8)));
         }
     }
 
     pub fn read(bits: &mut BitReader<'_>) -> Decoded<Self> {
         let templates = (0..bits.count(TEMPLATES_MAX)?).map(|_| {
             let digits = bits.count(DIGITS_MAX)?;
-            Ok(Template::new((0..bits.count(PREFIX_BYTES_MAX)?).map(|_| bits.take(8) as u8).collect(), digits))
+            Ok(Template::new((0..bits.count(PREFIX_BYTES_MAX)?).map(|_| bits.take(8) as u8), digits))
         });
         templates.collect::<Decoded<_>>().map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn digits_are_those_that_formatting_gives() {
+        for number in (0..10_000).flat_map(|four| [four, four * 10_000, four * 10_000 + 9_999]) {
+            assert_eq!(eight_digits(number).to_le_bytes(), format!("{number:08}").as_bytes());
+        }
+        for digits in 1..=DIGITS_MAX {
+            let (number, mut name) = (987_654_321_012_345_678 % 10_u64.pow(digits as u32), [0; 64]);
+            Template::new(b"ab".iter().copied(), digits).render(number, &mut name);
+            assert_eq!(&name[..2 + digits], format!("ab{number:0digits$}").as_bytes());
+        }
     }
 }
