@@ -23,6 +23,9 @@ use crate::{
     SPRAY_BYTES_MAX, Service,
 };
 
+/// Added to the link's thread, where that is allowed, so that it keeps its slots and answers its roll call under load.
+const NICENESS: i32 = -10;
+
 /// One box's connection to all others. Clones are cheap, and the link stops when the last one is dropped.
 #[derive(Clone)]
 pub struct Link(Arc<Owner>);
@@ -49,7 +52,10 @@ impl Link {
 
         let (config, (opened, outcome)) = (config.clone(), oneshot::channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let run = move || runtime.block_on(driver::run(shared, &config, addresses, opened));
+        let run = move || {
+            _ = rustix::process::nice(NICENESS);
+            runtime.block_on(driver::run(shared, &config, addresses, opened));
+        };
         std::thread::Builder::new().name("link".into()).spawn(run)?;
         outcome.await.map_err(io::Error::other)??;
         Ok(link)
@@ -164,11 +170,20 @@ impl Link {
     /// Multicasts frames on our segment, unreliably. Bit i of a frame's mask says that it is for `boxes[i]`. Unless
     /// the segment's boxes have up to 32 consecutive numbers, a few others may get it too.
     ///
+    /// The segment's sprays with the lowest `sequence` get most of the air, shared so that they end together.
+    ///
     /// It returns when the last frame is on the wire, so whatever is sent next arrives after it.
     ///
     /// # Panics
     /// If there are more than 64 boxes, or a frame is longer than [`SPRAY_BYTES_MAX`].
-    pub async fn spray(&self, service: Service, class: Class, boxes: &[NodeId], frames: Vec<(u64, Bytes)>) {
+    pub async fn spray(
+        &self,
+        service: Service,
+        class: Class,
+        sequence: u32,
+        boxes: &[NodeId],
+        frames: Vec<(u64, Bytes)>,
+    ) {
         assert!(boxes.len() <= 64 && frames.iter().all(|(_, frame)| frame.len() <= SPRAY_BYTES_MAX));
         if let Some(own_bit) = boxes.iter().position(|&node| node == self.id()) {
             for (_, frame) in frames.iter().filter(|(mask, _)| mask >> own_bit & 1 == 1) {
@@ -179,7 +194,7 @@ impl Link {
             return;
         }
         let (sender, channel) = mpsc::unbounded_channel();
-        let spray = Spray { service, class, boxes: boxes.to_vec(), frames: frames.into() };
+        let spray = Spray { service, class, sequence, boxes: boxes.to_vec(), frames: frames.into() };
         let ticket = self.issue_ticket(sender, |endpoint, ticket| endpoint.spray(ticket, spray));
         let mut sending = Replies { link: self.clone(), ticket, channel, awaited: BTreeSet::new(), own_handler: None };
         sending.channel.recv().await;

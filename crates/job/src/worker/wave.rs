@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, Want, encode};
 use xorcast_model::engine::EngineError;
@@ -29,9 +29,6 @@ const PACKET_BYTES: usize = SPRAY_BYTES_MAX - HEADER_BYTES;
 const PACKETS_QUEUED_MAX: usize = 3000;
 /// A stage has two waves under way. Others have lost their coordinator, and only hold memory.
 const OPEN_WAVES_MAX: usize = 3;
-/// A member that has sent its part leaves the air to the others, so that the wave ends and its reduces can start. If that
-/// takes longer than this, a sender is stuck, and the next wave goes ahead.
-const YIELDING_TIME_MAX: Duration = Duration::from_millis(400);
 /// How long after its own part a member expects a wave to go on, if nobody says that it is over.
 const UNLED_TIME_MAX: Duration = Duration::from_millis(700);
 const GO_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -306,9 +303,7 @@ impl Exchange {
             if self.schedule.total_bytes() > 0 {
                 let _turn = worker.sending.lock().await;
                 wave.on_air.cancel();
-                stage.env.link.spray(PACKETS, class, &outline.cell.members, self.packets).await;
-                wave.sent.cancel();
-                sleep(YIELDING_TIME_MAX).await;
+                stage.env.link.spray(PACKETS, class, wave.order.id.number, &outline.cell.members, self.packets).await;
             }
         });
         let sending = async {

@@ -91,7 +91,7 @@ async fn run(link: &Link, zeros: &Bytes, Run { pattern, bytes }: Run) -> usize {
     let spray = async |bytes: usize| {
         let audience = |index: usize| (0..4).fold(0, |mask, step| mask | 1 << ((index + 3 * step) % cell.len()));
         let frame = |index| (audience(index), zeros.slice(..SPRAY_BYTES_MAX));
-        link.spray(SINK, Class::Coded, &cell, (0..bytes / SPRAY_BYTES_MAX).map(frame).collect()).await;
+        link.spray(SINK, Class::Coded, 0, &cell, (0..bytes / SPRAY_BYTES_MAX).map(frame).collect()).await;
         0
     };
     let mut pull = async |mut bytes: usize, size: fn(f64) -> usize| {

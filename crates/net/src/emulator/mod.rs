@@ -35,7 +35,7 @@ use crate::{ConfigError, Medium, NetworkConfig};
 const BATCH_TIME: Duration = Duration::from_millis(1);
 /// How often we look whether a box that frames wait for is ready for them.
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
-const NICENESS: i32 = -10;
+const NICENESS: i32 = -15;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const UDP_BYTES_MAX: usize = 64 << 10;
 
@@ -61,7 +61,7 @@ fn emulator_address(config: &NetworkConfig, segment: SegmentId) -> Result<Socket
 /// it raises the priority of the calling thread, if it is allowed to.
 pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Result<()> {
     config.validate()?;
-    _ = rustix::process::setpriority_process(None, NICENESS);
+    _ = rustix::process::nice(NICENESS);
     let Medium::Emulated { address, wire_bits_per_second, loss } = config.segment(segment)?.medium else {
         return Err(ConfigError(format!("segment {} is not emulated", segment.0)).into());
     };

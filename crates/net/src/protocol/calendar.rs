@@ -5,6 +5,9 @@
 //! came from other segments unasked, are booked with the next claim. So the boxes together keep to the share, whoever
 //! is slow or dead, and loss has no bearing on the rate.
 //!
+//! Busy boxes get equal slots, unless some are spraying. Then those with the earliest sprays get slots in proportion to
+//! what they have left, so that they end together, and the rest get half of an equal one.
+//!
 //! Claims are entered at the time when they were made, not heard, so the copies agree even if a box reads them late.
 //! Silence never means that the segment is free: a box without news assumes that the others go on as they said, and
 //! after a while that all of them are sending.
@@ -13,7 +16,7 @@ use rustc_hash::FxHashMap;
 use xorcast_model::NodeId;
 
 use super::clock::Time;
-use super::frame::{Claim, FULL_FRAME_BYTES};
+use super::frame::{Claim, FULL_FRAME_BYTES, Spraying};
 use super::stretch::Stretch;
 
 pub type Micros = i64;
@@ -62,6 +65,7 @@ struct Neighbour {
     total: u32,
     /// The start and length of its latest slot. When that opens, it will claim again if it has more to send.
     slot: Option<(Micros, Micros)>,
+    spraying: Option<Spraying>,
 }
 
 /// What a box would like to send.
@@ -72,6 +76,7 @@ pub struct Demand {
     pub control_bytes: usize,
     /// The cost of one claim, which is high where multicast fails.
     pub claim_bytes: usize,
+    pub spraying: Option<Spraying>,
 }
 
 pub struct Calendar {
@@ -99,6 +104,16 @@ pub struct Calendar {
 
 fn micros(time: Time) -> Micros {
     time.as_micros() as Micros
+}
+
+/// Our part of a round, given the sprays of the other busy boxes.
+fn turn_length(own: Option<Spraying>, others: impl Iterator<Item = Spraying> + Clone, busy_boxes: i64) -> Micros {
+    let (equal, all) = (ROUND / busy_boxes, others.chain(own));
+    let Some(sequence) = all.clone().map(|spray| spray.sequence).min() else { return equal.min(SLOT_MAX) };
+    let earliest = all.filter(|spray| spray.sequence == sequence).map(|spray| i64::from(spray.frames_left));
+    let pool = ROUND - equal / 2 * (busy_boxes - earliest.clone().count() as i64);
+    let own_frames = own.filter(|spray| spray.sequence == sequence).map_or(0, |spray| i64::from(spray.frames_left));
+    (pool * own_frames / earliest.sum::<i64>().max(1)).max(equal / 2).min(SLOT_MAX)
 }
 
 impl Calendar {
@@ -162,6 +177,7 @@ impl Calendar {
             claimed_at: their_clock,
             total: claim.total.wrapping_sub(claim.airtime),
             slot: None,
+            spraying: None,
         });
         let (elapsed, unheard) = (their_clock - neighbour.claimed_at, claim.total.wrapping_sub(neighbour.total));
         if elapsed < 0 || elapsed < 3 * IDLE && (unheard as i32) < 0 {
@@ -172,7 +188,7 @@ impl Calendar {
         let at = their_clock + neighbour.offset;
         self.news_at = self.news_at.max(at);
         if claim.is_for_slot {
-            neighbour.slot = Some((at + ahead, airtime));
+            (neighbour.slot, neighbour.spraying) = (Some((at + ahead, airtime)), claim.spraying);
         }
         // What we missed long ago has long been sent.
         let booked = if elapsed < 3 * IDLE { Micros::from(unheard).min(airtime + ROUND) } else { airtime };
@@ -182,7 +198,8 @@ impl Calendar {
         self.full_until = (self.full_until - excess / 8).max(at) + booked;
         if let Some(slot) = &mut self.slot {
             let precedes = if (at - slot.claimed_at).abs() < TIE { from < self.me } else { at < slot.claimed_at };
-            slot.starts_at += if precedes { booked } else { 0 };
+            // A box that wakes reads seconds of claims that precede its own, and whose slots are long past.
+            slot.starts_at = (slot.starts_at + if precedes { booked } else { 0 }).min(self.full_until);
         }
         if sounding {
             self.stretch.observe(now, now - at);
@@ -254,20 +271,21 @@ impl Calendar {
             _ => 0,
         };
         self.paid_bytes += debt;
-        let claim = Claim { is_for_slot: true, asked, ..self.book(now, debt + slot.bytes) };
+        let claim = Claim { is_for_slot: true, asked, spraying: demand.spraying, ..self.book(now, debt + slot.bytes) };
         self.slot = Some(slot);
         Some(claim)
     }
 
     fn next_slot(&mut self, now: Micros, demand: Demand) -> Slot {
         // A box is done, slow or dead only if claims from well after its slot have come through, and none of its own.
-        let slots = self.neighbours.values().filter_map(|neighbour| neighbour.slot);
-        let busy = slots.filter(|&(at, _)| self.news_at < at + ROUND / 2 && now < at + IDLE);
-        let others: Micros = busy.clone().map(|(_, airtime)| airtime).sum();
-        self.busy_boxes = 1 + busy.count() as i64;
+        let slots = self.neighbours.values().filter_map(|neighbour| Some((neighbour.slot?, neighbour.spraying)));
+        let busy = slots.filter(|&((at, _), _)| self.news_at < at + ROUND / 2 && now < at + IDLE);
+        let others: Micros = busy.clone().map(|((_, airtime), _)| airtime).sum();
+        self.busy_boxes = 1 + busy.clone().count() as i64;
+        let turn = turn_length(demand.spraying, busy.filter_map(|(_, spraying)| spraying), self.busy_boxes);
         // Until we know who else has just begun to send, we assume that everyone has.
         let bytes_max = match self.backlog_since {
-            Some(_) if self.has_news(now) => self.slot_bytes().max(demand.control_bytes),
+            Some(_) if self.has_news(now) => self.bytes_in(turn).max(demand.control_bytes),
             _ => self.bytes_in((ROUND / 2 / self.boxes).min(SLOT_MAX)),
         };
         let bytes = demand.bytes.min(bytes_max.max(10 * demand.claim_bytes)) as i64;
@@ -286,6 +304,14 @@ impl Calendar {
         self.total = self.total.wrapping_add(airtime as u32);
         self.claimed_at = now;
         let ahead = ahead.try_into().unwrap_or(u32::MAX);
-        Claim { at: now as u64, airtime: airtime as u32, total: self.total, ahead, is_for_slot: false, asked: 0 }
+        Claim {
+            at: now as u64,
+            airtime: airtime as u32,
+            total: self.total,
+            ahead,
+            is_for_slot: false,
+            asked: 0,
+            spraying: None,
+        }
     }
 }

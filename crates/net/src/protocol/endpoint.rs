@@ -28,7 +28,7 @@ use crate::{CallError, ConfigError, Counters, Incarnation, KeyRing, Service};
 const TURN_BYTES_MAX: i64 = 44 * FULL_FRAME_BYTES as i64;
 /// Bulk goes without a slot only if there is no more of it than this.
 const UNBOOKED_BULK_BYTES_MAX: usize = 4 * FULL_FRAME_BYTES;
-const CLAIM_BYTES: usize = 104;
+const CLAIM_BYTES: usize = 108;
 /// The other side's part of a call is dropped when it has not been mentioned for this long.
 const CALL_EXPIRY: Duration = Duration::from_secs(7);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -263,7 +263,7 @@ impl Endpoint {
                 self.calendar.spend_spare(self.context.courier.cost_bytes - cost_bytes);
             }
         }
-        let demand = self.demand(self.calendar.demand_bytes_max());
+        let demand = Demand { spraying: self.sprays.earliest(), ..self.demand(self.calendar.demand_bytes_max()) };
         let Context { courier, health, .. } = &mut self.context;
         if let Some(claim) = self.calendar.claim(now, courier.cost_bytes, demand) {
             // It goes ahead of the burst, which would delay it, and at worst leave no room for it in the queue.

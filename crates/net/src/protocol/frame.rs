@@ -136,6 +136,14 @@ pub struct Claim {
     pub is_for_slot: bool,
     /// How many of the first boxes of the segment are to answer with a claim, so that the sender has news.
     pub asked: u8,
+    pub spraying: Option<Spraying>,
+}
+
+/// How far a box has come with its earliest spray.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spraying {
+    pub sequence: u32,
+    pub frames_left: u16,
 }
 
 /// A segment's monitor calls the roll, and tells what it knows of the grid.

@@ -26,6 +26,8 @@ const STATUS_INTERVAL_FRAGMENTS: usize = 128;
 /// The credit that may be outstanding, in slots of this box: it takes that long to be used.
 const CREDIT_SLOTS: usize = 8;
 const CREDIT_FRAGMENTS_MIN: usize = 16;
+/// Each grant costs a frame.
+const GRANT_FRAGMENTS_MIN: usize = 8;
 
 pub type IncomingKey = (NodeId, MessageId);
 
@@ -156,7 +158,7 @@ impl Receiving {
         let window = self.credit_window();
         let Some(incoming) = self.messages.get_mut(&key) else { return };
         incoming.scheduled = false;
-        let fragments = incoming.credit_wanted(window).min(bytes.div_ceil(FULL_FRAME_BYTES).max(4));
+        let fragments = incoming.credit_wanted(window).min(bytes.div_ceil(FULL_FRAME_BYTES).max(GRANT_FRAGMENTS_MIN));
         if fragments > 0 {
             courier.cost_bytes += (incoming.bytes_of_credit(fragments) + fragments * FRAGMENT_OVERHEAD_BYTES) as i64;
             incoming.add_credit(fragments);

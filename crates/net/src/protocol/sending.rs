@@ -1,11 +1,12 @@
 //! All messages on their way out: whose turn it is, whom to poll, and who has fallen silent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use xorcast_model::NodeId;
 
-use super::clock::Time;
+use super::clock::{Clock, Time};
 use super::courier::Courier;
 use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, fragments_in};
 use super::header::Audience;
@@ -15,8 +16,10 @@ use super::outgoing::{Message, Outgoing, Target};
 use super::schedule::{Lane, Schedule, Work};
 use crate::Class;
 
-/// About a round trip on a busy segment. Between segments it is doubled, and for bulk, which waits for slots, again.
+/// About a round trip on a busy segment. Between segments it is doubled.
 const POLL_AFTER: Duration = Duration::from_millis(25);
+/// Bulk between segments waits for slots on both, so it gets twice what such calls have lately taken, within these.
+const FAR_BULK_POLL_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_millis(300);
 /// The first polls are quiet, since most often the handler is merely still at work.
 const QUIET_POLLS: u32 = 3;
 const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
@@ -63,8 +66,15 @@ struct Transfer {
 }
 
 impl Transfer {
-    fn patience(&self) -> Duration {
-        POLL_AFTER * if self.remote { 2 + 2 * u32::from(self.outgoing.class != Class::Control) } else { 1 }
+    fn is_far_bulk(&self) -> bool {
+        self.remote && self.outgoing.class != Class::Control
+    }
+
+    fn patience(&self, far_bulk_wait: Duration) -> Duration {
+        match self.is_far_bulk() {
+            true => (far_bulk_wait * 2).clamp(*FAR_BULK_POLL_AFTER.start(), *FAR_BULK_POLL_AFTER.end()),
+            false => POLL_AFTER * (1 + u32::from(self.remote)),
+        }
     }
 
     fn waiting(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -97,6 +107,8 @@ pub struct Sending {
     timers: BTreeSet<(Time, OutgoingKey)>,
     /// Transfers that have come to have something to send.
     ready: Vec<(Lane, OutgoingKey)>,
+    /// A moving average of the time from a bulk request for another segment to the first sign of its reply.
+    far_bulk_wait: Duration,
 }
 
 impl Sending {
@@ -165,10 +177,16 @@ impl Sending {
     }
 
     /// The request has reached this box. From now on we only keep an eye on it.
-    pub fn mark_delivered(&mut self, id: MessageId, node: NodeId, now: Time) {
+    pub fn mark_delivered(&mut self, id: MessageId, node: NodeId, clock: &Clock) {
         if let Some((key, transfer)) = self.find(id, node) {
-            let leg = Leg { delivered: true, poll_at: now + KEEPALIVE_INTERVAL, polls: QUIET_POLLS, ..Leg::default() };
-            transfer.legs.insert(node, leg);
+            let poll_at = clock.awake + KEEPALIVE_INTERVAL;
+            let before =
+                transfer.legs.insert(node, Leg { delivered: true, poll_at, polls: QUIET_POLLS, ..Leg::default() });
+            let is_news = transfer.is_far_bulk() && before.is_some_and(|leg| !leg.delivered);
+            if let Some(started_at) = transfer.started_at.filter(|_| is_news) {
+                let wait = (clock.real - started_at).min(*FAR_BULK_POLL_AFTER.end());
+                self.far_bulk_wait = (self.far_bulk_wait * 7 + wait) / 8;
+            }
             self.settle(key);
         }
     }
@@ -204,6 +222,7 @@ impl Sending {
 
     /// Returns false if the box is no receiver of this message.
     pub fn handle_status(&mut self, from: NodeId, status: &Status, now: Time) -> bool {
+        let far_bulk_wait = self.far_bulk_wait;
         let Some((key, transfer)) = self.find(status.message, from) else { return false };
         if transfer.legs[&from].delivered {
             return true;
@@ -221,7 +240,8 @@ impl Sending {
             return self.handle_status(from, status, now);
         }
         let wait = match transfer.outgoing.backlog_bytes() {
-            0 => (transfer.patience() * (1 << transfer.legs[&from].polls.min(4))).min(WAITING_POLL_INTERVAL_MAX),
+            0 => (transfer.patience(far_bulk_wait) * (1 << transfer.legs[&from].polls.min(4)))
+                .min(WAITING_POLL_INTERVAL_MAX),
             _ => KEEPALIVE_INTERVAL,
         };
         transfer.legs.entry(from).and_modify(|leg| (leg.poll_at, leg.unanswered) = (now + wait, None));
@@ -251,7 +271,7 @@ impl Sending {
             if repairs > 2 || key.1.is_none() && fragments_in(transfer.outgoing.len) > 2 {
                 transfer.poll_quietly(key, courier);
             }
-            let poll_at = courier.now() + transfer.patience();
+            let poll_at = courier.now() + transfer.patience(self.far_bulk_wait);
             for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
                 (leg.poll_at, leg.polls) = (poll_at, 0);
             }
@@ -280,7 +300,8 @@ impl Sending {
         let (now, mut silent) = (courier.now(), Vec::new());
         while let Some(&(_, key)) = self.timers.first().filter(|&&(at, _)| at <= now) {
             let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
-            let (patience, class, loud) = (transfer.patience(), transfer.outgoing.class, transfer.poll(false));
+            let (patience, class, loud) =
+                (transfer.patience(self.far_bulk_wait), transfer.outgoing.class, transfer.poll(false));
             let busy = transfer.outgoing.backlog_bytes() > 0;
             let mut quiet = false;
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
@@ -322,6 +343,6 @@ impl Sending {
 /// A bulk request to another segment books the first frame of its reply, which comes without credit. Otherwise a
 /// burst of small requests would bring a flood. The caller gets it back when the reply begins.
 fn reply_deposit(transfer: &Transfer) -> usize {
-    let is_pull = transfer.remote && transfer.outgoing.class != Class::Control && !transfer.outgoing.id.is_reply();
+    let is_pull = transfer.is_far_bulk() && !transfer.outgoing.id.is_reply();
     if is_pull && transfer.started_at.is_none() { FULL_FRAME_BYTES } else { 0 }
 }

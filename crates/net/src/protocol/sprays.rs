@@ -7,7 +7,7 @@ use xorcast_model::NodeId;
 
 use super::caller::Ticket;
 use super::context::{Context, Event};
-use super::frame::Frame;
+use super::frame::{Frame, Spraying};
 use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES};
 use super::schedule::{Lane, Work};
 use crate::{Class, SPRAY_BYTES_MAX, Service};
@@ -17,6 +17,7 @@ const OVERHEAD_BYTES: usize = FRAMING_BYTES + DATAGRAM_BYTES_MAX - SPRAY_BYTES_M
 pub struct Spray {
     pub service: Service,
     pub class: Class,
+    pub sequence: u32,
     pub boxes: Vec<NodeId>,
     /// Each with a mask over `boxes`.
     pub frames: VecDeque<(u64, Bytes)>,
@@ -38,6 +39,12 @@ impl Sprays {
 
     pub fn cancel(&mut self, ticket: Ticket) {
         self.0.remove(&ticket);
+    }
+
+    /// The spray with the lowest sequence number.
+    pub fn earliest(&self) -> Option<Spraying> {
+        let spray = self.0.values().min_by_key(|spray| spray.sequence)?;
+        Some(Spraying { sequence: spray.sequence, frames_left: spray.frames.len().try_into().unwrap_or(u16::MAX) })
     }
 
     /// Stops counting at about `bytes_max`.

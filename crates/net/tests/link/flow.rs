@@ -10,7 +10,7 @@ const BYTES_PER_MS: f64 = 25_000.0;
 
 async fn spray_from(links: &[Link], bytes: usize) {
     let (frames, boxes) = (vec![(0b11, noise(SPRAY_BYTES_MAX)); bytes / links.len() / SPRAY_BYTES_MAX], nodes(0..2));
-    join_all(links.iter().map(|link| link.spray(OWN, Class::Coded, &boxes, frames.clone()))).await;
+    join_all(links.iter().map(|link| link.spray(OWN, Class::Coded, 0, &boxes, frames.clone()))).await;
 }
 
 fn drops(rig: &Rig) -> u64 {
@@ -92,4 +92,62 @@ async fn the_boxes_slow_down_for_a_wire_that_is_slower_than_their_share() {
         let (_, ms) = timed(spray_from(&rig.links[25 - senders..], 50_000_000)).await;
         assert!(drops(&rig) - before < 100 && ms < 4700, "{senders} senders: {ms} ms, {} drops", drops(&rig) - before);
     }
+}
+
+/// When each box has sent its spray, in milliseconds.
+async fn spray_each(rig: &Rig, spray_of: impl Fn(usize) -> (u32, usize)) -> Vec<u128> {
+    let spray = async |(index, link): (usize, &Link)| {
+        let (sequence, bytes) = spray_of(index);
+        let frames = vec![(0b11, noise(SPRAY_BYTES_MAX)); bytes / SPRAY_BYTES_MAX];
+        timed(link.spray(OWN, Class::Coded, sequence, &nodes(0..2), frames)).await.1
+    };
+    join_all(rig.links[..25].iter().enumerate().map(spray)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sprays_of_one_sequence_end_together_though_some_boxes_have_more_to_send() {
+    let rig = Rig::new(2, 25).await;
+    for puller in &rig.links[25..] {
+        tokio::spawn(puller.call(NodeId(puller.id().0 % 3), PULL, Class::Plain, pull(200_000)));
+    }
+    let ms = spray_each(&rig, |index| (0, if index == 9 { 2_000_000 } else { 1_000_000 })).await;
+    let (first, last) = (ms.iter().min().unwrap(), ms.iter().max().unwrap());
+    assert!(*last < 1400 && last - first < 150 && drops(&rig) == 0, "{ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_spray_goes_ahead_of_later_ones() {
+    let rig = Rig::new(1, 25).await;
+    let ms = spray_each(&rig, |index| (u32::from(index >= 4), 1_000_000)).await;
+    assert!(ms[..4].iter().all(|&ms| ms < 350) && ms.iter().all(|&ms| ms < 1120), "{ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_runs_a_tenth_of_the_time_sprays_nearly_as_soon_as_the_others() {
+    let rig = Rig::new(1, 25).await;
+    let throttle = async {
+        loop {
+            rig.network.pause(NodeId(7));
+            sleep_ms(90).await;
+            rig.network.resume(NodeId(7));
+            sleep_ms(10).await;
+        }
+    };
+    tokio::select! { biased;
+        ms = spray_each(&rig, |_| (0, 1_000_000)) => assert!(ms[7] < 1400 && drops(&rig) == 0, "{ms:?}"),
+        () = throttle => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_wakes_does_not_queue_behind_the_claims_that_it_slept_through() {
+    let rig = Rig::new(1, 25).await;
+    rig.network.pause(NodeId(24));
+    spray_from(&rig.links[..24], 75_000_000).await;
+    let waking = async {
+        sleep_ms(100).await;
+        rig.network.resume(NodeId(24));
+    };
+    let ((_, ms), ()) = tokio::join!(timed(spray_from(&rig.links[24..], 500_000)), waking);
+    assert!(ms < 400, "{ms} ms");
 }

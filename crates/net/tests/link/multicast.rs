@@ -76,7 +76,7 @@ async fn a_spray_reaches_its_audience_before_the_next_call() {
     let rig = Rig::on(Network::new(Grid::uniform(1, 6), 1));
     let heard = collect_sprays(&rig);
     let frames = (0..1000).map(|index| (if index % 2 == 0 { 0b011 } else { 0b110 }, noise(SPRAY_BYTES_MAX))).collect();
-    rig.links[0].spray(OWN, Class::Coded, &nodes(3..6), frames).await;
+    rig.links[0].spray(OWN, Class::Coded, 0, &nodes(3..6), frames).await;
     rig.links[0].call(NodeId(4), ECHO, Class::Control, noise(1)).await.unwrap();
     let count = |node| heard.lock().iter().filter(|heard| **heard == (NodeId(node), noise(SPRAY_BYTES_MAX))).count();
     assert_eq!([0, 1, 2, 3, 4, 5].map(count), [0, 0, 0, 500, 1000, 500]);
@@ -93,7 +93,7 @@ async fn when_multicast_fails_unicast_takes_over_until_it_works_again() {
     sleep_ms(1500).await;
     assert!(rig.links.iter().all(Link::multicast_is_failing));
     assert!(cost_of_multicall(&rig, &nodes(0..6), 1 << 20).await < 5.5);
-    rig.links[1].spray(OWN, Class::Coded, &nodes(0..6), vec![(0b1101, noise(100))]).await;
+    rig.links[1].spray(OWN, Class::Coded, 0, &nodes(0..6), vec![(0b1101, noise(100))]).await;
     sleep_ms(10).await;
     assert_eq!(heard.lock().len(), 3);
     assert!(views.iter().all(|view| !view.has_changed().unwrap()));

@@ -24,7 +24,7 @@ async fn record_traffic(rig: &Rig, payload: Bytes) -> Vec<Bytes> {
     rig.network.record();
     rig.links[2].call(NodeId(1), OWN, Class::Plain, payload.clone()).await.unwrap();
     rig.links[2].multicall(&nodes(0..2), OWN, Class::Plain, payload.clone()).count().await;
-    rig.links[2].spray(OWN, Class::Coded, &nodes(0..2), vec![(0b11, payload)]).await;
+    rig.links[2].spray(OWN, Class::Coded, 0, &nodes(0..2), vec![(0b11, payload)]).await;
     sleep_ms(300).await;
     rig.network.record().into_iter().filter(|(node, _)| node.0 == 1).map(|(_, datagram)| datagram).collect()
 }
