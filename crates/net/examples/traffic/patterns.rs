@@ -35,6 +35,10 @@ pub enum Pattern {
     PullMixed,
     /// On all segments at once, half sprays and half pulls in both directions.
     Shuffle,
+    /// Every box pulls 4.5 kB at a time, on average, as in a job whose keys have homes.
+    AllPullSmall,
+    /// The same with 40 kB, as in a job whose keys have none.
+    AllPullLarge,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,7 +79,9 @@ pub fn workers(link: &Link, pattern: Pattern) -> Vec<NodeId> {
     match pattern {
         Pattern::Idle => vec![NodeId(0)],
         Pattern::SprayOne | Pattern::PullOne => cell(SegmentId(0)).last().into_iter().collect(),
-        Pattern::Shuffle => grid.segments().into_iter().flat_map(cell).collect(),
+        Pattern::Shuffle | Pattern::AllPullSmall | Pattern::AllPullLarge => {
+            grid.segments().into_iter().flat_map(cell).collect()
+        }
         _ => cell(SegmentId(0)).collect(),
     }
 }
@@ -123,5 +129,7 @@ async fn run(link: &Link, zeros: &Bytes, Run { pattern, bytes }: Run) -> usize {
         Pattern::PullSmall => pull(own_bytes, |_| 2000).await,
         Pattern::PullMixed => pull(own_bytes, mixed).await,
         Pattern::Shuffle => tokio::join!(spray(own_bytes / 2), pull(own_bytes / 4, mixed)).1,
+        Pattern::AllPullSmall => pull(own_bytes / 2, |chance| 500 + (8000.0 * chance) as usize).await,
+        Pattern::AllPullLarge => pull(own_bytes / 2, |chance| 30_000 + (20_000.0 * chance) as usize).await,
     }
 }
