@@ -160,7 +160,8 @@ impl World {
             Step::Spray { from, len } => {
                 self.requests.insert(ticket, Bytes::new());
                 let frames = [(0b111, vec![7; usize::from(len) % (SPRAY_BYTES_MAX + 1)].into())].into();
-                let spray = Spray { service: Service(1), class: Class::Coded, boxes: HONEST[..3].into(), frames };
+                let spray =
+                    Spray { service: Service(1), class: Class::Coded, sequence: 0, boxes: HONEST[..3].into(), frames };
                 self.boxes[honest(from)].0.spray(ticket, spray);
             }
             Step::Cancel { from, ticket } => self.boxes[honest(from)].0.cancel(ticket.into()),
