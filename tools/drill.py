@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Deploys a 2 x 8 grid in network namespaces as docs/deployment.md says, and disturbs it while a schedule runs.
 
-Every box is restarted in turn, and then the leader is revoked. Each window must have a result within its slot, and in
-the end a final one with the bytes of `xorcast reference`. Needs root and iproute2.
+Every box is restarted in turn, three lose power, and then the leader is revoked. Each window must have a result within
+its slot, and in the end a final one with the bytes of `xorcast reference`. Needs root and iproute2.
 """
 
 import argparse
@@ -128,6 +128,19 @@ class Drill:
         self.xorcast("schedule set --cluster grid --name load --sql feeder_load.sql --key feeder_id --count readings")
         threading.Thread(target=self.collect, args=[(int(time.time()) // WINDOW_S + 1) * WINDOW_S], daemon=True).start()
 
+    def cut_power(self, indexes: list[int]) -> None:
+        """Unlike a stopped program, a box without power leaves ARP unanswered, and datagrams for it pile up."""
+        for i in indexes:
+            self.stop(BOXES[i])
+            ip(f"-n {self.prefix}-{i} link set eth0 arp off")
+        for i in range(len(BOXES)):
+            ip(f"-n {self.prefix}-{i} neigh flush all")
+        self.let_pass(2)
+        for i in indexes:
+            ip(f"-n {self.prefix}-{i} link set eth0 arp on")
+            self.start(BOXES[i])
+        self.wait_until_well()
+
     def disturb(self) -> None:
         self.let_pass(2)
         for name in BOXES:
@@ -135,6 +148,7 @@ class Drill:
             time.sleep(3)
             self.start(name)
             self.wait_until_well()
+        self.cut_power([1, 2, 3])
         self.let_pass(1)
         leader = json.loads(self.xorcast("status --cluster grid --json"))["leader"]
         self.collecting.remove(leader)

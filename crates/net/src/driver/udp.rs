@@ -1,7 +1,7 @@
 //! Real UDP: one multicast address for a segment, and unicast otherwise.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{self, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 
 use bytes::Bytes;
@@ -30,6 +30,9 @@ const SLOT_BYTES: usize = DATAGRAM_BYTES_MAX + 1;
 pub struct Udp {
     unicast: UdpSocket,
     multicast: UdpSocket,
+    /// Sends what `unicast` has no room for, from any port.
+    spare: Option<net::UdpSocket>,
+    own_ip: Ipv4Addr,
     group: SocketAddrV4,
     addresses: Addresses,
     /// Cleared if the kernel or the network card cannot split a send into datagrams.
@@ -42,20 +45,19 @@ impl Udp {
         let address = own.address.expect("a box on a real segment has an address");
         let explain =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot use {address} and {group}: {error}"));
-        let unicast = bind(address, |socket| {
-            socket.set_multicast_if_v4(address.ip())?;
-            socket.set_multicast_ttl_v4(1)?;
-            socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)
-        });
+        let unicast = bind_sender(address).and_then(UdpSocket::from_std);
         let multicast = bind(group, |socket| {
             socket.set_reuse_address(true)?;
             socket.attach_filter(&audience_filter(Audience::of([own.id])))?;
             socket.join_multicast_v4(group.ip(), address.ip())
         });
-        let (unicast, multicast) = (unicast.map_err(explain)?, multicast.map_err(explain)?);
+        let (unicast, multicast) =
+            (unicast.map_err(explain)?, multicast.and_then(UdpSocket::from_std).map_err(explain)?);
         Ok(Self {
             unicast,
             multicast,
+            spare: None,
+            own_ip: *address.ip(),
             group,
             addresses,
             segmentation: true,
@@ -63,24 +65,40 @@ impl Udp {
         })
     }
 
-    async fn send_batch(&self, batch: &[Datagram], to: SocketAddrV4) -> io::Result<usize> {
+    /// Never waits. Datagrams for a box that has lost power stay in the kernel for 3 s, while ARP asks for it, and count
+    /// against their socket all that time. A dozen such boxes would keep one socket full, and silence this box too.
+    fn send_batch(&mut self, batch: &[Datagram], to: SocketAddrV4) -> io::Result<usize> {
         let parts: Vec<_> = batch.iter().map(|datagram| IoSlice::new(&datagram.bytes)).collect();
         let (tos, size) = (if batch[0].class == Class::Control { 0 } else { BULK_TOS }, batch[0].bytes.len() as u16);
         let options = [ControlMessage::Ipv4Tos(&tos), ControlMessage::UdpGsoSegments(&size)];
         let options = &options[..if batch.len() > 1 { 2 } else { 1 }];
-        let send =
-            || Ok(sendmsg(self.unicast.as_raw_fd(), &parts, options, MsgFlags::empty(), Some(&SockaddrIn::from(to)))?);
-        self.unicast.async_io(Interest::WRITABLE, send).await
+        let send = |socket| sendmsg(socket, &parts, options, MsgFlags::empty(), Some(&SockaddrIn::from(to)));
+        for socket in [self.unicast.as_raw_fd()].into_iter().chain(self.spare.as_ref().map(AsRawFd::as_raw_fd)) {
+            match send(socket) {
+                Err(Errno::EAGAIN) => {}
+                sent => return Ok(sent?),
+            }
+        }
+        // The kernel still sends what a closed socket held, and bounds each queue in which that waits.
+        Ok(send(self.spare.insert(bind_sender(SocketAddrV4::new(self.own_ip, 0))?).as_raw_fd())?)
     }
 }
 
-fn bind(address: SocketAddrV4, prepare: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<UdpSocket> {
+fn bind_sender(address: SocketAddrV4) -> io::Result<net::UdpSocket> {
+    bind(address, |socket| {
+        socket.set_multicast_if_v4(address.ip())?;
+        socket.set_multicast_ttl_v4(1)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)
+    })
+}
+
+fn bind(address: SocketAddrV4, prepare: impl FnOnce(&Socket) -> io::Result<()>) -> io::Result<net::UdpSocket> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     prepare(&socket)?;
     socket.bind(&SocketAddr::V4(address).into())?;
-    UdpSocket::from_std(socket.into())
+    Ok(socket.into())
 }
 
 /// Has the kernel drop multicast frames that are for others, so that they neither wake us nor fill our buffer.
@@ -138,7 +156,7 @@ impl Driver for Udp {
             let to =
                 first.to.map_or(Some(self.group), |node| self.addresses.find(node, |config| config.address).flatten());
             if let Some(to) = to
-                && let Err(error) = self.send_batch(&rest[..count], to).await
+                && let Err(error) = self.send_batch(&rest[..count], to)
             {
                 tracing::debug!(%error, %to, "a datagram was not sent");
                 if count > 1
