@@ -5,19 +5,20 @@ use xorcast_model::Design;
 use crate::Layout;
 
 /// The share of a segment's capacity that a shuffle fills with payload.
-const LINK_EFFICIENCY: f64 = 0.88;
+const LINK_EFFICIENCY: f64 = 0.87;
 /// Planning, the round trips of a wave, the output and the commit.
-const FIXED_S: f64 = 0.3;
-/// CPU costs, each as the bytes that a box could map in the same time: to cut one byte of its map output into streams
-/// and XOR it, to reduce one byte, to map one batch, and to schedule one stream of a wave.
-const CUT_COST: f64 = 0.5;
-const REDUCE_COST: f64 = 6.0;
+const FIXED_S: f64 = 0.15;
+/// CPU costs, each as the bytes that a box could map in the same time: to count one byte by key, which only one of its
+/// holders does, to cut it into a stream and XOR it, and to reduce it; to map one batch; to schedule one stream.
+const COUNT_COST: f64 = 3.0;
+const CUT_COST: f64 = 0.3;
+const REDUCE_COST: f64 = 15.0;
 const BATCH_COST: f64 = 4_000.0;
-const STREAM_COST: f64 = 60.0;
+const STREAM_COST: f64 = 130.0;
 /// Streams of this length differ so much that XOR gains half of what it might.
-const RAGGED_STREAM_BYTES: f64 = 250.0;
-/// A stream's digest and length.
-const STREAM_OVERHEAD_BYTES: f64 = 12.0;
+const RAGGED_STREAM_BYTES: f64 = 330.0;
+/// A stream's digest, length and framing.
+const STREAM_OVERHEAD_BYTES: f64 = 40.0;
 /// A pack's header, its part-filled last block, and the file's entry in the log.
 const FLASH_BYTES_PER_FILE: f64 = 20e3;
 /// With one copy, every box that is away costs a rebuild from shards, which doubles a job's time.
@@ -65,7 +66,8 @@ impl Workload {
         let (held_share, output_share) = (r / holders, self.local_share + self.crossing_share);
         let (held_bytes, local_bytes) = (self.window_bytes * held_share, self.window_bytes * self.local_share);
 
-        let streams = batches * holders * waves(local_bytes / holders, batches, r);
+        let waves = waves(local_bytes / holders, batches, r);
+        let streams = batches * holders * waves;
         let raggedness = RAGGED_STREAM_BYTES / (RAGGED_STREAM_BYTES + local_bytes / streams);
         let real_gain = gain - (gain - 1.0) * raggedness;
         let coded_bytes = (local_bytes + streams * STREAM_OVERHEAD_BYTES) * (1.0 - held_share) / real_gain;
@@ -76,8 +78,9 @@ impl Workload {
         let map_s = Self::map_work(layout, self.window_bytes) / self.map_bytes_per_s;
         let cut_work = held_bytes * self.local_share * CUT_COST + streams * STREAM_COST;
         let reduce_work = self.window_bytes * output_share / holders * REDUCE_COST;
-        // The reduce of one wave overlaps the airtime of the next, but never all of it.
-        let seconds = FIXED_S + map_s + air_s.hypot((cut_work + reduce_work) / self.map_bytes_per_s);
+        let cpu_s = (cut_work + reduce_work) / self.map_bytes_per_s;
+        // One wave is reduced while the next is on the air.
+        let seconds = FIXED_S + map_s + air_s.max(cpu_s) + air_s.min(cpu_s) / waves;
 
         let shard_bytes = (self.window_bytes - held_bytes) * self.shard_share;
         let spilled_bytes = (held_bytes * output_share - self.memory_bytes).max(0.0);
@@ -85,10 +88,10 @@ impl Workload {
         Cost { design: layout.design(), seconds, flash_bytes_per_day: flash_bytes * self.windows_per_day }
     }
 
-    /// What one box maps of a cell's input, in bytes. Over the time that it took, this is `map_bytes_per_s`.
+    /// One box's part in the map of a cell's input, in bytes. Over the time that it took, this is `map_bytes_per_s`.
     pub fn map_work(layout: &Layout, input_bytes: f64) -> f64 {
-        let held_share = f64::from(layout.r()) / f64::from(layout.holding().count_ones());
-        (input_bytes + f64::from(layout.batches()) * BATCH_COST) * held_share
+        let each_copy = input_bytes + f64::from(layout.batches()) * BATCH_COST;
+        (each_copy * f64::from(layout.r()) + input_bytes * COUNT_COST) / f64::from(layout.holding().count_ones())
     }
 
     /// The design to use in place of `current`, which is `current` itself unless it breaks the budget or another is
@@ -133,7 +136,7 @@ mod tests {
     const USUAL: Workload = Workload {
         members: 25,
         link_bytes_per_s: 25e6,
-        map_bytes_per_s: 38e6,
+        map_bytes_per_s: 80e6,
         memory_bytes: 150e6,
         window_bytes: 380e6,
         window_files: 375.0,

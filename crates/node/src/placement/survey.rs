@@ -14,9 +14,9 @@ const DAY_S: f64 = 86_400.0;
 const WINDOWS_MAX: usize = 96;
 const JOBS_MAX: usize = 16;
 /// Of a job's map phase, what goes to planning and round trips.
-const MAP_FIXED_S: f64 = 0.1;
+const MAP_FIXED_S: f64 = 0.05;
 /// Until a job has shuffled: the main job, on a third of a server core.
-const ASSUMED_PACE: Pace = Pace { map_bytes_per_s: 38e6, local_share: 0.9, crossing_share: 0.1 };
+const ASSUMED_PACE: Pace = Pace { map_bytes_per_s: 80e6, local_share: 0.9, crossing_share: 0.1 };
 
 pub struct Survey {
     /// The newest window that has files and has begun.
@@ -131,7 +131,7 @@ impl Node {
                 let layout = Layout::of(&self.cell_under(plan, segment, window)?)?;
                 Some(Workload::map_work(&layout, input * intake.bytes / all_bytes))
             });
-            let map_s = (stats.seconds.get("map")? - MAP_FIXED_S).max(MAP_FIXED_S / 10.0);
+            let map_s = (stats.seconds.get("map")? - MAP_FIXED_S).max(MAP_FIXED_S / 5.0);
             let local = ["held", "decoded", "repaired", "pulled_in_cell"].map(|name| bytes(stats, name));
             Some(Pace {
                 map_bytes_per_s: work.reduce(f64::max)? / map_s,
