@@ -50,11 +50,49 @@ These were weighed by argument, not measured.
 The rule in use is that a fair share of a file's rows reaches the window's last second. The marker is there too, for
 slow meters and shared folders. When the rule is too cautious, the cost is a provisional result and then a final one.
 
-A mark covers every earlier window, so one box with a clock years ahead could have marked all the future. That is why
+A mark stands for every earlier window too, so one box with a clock years ahead could have marked all the future. That is why
 marks go by the median of several clocks.
 
 Rows from a wild clock are missing readings too. But among two million meters some clock is always wrong, and no window
 would ever be final. They count against a window only above 1% of their file. That figure is a judgement.
+
+## What a mark cannot show
+
+At commit 2546dfb a mark covered every earlier window. A box that was re-imaged with files in its spool came back,
+marked the current window, and so made the lost ones final. Only the runbook warned of it. The options were weighed by
+argument, not measured, against five ways to lose readings before they are acknowledged.
+
+| Catches | A. An ID for the spool's life | B. A, with the last mark beside it | C. Gaps between the readings |
+|---|---|---|---|
+| A wiped or new disk | Yes | Yes | Yes |
+| An old disk restored | No | If it is older than the last mark | Yes |
+| A file deleted from the spool | No | No | Yes |
+| A collector that was down with its box | No | No | Yes |
+| A collector that catches up newest first | No | No | Yes |
+| Sees by itself that files were sent again | No | No | Yes |
+| Works for few or irregular readings | Yes | Yes | Only for whole windows |
+
+A was the first plan. It treats a cause, and the fourth row is likely the commonest one: every reboot of a box stops its
+collector too. C looks at the effect, and keeps nothing on the box. It is blind where a collector writes a marker for a
+window whose first files it does not know to be lost, so B is built beside it, and does one thing: markers do not count
+for the time in which a spool was replaced.
+
+The spans travel in the entry that lists the file. An entry of their own would have doubled the log's writes, and let a
+crash part the two. Each span is cut at its window's end, or one window's listing could close a gap in the next before
+those rows were listed. A box without gaps costs the log one span.
+
+Each end of a span says what silence is ordinary there, and two spans join only if both agree. With one tolerance for
+the box, a single late correction, which is a file of few readings, would have bridged a gap among steady ones. The
+limits, 30 s and ten evenly spaced times, are judgements. Too strict a limit costs a provisional result and an alert.
+
+Two more ways to a final result that lacked readings were closed at the same time:
+
+| Way | Now |
+|---|---|
+| A window had a final result, and then a provisional one because a late file was refused. Those who asked for final results still got the first | The window has no final result |
+| A job read two tables, and the window had expired from one, which passed for empty | Provisional |
+
+Still open: a box that has never run is not known to feed anything, and one silent meter among many leaves no gap.
 
 ## Rows to windows
 

@@ -36,6 +36,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The newest results of {{ $labels.schedule }} keep lacking readings"
+      - alert: XorcastGapInReadings
+        expr: max by (job, table) (xorcast_boxes_with_gaps) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Boxes have left readings out of {{ $labels.table }}: resend them, or declare them lost"
       - alert: XorcastDisk
         expr: xorcast_disk_free_bytes / xorcast_disk_size_bytes < 0.1 or xorcast_disk_failing == 1
         for: 5m

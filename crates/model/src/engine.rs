@@ -107,6 +107,9 @@ pub enum Timed {
     Chunk(Window, Bytes),
     /// So many more rows belong to no plausible window. The pieces join to a CSV file of them.
     Strays(u64, Bytes),
+    /// Seconds of Unix time, ascending, of which the file has a fair share of rows. One meter whose clock is off does not
+    /// count.
+    Seconds(Vec<i64>),
 }
 
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
@@ -118,8 +121,7 @@ pub trait Engine: Send + Sync {
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
 
-    /// Like `read_file`, with each row in the window of its time. Returns the last second, in Unix time, of which the
-    /// file has a fair share of rows, so that one meter whose clock is ahead does not count.
+    /// Like `read_file`, with each row in the window of its time.
     fn read_by_window(
         &self,
         _definition: &str,
@@ -127,7 +129,7 @@ pub trait Engine: Send + Sync {
         name: &str,
         _plausible: RangeInclusive<Window>,
         _sink: TimedSink<'_>,
-    ) -> Result<Option<i64>> {
+    ) -> Result<()> {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
     }
 

@@ -21,6 +21,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
 }
 
+/// The first message, and what follows it.
+pub fn decode_front<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
+}
+
 /// For long, repetitive messages, such as lists of objects.
 pub fn encode_compressed<T: Serialize>(message: &T) -> Bytes {
     zstd::bulk::compress(&encode(message), 1).expect("compressing in memory cannot fail").into()

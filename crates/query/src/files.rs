@@ -22,7 +22,7 @@ const SECOND_US: i64 = 1_000_000;
 /// What the windows of one file hold together before they are all written out. One window minds its own memory.
 const HELD_BYTES_MAX: usize = 64 << 20;
 const HELD_WINDOWS_MAX: usize = 1_000;
-/// Past this, the earlier half of the seconds is forgotten.
+/// Past this, the earlier half of the seconds is given out.
 const SECONDS_COUNTED_MAX: usize = 100_000;
 /// A second is fairly filled if it has the mean number of rows divided by this.
 const FAIR_SHARE_DIVISOR: u64 = 4;
@@ -45,7 +45,7 @@ pub fn read_by_window(
     name: &str,
     plausible: RangeInclusive<Window>,
     sink: TimedSink<'_>,
-) -> Result<Option<i64>> {
+) -> Result<()> {
     let column = table.time_column().ok_or_else(|| {
         EngineError::Invalid(format!("{name}: table {} needs one TIMESTAMP column, or time_column", table.name()))
     })?;
@@ -65,6 +65,9 @@ pub fn read_by_window(
             };
             sink(Timed::Rows(window, count))?;
             seconds.count(rows.column(column));
+            if seconds.0.len() > SECONDS_COUNTED_MAX {
+                sink(seconds.take_earliest(SECONDS_COUNTED_MAX / 2))?;
+            }
             held_bytes += rows.get_array_memory_size();
             let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(table.schema()));
             writer.push(&rows, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
@@ -75,7 +78,7 @@ pub fn read_by_window(
         }
     }
     finish(writers, sink)?;
-    Ok(seconds.last_fair())
+    sink(seconds.take_earliest(usize::MAX))
 }
 
 /// Parquet, which holds every value exactly.
@@ -139,17 +142,14 @@ impl Seconds {
         for time_us in times.as_primitive::<TimestampMicrosecondType>().values() {
             *self.0.entry(time_us.div_euclid(SECOND_US)).or_default() += 1;
         }
-        if self.0.len() > SECONDS_COUNTED_MAX {
-            self.0 = self.0.drain().k_largest(SECONDS_COUNTED_MAX / 2).collect();
-        }
     }
 
-    fn last_fair(&self) -> Option<i64> {
+    fn take_earliest(&mut self, limit: usize) -> Timed {
         let (rows, seconds) = (self.0.values().sum::<u64>(), self.0.len() as u64);
-        self.0
-            .iter()
-            .filter(|&(_, &count)| count * seconds * FAIR_SHARE_DIVISOR >= rows)
-            .map(|(&second, _)| second)
-            .max()
+        let mut earliest = self.0.drain().sorted_unstable();
+        let fair = earliest.by_ref().take(limit).filter(|&(_, count)| count * seconds * FAIR_SHARE_DIVISOR >= rows);
+        let fair = Timed::Seconds(fair.map(|(second, _)| second).collect());
+        self.0.extend(earliest);
+        fair
     }
 }

@@ -47,7 +47,7 @@ impl Engine for SqlEngine {
         name: &str,
         plausible: RangeInclusive<Window>,
         sink: TimedSink<'_>,
-    ) -> Result<Option<i64>> {
+    ) -> Result<()> {
         files::read_by_window(&Table::parse(definition)?, path, name, plausible, sink)
     }
 

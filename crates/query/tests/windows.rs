@@ -14,7 +14,7 @@ struct Split {
     /// The rows that each window was said to have, and those in its chunks.
     rows: BTreeMap<i64, (u64, u64)>,
     strays: Vec<u8>,
-    last_second: Option<i64>,
+    seconds: Vec<i64>,
 }
 
 fn split(table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
@@ -22,7 +22,7 @@ fn split(table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
     std::fs::write(&file, seconds.into_iter().fold("ts,n\n".to_owned(), |csv, second| csv + &format!("{second},1\n")))?;
     let (mut split, schema) = (Split::default(), Table::parse(table)?.schema());
     let plausible = Window { start_unix_s: 10 }..=LAST_PLAUSIBLE;
-    let last_second = xorcast_query::engine().read_by_window(table, file.path(), "in", plausible, &mut |piece| {
+    xorcast_query::engine().read_by_window(table, file.path(), "in", plausible, &mut |piece| {
         match piece {
             Timed::Rows(window, rows) => split.rows.entry(window.start_unix_s).or_default().0 += rows,
             Timed::Chunk(window, chunk) => {
@@ -30,10 +30,11 @@ fn split(table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
                 split.rows.get_mut(&window.start_unix_s).unwrap().1 += rows as u64;
             }
             Timed::Strays(_, csv) => split.strays.extend(csv),
+            Timed::Seconds(seconds) => split.seconds.extend(seconds),
         }
         Ok(())
     })?;
-    Ok(Split { last_second, ..split })
+    Ok(split)
 }
 
 #[test]
@@ -51,8 +52,8 @@ fn no_row_is_lost_among_more_windows_than_are_held_at_once() {
 
 #[test]
 fn a_few_rows_from_the_future_do_not_extend_a_files_reach() {
-    assert_eq!(split(TABLE, (0..6_000).map(|row| row % 60).chain(300..360)).unwrap().last_second, Some(59));
-    assert_eq!(split(TABLE, []).unwrap().last_second, None);
+    assert_eq!(split(TABLE, (0..6_000).map(|row| row % 60).chain(300..360)).unwrap().seconds, Vec::from_iter(10..60));
+    assert!(split(TABLE, []).unwrap().seconds.is_empty());
 }
 
 #[test]

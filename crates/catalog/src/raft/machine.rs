@@ -35,10 +35,25 @@ pub struct Replica {
 }
 
 impl Replica {
+    fn to_snapshot(&self) -> Bytes {
+        wire::encode(&(self, &self.state.continuities))
+    }
+
+    fn from_snapshot(content: &[u8]) -> io::Result<Self> {
+        let (mut replica, rest) =
+            wire::decode_front::<Self>(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        if !rest.is_empty() {
+            replica.state.continuities = record::decode(rest)?;
+        }
+        Ok(replica)
+    }
+
     /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
     pub fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
         let job = match &command {
             Command::AddFile { .. }
+            | Command::AddSpooledFile { .. }
+            | Command::NoteMarker { .. }
             | Command::Mark { .. }
             | Command::ReplaceObject { .. }
             | Command::Condemn { .. } => {
@@ -77,7 +92,7 @@ impl Machine {
     pub async fn load(disk: Arc<dyn Disk>, cpu: Cpu, stop: CancellationToken) -> io::Result<Self> {
         let content = record::take(&mut record::read_or_empty(&*disk, FILE).await?)?;
         let replica: Replica = match content {
-            Some(content) => cpu.brief(move || record::decode(&content)).await?,
+            Some(content) => cpu.brief(move || Replica::from_snapshot(&content)).await?,
             None => Replica::default(),
         };
         let saved = Arc::new(Mutex::new(replica.meta.last_log_id.map(|_| replica.meta.clone())));
@@ -157,7 +172,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, content: Bytes) -> io::Result<()> {
-        let (replica, file) = self.cpu.brief(move || (record::decode(&content), record::frame(content))).await;
+        let (replica, file) = self.cpu.brief(move || (Replica::from_snapshot(&content), record::frame(content))).await;
         let replica = replica?;
         self.save(meta, file).await?;
         self.replica.send_replace(replica);
@@ -184,8 +199,28 @@ impl RaftSnapshotBuilder<Types> for Machine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let replica = self.replica.borrow().clone();
         let meta = replica.meta.clone();
-        let file = self.cpu.heavy(move || record::frame(wire::encode(&replica))).await;
+        let file = self.cpu.heavy(move || record::frame(replica.to_snapshot())).await;
         self.save(&meta, file.clone()).await?;
         Ok(Snapshot { meta, snapshot: file.slice(record::HEADER_BYTES..) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_model::NodeId;
+
+    use super::*;
+    use crate::{SpoolLife, Stamp};
+
+    #[test]
+    fn a_snapshot_keeps_what_boxes_have_covered_and_one_without_that_still_opens() {
+        let (mut replica, table, by) = (Replica::default(), String::from("t"), Stamp::default());
+        let create = Command::CreateTable { name: table.clone(), definition: table.clone(), is_lookup: false, by };
+        replica.apply_once(0, create).unwrap();
+        assert_eq!(Replica::from_snapshot(&wire::encode(&replica)).unwrap().state, replica.state);
+        let (life, by) = (SpoolLife::UNRECORDED, Stamp::default());
+        replica.apply_once(1, Command::OpenSpool { table, node: NodeId(0), window_s: 900, life, by }).unwrap();
+        assert_eq!(Replica::from_snapshot(&replica.to_snapshot()).unwrap().state, replica.state);
+        assert_ne!(Replica::from_snapshot(&wire::encode(&replica)).unwrap().state, replica.state);
     }
 }

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
-use super::{File, Gaps, Job, Owner, RefusedFile, Schedule, Submission};
+use super::{File, Gaps, Job, Owner, RefusedFile, Schedule, Span, SpoolLife, Submission};
 
 /// Who asked, and when by the clock of the box that they asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +134,35 @@ pub enum Command {
         table: String,
         node: NodeId,
         name: String,
+    },
+    /// A box begins or goes on feeding a table, and from now on its readings must have no gaps.
+    OpenSpool {
+        table: String,
+        node: NodeId,
+        window_s: u32,
+        life: SpoolLife,
+        by: Stamp,
+    },
+    /// As `AddFile`, with the time that its rows cover.
+    AddSpooledFile {
+        table: String,
+        window: Window,
+        file: File,
+        spans: Vec<Span>,
+        unix_ms: i64,
+    },
+    /// The box's collector says that this window has no gap, and all its files have been added.
+    NoteMarker {
+        table: String,
+        node: NodeId,
+        window: Window,
+    },
+    /// The gaps that a box has now, or their parts in one window, no longer keep results from being final.
+    DeclareLost {
+        table: String,
+        node: NodeId,
+        window: Option<Window>,
+        by: Stamp,
     },
 }
 

@@ -42,9 +42,13 @@ impl State {
     /// What a job over these tables and windows would lack now.
     pub fn gaps(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>) -> Gaps {
         let mut gaps = Gaps::default();
-        for data in tables.iter().filter_map(|name| self.tables.get(name)) {
+        for (name, data) in tables.iter().filter_map(|name| self.tables.get_key_value(name)) {
             for &window in windows {
-                gaps.missing_boxes.extend(data.missing_boxes(window));
+                gaps.missing_boxes.extend(self.missing_boxes(name, window));
+                // Another of the job's tables may keep its input for longer.
+                if data.has_expired(window) && !data.windows.contains_key(&window) {
+                    gaps.missing_boxes.extend(self.continuities.0.get(name).into_iter().flat_map(BTreeMap::keys));
+                }
                 gaps.refused_files
                     .extend(data.windows.get(&window).into_iter().flat_map(|it| it.refused_files(window)));
             }

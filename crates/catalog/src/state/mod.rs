@@ -1,6 +1,8 @@
 //! The state machine. It is a pure function of the commands applied to it, and knows nothing of Raft.
 
 mod command;
+mod continuity;
+mod feeds;
 mod files;
 mod job;
 mod job_book;
@@ -12,13 +14,15 @@ mod tables;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use command::{Applied, Command, Refusal, Stamp};
+pub use continuity::{Span, SpoolLife};
+pub use feeds::{Continuities, Feed};
 pub use files::{File, RefusedFile, Totals};
 pub use job::{
     Cancelled, Committed, Failed, Gaps, Job, JobFilter, JobOptions, JobState, Pin, PinnedInput, Running, Submission,
 };
 pub use objects::Owner;
 use serde::{Deserialize, Serialize};
-pub use tables::{Feed, LookupVersion, Table, WindowSummary};
+pub use tables::{LookupVersion, Table, WindowSummary};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
@@ -80,6 +84,9 @@ pub struct State {
     schedules: BTreeMap<String, Schedule>,
     settings: BTreeMap<String, Setting>,
     audit: VecDeque<AuditEntry>,
+    /// A snapshot has these after all the rest, or not at all if it is older than they are.
+    #[serde(skip)]
+    pub(crate) continuities: Continuities,
 }
 
 impl State {
@@ -136,7 +143,7 @@ impl State {
             }
             Command::Cancel { job, by } => self.end_job(&job, None, JobState::Cancelled(Cancelled { by })),
             Command::StartFeeding { table, node, from } => self.start_feeding(&table, node, from),
-            Command::StopFeeding { table, node, .. } => changed(self.table_mut(&table)?.feeds.remove(&node).is_some()),
+            Command::StopFeeding { table, node, .. } => self.stop_feeding(&table, node),
             Command::Mark { table, node, through, refused, unix_ms } => {
                 self.mark(&table, node, through, refused, unix_ms)
             }
@@ -150,6 +157,13 @@ impl State {
             Command::Note { .. } => Ok(Applied::Changed),
             Command::Mended { table, node, name } => self.mended(&table, node, name),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
+            Command::OpenSpool { table, node, window_s, life, by } => self.open_spool(&table, node, window_s, life, by),
+            Command::AddSpooledFile { table, window, file, spans, unix_ms } => {
+                self.condemned.check(&file.objects)?;
+                self.add_spooled_file(&table, window, file, spans, unix_ms)
+            }
+            Command::NoteMarker { table, node, window } => self.note_marker(&table, node, window),
+            Command::DeclareLost { table, node, window, .. } => self.declare_lost(&table, node, window),
         }
     }
 
@@ -189,6 +203,10 @@ fn describe(command: &Command) -> Option<(Stamp, String)> {
         Command::StopFeeding { table, node, by } => (by, format!("stopped {node} feeding table {table:?}")),
         Command::DismissRefusals { table, window, by } => {
             (by, format!("dismissed the refused files of table {table:?}, window {window}"))
+        }
+        Command::DeclareLost { table, node, window, by } => {
+            let window = window.map_or(String::new(), |window| format!(", window {window}"));
+            (by, format!("declared lost the readings that {node} left out of table {table:?}{window}"))
         }
         Command::SetSchedule { name, schedule: Some(_), by } => (by, format!("set schedule {name:?}")),
         Command::SetSchedule { name, schedule: None, by } => (by, format!("removed schedule {name:?}")),

@@ -14,12 +14,14 @@ impl State {
         self.jobs.of_schedule(schedule, window).take_while(move |job| job.windows.contains(&window))
     }
 
-    /// The last committed job of each window, newest window first.
+    /// The last committed job of each window, newest window first. A final result that a provisional one has followed is
+    /// known to lack readings, and is not given.
     pub fn results(&self, schedule: &str, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> {
         let mut windows = Default::default();
         let jobs = self.jobs.of_schedule(schedule, through.unwrap_or(LATEST));
-        jobs.filter(|job| job.output().is_some() && !(only_final && job.is_provisional()))
+        jobs.filter(|job| job.output().is_some())
             .filter(|job| std::mem::replace(&mut windows, job.windows.clone()) != job.windows)
+            .filter(|job| !(only_final && job.is_provisional()))
             .take(limit.min(PAGE_ITEMS_MAX))
             .map(Cow::into_owned)
             .collect()

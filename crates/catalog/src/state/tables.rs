@@ -1,4 +1,4 @@
-//! Tables, their windows and versions, and the boxes that feed them.
+//! Tables, with their windows and versions.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
@@ -8,14 +8,11 @@ use xorcast_model::{NodeId, Window};
 
 use super::files::{Listed, WindowFiles};
 use super::{
-    Applied, File, PAGE_ITEMS_MAX, Position, Refusal, RefusedFile, Stamp, State, Totals, Verdict, changed, check_name,
+    Applied, Feed, File, PAGE_ITEMS_MAX, Position, Refusal, Stamp, State, Totals, Verdict, changed, check_name,
 };
 
 /// Past this, the windows that changed longest ago are packed. An open file takes about half a kilobyte.
 const OPEN_FILES_MAX: u64 = 25_000;
-/// One refused file is enough to keep a window from being final, so the rest need not be named.
-const REFUSED_FILES_PER_WINDOW_MAX: usize = 1_000;
-const REASON_CHARS_MAX: usize = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -26,19 +23,12 @@ pub struct Table {
     pub retention_s: Option<u64>,
 }
 
-/// A box that feeds a table from its spool folder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Feed {
-    pub from: Window,
-    pub marked_through: Option<Window>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WindowSummary {
     pub window: Window,
     pub totals: Totals,
     pub refused_files: u64,
-    /// Boxes that feed the table and have not marked this window's end.
+    /// Boxes that feed the table and have not marked this window's end, or have a gap in it.
     pub missing_boxes: Vec<NodeId>,
     pub newest_unix_ms: i64,
 }
@@ -60,16 +50,16 @@ pub(super) struct TableData {
 }
 
 impl TableData {
-    pub fn missing_boxes(&self, window: Window) -> impl Iterator<Item = NodeId> {
-        let owes = move |feed: &Feed| feed.from <= window && feed.marked_through < Some(window);
-        self.feeds.iter().filter(move |(_, feed)| owes(feed)).map(|(&node, _)| node)
+    pub fn has_expired(&self, window: Window) -> bool {
+        self.expired.as_ref().is_some_and(|expired| expired.contains(&window))
     }
 
     /// Every box has long since marked an expired window, so a straggler that reopens it would pass for all of it.
-    fn window_mut(&mut self, window: Window, node: NodeId, unix_ms: i64) -> &mut WindowFiles {
+    pub fn window_mut(&mut self, window: Window, node: NodeId, unix_ms: i64) -> &mut WindowFiles {
+        let has_expired = self.has_expired(window);
         self.windows.entry(window).or_insert_with(|| {
             let mut files = WindowFiles::new(unix_ms);
-            if self.expired.as_ref().is_some_and(|expired| expired.contains(&window)) {
+            if has_expired {
                 files.refused.insert((node, String::new()), "the window's earlier files have expired".into());
             }
             files
@@ -92,10 +82,6 @@ impl State {
         self.tables.values().map(|data| data.table.clone()).collect()
     }
 
-    pub fn feeds(&self, table: &str) -> BTreeMap<NodeId, Feed> {
-        self.tables.get(table).map(|data| data.feeds.clone()).unwrap_or_default()
-    }
-
     pub fn lookup_versions(&self, table: &str) -> BTreeMap<Position, LookupVersion> {
         self.tables.get(table).map(|data| data.versions.clone()).unwrap_or_default()
     }
@@ -107,7 +93,7 @@ impl State {
             window,
             totals: files.totals,
             refused_files: files.refused.len() as u64,
-            missing_boxes: data.missing_boxes(window).collect(),
+            missing_boxes: self.missing_boxes(table, window).into_iter().collect(),
             newest_unix_ms: files.newest_unix_ms,
         };
         let older = data.windows.range((Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded)));
@@ -157,6 +143,7 @@ impl State {
             self.drop_part(&name, part);
         }
         self.tables.remove(&name);
+        self.continuities.0.remove(&name);
         Ok(Applied::Changed)
     }
 
@@ -194,43 +181,6 @@ impl State {
         data.versions.insert(position, LookupVersion { loaded, files: files.clone() });
         self.objects.list(files.iter().flat_map(|file| &file.objects));
         Ok(Applied::Changed)
-    }
-
-    pub(super) fn start_feeding(&mut self, table: &str, node: NodeId, from: Window) -> Verdict {
-        let feeds = &mut self.windowed_mut(table)?.feeds;
-        let is_new = !feeds.contains_key(&node);
-        feeds.entry(node).or_insert(Feed { from, marked_through: None });
-        changed(is_new)
-    }
-
-    pub(super) fn mark(
-        &mut self,
-        table: &str,
-        node: NodeId,
-        through: Window,
-        refused: Vec<RefusedFile>,
-        unix_ms: i64,
-    ) -> Verdict {
-        let data = self.windowed_mut(table)?;
-        let feed = data.feeds.get_mut(&node).ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })?;
-        feed.marked_through = feed.marked_through.max(Some(through));
-        for file in refused {
-            let files = data.window_mut(file.window, node, unix_ms);
-            if files.refused.len() < REFUSED_FILES_PER_WINDOW_MAX {
-                files.refused.insert((file.node, file.name), file.reason.chars().take(REASON_CHARS_MAX).collect());
-            }
-        }
-        Ok(Applied::Changed)
-    }
-
-    pub(super) fn dismiss_refusals(&mut self, table: &str, window: Window) -> Verdict {
-        let files = self.windowed_mut(table)?.windows.get_mut(&window);
-        changed(files.is_some_and(|files| !std::mem::take(&mut files.refused).is_empty()))
-    }
-
-    pub(super) fn mended(&mut self, table: &str, node: NodeId, name: String) -> Verdict {
-        let (key, windows) = ((node, name), self.windowed_mut(table)?.windows.values_mut());
-        changed(windows.filter_map(|files| files.refused.remove(&key)).count() > 0)
     }
 
     pub(super) fn expire(&mut self, now_unix_ms: i64, default_retention_s: u64) -> Verdict {
@@ -274,6 +224,10 @@ impl State {
                 if let Some(files) = data.windows.remove(&window) {
                     self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
                 }
+                let oldest = data.windows.keys().next().map_or(window, |&oldest| oldest.min(window));
+                for continuity in self.continuities.0.get_mut(table).into_iter().flat_map(BTreeMap::values_mut) {
+                    continuity.forget_before(oldest.start_unix_s);
+                }
             }
             Part::Version(version) => {
                 if let Some(loaded) = data.versions.remove(&version) {
@@ -300,7 +254,7 @@ impl State {
         self.tables.get_mut(name).ok_or_else(|| Refusal::NoTable(name.to_owned()))
     }
 
-    fn windowed_mut(&mut self, name: &str) -> Result<&mut TableData, Refusal> {
+    pub(super) fn windowed_mut(&mut self, name: &str) -> Result<&mut TableData, Refusal> {
         let data = self.table_mut(name)?;
         if data.table.is_lookup { Err(Refusal::IsLookup(name.to_owned())) } else { Ok(data) }
     }

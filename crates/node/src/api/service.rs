@@ -86,6 +86,24 @@ pub struct Feed {
     pub node: String,
     /// The last window whose end it has marked.
     pub marked_through: Option<String>,
+    /// Each keeps its windows provisional.
+    pub gaps: Vec<Gap>,
+}
+
+/// A time from which a box has delivered no readings, though it has gone on to later ones.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    pub from: String,
+    pub to: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeclareLost {
+    pub table: String,
+    pub node: String,
+    /// By default, all its gaps.
+    pub window: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

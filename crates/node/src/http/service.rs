@@ -25,6 +25,7 @@ pub(super) fn admin_routes() -> Router<Api> {
         .route("/v1/schedule/remove", post(remove_schedule))
         .route("/v1/table/retention", post(set_retention))
         .route("/v1/table/stop-feeding", post(stop_feeding))
+        .route("/v1/table/declare-lost", post(declare_lost))
         .route("/v1/table/dismiss", post(dismiss_refusals))
         .route("/v1/job/input", get(job_input))
         .route("/v1/job/input/part", get(job_input_part))
@@ -92,6 +93,14 @@ async fn stop_feeding(
     Payload(request): Payload<api::StopFeeding>,
 ) -> Result<Json<()>> {
     api.node.stop_feeding(&caller.0, request).await.map(Json)
+}
+
+async fn declare_lost(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::DeclareLost>,
+) -> Result<Json<()>> {
+    api.node.declare_lost(&caller.0, request).await.map(Json)
 }
 
 async fn dismiss_refusals(

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use nix::libc;
-use xorcast_model::Blob;
+use xorcast_model::{Blob, Window};
 
 const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
@@ -43,15 +43,24 @@ pub(super) enum Readiness {
 pub(super) struct Entry {
     pub name: OsString,
     pub readiness: Readiness,
+    /// The window that it ends, if it is an empty file named `WINDOW.end`.
+    pub ends: Option<Window>,
     pub since_created: Duration,
     pub since_modified: Duration,
-    modified: Option<SystemTime>,
+    pub modified: Option<SystemTime>,
 }
 
 impl Folder {
+    pub fn was_used(&self) -> bool {
+        self.0.join(TAKING).exists()
+    }
+
+    pub fn begin_use(&self) -> io::Result<()> {
+        fs::create_dir(self.0.join(TAKING)).or_else(ignore(io::ErrorKind::AlreadyExists))
+    }
+
     /// Oldest first.
     pub fn scan(&self) -> io::Result<Vec<Entry>> {
-        fs::create_dir(self.0.join(TAKING)).or_else(ignore(io::ErrorKind::AlreadyExists))?;
         let mut entries = Vec::new();
         for (dir, is_claimed) in [(self.0.join(TAKING), true), (self.0.clone(), false)] {
             for entry in fs::read_dir(&dir)? {
@@ -61,7 +70,9 @@ impl Folder {
                     continue;
                 }
                 let Some(metadata) = fs::symlink_metadata(&path).ok().filter(|it| !it.is_dir()) else { continue };
+                let marker = text.strip_suffix(".end").filter(|_| metadata.is_file() && metadata.len() == 0);
                 entries.push(Entry {
+                    ends: marker.and_then(|window| window.parse().ok()),
                     readiness: if is_claimed { Readiness::Claimed } else { readiness(&path, &metadata) },
                     since_created: age(metadata.created().or(metadata.modified())),
                     since_modified: age(metadata.modified()),

@@ -5,10 +5,13 @@
 //! keeps the first listing.
 //!
 //! A mark says that this box has delivered a window. The clock alone cannot show that, because the collector may be
-//! late or dead. It takes readings that reach the window's last second, or a file named `WINDOW.end`.
+//! late or dead. It takes readings that reach the window's last second, or a file named `WINDOW.end`. Nor can a mark
+//! show that nothing was lost before it. So each listing says what time its rows cover, and the log looks for gaps.
 
 mod folder;
 mod label;
+mod life;
+mod spans;
 mod take;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,14 +23,15 @@ use futures::{StreamExt, stream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_catalog::{Command, Refusal, RefusedFile};
+use xorcast_catalog::{Command, Refusal, RefusedFile, Stamp};
 use xorcast_model::Window;
 use xorcast_model::engine::TableInfo;
 
 use self::folder::{Entry, Folder, Readiness};
+use self::life::Life;
 use self::take::{Lack, Taken, Taker};
 use crate::ingest::FILES_AT_ONCE_MAX;
-use crate::{ErrorKind, Node, Result};
+use crate::{Error, ErrorKind, Node, Result};
 
 const IDLE_POLL: Duration = Duration::from_millis(250);
 /// While the last file of a window is due, because the result waits for it.
@@ -89,6 +93,7 @@ async fn feed(node: Node, folder: Folder, name: String) {
 struct Feed {
     node: Node,
     folder: Folder,
+    life: Life,
     table: TableInfo,
     marked: Window,
     /// Readings before this second have been acknowledged, but for those in the files of `awaited`.
@@ -100,19 +105,26 @@ struct Feed {
 impl Feed {
     async fn start(node: &Node, folder: &Folder, name: &str) -> Result<Self> {
         let table = node.table_info(node.table(name).await?.definition).await?;
-        // The spool may hold rows of any window, so the box owes them all until its first mark.
-        let (id, from) = (node.link.id(), Window::EARLIEST);
-        node.propose(Command::StartFeeding { table: table.name.clone(), node: id, from }).await?;
+        let (id, unix_ms) = (node.link.id(), node.grid_unix_ms().await?);
+        let (mut life, by) = (Life::of(folder, unix_ms)?, Stamp { who: node.link.grid().name(id), unix_ms });
+        folder.begin_use()?;
+        let TableInfo { name, window_s, .. } = table.clone();
+        node.propose(Command::OpenSpool { table: name, node: id, window_s, life: life.record, by }).await?;
         let marked = node.catalog.feed(table.name.clone(), id, node.deadline()).await?;
         let marked = marked.ok_or(Refusal::NotFeeding { table: table.name.clone(), node: id })?.marked_through;
         let (node, folder, marked) = (node.clone(), folder.clone(), marked.unwrap_or(Window::EARLIEST));
-        Ok(Self { node, folder, table, marked, reach_unix_s: None, awaited: BTreeSet::new() })
+        life.note_mark(marked)?;
+        Ok(Self { node, folder, life, table, marked, reach_unix_s: None, awaited: BTreeSet::new() })
     }
 
     /// Takes the files that are whole, marks what they complete, and says how long to wait before looking again.
     async fn pass(&mut self) -> Result<Duration> {
         let now_unix_ms = self.node.grid_unix_ms().await?;
-        let (now_unix_s, claimed) = (now_unix_ms / 1000, self.claim()?);
+        if !(self.life.goes_on() && self.folder.was_used()) {
+            return Err(Error::new(ErrorKind::NotFound, "the folder has been emptied or replaced"));
+        }
+        let now_unix_s = now_unix_ms / 1000;
+        let (markers, claimed): (Vec<_>, Vec<_>) = self.claim()?.into_iter().partition(|it| it.ends.is_some());
         let taker = Taker { node: &self.node, folder: &self.folder, table: &self.table, now_unix_s };
         let takes: Vec<_> = claimed.iter().map(|entry| taker.take(&entry.name)).collect();
         let outcomes: Vec<_> = stream::iter(takes).buffered(FILES_AT_ONCE_MAX).collect().await;
@@ -123,12 +135,13 @@ impl Feed {
                 Err(error) => first_error = first_error.or(Some(error)),
             }
         }
+        self.take_markers(&markers, &mut acknowledged, now_unix_s).await?;
         let has_advanced = self.complete_through(None) > was_complete_through;
         // Until the mark is in the log, these files are the only record that their window has ended.
         self.mark(&acknowledged, has_advanced, now_unix_s).await?;
         acknowledged.iter().try_for_each(|name| self.folder.remove(name))?;
         first_error.map_or(Ok(()), Err)?;
-        Ok(if claimed.is_empty() { self.poll_delay(now_unix_ms) } else { Duration::ZERO })
+        Ok(if claimed.is_empty() && acknowledged.is_empty() { self.poll_delay(now_unix_ms) } else { Duration::ZERO })
     }
 
     fn claim(&self) -> Result<Vec<Entry>> {
@@ -166,8 +179,40 @@ impl Feed {
             self.node.propose(Command::Mended { table, node, name: name.to_string() }).await?;
             self.folder.forget_reason(&name)?;
         }
-        self.reach_unix_s = self.reach_unix_s.max(taken.reach_unix_s.map(|it| it.min(now_unix_s + SKEW_S_MAX)));
+        self.reach(taken.reach_unix_s, now_unix_s);
         Ok(true)
+    }
+
+    /// A marker speaks for the files that were written before it, so it waits for them.
+    async fn take_markers<'a>(
+        &mut self,
+        markers: &'a [Entry],
+        acknowledged: &mut Vec<&'a OsString>,
+        now_unix_s: i64,
+    ) -> Result<()> {
+        if markers.is_empty() {
+            return Ok(());
+        }
+        let oldest = self.left(acknowledged)?.into_iter().find(|it| it.ends.is_none());
+        for marker in markers.iter().filter(|it| oldest.as_ref().is_none_or(|file| file.modified > it.modified)) {
+            let (table, node, window_s) = (self.table.name.clone(), self.node.link.id(), self.table.window_s);
+            let window = Window::containing(marker.ends.expect("it is a marker").start_unix_s, window_s);
+            self.node.propose(Command::NoteMarker { table, node, window }).await?;
+            self.reach(Some(window.close_unix_ms(window_s) / 1000), now_unix_s);
+            acknowledged.push(&marker.name);
+        }
+        Ok(())
+    }
+
+    fn reach(&mut self, unix_s: Option<i64>, now_unix_s: i64) {
+        self.reach_unix_s = self.reach_unix_s.max(unix_s.map(|it| it.min(now_unix_s + SKEW_S_MAX)));
+    }
+
+    /// A scan can miss a file and yet show one that came after it. This one begins later than both.
+    fn left(&self, acknowledged: &[&OsString]) -> Result<Vec<Entry>> {
+        let mut left = self.folder.scan()?;
+        left.retain(|it| it.readiness != Readiness::Claimed || !acknowledged.contains(&&it.name));
+        Ok(left)
     }
 
     /// The windows that may lack a refused file's rows: those that it shows, and those that were being delivered when
@@ -200,9 +245,7 @@ impl Feed {
         if self.complete_through(None) <= self.marked {
             return Ok(());
         }
-        // A scan can miss a file and yet show one that came after it. This one begins later than both.
-        let mut left = self.folder.scan()?;
-        left.retain(|it| it.readiness != Readiness::Claimed || !acknowledged.contains(&&it.name));
+        let left = self.left(acknowledged)?;
         let (open, closed): (Vec<_>, Vec<_>) = left.into_iter().partition(|it| it.readiness == Readiness::Open);
         self.awaited =
             closed.into_iter().map(|it| it.name).filter(|it| has_advanced || self.awaited.contains(it)).collect();
@@ -211,6 +254,7 @@ impl Feed {
         let through = self.complete_through(begun_unix_s.map(|begun| begun + SKEW_S_MAX));
         if through > self.marked && self.awaited.is_empty() {
             let (table, node, unix_ms) = (self.table.name.clone(), self.node.link.id(), (self.node.clock)());
+            self.life.note_mark(through)?;
             self.node.propose(Command::Mark { table, node, through, refused: Vec::new(), unix_ms }).await?;
             self.marked = through;
         }

@@ -7,12 +7,12 @@ use std::path::PathBuf;
 
 use futures::channel::mpsc;
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Command, File};
+use xorcast_catalog::{Command, File, Span};
 use xorcast_model::engine::{EngineError, TableInfo, Timed};
 use xorcast_model::{Blob, Digest, Window};
 
 use super::folder::Folder;
-use super::label;
+use super::{label, spans};
 use crate::ingest::{PUTS_AT_ONCE_MAX, Packer, hash};
 use crate::{Error, Node, Result};
 
@@ -22,8 +22,9 @@ const FUTURE_S_MAX: i64 = DAY_S;
 /// One meter with a wild clock must not keep every window from being final. A collector with one must.
 const STRAY_SHARE_MAX: f64 = 0.01;
 const LISTINGS_AT_ONCE_MAX: usize = 16;
+/// Leaving the rest out can only make a gap.
+const SPANS_PER_LISTING_MAX: usize = 64;
 
-#[derive(Default)]
 pub(super) struct Taken {
     /// The readings before this second have been delivered, as far as this file shows.
     pub reach_unix_s: Option<i64>,
@@ -43,6 +44,7 @@ pub(super) struct Lack {
 #[derive(Default)]
 struct Tally {
     rows: BTreeMap<Window, u64>,
+    spans: BTreeMap<Window, Vec<Span>>,
     stray_rows: u64,
     strays: Vec<Blob>,
 }
@@ -66,27 +68,21 @@ impl Taker<'_> {
         let Some(metadata) = path.symlink_metadata().ok().filter(|it| it.is_file()) else {
             return refusal(Digest::default(), format!("{name}: not a regular file"), BTreeSet::new());
         };
-        if let Some(window) = name.strip_suffix(".end").and_then(|it| it.parse::<Window>().ok())
-            && metadata.len() == 0
-        {
-            let reach_unix_s = Some(window.close_unix_ms(self.table.window_s) / 1000);
-            return Ok(Taken { reach_unix_s, lack: None });
-        }
         let _turn = self.node.ingesting.acquire().await;
         let (sender, filled) = mpsc::unbounded();
         let put = async |(window, chunks)| Ok::<_, Error>((window, self.node.put(chunks, window).await?));
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
         let read = async { Ok(self.read(path.clone(), name.clone(), sender).await) };
-        let ((content, tally, last_second), objects) = futures::try_join!(read, objects)?;
+        let ((content, mut tally, outcome), objects) = futures::try_join!(read, objects)?;
         // A writer may have opened it between the scan and the claim.
         if path.metadata()?.len() != metadata.len() {
             return Err(Error::unavailable(format!("{name} grew while it was read")));
         }
-        let last_second = match last_second {
-            Ok(last_second) => last_second,
+        match outcome {
+            Ok(()) => {}
             Err(error @ EngineError::Local(_)) => return Err(error.into()),
             Err(error) => return refusal(content, error.to_string(), tally.rows.into_keys().collect()),
-        };
+        }
         let (id, label) = (self.node.link.id(), label::of(&name, content));
         let segment = self.node.link.grid().segment_of(id).ok_or_else(|| Error::unavailable("not in the grid"))?;
         let file = |rows| File { node: id, segment, name: label.clone(), content, rows, objects: Vec::new() };
@@ -94,10 +90,12 @@ impl Taker<'_> {
         for (window, object) in objects {
             files.get_mut(&window).expect("rows come before their chunks").objects.push(object);
         }
-        let listings = stream::iter(files).map(|(window, file)| self.list(window, file));
+        let reach_unix_s = tally.spans.values().flatten().map(|span| span.seconds.end).max();
+        let listings = stream::iter(files)
+            .map(|(window, file)| self.list(window, file, tally.spans.remove(&window).unwrap_or_default()));
         listings.buffer_unordered(LISTINGS_AT_ONCE_MAX).try_collect::<()>().await?;
         let lack = self.set_strays_aside(&name, &label, tally).await?;
-        Ok(Taken { reach_unix_s: last_second.map(|second| second + 1), lack })
+        Ok(Taken { reach_unix_s, lack })
     }
 
     /// Whole windows, so that a second try puts the same rows in each window that it takes.
@@ -111,17 +109,17 @@ impl Taker<'_> {
         path: PathBuf,
         name: String,
         sender: mpsc::UnboundedSender<(Window, Vec<Blob>)>,
-    ) -> (Digest, Tally, std::result::Result<Option<i64>, EngineError>) {
+    ) -> (Digest, Tally, std::result::Result<(), EngineError>) {
         let (engine, definition, plausible) =
             (self.node.engine.clone(), self.table.definition.clone(), self.plausible());
-        let scratch = self.node.scratch.for_job();
+        let (scratch, window_s) = (self.node.scratch.for_job(), self.table.window_s);
         let read = move || {
             let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
             let content = match hash(&path) {
                 Ok(content) => content,
                 Err(error) => return (Digest::default(), tally, Err(EngineError::Invalid(format!("{name}: {error}")))),
             };
-            let last_second = engine.read_by_window(&definition, &path, &name, plausible, &mut |piece| {
+            let outcome = engine.read_by_window(&definition, &path, &name, plausible, &mut |piece| {
                 match piece {
                     Timed::Rows(window, rows) => *tally.rows.entry(window).or_default() += rows,
                     Timed::Chunk(window, chunk) => {
@@ -132,23 +130,31 @@ impl Taker<'_> {
                         tally.stray_rows += rows;
                         tally.strays.push(scratch.keep(csv)?);
                     }
+                    Timed::Seconds(seconds) => {
+                        for (window, span) in spans::of(&seconds, window_s) {
+                            tally.spans.entry(window).or_default().push(span);
+                        }
+                    }
                 }
                 Ok(())
             });
-            let last_second = last_second.and_then(|it| packers.values_mut().try_for_each(Packer::flush).map(|()| it));
-            (content, tally, last_second)
+            (content, tally, outcome.and_then(|()| packers.values_mut().try_for_each(Packer::flush)))
         };
         self.node.cpu.heavy(read).await
     }
 
-    async fn list(&self, window: Window, file: File) -> Result<()> {
+    async fn list(&self, window: Window, file: File, mut spans: Vec<Span>) -> Result<()> {
+        spans.truncate(SPANS_PER_LISTING_MAX);
         // Retention counts from this time, and must not end before the window does.
         let unix_ms = (self.now_unix_s * 1000).max(window.close_unix_ms(self.table.window_s));
-        self.node.propose(Command::AddFile { table: self.table.name.clone(), window, file, unix_ms }).await.map(drop)
+        self.node
+            .propose(Command::AddSpooledFile { table: self.table.name.clone(), window, file, spans, unix_ms })
+            .await
+            .map(drop)
     }
 
     async fn set_strays_aside(&self, name: &str, label: &str, tally: Tally) -> Result<Option<Lack>> {
-        let Tally { rows, stray_rows, strays } = tally;
+        let Tally { rows, stray_rows, strays, .. } = tally;
         if stray_rows == 0 {
             return Ok(None);
         }

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::api::{CreateTable, DismissRefusals, Feed, SetRetention, StopFeeding, Table, WindowTotals};
+use xorcast_node::api::{
+    CreateTable, DeclareLost, DismissRefusals, Feed, SetRetention, StopFeeding, Table, WindowTotals,
+};
 
 use super::ClusterArg;
 use crate::exit::print;
@@ -27,7 +29,7 @@ pub enum Command {
     List(ClusterArg),
     /// List a table's windows, newest first
     Windows(TableArg),
-    /// List the boxes that feed a table from their spools, each with the last window that it has delivered
+    /// List the boxes that feed a table from their spools, each with its last mark and its gaps
     Feeds(TableArg),
     /// Keep a window's input this long after its last file [default: a day]. Results are kept for ever
     Retention {
@@ -42,6 +44,16 @@ pub enum Command {
         table: TableArg,
         #[arg(long)]
         node: String,
+    },
+    /// Let windows be final with the gaps that a box has now, because those readings will never come
+    DeclareLost {
+        #[command(flatten)]
+        table: TableArg,
+        #[arg(long)]
+        node: String,
+        /// Only the gaps in this window
+        #[arg(long, value_name = "W")]
+        window: Option<Window>,
     },
     /// Let a window be final without its refused files
     Dismiss {
@@ -89,15 +101,20 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::Feeds(TableArg { cluster, table }) => {
             let feeds: Vec<Feed> = cluster.client()?.get("/v1/feeds", &[("table", table)]).await?;
-            feeds
-                .iter()
-                .try_for_each(|it| print(format_args!("{}  {}", it.node, it.marked_through.as_deref().unwrap_or("-"))))
+            feeds.iter().try_for_each(|Feed { node, marked_through, gaps }| {
+                let gaps: String = gaps.iter().map(|gap| format!("  gap from {} to {}", gap.from, gap.to)).collect();
+                print(format_args!("{node}  {}{gaps}", marked_through.as_deref().unwrap_or("-")))
+            })
         }
         Command::Retention { table: TableArg { cluster, table }, seconds } => {
             Ok(cluster.client()?.post("/v1/table/retention", &SetRetention { table, retention_s: seconds }).await?)
         }
         Command::StopFeeding { table: TableArg { cluster, table }, node } => {
             Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node }).await?)
+        }
+        Command::DeclareLost { table: TableArg { cluster, table }, node, window } => {
+            let request = DeclareLost { table, node, window: window.map(|window| window.to_string()) };
+            Ok(cluster.client()?.post("/v1/table/declare-lost", &request).await?)
         }
         Command::Dismiss { table: TableArg { cluster, table }, window } => {
             let request = DismissRefusals { table, window: window.to_string() };

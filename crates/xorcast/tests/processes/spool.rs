@@ -107,7 +107,7 @@ fn rows_go_to_their_windows_once_and_a_missing_box_shows() {
     assert!(spools.marked("n002"));
 
     spools.deliver("n000", "data.csv", &spools.csv("a", 70..120));
-    spools.deliver("n002", "data.csv", &spools.csv("b", 100..120));
+    spools.deliver("n002", "data.csv", &spools.csv("b", (62..120).step_by(3)));
     let report = spools.result(1, "a,60,60\nb,20,20\n", |report| report["missing_boxes"] == json!(["n001"]));
     assert_eq!(report["keys"], json!([{"key": "a", "missing_share": 0.0}, {"key": "b", "missing_share": 0.75}]));
     let id = report["job_id"].as_str().unwrap();
@@ -138,9 +138,9 @@ fn a_file_is_not_taken_while_it_is_written_nor_a_window_ended_by_one_fast_meter(
     file.write_all(rest.as_bytes()).unwrap();
     drop(file);
     for node in &BOXES[1..] {
-        spools.deliver(node, "last.csv", &spools.csv("b", 59..60));
+        spools.deliver(node, "last.csv", &spools.csv("b", if *node == "n001" { 30..60 } else { 59..60 }));
     }
-    spools.result(0, "a,60,60\nb,303,303\n", is_final);
+    spools.result(0, "a,60,60\nb,332,332\n", is_final);
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn files_count_once_however_often_their_box_is_killed() {
             .map(|it| entries(&spools.site.path(&format!("c/spool/n000/t{it}"))).len())
             .iter()
             .sum::<usize>()
-            - 1
+            - 2
     };
     assert_eq!(left(), 200);
     fault("heal");
@@ -197,12 +197,47 @@ fn files_count_once_however_often_their_box_is_killed() {
         std::thread::sleep(Duration::from_millis(before as u64 % 23));
         fault("restart");
     }
-    for node in BOXES {
-        spools.deliver(node, &format!("{}.end", spools.time(60)), "");
-    }
     for window in 0..2 {
+        BOXES.iter().for_each(|node| spools.deliver(node, &format!("{}.end", spools.time(window * 60)), ""));
         spools.result(window, "a,200,200\n", is_final);
     }
+}
+
+#[test]
+fn readings_lost_with_a_disk_keep_their_windows_provisional_until_resent_or_declared_lost() {
+    let spools = Spools::new();
+    let site = &spools.site;
+    BOXES[1..].iter().for_each(|node| spools.deliver(node, "all.csv", &spools.csv("b", 0..240)));
+    spools.deliver("n000", "0.csv", &spools.csv("a", 0..80));
+    spools.result(0, "a,60,60\nb,120,120\n", is_final);
+    site.ok("cluster fault --cluster c wipe n000");
+    spools.drop_in("n000", "1.csv", &spools.csv("a", 80..200));
+    fs::remove_dir_all(site.path("c/spool/n000/t")).unwrap();
+    site.write("c/spool/n000/t/2.csv", &spools.csv("a", 200..240));
+    // The collector knows nothing of the loss.
+    site.write(&format!("c/spool/n000/t/{}.end", spools.time(180)), "");
+    site.ok("cluster fault --cluster c restart n000");
+
+    let minute = |second| Window { start_unix_s: spools.start_unix_s + second };
+    let feed = format!("n000  {}  gap from {} to {}\n", minute(180), minute(80), minute(200));
+    eventually("the gap shows", || site.ok("table feeds --cluster c --table t").starts_with(&feed));
+    let submit = |id: &str, window: i64| {
+        format!("submit --cluster c --job-id {id} --sql job.sql --output x --window {}", spools.time(window * 60))
+    };
+    (1..4).for_each(|window| site.fails(&submit("j", window), 4, "n000"));
+
+    spools.deliver("n000", "again.csv", &spools.csv("a", 80..120));
+    spools.result(1, "a,60,60\nb,120,120\n", is_final);
+    let declare = "table declare-lost --cluster c --table t --node n000";
+    site.ok(&format!("{declare} --window {}", spools.time(120)));
+    spools.result(2, "b,120,120\n", is_final);
+    site.fails(&submit("j", 3), 4, "n000");
+    site.ok(declare);
+    spools.result(3, "a,40,40\nb,120,120\n", is_final);
+    let log = site.ok("audit log --cluster c");
+    assert!(
+        log.contains("admin        declared lost the readings that n000") && log.matches("is new, or").count() == 1
+    );
 }
 
 #[test]

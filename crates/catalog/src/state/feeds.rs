@@ -1,0 +1,157 @@
+//! The boxes that feed a table from their spools, and what each still owes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, Window};
+
+use super::continuity::{Continuity, Span, SpoolLife};
+use super::{Applied, File, Refusal, RefusedFile, Stamp, State, Verdict, changed};
+
+/// One refused file is enough to keep a window from being final, so the rest need not be named.
+const REFUSED_FILES_PER_WINDOW_MAX: usize = 1_000;
+const REASON_CHARS_MAX: usize = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub from: Window,
+    pub marked_through: Option<Window>,
+}
+
+impl Feed {
+    pub fn last_mark(&self) -> Option<Window> {
+        self.marked_through.filter(|&window| window != Window::EARLIEST)
+    }
+}
+
+/// By table and box.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Continuities(pub(super) BTreeMap<String, BTreeMap<NodeId, Continuity>>);
+
+impl State {
+    pub fn feeds(&self, table: &str) -> BTreeMap<NodeId, Feed> {
+        self.tables.get(table).map(|data| data.feeds.clone()).unwrap_or_default()
+    }
+
+    /// The seconds for which a box has delivered no readings, though it has gone on to later ones.
+    pub fn feed_gaps(&self, table: &str) -> BTreeMap<NodeId, Vec<Range<i64>>> {
+        let all = self.continuities.0.get(table).into_iter().flatten();
+        let gaps = all.map(|(&node, continuity)| (node, continuity.gaps(self.last_mark(table, node))));
+        gaps.filter(|(_, gaps)| !gaps.is_empty()).collect()
+    }
+
+    pub(super) fn missing_boxes(&self, table: &str, window: Window) -> BTreeSet<NodeId> {
+        let feeds = self.tables.get(table).into_iter().flat_map(|data| &data.feeds);
+        let unmarked = feeds.filter(|(_, feed)| feed.from <= window && feed.marked_through < Some(window));
+        let broken = self.continuities.0.get(table).into_iter().flatten().filter(|(_, it)| it.has_gap(window));
+        unmarked.map(|(&node, _)| node).chain(broken.map(|(&node, _)| node)).collect()
+    }
+
+    pub(super) fn start_feeding(&mut self, table: &str, node: NodeId, from: Window) -> Verdict {
+        let feeds = &mut self.windowed_mut(table)?.feeds;
+        let is_new = !feeds.contains_key(&node);
+        feeds.entry(node).or_insert(Feed { from, marked_through: None });
+        changed(is_new)
+    }
+
+    pub(super) fn stop_feeding(&mut self, table: &str, node: NodeId) -> Verdict {
+        self.continuities.0.get_mut(table).and_then(|boxes| boxes.remove(&node));
+        changed(self.table_mut(table)?.feeds.remove(&node).is_some())
+    }
+
+    pub(super) fn open_spool(
+        &mut self,
+        table: &str,
+        node: NodeId,
+        window_s: u32,
+        life: SpoolLife,
+        by: Stamp,
+    ) -> Verdict {
+        if window_s == 0 {
+            return Err(Refusal::Invalid("a window cannot last 0 seconds".into()));
+        }
+        // The spool may hold rows of any window, so the box owes them all until its first mark.
+        let verdict = self.start_feeding(table, node, Window::EARLIEST)?;
+        let (marked, now_unix_s) = (self.last_mark(table, node), by.unix_ms / 1000);
+        let boxes = self.continuities.0.entry(table.to_owned()).or_default();
+        let continuity = boxes.entry(node).or_insert_with(|| Continuity::new(window_s, life.id, marked, now_unix_s));
+        if continuity.open(life, marked, now_unix_s) {
+            self.record(by, format!("found that its spool for table {table:?} is new, or an old copy"));
+        }
+        Ok(verdict)
+    }
+
+    pub(super) fn add_spooled_file(
+        &mut self,
+        table: &str,
+        window: Window,
+        file: File,
+        spans: Vec<Span>,
+        unix_ms: i64,
+    ) -> Verdict {
+        let node = file.node;
+        self.continuity_mut(table, node)?;
+        let applied = self.add_file(table, window, file, unix_ms)?;
+        let continuity = self.continuity_mut(table, node)?;
+        spans.into_iter().filter(|span| !span.seconds.is_empty()).for_each(|span| continuity.add(span));
+        Ok(applied)
+    }
+
+    pub(super) fn note_marker(&mut self, table: &str, node: NodeId, window: Window) -> Verdict {
+        self.continuity_mut(table, node)?.note_marker(window);
+        Ok(Applied::Changed)
+    }
+
+    pub(super) fn mark(
+        &mut self,
+        table: &str,
+        node: NodeId,
+        through: Window,
+        refused: Vec<RefusedFile>,
+        unix_ms: i64,
+    ) -> Verdict {
+        let data = self.windowed_mut(table)?;
+        let feed = data.feeds.get_mut(&node).ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })?;
+        feed.marked_through = feed.marked_through.max(Some(through));
+        for file in refused {
+            let files = data.window_mut(file.window, node, unix_ms);
+            if files.refused.len() < REFUSED_FILES_PER_WINDOW_MAX {
+                files.refused.insert((file.node, file.name), file.reason.chars().take(REASON_CHARS_MAX).collect());
+            }
+        }
+        if let Ok(continuity) = self.continuity_mut(table, node) {
+            continuity.note_mark(through);
+        }
+        Ok(Applied::Changed)
+    }
+
+    pub(super) fn declare_lost(&mut self, table: &str, node: NodeId, window: Option<Window>) -> Verdict {
+        let marked = self.last_mark(table, node);
+        changed(self.continuity_mut(table, node).is_ok_and(|continuity| continuity.write_off(marked, window)))
+    }
+
+    /// A refused file leaves a gap too, which goes with it.
+    pub(super) fn dismiss_refusals(&mut self, table: &str, window: Window) -> Verdict {
+        let files = self.windowed_mut(table)?.windows.get_mut(&window);
+        let refused = files.map(|files| std::mem::take(&mut files.refused)).unwrap_or_default();
+        for &(node, _) in refused.keys() {
+            self.declare_lost(table, node, Some(window))?;
+        }
+        changed(!refused.is_empty())
+    }
+
+    pub(super) fn mended(&mut self, table: &str, node: NodeId, name: String) -> Verdict {
+        let (key, windows) = ((node, name), self.windowed_mut(table)?.windows.values_mut());
+        changed(windows.filter_map(|files| files.refused.remove(&key)).count() > 0)
+    }
+
+    fn last_mark(&self, table: &str, node: NodeId) -> Option<Window> {
+        self.tables.get(table)?.feeds.get(&node)?.last_mark()
+    }
+
+    fn continuity_mut(&mut self, table: &str, node: NodeId) -> Result<&mut Continuity, Refusal> {
+        let continuity = self.continuities.0.get_mut(table).and_then(|boxes| boxes.get_mut(&node));
+        continuity.ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })
+    }
+}
