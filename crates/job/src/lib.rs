@@ -26,6 +26,7 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tokio::sync::watch;
 use xorcast_model::engine::{Engine, Query, Resources};
 use xorcast_model::{Cpu, Digest, Object, Shuffle};
 use xorcast_net::Link;
@@ -53,4 +54,6 @@ pub struct JobSpec {
     /// The pinned input.
     pub tables: BTreeMap<String, Vec<Object>>,
     pub shuffle: Shuffle,
+    /// While this is true, the job leaves the boxes to others, and they keep its progress.
+    pub is_suspended: watch::Receiver<bool>,
 }

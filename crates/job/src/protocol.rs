@@ -362,6 +362,9 @@ pub enum StagePart {
     Manifest(u16),
 }
 
-/// The job is over.
+/// The boxes stop working for a job.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Release(pub Digest);
+pub enum Release {
+    Ended(Digest),
+    Suspended(Digest),
+}

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_job::{Env, JobSpec, Phase, Worker};
 use xorcast_model::engine::{OutputFormat, Query, Resources};
 use xorcast_model::*;
@@ -32,6 +33,7 @@ struct Member {
     vault: Vault,
     cpu: Cpu,
     worker: Worker,
+    budget: MemoryBudget,
 }
 
 struct Cluster {
@@ -39,23 +41,26 @@ struct Cluster {
     boxes: Vec<Member>,
     rows: Vec<Row>,
     objects: Vec<Object>,
+    is_suspended: watch::Sender<bool>,
 }
 
 impl Cluster {
     /// Nine rows in ten are born on their key's home segment.
     async fn start(setup: Setup) -> Self {
         let network = Network::new(Grid::uniform(setup.segments, setup.per_segment), 1);
-        let mut cluster = Self { network, boxes: Vec::new(), rows: Vec::new(), objects: Vec::new() };
+        let (boxes, rows, objects, is_suspended) = Default::default();
+        let mut cluster = Self { network, boxes, rows, objects, is_suspended };
         for node in cluster.network.grid().nodes() {
             let (link, cpu) = (cluster.network.attach(node), Cpu::simulated());
             let config = VaultConfig { s: setup.s, r: Some(3), design: None, seed: 1 };
             let vault = Vault::open(config, link.clone(), MemoryDisk::new(1).mount(), cpu.clone()).await.unwrap();
             let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
-            let scratch = Scratch::new(MemoryBudget::new(setup.budget_bytes), std::env::temp_dir());
+            let budget = MemoryBudget::new(setup.budget_bytes);
+            let scratch = Scratch::new(budget.clone(), std::env::temp_dir());
             let resources = Resources { scratch, working_bytes_max: 1 << 20 };
             let worker =
                 Worker::start(Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine, resources });
-            cluster.boxes.push(Member { link, vault, cpu, worker });
+            cluster.boxes.push(Member { link, vault, cpu, worker, budget });
         }
         let (mut rng, segments) = (StdRng::seed_from_u64(1), u32::from(setup.segments));
         for (i, origin) in (0..).zip(&cluster.boxes) {
@@ -79,6 +84,7 @@ impl Cluster {
             query,
             tables: [("t".to_owned(), self.objects.clone())].into(),
             shuffle,
+            is_suspended: self.is_suspended.subscribe(),
         }
     }
 
@@ -266,4 +272,35 @@ async fn a_box_that_missed_the_end_frees_the_job_by_itself() {
     assert_eq!(keeping(), 1);
     sleep(Duration::from_secs(40)).await;
     assert_eq!(keeping(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_others() {
+    // One budget holds all that a stage keeps within an eighth, and the other does not.
+    for (verb, budget_bytes) in [("rekey", usize::MAX), ("rekey", 1 << 20), ("sort", 1 << 20), ("combine", 1 << 20)] {
+        let cluster = Cluster::start(Setup { budget_bytes, rows_per_box: 20_000, ..SMALL }).await;
+        cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(300)));
+        let began = Instant::now();
+        cluster.run(verb).await;
+        let turn = began.elapsed() * 2 / 3;
+        cluster.boxes[0].worker.release(Digest::of(verb.as_bytes()));
+        sleep(Duration::from_secs(5)).await;
+
+        let interrupt = async {
+            loop {
+                sleep(turn).await;
+                cluster.is_suspended.send_replace(true);
+                // Longer than a lease.
+                sleep(Duration::from_secs(30)).await;
+                assert!(cluster.boxes[1..].iter().all(|it| it.budget.used_bytes() <= budget_bytes / 8));
+                assert!(cluster.boxes.iter().all(|it| it.worker.counters().stages == 0));
+                cluster.is_suspended.send_replace(false);
+            }
+        };
+        let stats = tokio::select! { biased; stats = cluster.run(verb) => stats, never = interrupt => never };
+        assert!(stats.counts["suspensions"] > 0, "{stats:?}");
+        cluster.boxes[0].worker.release(Digest::of(verb.as_bytes()));
+        sleep(Duration::from_secs(5)).await;
+        assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));
+    }
 }

@@ -4,7 +4,7 @@
 import { badge, bar, count, duration, el, figures, names, note, percent, size, table, track } from "./dom.js";
 import { secondsOf, stateOf } from "./overview.js";
 
-const PHASES = new Set(["plan", "map", "shuffle", "reduce", "output"]);
+const PHASES = new Set(["suspended", "plan", "map", "shuffle", "reduce", "output"]);
 /** What it means when a routine event names boxes. */
 const LABELS = new Map(Object.entries({ wave: "missed a wave", wave_end: "slow to send" }));
 

@@ -10,7 +10,7 @@ use xorcast_catalog::Command;
 use xorcast_model::engine::Resources;
 use xorcast_model::{Cpu, Grid, NodeId, Scratch, SegmentId, Window};
 use xorcast_net::sim::Network;
-use xorcast_node::api::{Job, JobState, SetRetention, SetSchedule, Submit};
+use xorcast_node::api::{Job, JobState, Phase, SetRetention, SetSchedule, Submit};
 use xorcast_node::{Delivery, ErrorKind, LogConfig, Node, Parts, Policy, Result};
 use xorcast_store::MemoryDisk;
 use xorcast_toy::{Row, Toy};
@@ -247,9 +247,9 @@ async fn analysts_jobs_stop_for_a_new_window_and_then_finish() {
         |id: &str| Submit { job_id: id.into(), sql: "rekey t".into(), windows: windows.clone(), ..Submit::default() };
     join_all(["a", "b", "c"].map(|id| site.nodes[1].submit("analyst", request(id)))).await;
     site.until_after_close(500).await;
-    for id in ["a", "b", "c"] {
+    for (id, phase) in [("a", Some(Phase::Suspended)), ("b", Some(Phase::Suspended)), ("c", None)] {
         let job = site.nodes[1].job(id, Duration::ZERO).await.unwrap();
-        assert_eq!((job.state, job.phase), (JobState::Running, None));
+        assert_eq!((job.state, job.phase), (JobState::Running, phase));
     }
     let scheduled = site.job(0, "", 30).await;
     for id in ["a", "b", "c"] {

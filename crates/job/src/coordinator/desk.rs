@@ -17,6 +17,7 @@ const REPORTS_QUEUED_MAX: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
+    Suspended,
     Plan,
     Map,
     Shuffle,
@@ -26,7 +27,7 @@ pub enum Phase {
 
 impl Phase {
     pub fn name(self) -> &'static str {
-        ["plan", "map", "shuffle", "reduce", "output"][self as usize]
+        ["suspended", "plan", "map", "shuffle", "reduce", "output"][self as usize]
     }
 }
 

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use xorcast_model::engine::{Plan, Source, StageId, StageInfo, Step};
 use xorcast_model::{Blob, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
@@ -108,7 +108,22 @@ impl Run<'_> {
             return Err(Failure::Job(JobError::Query(reason)));
         }
         let outlined = outline::outline(&self.env.link, &self.job, info, sides, inputs);
-        stage::run(self.worker, &self.job, info, outlined, &self.scratch, &mut self.journal).await
+        let mut is_suspended = self.job.is_suspended.clone();
+        loop {
+            let run = stage::run(self.worker, &self.job, info, outlined.clone(), &self.scratch, &mut self.journal);
+            tokio::select! { biased;
+                Ok(()) = is_suspended.wait_for(|&it| it).map_ok(drop) => {}
+                outputs = run => return outputs,
+            }
+            self.journal.enter(Phase::Suspended);
+            self.journal.count("suspensions", 1);
+            // A box that has not heard by the time the job goes on need not hear.
+            let telling = self.worker.tell_all(Release::Suspended(self.job.key)).then(|()| future::pending());
+            tokio::select! { biased;
+                () = is_suspended.wait_for(|&it| !it).map(drop) => {}
+                () = telling => {}
+            }
+        }
     }
 
     /// All of a dataset as objects, which can be mapped where they are held.

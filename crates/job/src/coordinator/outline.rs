@@ -12,6 +12,7 @@ use crate::JobSpec;
 use crate::batches::CellOutline;
 use crate::protocol::{Manifest, StageSpec};
 
+#[derive(Clone)]
 pub struct Outlined {
     /// A compressed [`StageSpec`].
     pub spec: Bytes,

@@ -5,16 +5,17 @@ mod lead;
 mod seal;
 mod serve;
 mod stage;
+mod suspension;
 mod task;
 mod wave;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +24,7 @@ use xorcast_model::{Digest, JobError, JobStats, NodeId, Output, wire};
 use xorcast_net::Class;
 
 use self::stage::StageState;
+use self::suspension::Suspensions;
 use self::wave::Waves;
 use crate::coordinator::{self, Desk, Phase};
 use crate::protocol::*;
@@ -49,6 +51,7 @@ pub(crate) struct Shared {
     pub env: Env,
     pub desk: Desk,
     stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
+    suspensions: Suspensions,
     /// Many requests may find a stage unknown at once. One asks for it.
     describing: tokio::sync::Mutex<()>,
     waves: Waves,
@@ -65,6 +68,7 @@ impl Worker {
         let reduces_at_once = env.cpu.threads().min(REDUCES_AT_ONCE_MAX);
         env.resources.working_bytes_max /= reduces_at_once;
         let shared = Arc::new(Shared {
+            suspensions: Suspensions::new(&env.resources.scratch),
             env,
             desk: Desk::default(),
             stages: Mutex::default(),
@@ -92,9 +96,13 @@ impl Worker {
         });
         shared.serve(async |worker: Arc<Shared>, from, ended: TaskEnded| worker.desk.report(from, ended).await);
         shared.serve(async |worker: Arc<Shared>, _, request: Describe| worker.desk.describe(&request));
-        shared.serve(async |worker: Arc<Shared>, _, Release(job)| {
-            worker.drop_stages(|stage| stage.spec.job == job);
-            worker.env.vault.release_job(job).await;
+        shared.serve(async |worker: Arc<Shared>, _, release| {
+            match release {
+                Release::Ended(job) => worker.forget(job).await,
+                Release::Suspended(job) => {
+                    worker.drop_stages(|stage| stage.spec.job == job).iter().for_each(|it| worker.suspensions.keep(it));
+                }
+            }
             Ok(())
         });
         let worker = shared.clone();
@@ -119,9 +127,18 @@ impl Worker {
 
     /// Tells every box that a job is over. Those that do not hear it find out when their lease ends.
     pub fn release(&self, job: Digest) {
-        let link = &self.0.env.link;
-        let nodes: Vec<_> = link.grid().nodes().filter(|&node| link.is_up(node)).collect();
-        self.0.spawn(timeout(LEASE, multicall(link, &nodes, Class::Control, &Release(job)).count()));
+        self.0.spawn(self.0.tell_all(Release::Ended(job)));
+    }
+
+    /// Those of which this box keeps something that no lease ends.
+    pub fn jobs_kept(&self) -> BTreeSet<Digest> {
+        let stored = self.0.env.vault.packs().into_iter().filter_map(|pack| pack.job);
+        stored.chain(self.0.suspensions.jobs()).collect()
+    }
+
+    /// For a job that has ended without this box hearing of it.
+    pub async fn forget(&self, job: Digest) {
+        self.0.forget(job).await;
     }
 
     pub fn counters(&self) -> WorkerCounters {
@@ -151,6 +168,18 @@ impl Shared {
         spawn_until(self.stop.clone(), work);
     }
 
+    pub fn tell_all(&self, release: Release) -> impl Future<Output = ()> + Send + use<> {
+        let link = &self.env.link;
+        let nodes: Vec<_> = link.grid().nodes().filter(|&node| link.is_up(node)).collect();
+        timeout(LEASE, multicall(link, &nodes, Class::Control, &release).count()).map(drop)
+    }
+
+    async fn forget(&self, job: Digest) {
+        self.drop_stages(|stage| stage.spec.job == job);
+        self.suspensions.forget(job);
+        self.env.vault.release_job(job).await;
+    }
+
     fn count_dropped_packet(&self) {
         self.packets_dropped.fetch_add(1, Ordering::Relaxed);
     }
@@ -176,8 +205,9 @@ impl Shared {
         if let Some(stage) = self.known_stage(named) {
             return Ok(stage);
         }
-        let stage =
-            Arc::new(StageState::new(&self.env, named, wire::decode_compressed(spec)?, self.stop.child_token())?);
+        let spec: StageSpec = wire::decode_compressed(spec)?;
+        let progress = self.suspensions.resume(&spec, named.key);
+        let stage = Arc::new(StageState::new(&self.env, named, spec, progress, self.stop.child_token())?);
         self.drop_stages(|earlier| earlier.spec.job == stage.spec.job && earlier.spec.info.id < stage.spec.info.id);
         self.stages.lock().insert(named.key, stage.clone());
         stage.spawn(self.clone().hold_lease(stage.clone()));
@@ -194,15 +224,19 @@ impl Shared {
             } else if call(&self.env.link, coordinator, Class::Control, &request).await.is_ok() {
                 stage.renew_lease(coordinator);
             } else if stage.lease().1 + LEASE < Instant::now() {
-                return self.drop_stages(|expired| expired.key == stage.key);
+                self.drop_stages(|expired| expired.key == stage.key);
+                return;
             }
         }
     }
 
-    fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) {
-        for (_, stage) in self.stages.lock().extract_if(.., |_, stage| is_over(stage)) {
-            stage.stop.cancel();
-        }
+    fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) -> Vec<Arc<StageState>> {
+        let mut stages = self.stages.lock();
+        stages
+            .extract_if(.., |_, stage| is_over(stage))
+            .map(|(_, stage)| stage)
+            .inspect(|it| it.stop.cancel())
+            .collect()
     }
 }
 

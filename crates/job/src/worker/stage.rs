@@ -12,7 +12,7 @@ use tokio::sync::{OnceCell, RwLock, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Stage, TokenRange};
-use xorcast_model::{Blob, Digest, NodeId, Object, wire};
+use xorcast_model::{Blob, Digest, NodeId, Object, Scratch, wire};
 use xorcast_net::Class;
 
 use crate::Env;
@@ -35,16 +35,35 @@ pub struct StageState {
     /// Without its side inputs, which are in `sides`.
     pub spec: StageSpec,
     pub stop: CancellationToken,
-    pub finished: Mutex<Vec<TaskResult>>,
+    pub finished: Arc<Mutex<Vec<TaskResult>>>,
     /// The finished results that are not stored yet.
-    pub held: Mutex<BTreeMap<Vec<TokenRange>, Results>>,
+    pub held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
     /// Each task holds this for reading until it has its result.
     pub working: RwLock<()>,
     sides: Vec<Vec<Blob>>,
     lease: Mutex<(NodeId, Instant)>,
-    engine: OnceCell<Arc<dyn Stage>>,
-    cells: Vec<(OnceLock<Batches>, OnceCell<CellInput>)>,
+    engine: Arc<OnceCell<Arc<dyn Stage>>>,
+    cells: Arc<[CellState]>,
     mapping: Semaphore,
+}
+
+type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
+
+/// What a stage has done on this box, without the work that is under way.
+#[derive(Clone)]
+pub struct Progress {
+    scratch: Scratch,
+    finished: Arc<Mutex<Vec<TaskResult>>>,
+    held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
+    engine: Arc<OnceCell<Arc<dyn Stage>>>,
+    cells: Arc<[CellState]>,
+}
+
+impl Progress {
+    pub fn new(spec: &StageSpec, scratch: &Scratch, finished: Vec<TaskResult>) -> Self {
+        let (cells, (held, engine)) = (spec.cells.iter().map(|_| Default::default()).collect(), Default::default());
+        Self { scratch: scratch.for_job(), finished: Arc::new(Mutex::new(finished)), held, engine, cells }
+    }
 }
 
 pub struct CellInput {
@@ -82,26 +101,39 @@ impl MapOutput {
 }
 
 impl StageState {
-    pub fn new(env: &Env, named: StageRef, mut spec: StageSpec, stop: CancellationToken) -> Outcome<Self> {
+    pub fn new(
+        env: &Env,
+        named: StageRef,
+        mut spec: StageSpec,
+        progress: Progress,
+        stop: CancellationToken,
+    ) -> Outcome<Self> {
         if spec.semantics != STAGE_SEMANTICS {
             return Err(Failure::of_box("the box runs a release that would map differently"));
         }
-        let resources = Resources { scratch: env.resources.scratch.for_job(), ..env.resources };
+        let Progress { scratch, finished, held, engine, cells } = progress;
+        let resources = Resources { scratch, ..env.resources };
         let keep = |chunks: Vec<Bytes>| chunks.into_iter().map(|chunk| resources.scratch.keep(chunk)).collect();
         Ok(Self {
             sides: std::mem::take(&mut spec.sides).into_iter().map(keep).collect::<Result<_, _>>()?,
             env: Env { resources, ..env.clone() },
             key: named.key,
             stop,
-            finished: Mutex::default(),
-            held: Mutex::default(),
+            finished,
+            held,
             working: RwLock::default(),
             lease: Mutex::new((named.coordinator, Instant::now())),
-            engine: OnceCell::new(),
-            cells: spec.cells.iter().map(|_| Default::default()).collect(),
+            engine,
+            cells,
             mapping: Semaphore::new(UNITS_MAPPED_AT_ONCE),
             spec,
         })
+    }
+
+    pub fn progress(&self) -> Progress {
+        let (finished, held) = (self.finished.clone(), self.held.clone());
+        let (scratch, engine, cells) = (self.env.resources.scratch.clone(), self.engine.clone(), self.cells.clone());
+        Progress { scratch, finished, held, engine, cells }
     }
 
     pub fn spawn<T>(&self, work: impl Future<Output = T> + Send + 'static) {
@@ -187,6 +219,10 @@ impl StageState {
             return Err(failure.clone());
         }
         let _permit = self.mapping.acquire().await;
+        // Requests that are being served outlive the stage, and would go on mapping.
+        if self.stop.is_cancelled() {
+            return Err(Failure::of_box("the stage has stopped"));
+        }
         let Env { vault, cpu, .. } = &self.env;
         let (reader, objects, wanted) = (vault.clone(), input.objects.clone(), unit.chunks.clone());
         let read = move |&(object, chunk): &(u32, u32)| reader.read_held(&objects[object as usize].1, chunk);

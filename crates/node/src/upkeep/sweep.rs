@@ -25,13 +25,13 @@ const IDS_PER_COMMAND_MAX: usize = 1024;
 pub(super) async fn free_ended_jobs(node: Node) {
     loop {
         sleep(JOB_CHECK_INTERVAL).await;
-        // The packs are listed first: a job that starts after the log is read has none among them.
-        let jobs: BTreeSet<_> = node.vault.packs().into_iter().filter_map(|pack| pack.job).collect();
+        // These are listed first: a job that starts after the log is read is not among them.
+        let jobs = node.worker.jobs_kept();
         if !jobs.is_empty()
             && let Ok(running) = running_jobs(&node).await
         {
             for &job in jobs.difference(&running) {
-                node.vault.release_job(job).await;
+                node.worker.forget(job).await;
             }
         }
     }
