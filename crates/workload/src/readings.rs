@@ -52,6 +52,11 @@ struct Arrival {
 
 impl Meters {
     pub fn write(&self, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        self.write_from(WINDOW_START_UNIX_S, dir, progress)
+    }
+
+    /// The same readings, in the 15 minutes from this time on.
+    pub fn write_from(&self, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
         let box_count = self.segments.saturating_mul(self.nodes_per_segment);
         let boxes = self.boxes.clone().unwrap_or(0..box_count);
         let meter_count = (self.rows / WINDOW_S as u64).max(1);
@@ -64,11 +69,18 @@ impl Meters {
         boxes
             .into_par_iter()
             .with_max_len(1)
-            .try_for_each(|node| self.write_box(node, &heard[node], &schema, &folder))?;
+            .try_for_each(|node| self.write_box(start_unix_s, node, &heard[node], &schema, &folder))?;
         Ok(folder.finish())
     }
 
-    fn write_box(&self, node: usize, sites: &[Site], schema: &SchemaRef, folder: &Folder) -> io::Result<()> {
+    fn write_box(
+        &self,
+        start_unix_s: i64,
+        node: usize,
+        sites: &[Site],
+        schema: &SchemaRef,
+        folder: &Folder,
+    ) -> io::Result<()> {
         let random = &mut random_for(self.seed, "box", node);
         let mut meters: Vec<_> = sites.iter().map(|site| Meter::new(self.seed, site.meter_number)).collect();
         let names: Vec<_> = (sites.iter())
@@ -84,7 +96,7 @@ impl Meters {
                 let mut rows = std::mem::take(&mut arrivals[second]);
                 rows.sort_by_key(|row| row.fraction);
                 row_count += rows.len();
-                batch(&rows, &names, schema)
+                batch(start_unix_s, &rows, &names, schema)
             });
             let (ending, content) = if self.is_compact && minute + 1 < MINUTES {
                 ("parquet", parquet(schema, seconds)?)
@@ -131,8 +143,8 @@ fn send(values: [i32; 3], site: usize, second: usize, random: &mut SmallRng, arr
     }
 }
 
-fn batch(rows: &[Arrival], names: &[[String; 2]], schema: &SchemaRef) -> RecordBatch {
-    let times = rows.iter().map(|row| (WINDOW_START_UNIX_S + i64::from(row.second)) * 1_000_000);
+fn batch(start_unix_s: i64, rows: &[Arrival], names: &[[String; 2]], schema: &SchemaRef) -> RecordBatch {
+    let times = rows.iter().map(|row| (start_unix_s + i64::from(row.second)) * 1_000_000);
     let name = |index: usize| StringArray::from_iter_values(rows.iter().map(|row| &names[row.site as usize][index]));
     let mut columns: Vec<ArrayRef> = vec![
         Arc::new(TimestampMicrosecondArray::from_iter_values(times)),

@@ -31,19 +31,25 @@ pub struct Recipe {
     /// Only these boxes' files are needed.
     pub boxes: Option<Range<usize>>,
     pub is_compact: bool,
+    /// Of the readings, in place of their usual time.
+    pub start_unix_s: Option<i64>,
 }
 
 impl Recipe {
     /// Writes `input/`, `schema.sql` and `job.sql` into `dir`.
     pub async fn write(self, dir: &Path) -> Result<()> {
-        let Self { workload, size, rows, shape, seed, boxes, is_compact } = self;
+        let Self { workload, size, rows, shape, seed, boxes, is_compact, start_unix_s } = self;
         let (segments, nodes_per_segment, dir) = (usize::from(size.0), usize::from(size.1), dir.to_owned());
         let work = tokio::task::spawn_blocking(move || {
             let step = Step::begin("Making the input");
             let progress = |done, total| step.show_share(done, total);
             let written = match workload {
                 Workload::Meters => {
-                    Meters { segments, nodes_per_segment, rows, shape, seed, boxes, is_compact }.write(&dir, &progress)
+                    let meters = Meters { segments, nodes_per_segment, rows, shape, seed, boxes, is_compact };
+                    match start_unix_s {
+                        Some(start_unix_s) => meters.write_from(start_unix_s, &dir, &progress),
+                        None => meters.write(&dir, &progress),
+                    }
                 }
                 Workload::Terasort => {
                     TeraSort { boxes: segments * nodes_per_segment, rows, seed }.write(&dir, &progress)

@@ -45,6 +45,9 @@ pub struct Args {
     pub seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub clock: Clock,
+    /// The length of a window, with the scheduled clock. Each fault lasts for two, or for --fault-span
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u16).range(1..))]
+    pub window_seconds: u16,
     /// Timed runs of each shuffle
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     pub repeats: u16,
@@ -89,6 +92,8 @@ pub enum Clock {
     Cold,
     /// From the submission, all files being acknowledged
     Placed,
+    /// From each window's close to its first result, through spools and a schedule. Each repeat is a window
+    Scheduled,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -117,6 +122,8 @@ pub enum Preset {
     Thousand,
     /// As main, with every fault on the busiest segment
     Busiest,
+    /// 4 x 25 boxes with the scheduled clock, a changing dozen of them faulty all the time
+    OrdinaryDay,
 }
 
 impl Preset {
@@ -136,6 +143,7 @@ impl Preset {
             Self::Tenfold => &["--segments 1 --nodes-per-segment 25 --rows 1.2625e9 --compact"],
             Self::Thousand => &["--segments 40 --nodes-per-segment 25 --rows 1e6 --clock placed"],
             Self::Busiest => &[FULL_GRID, TWELVE_FAULTS, "--busiest"],
+            Self::OrdinaryDay => &["--segments 4 --nodes-per-segment 25 --clock scheduled --faults 12 --repeats 4"],
         }
     }
 }

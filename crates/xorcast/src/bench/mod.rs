@@ -1,6 +1,7 @@
 //! `xorcast bench`: times jobs on a cluster of its own, and checks every answer.
 
 mod args;
+mod day;
 mod faults;
 mod figures;
 mod meeting;
@@ -17,6 +18,7 @@ pub use self::args::Args;
 use self::args::Clock;
 use self::figures::{Run, Summary, airtime_table};
 use self::session::Session;
+use crate::commands::now_unix_ms;
 use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_input, print};
 use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
@@ -36,6 +38,9 @@ pub async fn bench(args: Args) -> Result<()> {
     let folder = temporary_folder()?;
     let output = folder.path().join("output.csv");
     let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;
+    if args.clock == Clock::Scheduled {
+        return day::run(&args, &task, &expected_sha256, &output).await;
+    }
 
     let shuffles: Vec<Shuffle> = args.shuffle.iter().map(|&shuffle| shuffle.into()).collect();
     let mut session = Session::start(&args, &task).await?;
@@ -118,6 +123,8 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             seed: args.seed,
             boxes,
             is_compact: args.compact,
+            // A spool takes only recent rows.
+            start_unix_s: (args.clock == Clock::Scheduled).then(|| (now_unix_ms() / 3_600_000 - 1) * 3600),
         }
         .write(folder)
         .await?;

@@ -83,7 +83,7 @@ impl<'a> Session<'a> {
                 files.clear();
             }
             timed_files.push(files.split_off(match args.clock {
-                Clock::Cold => 0,
+                Clock::Cold | Clock::Scheduled => 0,
                 Clock::Warm => files.len().saturating_sub(1),
                 Clock::Placed => files.len(),
             }));

@@ -67,6 +67,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
         seed: 1,
         boxes: None,
         is_compact: false,
+        start_unix_s: None,
     }
     .write(folder.path())
     .await?;
