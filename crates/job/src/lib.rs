@@ -54,6 +54,7 @@ pub struct JobSpec {
     /// The pinned input.
     pub tables: BTreeMap<String, Vec<Object>>,
     pub shuffle: Shuffle,
-    /// While this is true, the job leaves the boxes to others, and they keep its progress.
+    /// While this is true, the job leaves the boxes to others, and they keep its progress. Its sender must
+    /// not be dropped then.
     pub is_suspended: watch::Receiver<bool>,
 }

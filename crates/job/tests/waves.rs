@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use xorcast_job::{Env, JobSpec, Phase, Worker};
 use xorcast_model::engine::{OutputFormat, Query, Resources};
 use xorcast_model::*;
@@ -276,29 +276,27 @@ async fn a_box_that_missed_the_end_frees_the_job_by_itself() {
 
 #[tokio::test(start_paused = true)]
 async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_others() {
-    // One budget holds all that a stage keeps within an eighth, and the other does not.
-    for (verb, budget_bytes) in [("rekey", usize::MAX), ("rekey", 1 << 20), ("sort", 1 << 20), ("combine", 1 << 20)] {
-        let cluster = Cluster::start(Setup { budget_bytes, rows_per_box: 20_000, ..SMALL }).await;
+    // What a stage keeps fits an eighth of the first budget, and not of the others.
+    for (verb, budget_bytes) in [("rekey", usize::MAX), ("rekey", 1 << 20), ("sort", 1 << 20), ("combine", 1 << 19)] {
+        let setup = Setup { segments: 1, per_segment: 14, budget_bytes, rows_per_box: 20_000, ..SMALL };
+        let cluster = Cluster::start(setup).await;
+        // A box then takes 6 s to map its 78 batches, which is longer than a turn.
         cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(300)));
-        let began = Instant::now();
-        cluster.run(verb).await;
-        let turn = began.elapsed() * 2 / 3;
-        cluster.boxes[0].worker.release(Digest::of(verb.as_bytes()));
-        sleep(Duration::from_secs(5)).await;
-
         let interrupt = async {
-            loop {
-                sleep(turn).await;
+            // The first is longer than a lease.
+            for pause_s in [30].into_iter().chain(std::iter::repeat(2)) {
+                sleep(Duration::from_secs(5)).await;
                 cluster.is_suspended.send_replace(true);
-                // Longer than a lease.
-                sleep(Duration::from_secs(30)).await;
-                assert!(cluster.boxes[1..].iter().all(|it| it.budget.used_bytes() <= budget_bytes / 8));
-                assert!(cluster.boxes.iter().all(|it| it.worker.counters().stages == 0));
+                sleep(Duration::from_secs(pause_s)).await;
+                if cluster.boxes[0].worker.phase(Digest::of(verb.as_bytes())).is_some() {
+                    assert!(cluster.boxes[1..].iter().all(|it| it.budget.used_bytes() <= budget_bytes / 8));
+                    assert!(cluster.boxes.iter().all(|it| it.worker.counters().stages == 0));
+                }
                 cluster.is_suspended.send_replace(false);
             }
         };
-        let stats = tokio::select! { biased; stats = cluster.run(verb) => stats, never = interrupt => never };
-        assert!(stats.counts["suspensions"] > 0, "{stats:?}");
+        let stats = tokio::select! { biased; stats = cluster.run(verb) => stats, () = interrupt => unreachable!() };
+        assert!(stats.counts.contains_key("suspensions"), "{verb}: {stats:?}");
         cluster.boxes[0].worker.release(Digest::of(verb.as_bytes()));
         sleep(Duration::from_secs(5)).await;
         assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));

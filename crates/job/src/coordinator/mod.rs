@@ -12,12 +12,14 @@ mod prepare;
 mod stage;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use tokio::sync::watch;
 use xorcast_model::engine::{Plan, Source, StageId, StageInfo, Step};
-use xorcast_model::{Blob, JobError, JobStats, Object, Output, OutputPart, Scratch};
+use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
 pub use self::desk::{Desk, Phase};
@@ -54,8 +56,25 @@ pub async fn run(worker: &Arc<Shared>, mut job: JobSpec) -> Outcome<(Output, Job
     let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
     let journal = Journal::begin(&worker.desk, job.key);
     let mut run = Run { worker, env, job, scratch: env.resources.scratch.for_job(), datasets, journal };
-    let parts = run.all_steps().await?;
+    let announcing = announce_suspensions(worker, run.job.key, run.job.is_suspended.clone());
+    let parts = tokio::select! { biased;
+        parts = run.all_steps() => parts?,
+        never = announcing => match never {},
+    };
     Ok((Output { parts }, run.journal.end()))
+}
+
+/// Apart from the stages, because the boxes hold a stage's memory after its end too.
+async fn announce_suspensions(worker: &Shared, job: Digest, mut is_suspended: watch::Receiver<bool>) -> Infallible {
+    while is_suspended.wait_for(|&it| it).await.is_ok() {
+        // A box that has not heard by the time the job goes on need not hear.
+        let telling = worker.tell_all(Release::Suspended(job)).then(|()| future::pending());
+        tokio::select! { biased;
+            () = is_suspended.wait_for(|&it| !it).map(drop) => {}
+            () = telling => {}
+        }
+    }
+    future::pending().await
 }
 
 impl Run<'_> {
@@ -117,12 +136,7 @@ impl Run<'_> {
             }
             self.journal.enter(Phase::Suspended);
             self.journal.count("suspensions", 1);
-            // A box that has not heard by the time the job goes on need not hear.
-            let telling = self.worker.tell_all(Release::Suspended(self.job.key)).then(|()| future::pending());
-            tokio::select! { biased;
-                () = is_suspended.wait_for(|&it| !it).map(drop) => {}
-                () = telling => {}
-            }
+            _ = is_suspended.wait_for(|&it| !it).await;
         }
     }
 

@@ -99,9 +99,7 @@ impl Worker {
         shared.serve(async |worker: Arc<Shared>, _, release| {
             match release {
                 Release::Ended(job) => worker.forget(job).await,
-                Release::Suspended(job) => {
-                    worker.drop_stages(|stage| stage.spec.job == job).iter().for_each(|it| worker.suspensions.keep(it));
-                }
+                Release::Suspended(job) => worker.suspend(|stage| stage.spec.job == job),
             }
             Ok(())
         });
@@ -174,6 +172,10 @@ impl Shared {
         timeout(LEASE, multicall(link, &nodes, Class::Control, &release).count()).map(drop)
     }
 
+    fn suspend(&self, is_meant: impl Fn(&StageState) -> bool) {
+        self.drop_stages(is_meant).iter().for_each(|stage| self.suspensions.keep(stage));
+    }
+
     async fn forget(&self, job: Digest) {
         self.drop_stages(|stage| stage.spec.job == job);
         self.suspensions.forget(job);
@@ -215,10 +217,16 @@ impl Shared {
     }
 
     async fn hold_lease(self: Arc<Self>, stage: Arc<StageState>) {
+        let request = Describe { stage: stage.key, part: StagePart::Nothing };
+        // What woke a suspended stage may have been sent before its suspension.
+        if self.suspensions.jobs().contains(&stage.spec.job)
+            && call(&self.env.link, stage.lease().0, Class::Control, &request).await.is_err()
+        {
+            return self.suspend(|woken| woken.key == stage.key);
+        }
         loop {
             sleep(LEASE_RENEWAL).await;
             let (coordinator, renewed_at) = stage.lease();
-            let request = Describe { stage: stage.key, part: StagePart::Nothing };
             if renewed_at.elapsed() < LEASE_RENEWAL {
                 continue;
             } else if call(&self.env.link, coordinator, Class::Control, &request).await.is_ok() {
