@@ -24,7 +24,9 @@ const FLASH_BYTES_PER_FILE: f64 = 20e3;
 /// With one copy, every box that is away costs a rebuild from shards, which doubles a job's time.
 const R_MIN: u8 = 2;
 /// A design must save this much of a job's time, and this many seconds, to replace the one in use.
-const SAVING_MIN: (f64, f64) = (0.08, 0.25);
+const SAVING_MIN: (f64, f64) = (0.05, 0.25);
+/// It must also be faster if the map's speed is wrong by this factor, either way. Then noise cannot undo the change.
+const SPEED_ERROR: f64 = 1.25;
 /// A design must fit into this share of the budget to be taken up, so that a slightly larger window does not undo it.
 const BUDGET_SHARE_MAX: f64 = 0.9;
 /// Of designs this close to the fastest, the one that writes least is best.
@@ -97,7 +99,7 @@ impl Workload {
     /// The design to use in place of `current`, which is `current` itself unless it breaks the budget or another is
     /// clearly faster. If no design keeps the budget, it is the one that writes least.
     pub fn choose(&self, current: &Layout, flash_bytes_per_day_max: f64) -> Cost {
-        let (current, costs) = (self.cost(current), self.costs());
+        let (in_use, current, costs) = (current, self.cost(current), self.costs());
         let by_flash = |a: &Cost, b: &Cost| a.flash_bytes_per_day.total_cmp(&b.flash_bytes_per_day);
         let affordable =
             costs.iter().copied().filter(|it| it.flash_bytes_per_day <= flash_bytes_per_day_max * BUDGET_SHARE_MAX);
@@ -107,7 +109,12 @@ impl Workload {
             return best.or(costs.into_iter().min_by(by_flash)).unwrap_or(current);
         }
         let saving_min_s = (current.seconds * SAVING_MIN.0).max(SAVING_MIN.1);
-        best.filter(|best| current.seconds - best.seconds >= saving_min_s).unwrap_or(current)
+        let wins_at = |design, factor| {
+            let other = Self { map_bytes_per_s: self.map_bytes_per_s * factor, ..*self };
+            Layout::new(design, self.members).is_some_and(|it| other.cost(&it).seconds < other.cost(in_use).seconds)
+        };
+        let is_sure = |best: &Cost| wins_at(best.design, SPEED_ERROR) && wins_at(best.design, 1.0 / SPEED_ERROR);
+        best.filter(|best| current.seconds - best.seconds >= saving_min_s && is_sure(best)).unwrap_or(current)
     }
 
     /// Of every design that codes, fastest first.
@@ -122,9 +129,10 @@ impl Workload {
 }
 
 /// Roughly as the coordinator deals them: four, or fewer to keep streams long, or more to bound a wave's memory.
+/// It is not rounded, because a step in the cost would make the choice flap.
 fn waves(bytes_per_reducer: f64, batches: f64, r: f64) -> f64 {
-    let wanted = (bytes_per_reducer / (batches * 3e3).max(200e3)).floor().clamp(1.0, 4.0);
-    wanted.max((bytes_per_reducer / (25e6 / r).min(5e6)).ceil())
+    let wanted = (bytes_per_reducer / (batches * 3e3).max(200e3) - 0.5).clamp(1.0, 4.0);
+    wanted.max(bytes_per_reducer / (25e6 / r).min(5e6))
 }
 
 #[cfg(test)]
