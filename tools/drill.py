@@ -132,12 +132,12 @@ class Drill:
         """Unlike a stopped program, a box without power leaves ARP unanswered, and datagrams for it pile up."""
         for i in indexes:
             self.stop(BOXES[i])
-            ip(f"-n {self.prefix}-{i} link set eth0 arp off")
+            self.segments.run(i, "ip link set eth0 arp off")
         for i in range(len(BOXES)):
-            ip(f"-n {self.prefix}-{i} neigh flush all")
+            self.segments.run(i, "ip neigh flush all")
         self.let_pass(2)
         for i in indexes:
-            ip(f"-n {self.prefix}-{i} link set eth0 arp on")
+            self.segments.run(i, "ip link set eth0 arp on")
             self.start(BOXES[i])
         self.wait_until_well()
 
