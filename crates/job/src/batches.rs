@@ -36,6 +36,16 @@ impl CellOutline {
     }
 }
 
+/// Who may be asked for a cell's batches.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Servers {
+    pub usable: Mask,
+    /// Up, but not keeping pace.
+    pub benched: Mask,
+    /// With a turn, few holders serve all batches, which makes for few and long flows. Without, all serve equally.
+    pub turn: Option<u32>,
+}
+
 pub struct Batches {
     pub layout: Layout,
     /// Each batch of the design, with each set of holders that it has. Sorted.
@@ -88,14 +98,22 @@ impl Batches {
         })
     }
 
-    /// The member of `usable` to ask for a batch: a holder or, without one, a spare that will rebuild it. With a `turn`,
-    /// few holders serve all batches, which makes for few and long flows. Without, all serve equally.
-    pub fn server(&self, batch: u32, usable: Mask, turn: Option<u32>) -> Option<u8> {
-        let holders = self.holders(batch) & usable;
+    /// The member to ask for a batch: a holder or, without one, a spare that will rebuild it.
+    pub fn server(&self, batch: u32, Servers { usable, benched, turn }: Servers) -> Option<u8> {
+        let holders = self.holders(batch);
+        // A holder on the bench is still quicker than a rebuild, for the few batches that have no other.
+        let last_resort = if holders.count_ones() > 1 { holders & benched } else { 0 };
+        let holders = if holders & usable != 0 { holders & usable } else { last_resort };
         match turn {
             Some(turn) if holders != 0 => self.layout.first_in_cover(holders, turn),
             _ => rendezvous(batch, members_of(if holders != 0 { holders } else { usable }), |&member| member.into()),
         }
+    }
+
+    /// The batches that `member` is asked for.
+    pub fn share(&self, member: u8, servers: Servers) -> Vec<u32> {
+        let may_serve = |&batch: &u32| self.is_held_by(batch, member) || self.holders(batch) & servers.usable == 0;
+        self.all().filter(may_serve).filter(|&batch| self.server(batch, servers) == Some(member)).collect()
     }
 
     /// The streams of a wave that `member` holds and another wants, as (task, batch).

@@ -10,10 +10,12 @@ use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire}
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
 
-use crate::batches::CellOutline;
+use crate::batches::{CellOutline, Servers};
 use crate::census::Census;
 
 pub const PACKETS: Service = Service(63);
+/// A larger task has no partners for XOR, and is pulled in short pages, a few at a time.
+pub const SCHEDULED_TASK_BYTES_MAX: u64 = 12 << 20;
 
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     const SERVICE: Service;
@@ -210,6 +212,9 @@ pub struct WaveOrder {
     pub shuffle: Shuffle,
     /// For each cell, the members that are up and keeping pace.
     pub usable: Vec<Mask>,
+    /// The boxes are still mapping and the air is idle. So its tasks pull at once, from the boxes that counted each batch
+    /// and have therefore mapped it first.
+    pub is_first: bool,
     pub tasks: Vec<TaskOrder>,
 }
 
@@ -263,10 +268,7 @@ pub struct Cancel(pub WaveId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Selection {
     /// The batches for which [`crate::batches::Batches::server`] names the box that is asked.
-    Share {
-        usable: Mask,
-        turn: Option<u32>,
-    },
+    Share(Servers),
     List(Vec<u32>),
 }
 

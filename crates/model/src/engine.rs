@@ -23,7 +23,7 @@ use crate::{Blob, Scratch, Window};
 
 /// Raise this with any change to plans, tokens, placement designs or the choice of a batch's server. Boxes that differ in
 /// it take no part in each other's stages, because rows would be lost or doubled without any digest failing.
-pub const STAGE_SEMANTICS: u32 = 1;
+pub const STAGE_SEMANTICS: u32 = 2;
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;

@@ -1,12 +1,15 @@
 //! Deals a cell's waiting buckets into the tasks of its next wave.
 //!
 //! XOR gains most when all tasks of a wave are the same size. So a wave's quota is that of its largest bucket if need
-//! be, and large buckets go first, which also leaves a short last wave.
+//! be, and large buckets go first.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use xorcast_model::engine::Token;
+
 use crate::batches::Batches;
+use crate::protocol::SCHEDULED_TASK_BYTES_MAX;
 
 /// More waves hide more of the reduce behind the shuffle, and lose less to a fault. Each costs a round of pulls.
 const WAVES_WANTED: u64 = 4;
@@ -15,60 +18,150 @@ const STREAM_BYTES_MIN: u64 = 3 << 10;
 /// What a member holds for one wave is r times the quota.
 const SIDE_INFORMATION_BYTES_MAX: u64 = 24 << 20;
 const QUOTA_BYTES_MAX: u64 = 5 << 20;
-/// A larger bucket has no partners for XOR, and is pulled in pages.
-pub const SCHEDULED_TASK_BYTES_MAX: u64 = 12 << 20;
+const TAPER_PERCENT: u64 = 45;
+/// A bucket of more than this share of a task is dealt by its size, and others by their tokens.
+const LARGE_ONE_IN: u64 = 8;
 /// Less is not worth a box's round of pulls.
 const TASK_BYTES_MIN: u64 = 24 << 10;
+
+/// The least that is worth a wave.
+fn useful_bytes(batches: &Batches) -> u64 {
+    (u64::from(batches.layout.batches()) * STREAM_BYTES_MIN).max(TASK_BYTES_MIN * 8)
+}
 
 /// The size of a task, for a cell with this much to do for each reducer.
 pub fn quota(batches: &Batches, bytes_per_reducer: u64) -> u64 {
     let most = QUOTA_BYTES_MAX.min(SIDE_INFORMATION_BYTES_MAX / u64::from(batches.layout.r()));
-    let quota = (bytes_per_reducer / WAVES_WANTED)
-        .max(u64::from(batches.layout.batches()) * STREAM_BYTES_MIN)
-        .max(TASK_BYTES_MIN * 8);
+    let quota = (bytes_per_reducer / WAVES_WANTED).max(useful_bytes(batches));
     let waves = (bytes_per_reducer / quota).max(bytes_per_reducer.div_ceil(most)).max(1);
     (bytes_per_reducer / waves).max(TASK_BYTES_MIN)
 }
 
-/// `waiting` has each bucket's number and bytes, largest first. Returns the bucket numbers of at most `reducers` tasks.
-pub fn deal(waiting: &[(u32, u64)], reducers: usize, quota: u64) -> Vec<Vec<u32>> {
-    let bytes: u64 = waiting.iter().map(|(_, bytes)| bytes).sum();
+/// A bucket in a cell's pool.
+#[derive(Clone, Copy)]
+pub struct Waiting {
+    pub number: u32,
+    pub first: Token,
+    pub bytes: u64,
+}
+
+/// The sizes of a cell's tasks.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    least: u64,
+    quota: u64,
+}
+
+impl Sizes {
+    pub fn new(batches: &Batches, bytes_per_reducer: u64) -> Self {
+        let quota = quota(batches, bytes_per_reducer);
+        Self { least: (useful_bytes(batches) * 3 / 4).max(quota / 3).min(quota), quota }
+    }
+
+    /// For the next wave, when each reducer has this much left. The last waves shrink, because nothing hides the last
+    /// reduce, but only so fast that each wave's airtime hides the reduce of the one before.
+    fn next(self, share: u64) -> u64 {
+        let tapered = (share * TAPER_PERCENT / 100).max(self.least);
+        if tapered + self.least <= share {
+            tapered.min(self.quota)
+        } else {
+            share / ((share + self.quota / 2) / self.quota).max(1)
+        }
+    }
+}
+
+/// `waiting` is in order of size, largest first. Returns the bucket numbers of at most `reducers` tasks.
+pub fn deal(waiting: &[Waiting], reducers: usize, sizes: Sizes) -> Vec<Vec<u32>> {
+    let bytes: u64 = waiting.iter().map(|bucket| bucket.bytes).sum();
     let tasks = reducers.min(bytes.div_ceil(TASK_BYTES_MIN).max(1) as usize).min(waiting.len());
     let share = bytes / tasks.max(1) as u64;
-    let waves = ((share + quota / 2) / quota).max(1);
-    let largest = waiting.iter().map(|&(_, bytes)| bytes).find(|&bytes| bytes <= SCHEDULED_TASK_BYTES_MAX);
-    let quota = (share / waves).max(largest.unwrap_or(0));
-    let is_last = waves == 1 || share <= quota + quota / 8;
+    let largest = waiting.iter().map(|bucket| bucket.bytes).find(|&bytes| bytes <= SCHEDULED_TASK_BYTES_MAX);
+    let size = sizes.next(share).max(largest.unwrap_or(0));
+    let room = if share <= size + size / 8 { u64::MAX } else { size };
+    let (large, small) = waiting.split_at(waiting.partition_point(|bucket| bucket.bytes > size / LARGE_ONE_IN));
 
     let mut dealt = vec![Vec::new(); tasks];
     let mut loads: BinaryHeap<_> = (0..tasks).map(|task| Reverse((0, task))).collect();
-    for &(bucket, bytes) in waiting {
+    for &Waiting { number, bytes, .. } in large {
         let Some(mut least) = loads.peek_mut() else { break };
         let Reverse((load, task)) = &mut *least;
-        let is_giant = bytes > SCHEDULED_TASK_BYTES_MAX;
-        if dealt[*task].is_empty()
-            || (!is_giant && *load <= SCHEDULED_TASK_BYTES_MAX && (is_last || *load + bytes <= quota))
-        {
-            dealt[*task].push(bucket);
-            *load += bytes.max(1);
+        if *load == 0 || (bytes.max(*load) <= SCHEDULED_TASK_BYTES_MAX && *load + bytes <= room) {
+            dealt[*task].push(number);
+            *load += bytes;
         }
     }
+    let open = loads.into_iter().map(|Reverse(entry)| entry).filter(|&(load, _)| load <= SCHEDULED_TASK_BYTES_MAX);
+    top_up(&mut dealt, open.collect(), small.to_vec(), room);
+    dealt.retain(|buckets| !buckets.is_empty());
     dealt
+}
+
+/// Fills the `open` tasks, each given with its load, to one level of at most `room`. Neighbouring buckets stay
+/// together, since each range of a task is named in every pull and looked up in every batch.
+fn top_up(dealt: &mut [Vec<u32>], mut open: Vec<(u64, usize)>, mut buckets: Vec<Waiting>, room: u64) {
+    let weight = |bucket: &Waiting| bucket.bytes.max(1);
+    open.sort_unstable();
+    let levels = (1..).zip(&open).scan(buckets.iter().map(weight).sum::<u64>(), |poured, (tasks, (load, _))| {
+        *poured += load;
+        Some(poured.div_ceil(tasks))
+    });
+    let level = levels.min().unwrap_or(0).min(room);
+    buckets.sort_unstable_by_key(|bucket| bucket.first);
+    let (mut buckets, mut due, mut given) = (buckets.into_iter().peekable(), 0, 0);
+    for (load, task) in open {
+        due += level.saturating_sub(load);
+        while let Some(bucket) = buckets.next_if(|bucket| given + weight(bucket).div_ceil(2) <= due) {
+            given += weight(&bucket);
+            dealt[task].push(bucket.number);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
+    const SIZES: Sizes = Sizes { least: 400_000, quota: 1_000_000 };
+
+    fn waiting(bytes: impl IntoIterator<Item = u64>) -> Vec<Waiting> {
+        let mut waiting: Vec<_> = (0..).zip(bytes).map(|(i, bytes)| Waiting { number: i, first: i, bytes }).collect();
+        waiting.sort_by_key(|bucket| Reverse(bucket.bytes));
+        waiting
+    }
+
     #[test]
-    fn a_wave_with_a_large_bucket_fills_the_other_tasks_to_match() {
-        let waiting: Vec<_> = (0..).zip([3_000_000].into_iter().chain([100_000; 200])).collect();
-        let sizes: Vec<_> = deal(&waiting, 4, 1_000_000).iter().map(Vec::len).collect();
-        assert_eq!(sizes, [1, 30, 30, 30]);
+    fn a_wave_with_a_large_bucket_fills_the_other_tasks_to_match_with_neighbours() {
+        let dealt = deal(&waiting([3_000_000].into_iter().chain([100_000; 200])), 4, SIZES);
+        assert_eq!(dealt, [0..1, 1..31, 31..61, 61..91].map(Vec::from_iter));
     }
 
     #[test]
     fn a_small_remainder_is_one_task() {
-        assert_eq!(deal(&[(7, 100), (8, 0), (9, 0)], 25, 1_000_000), [[7, 8, 9]]);
+        assert_eq!(deal(&waiting([100, 0, 0]), 25, SIZES), [[0, 1, 2]]);
+    }
+
+    #[test]
+    fn the_last_waves_shrink() {
+        let waves = (0..5).scan(4_000_000, |left, _| Some(SIZES.next(*left)).inspect(|size| *left -= size));
+        assert_eq!(Vec::from_iter(waves), [1_000_000, 1_000_000, 900_000, 495_000, 605_000]);
+    }
+
+    proptest! {
+        #[test]
+        fn every_wave_deals_something_and_no_bucket_twice(
+            bytes in prop::collection::vec(prop_oneof![0..3u64, 0..200_000u64, 0..20_000_000u64], 1..200),
+            reducers in 1..30usize,
+        ) {
+            let mut waiting = waiting(bytes);
+            while !waiting.is_empty() {
+                let (dealt, before) = (deal(&waiting, reducers, SIZES), waiting.len());
+                prop_assert!((1..=reducers).contains(&dealt.len()));
+                let dealt = dealt.concat();
+                waiting.retain(|bucket| !dealt.contains(&bucket.number));
+                prop_assert_eq!(waiting.len() + dealt.len(), before);
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ use xorcast_model::{Blob, NodeId, OutputPart};
 
 use super::buckets::{Bucket, is_exact_cover};
 use super::copies::Part;
+use super::deal::Waiting;
 use crate::protocol::Held;
 
 /// A task is late when it has taken twice as long as its peers for its size, and this much more.
@@ -64,7 +65,6 @@ struct Pace {
 }
 
 pub struct Ledger {
-    /// Largest first.
     entries: Vec<Entry>,
     pools: Vec<BTreeSet<u32>>,
     tasks: BTreeMap<TaskId, Task>,
@@ -74,8 +74,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(cells: usize, mut buckets: Vec<Bucket>, results: Vec<(Vec<TokenRange>, Kept)>) -> Self {
-        buckets.sort_by_key(|bucket| Reverse(bucket.bytes));
+    pub fn new(cells: usize, buckets: Vec<Bucket>, results: Vec<(Vec<TokenRange>, Kept)>) -> Self {
         let mut pools = vec![BTreeSet::new(); cells];
         for (number, bucket) in (0..).zip(&buckets) {
             pools[usize::from(bucket.cell)].insert(number);
@@ -127,12 +126,15 @@ impl Ledger {
         !self.pools[usize::from(cell)].is_empty()
     }
 
-    /// Numbers and bytes, largest first.
-    pub fn waiting(&self, cell: u16) -> Vec<(u32, u64)> {
-        self.pools[usize::from(cell)]
-            .iter()
-            .map(|&number| (number, self.entries[number as usize].bucket.bytes))
-            .collect()
+    /// Largest first.
+    pub fn waiting(&self, cell: u16) -> Vec<Waiting> {
+        let describe = |&number: &u32| {
+            let Bucket { range, bytes, .. } = self.entries[number as usize].bucket;
+            Waiting { number, first: range.first, bytes }
+        };
+        let mut waiting: Vec<_> = self.pools[usize::from(cell)].iter().map(describe).collect();
+        waiting.sort_by_key(|bucket| Reverse(bucket.bytes));
+        waiting
     }
 
     /// Spreads what waits in a cell over others.
@@ -345,7 +347,7 @@ mod tests {
             let (mut ledger, now, mut started) = (ledger(12), Instant::now(), Vec::new());
             let finishing = (0..200).map(|i| if i % 2 == 0 { (0, 11) } else { (3, usize::MAX) });
             for (wave, (step, pick)) in (0..).zip(steps.into_iter().chain(finishing)) {
-                let waiting: Vec<_> = ledger.waiting(0).iter().map(|&(number, _)| number).take(pick % 12 + 1).collect();
+                let waiting: Vec<_> = ledger.waiting(0).iter().map(|bucket| bucket.number).take(pick % 12 + 1).collect();
                 match (step, started.get(pick % started.len().max(1)).cloned()) {
                     (0, _) if !waiting.is_empty() => {
                         let id = task(wave, pick as u16 % 4);

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bench::{Bench, Offence};
 use super::copies;
-use super::deal::{self, SCHEDULED_TASK_BYTES_MAX};
+use super::deal::{self, Sizes};
 use super::desk::Phase;
 use super::journal::Journal;
 use super::ledger::{Kept, Ledger, TaskId};
@@ -40,7 +40,8 @@ const BLAME_FOR_MISSING_DATA: u32 = 14;
 struct CellRun {
     outline: CellOutline,
     batches: Batches,
-    quota: u64,
+    sizes: Sizes,
+    has_had_a_wave: bool,
     waves_under_way: usize,
     /// Waves begin one after another, so that every member sends them in the same order.
     is_beginning: bool,
@@ -105,9 +106,17 @@ pub async fn run(
         journal.note("left_out", left_out, "not ready when the shuffle began".to_owned());
     }
     let cell_run = |((cell, outline), batches): ((u16, CellOutline), Batches)| {
-        let bytes: u64 = ledger.waiting(cell).iter().map(|(_, bytes)| bytes).sum();
-        let quota = deal::quota(&batches, bytes / u64::from(reducers[usize::from(cell)].max(1)));
-        CellRun { outline, batches, quota, waves_under_way: 0, is_beginning: false, has_fallen_back: false }
+        let bytes: u64 = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
+        let sizes = Sizes::new(&batches, bytes / u64::from(reducers[usize::from(cell)].max(1)));
+        CellRun {
+            outline,
+            batches,
+            sizes,
+            has_had_a_wave: false,
+            waves_under_way: 0,
+            is_beginning: false,
+            has_fallen_back: false,
+        }
     };
     let cells = (0..).zip(outlined.cells).zip(batches).map(cell_run).collect();
     let attempt = (stage.key, link.id(), link.incarnation(link.id()), worker.desk.next_attempt());
@@ -369,8 +378,8 @@ impl StageRun<'_, '_> {
 
         let waiting = self.ledger.waiting(cell);
         let dealt = match self.info.writes_output {
-            true => waiting.iter().take(free.len()).map(|&(bucket, _)| vec![bucket]).collect(),
-            false => deal::deal(&waiting, free.len(), run.quota),
+            true => waiting.iter().take(free.len()).map(|bucket| vec![bucket.number]).collect(),
+            false => deal::deal(&waiting, free.len(), run.sizes),
         };
         let start = |(&member, buckets)| {
             let (ranges, bytes) = self.ledger.start(TaskId { wave, node: run.outline.node(member) }, buckets);
@@ -383,6 +392,7 @@ impl StageRun<'_, '_> {
             cell,
             shuffle: self.shuffle,
             usable: usable.to_vec(),
+            is_first: !run.has_had_a_wave,
             tasks,
         };
         let end = EndWave { stage: self.stage, wave: order.id, cell, invited, senders: invited };
@@ -392,7 +402,7 @@ impl StageRun<'_, '_> {
         self.events.push(beginning.map(move |outcome| Event::WaveBegan { end, lead, outcome }).boxed());
         self.waves += 1;
         let run = &mut self.cells[usize::from(cell)];
-        (run.waves_under_way, run.is_beginning) = (run.waves_under_way + 1, true);
+        (run.waves_under_way, run.is_beginning, run.has_had_a_wave) = (run.waves_under_way + 1, true, true);
         self.journal.count("waves", 1);
     }
 }

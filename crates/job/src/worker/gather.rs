@@ -12,22 +12,21 @@ use futures::future::{BoxFuture, Either, select, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
-use xorcast_coding::members_of;
 use xorcast_model::{Blob, JobError, NodeId};
 use xorcast_net::Class;
 
 use super::stage::StageState;
-use crate::batches::rendezvous;
+use crate::batches::{Servers, rendezvous};
 use crate::protocol::*;
 
 const PULLS_AT_ONCE: usize = 48;
-/// A task of more bytes than this pulls in short pages, a few at a time.
-const SMALL_TASK_BYTES_MAX: u64 = 12 << 20;
 const LARGE_PULLS_AT_ONCE: usize = 6;
 /// When none of a task's pulls has moved for this long, another holder is asked too. It doubles with each one asked.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// More pulls than this share the air, and all end late together. Asking for them twice would only add to the crowd.
 const LAGGING_PULLS_MAX: usize = 5;
+/// Or than one for this many pages that have come, as a task with many small pulls meets more faulty boxes.
+const PAGES_PER_LAGGING_PULL: usize = 10;
 const CROWDED_PATIENCE_FACTOR: u32 = 16;
 /// Rebuilding from shards takes longer, and asking twice doubles its airtime.
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
@@ -41,19 +40,20 @@ pub struct Gatherer<'a> {
     order: &'a WaveOrder,
     task: &'a TaskOrder,
     permits: Semaphore,
-    moved_at: Mutex<Instant>,
+    /// When the last page came, and how many have.
+    progress: Mutex<(Instant, usize)>,
     permits_max: usize,
 }
 
 impl<'a> Gatherer<'a> {
     pub fn new(stage: &'a StageState, order: &'a WaveOrder, task: &'a TaskOrder) -> Self {
-        let permits_max = if task.bytes > SMALL_TASK_BYTES_MAX { LARGE_PULLS_AT_ONCE } else { PULLS_AT_ONCE };
+        let permits_max = if task.bytes > SCHEDULED_TASK_BYTES_MAX { LARGE_PULLS_AT_ONCE } else { PULLS_AT_ONCE };
         Self {
             stage,
             order,
             task,
             permits: Semaphore::new(permits_max),
-            moved_at: Mutex::new(Instant::now()),
+            progress: Mutex::new((Instant::now(), 0)),
             permits_max,
         }
     }
@@ -100,22 +100,16 @@ impl<'a> Gatherer<'a> {
         let usable =
             Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
         // A stage that combines maps each batch only once, so all its tasks must ask the same holder.
-        let turn = (!self.stage.spec.info.combines).then_some(link.id().0.into());
+        let is_as_counted = self.stage.spec.info.combines || (self.order.is_first && cell != self.order.cell);
+        let turn = (!is_as_counted).then_some(link.id().0.into());
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
 
-        // A holder on the bench is still quicker than a rebuild, for the few batches that have no other.
-        let benched_holder = |batch| {
-            let holders = batches.holders(batch);
-            (holders & usable == 0 && holders.count_ones() > 1).then(|| members_of(holders & candidates).next())?
-        };
-        let is_share =
-            wanted.len() == batches.len() && usable != 0 && wanted.iter().all(|&batch| benched_holder(batch).is_none());
+        let servers = Servers { usable, benched: candidates & !usable, turn };
+        let is_share = wanted.len() == batches.len() && usable != 0;
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for batch in wanted {
-            let member = benched_holder(batch)
-                .or_else(|| batches.server(batch, usable, turn))
-                .map(|member| outline.node(member));
+            let member = batches.server(batch, servers).map(|member| outline.node(member));
             let server = member.or_else(|| rendezvous(batch, outsiders.iter().copied(), |node| node.0.into()));
             let server = server.filter(|_| tried.len() < SERVERS_TRIED_MAX).ok_or_else(|| {
                 let reason = "no box could give some of the input".to_owned();
@@ -124,7 +118,7 @@ impl<'a> Gatherer<'a> {
             parts.entry(server).or_default().push(batch);
         }
         let selection =
-            |part: &Vec<u32>| if is_share { Selection::Share { usable, turn } } else { Selection::List(part.clone()) };
+            |part: &Vec<u32>| if is_share { Selection::Share(servers) } else { Selection::List(part.clone()) };
         Ok(parts.into_iter().map(|(server, part)| (server, (part.clone(), selection(&part)))).collect())
     }
 
@@ -163,17 +157,27 @@ impl<'a> Gatherer<'a> {
         let others = others & self.order.usable[usize::from(cell)];
         let has_other_holders = part.iter().all(|&batch| batches.holders(batch) & others != 0);
         let expected_bytes =
-            self.task.bytes.min(SMALL_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
-        let carrying =
-            if cell == self.order.cell || self.task.bytes > SMALL_TASK_BYTES_MAX { expected_bytes } else { 0.0 };
+            self.task.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
+        let carrying = if cell == self.order.cell || self.is_large() { expected_bytes } else { 0.0 };
         let base = if has_other_holders { PATIENCE } else { PATIENCE_BEFORE_REBUILDING };
         (base + Duration::from_secs_f64(carrying / SLOWEST_BYTES_PER_S)) * (1 << tried.len().min(6))
     }
 
+    fn is_large(&self) -> bool {
+        self.task.bytes > SCHEDULED_TASK_BYTES_MAX
+    }
+
+    fn note_page(&self) {
+        let (moved_at, pages) = &mut *self.progress.lock();
+        (*moved_at, *pages) = (Instant::now(), *pages + 1);
+    }
+
     async fn stall(&self, since: Instant, patience: Duration) {
         loop {
-            let is_crowded = self.permits_max - self.permits.available_permits() > LAGGING_PULLS_MAX;
-            let quiet_for = since.max(*self.moved_at.lock()).elapsed();
+            let ((moved_at, pages), under_way) =
+                (*self.progress.lock(), self.permits_max - self.permits.available_permits());
+            let lagging_max = if self.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
+            let (is_crowded, quiet_for) = (under_way > lagging_max, since.max(moved_at).elapsed());
             if quiet_for >= patience * if is_crowded { CROWDED_PATIENCE_FACTOR } else { 1 } {
                 return;
             }
@@ -182,12 +186,12 @@ impl<'a> Gatherer<'a> {
     }
 
     async fn pull(&self, server: NodeId, cell: u16, selection: Selection, insists: bool) -> Outcome<Vec<Blob>> {
-        let (ranges, is_large) = (self.task.ranges.clone(), self.task.bytes > SMALL_TASK_BYTES_MAX);
+        let (ranges, is_large) = (self.task.ranges.clone(), self.is_large());
         let mut request = Pull { stage: self.order.stage, cell, selection, ranges, is_large, insists, first_unit: 0 };
         let mut blobs = Vec::new();
         loop {
             let page = call(&self.stage.env.link, server, Class::Plain, &request).await?;
-            *self.moved_at.lock() = Instant::now();
+            self.note_page();
             if !page.stream.is_empty() {
                 let scratch = self.stage.env.resources.scratch.clone();
                 blobs.push(self.stage.env.cpu.brief(move || scratch.keep(page.stream)).await?);

@@ -9,6 +9,7 @@ use xorcast_model::engine::EngineError;
 
 use super::Shared;
 use super::seal::Seal;
+use crate::batches::Servers;
 use crate::census::Tally;
 use crate::protocol::*;
 
@@ -17,22 +18,24 @@ const LARGE_PAGE_INPUT_BYTES_MAX: u64 = 4 << 20;
 const PAGE_INPUT_BYTES_MAX: u64 = 256 << 20;
 const EARLIER_TASKS_WAIT_MAX: Duration = Duration::from_secs(3);
 
-/// Maps the batches that this box holds, and counts its share of them.
+/// Maps and counts this box's share of the batches. It maps the others that it holds while the first wave is planned.
 pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared> {
     let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
     let Prepare { cell, usable, manifest, .. } = request;
     stage.input(cell, Some(manifest)).await?.check_fit()?;
     let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
-    let share = batches.all().filter(|&batch| batches.server(batch, usable, None) == Some(member));
-    let (counted, orphans): (Vec<_>, Vec<_>) = share.partition(|&batch| batches.is_held_by(batch, member));
-    let held = batches.all().filter(|&batch| batches.is_held_by(batch, member));
-    let needed = if stage.spec.info.combines { counted.clone() } else { held.collect() };
+    let share = batches.share(member, Servers { usable, benched: 0, turn: None });
+    let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
+    if !stage.spec.info.combines {
+        rest.extend(batches.all().filter(|&batch| batches.is_held_by(batch, member)));
+    }
 
     // The lead may stop waiting for this box, which should still be ready for a later wave.
-    let (ahead, all_needed) = (stage.clone(), [needed.clone(), orphans].concat());
-    stage.spawn(async move { ahead.map_batches(cell, &all_needed).await });
-    stage.map_batches(cell, &needed).await?;
-
+    let (ahead, first) = (stage.clone(), counted.clone());
+    stage.spawn(async move {
+        ahead.map_batches(cell, &first).await?;
+        ahead.map_batches(cell, &rest).await
+    });
     let counted = stage.map_batches(cell, &counted).await?;
     let count = move || {
         let mut tally = Tally::default();
@@ -58,10 +61,7 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
     }
     let batches = match request.selection {
         Selection::List(batches) => batches,
-        Selection::Share { usable, turn } => {
-            let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
-            batches.all().filter(|&batch| batches.server(batch, usable, turn) == Some(member)).collect()
-        }
+        Selection::Share(servers) => stage.batches(cell).share(stage.own_member(cell)?, servers),
     };
     let mut units = input.units(&batches).split_off(first_unit as usize);
     let mut room = if request.is_large { LARGE_PAGE_INPUT_BYTES_MAX } else { PAGE_INPUT_BYTES_MAX };

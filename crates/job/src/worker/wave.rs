@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -185,7 +186,6 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
     let stage = worker.stage(order.stage).await?;
     let member = stage.own_member(order.cell)?;
     stage.input(order.cell, None).await?.check_fit()?;
-    let (streams, lengths) = build_streams(&stage, &order, member).await?;
 
     let ((give_lengths, agreed), (packets, queue)) = (oneshot::channel(), mpsc::channel(PACKETS_QUEUED_MAX));
     let wave = Arc::new(Wave {
@@ -201,26 +201,39 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
     });
     worker.waves.insert(wave.clone())?;
     let listing = Listing(worker.clone(), wave.clone());
+    let (mut answer, answered) = oneshot::channel();
     spawn_until(stage.stop.clone(), async move {
         let _listing = listing;
-        let Ok(lengths) = agreed.await else { return };
         let (hand_over, received) = oneshot::channel();
         let exchanging = async {
+            let built = tokio::select! { biased;
+                () = answer.closed() => return Err(LeftOut),
+                built = build_streams(&stage, &wave.order, member) => built,
+            };
+            drop(answer.send(built.as_ref().map(|(_, lengths)| lengths.clone()).map_err(Failure::clone)));
+            let (streams, _) = built.map_err(|_| LeftOut)?;
+            let lengths = agreed.await.map_err(|_| LeftOut)?;
             let brought =
                 Exchange::plan(&stage, &wave, member, streams, lengths).await.run(&worker, &stage, &wave, queue).await;
             if let Some(brought) = brought {
                 drop(hand_over.send(brought));
             }
+            Ok(())
         };
         let task = async {
             // Its pulls would otherwise take airtime from the wave before.
-            wave.on_air.cancelled().await;
+            if !wave.order.is_first {
+                wave.on_air.cancelled().await;
+            }
             task::run(&worker, &stage, &wave.order, member, received).await;
         };
-        tokio::join!(exchanging, wave.task_cancelled.run_until_cancelled(task));
+        try_join(exchanging, wave.task_cancelled.run_until_cancelled(task).map(Ok)).await
     });
-    Ok(lengths)
+    answered.await.map_err(|_| Failure::of_box("the stage is over"))?
 }
+
+/// The wave goes on without this box, and so does not expect its task.
+struct LeftOut;
 
 async fn build_streams(stage: &Arc<StageState>, order: &WaveOrder, member: u8) -> Outcome<(Streams, Vec<u32>)> {
     let batches = stage.batches(order.cell);
