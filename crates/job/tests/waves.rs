@@ -283,9 +283,10 @@ async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_o
         // A box then takes 6 s to map its 78 batches, which is longer than a turn.
         cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(300)));
         let interrupt = async {
-            // The first is longer than a lease.
-            for pause_s in [30].into_iter().chain(std::iter::repeat(2)) {
-                sleep(Duration::from_secs(5)).await;
+            // The first pause is longer than a lease. A stage that combines maps only a third, and is over within 5 s.
+            let first_turn_s = if verb == "combine" { 2 } else { 5 };
+            for (turn_s, pause_s) in [(first_turn_s, 30)].into_iter().chain(std::iter::repeat((5, 2))) {
+                sleep(Duration::from_secs(turn_s)).await;
                 cluster.is_suspended.send_replace(true);
                 sleep(Duration::from_secs(pause_s)).await;
                 if cluster.boxes[0].worker.phase(Digest::of(verb.as_bytes())).is_some() {

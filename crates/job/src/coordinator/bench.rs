@@ -12,6 +12,8 @@ const SPELL_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 pub enum Offence {
+    /// It was late with its count. That costs it only the first wave, as the second has time to wait and see.
+    Uncounted,
     /// Its cell went on without it.
     Late,
     /// It fell behind with its tasks, or could not do one.
@@ -25,6 +27,7 @@ pub struct Bench(BTreeMap<NodeId, (Instant, Duration)>);
 impl Bench {
     pub fn add(&mut self, node: NodeId, offence: Offence, now: Instant) {
         let least = Duration::from_millis(match offence {
+            Offence::Uncounted => 50,
             Offence::Late => 1500,
             Offence::Slow => 6000,
         });

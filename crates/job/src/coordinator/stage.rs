@@ -41,7 +41,7 @@ struct CellRun {
     outline: CellOutline,
     batches: Batches,
     sizes: Sizes,
-    has_had_a_wave: bool,
+    waves: u32,
     waves_under_way: usize,
     /// Waves begin one after another, so that every member sends them in the same order.
     is_beginning: bool,
@@ -67,6 +67,8 @@ struct StageRun<'a, 'j> {
     ledger: Ledger,
     bench: Bench,
     waves: u32,
+    /// The map goes on behind the count, until the last cell's first wave has begun.
+    mapped_at: Instant,
     /// The most blame of each round of storing, added up.
     storing_blame: u32,
     probed_at: BTreeMap<TaskId, Instant>,
@@ -86,6 +88,7 @@ pub async fn run(
     let stage = StageRef { key: Digest::of(&outlined.spec), coordinator: link.id() };
     let mut inbox = worker.desk.open(stage.key, outlined.spec.clone(), outlined.manifests.clone());
     journal.enter(Phase::Map);
+    let began = Instant::now();
     let prepared = prepare(link, &outlined).await?;
 
     journal.enter(Phase::Plan);
@@ -93,7 +96,7 @@ pub async fn run(
     for (outline, prepared) in outlined.cells.iter().zip(&prepared) {
         left_out.extend(outline.nodes(outline.members_where(|_| true) & !prepared.ready));
     }
-    left_out.iter().for_each(|&node| bench.add(node, Offence::Late, Instant::now()));
+    left_out.iter().for_each(|&node| bench.add(node, Offence::Uncounted, Instant::now()));
     let batches: Vec<_> = outlined.cells.iter().map(Batches::of).collect();
     let reducers: Vec<_> =
         prepared.iter().zip(&batches).map(|(cell, batches)| reducers(batches, cell.ready).count_ones()).collect();
@@ -108,15 +111,7 @@ pub async fn run(
     let cell_run = |((cell, outline), batches): ((u16, CellOutline), Batches)| {
         let bytes: u64 = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
         let sizes = Sizes::new(&batches, bytes / u64::from(reducers[usize::from(cell)].max(1)));
-        CellRun {
-            outline,
-            batches,
-            sizes,
-            has_had_a_wave: false,
-            waves_under_way: 0,
-            is_beginning: false,
-            has_fallen_back: false,
-        }
+        CellRun { outline, batches, sizes, waves: 0, waves_under_way: 0, is_beginning: false, has_fallen_back: false }
     };
     let cells = (0..).zip(outlined.cells).zip(batches).map(cell_run).collect();
     let attempt = (stage.key, link.id(), link.incarnation(link.id()), worker.desk.next_attempt());
@@ -133,6 +128,7 @@ pub async fn run(
         ledger,
         bench,
         waves: 0,
+        mapped_at: began,
         storing_blame: 0,
         probed_at: BTreeMap::new(),
         events: FuturesUnordered::new(),
@@ -244,6 +240,10 @@ impl StageRun<'_, '_> {
     fn on_wave_began(&mut self, mut end: EndWave, lead: u8, outcome: Outcome<WaveSummary>) -> Outcome<()> {
         let run = &mut self.cells[usize::from(end.cell)];
         run.is_beginning = false;
+        if run.waves == 1 {
+            self.journal
+                .count("map_ms", std::mem::replace(&mut self.mapped_at, Instant::now()).elapsed().as_millis() as u64);
+        }
         let mut leads: Vec<_> =
             [lead].into_iter().chain(members_of(end.invited).filter(|&other| other != lead)).collect();
         match outcome {
@@ -392,7 +392,7 @@ impl StageRun<'_, '_> {
             cell,
             shuffle: self.shuffle,
             usable: usable.to_vec(),
-            is_first: !run.has_had_a_wave,
+            is_first: run.waves == 0,
             tasks,
         };
         let end = EndWave { stage: self.stage, wave: order.id, cell, invited, senders: invited };
@@ -402,7 +402,7 @@ impl StageRun<'_, '_> {
         self.events.push(beginning.map(move |outcome| Event::WaveBegan { end, lead, outcome }).boxed());
         self.waves += 1;
         let run = &mut self.cells[usize::from(cell)];
-        (run.waves_under_way, run.is_beginning, run.has_had_a_wave) = (run.waves_under_way + 1, true, true);
+        (run.waves, run.waves_under_way, run.is_beginning) = (run.waves + 1, run.waves_under_way + 1, true);
         self.journal.count("waves", 1);
     }
 }

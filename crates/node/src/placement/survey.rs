@@ -131,7 +131,7 @@ impl Node {
                 let layout = Layout::of(&self.cell_under(plan, segment, window)?)?;
                 Some(Workload::map_work(&layout, input * intake.bytes / all_bytes))
             });
-            let map_s = (stats.seconds.get("map")? - MAP_FIXED_S).max(MAP_FIXED_S / 5.0);
+            let map_s = (*stats.counts.get("map_ms")? as f64 / 1e3 - MAP_FIXED_S).max(MAP_FIXED_S / 5.0);
             let local = ["held", "decoded", "repaired", "pulled_in_cell"].map(|name| bytes(stats, name));
             Some(Pace {
                 map_bytes_per_s: work.reduce(f64::max)? / map_s,
