@@ -37,6 +37,7 @@ def report(notes: list[Json]) -> list[str]:
 
 def show_faults(notes: list[Json], day: Json) -> None:
     strikes = Counter(note["event"] or note["action"] for note in of_kind(notes, "struck"))
+    strikes.update("machine without power" for _ in of_kind(notes, "resumed"))
     print("faults:", ", ".join(f"{count} {name}" for name, count in strikes.items()) or "none")
     counts = [len(faulty_at(notes, window["close"])) for window in day["windows"]]
     print(f"faulty boxes at a close: least {min(counts)}, median {statistics.median(counts):g}, most {max(counts)}")
