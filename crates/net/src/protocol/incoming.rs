@@ -140,6 +140,12 @@ impl Incoming {
         (fragments * FRAGMENT_BYTES).min(self.len.saturating_sub(start))
     }
 
+    /// It has had credit, and needs no more than this to end.
+    pub fn is_nearly_granted(&self, fragments_max: usize) -> bool {
+        self.credit
+            .is_some_and(|credit| credit > opening_limit(self.class, true) && credit + fragments_max >= self.have.len())
+    }
+
     pub fn add_credit(&mut self, fragments: usize) {
         self.credit = self.credit.map(|credit| credit + fragments);
     }

@@ -25,9 +25,11 @@ const SHORT_MESSAGE_BYTES_MAX: usize = 64 << 10;
 const STATUS_INTERVAL_FRAGMENTS: usize = 128;
 /// The credit that may be outstanding, in slots of this box: it takes that long to be used.
 const CREDIT_SLOTS: usize = 8;
-const CREDIT_FRAGMENTS_MIN: usize = 16;
+const CREDIT_FRAGMENTS_MIN: usize = 32;
 /// Each grant costs a frame.
 const GRANT_FRAGMENTS_MIN: usize = 8;
+/// A message that is this close to its end goes first. If all took turns, all would end late, and poll meanwhile.
+const REST_FRAGMENTS_MAX: usize = 128;
 
 pub type IncomingKey = (NodeId, MessageId);
 
@@ -141,8 +143,13 @@ impl Receiving {
         let Some(incoming) = self.messages.get_mut(&key) else { return };
         if !incoming.scheduled && incoming.credit_wanted(window) > 0 {
             incoming.scheduled = true;
-            schedule
-                .push(if incoming.class == Class::Control { Lane::Control } else { Lane::Credit }, Work::Credit(key));
+            match incoming.class {
+                Class::Control => schedule.push(Lane::Control, Work::Credit(key)),
+                _ if incoming.is_nearly_granted(REST_FRAGMENTS_MAX) => {
+                    schedule.push_first(Lane::Credit, Work::Credit(key))
+                }
+                _ => schedule.push(Lane::Credit, Work::Credit(key)),
+            }
         }
     }
 

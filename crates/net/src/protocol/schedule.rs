@@ -35,6 +35,11 @@ impl Schedule {
         self.lanes[lane as usize].push_back(work);
     }
 
+    /// Ahead of the rest of its lane.
+    pub fn push_first(&mut self, lane: Lane, work: Work) {
+        self.lanes[lane as usize].push_front(work);
+    }
+
     pub fn pop(&mut self) -> Option<Work> {
         let [control, awaited, credit, bulk] = &mut self.lanes;
         control.pop_front().or_else(|| awaited.pop_front()).or_else(|| {
