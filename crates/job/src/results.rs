@@ -4,14 +4,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_model::engine::EngineError;
 use xorcast_model::{Blob, OutputPart, Scratch};
-use xorcast_vault::{OBJECT_BYTES_MAX, Purpose};
+use xorcast_vault::{BROADCAST_BYTES_MAX, Purpose};
 
 use crate::Env;
 use crate::protocol::Outcome;
 
-/// Well under the vault's limit, so that a few puts at once fit in memory.
-const PART_BYTES_MAX: usize = OBJECT_BYTES_MAX / 4;
-const PUTS_AT_ONCE: usize = 2;
+const PUTS_AT_ONCE: usize = 4;
 const FRAME_BYTES_MAX: usize = 1 << 20;
 const ZSTD_LEVEL: i32 = 1;
 
@@ -69,7 +67,7 @@ impl Results {
         for (chunk, bytes) in self.chunks {
             if chunk.len() >= room {
                 parts.push(Self::new(self.scratch.clone()));
-                room = PART_BYTES_MAX;
+                room = BROADCAST_BYTES_MAX;
             }
             room = room.saturating_sub(chunk.len());
             parts.last_mut().expect("the first chunk finds no room").chunks.push((chunk, bytes));

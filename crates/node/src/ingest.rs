@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Refusal, Table};
 use xorcast_model::engine::EngineError;
 use xorcast_model::{Blob, Digest, Object, Scratch, Window};
-use xorcast_vault::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Purpose, VaultError};
+use xorcast_vault::{BROADCAST_BYTES_MAX, OBJECT_CHUNKS_MAX, Purpose, VaultError};
 
 use crate::api::Acknowledged;
 use crate::{Error, ErrorKind, Node, Result};
@@ -22,8 +22,8 @@ use crate::{Error, ErrorKind, Node, Result};
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
 pub const FILES_AT_ONCE_MAX: usize = 4;
 /// With the two limits around it, this keeps 32 MiB in flight. The rest waits in scratch, and spills if it must.
-const OBJECT_BYTES: usize = OBJECT_BYTES_MAX / 4;
-pub(crate) const PUTS_AT_ONCE_MAX: usize = 2;
+const OBJECT_BYTES: usize = BROADCAST_BYTES_MAX;
+pub(crate) const PUTS_AT_ONCE_MAX: usize = 4;
 const PUT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const REFUSALS_NAMED_MAX: usize = 10;
 /// Picks the cell for a lookup table, which has no window of its own.

@@ -38,6 +38,8 @@ pub use shelf::PackInfo;
 pub use upkeep::{Audit, Protection};
 
 pub const OBJECT_BYTES_MAX: usize = 16 << 20;
+/// All boxes of a cell can broadcast objects of this size at once, and every receiver has room for them.
+pub const BROADCAST_BYTES_MAX: usize = 2 << 20;
 pub const OBJECT_CHUNKS_MAX: usize = 1 << 15;
 
 const KEEP_CHUNKS: Service = Service(32);

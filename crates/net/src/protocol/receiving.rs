@@ -20,7 +20,7 @@ use crate::Class;
 const REASSEMBLY_BYTES_MAX: usize = 96 << 20;
 /// Short messages may go on up to here, so that long ones cannot block them.
 const SHORT_REASSEMBLY_BYTES_MAX: usize = 112 << 20;
-const SHORT_MESSAGE_BYTES_MAX: usize = 64 << 10;
+pub const SHORT_MESSAGE_BYTES_MAX: usize = 64 << 10;
 /// A sender on our segment hears from us this often.
 const STATUS_INTERVAL_FRAGMENTS: usize = 128;
 /// The credit that may be outstanding, in slots of this box: it takes that long to be used.

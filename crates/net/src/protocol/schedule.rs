@@ -21,13 +21,15 @@ pub enum Lane {
     Awaited,
     Credit,
     Bulk,
+    /// One after another, since every receiver must find room for all that the segment's boxes have begun.
+    Multicast,
 }
 
-/// Lanes in order of rank, except that the last two take turns. Inside a lane, all work takes turns.
+/// Lanes in order of rank, except that the last three take turns. Inside a lane, all work takes turns.
 #[derive(Default)]
 pub struct Schedule {
-    lanes: [VecDeque<Work>; 4],
-    bulk_is_next: bool,
+    lanes: [VecDeque<Work>; 5],
+    turn: usize,
 }
 
 impl Schedule {
@@ -41,11 +43,12 @@ impl Schedule {
     }
 
     pub fn pop(&mut self) -> Option<Work> {
-        let [control, awaited, credit, bulk] = &mut self.lanes;
+        let [control, awaited, equals @ ..] = &mut self.lanes;
         control.pop_front().or_else(|| awaited.pop_front()).or_else(|| {
-            self.bulk_is_next = !self.bulk_is_next;
-            let (first, second) = if self.bulk_is_next { (credit, bulk) } else { (bulk, credit) };
-            first.pop_front().or_else(|| second.pop_front())
+            (0..equals.len()).find_map(|_| {
+                self.turn = (self.turn + 1) % equals.len();
+                equals[self.turn].pop_front()
+            })
         })
     }
 

@@ -13,6 +13,7 @@ use super::header::Audience;
 use super::health::Watch;
 use super::incoming::opening_limit;
 use super::outgoing::{Message, Outgoing, Target};
+use super::receiving::SHORT_MESSAGE_BYTES_MAX;
 use super::schedule::{Lane, Schedule, Work};
 use crate::Class;
 
@@ -166,6 +167,7 @@ impl Sending {
                 Class::Control => Lane::Control,
                 _ if key.0.is_reply() && transfer.outgoing.len <= RECEIPT_BYTES_MAX => Lane::Control,
                 _ if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
+                _ if key.1.is_none() && transfer.outgoing.len > SHORT_MESSAGE_BYTES_MAX => Lane::Multicast,
                 _ => Lane::Bulk,
             };
             self.ready.push((lane, key));
@@ -173,7 +175,12 @@ impl Sending {
     }
 
     pub fn enter_ready(&mut self, schedule: &mut Schedule) {
-        self.ready.drain(..).for_each(|(lane, key)| schedule.push(lane, Work::Send(key)));
+        for (lane, key) in self.ready.drain(..) {
+            match lane == Lane::Multicast && self.transfers.get(&key).is_some_and(|it| it.started_at.is_some()) {
+                true => schedule.push_first(lane, Work::Send(key)),
+                false => schedule.push(lane, Work::Send(key)),
+            }
+        }
     }
 
     /// The request has reached this box. From now on we only keep an eye on it.
@@ -303,9 +310,15 @@ impl Sending {
             let (patience, class, loud) =
                 (transfer.patience(self.far_bulk_wait), transfer.outgoing.class, transfer.poll(false));
             let busy = transfer.outgoing.backlog_bytes() > 0;
+            let is_queued_multicast = key.1.is_none() && transfer.started_at.is_none();
             let mut quiet = false;
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
                 let down = health.is_down(node);
+                // A poll would make the receivers set memory aside.
+                if is_queued_multicast && !down {
+                    leg.poll_at = now + KEEPALIVE_INTERVAL;
+                    continue;
+                }
                 leg.polls += 1;
                 if leg.polls <= QUIET_POLLS && !busy && !down {
                     quiet = true;

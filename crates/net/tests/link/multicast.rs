@@ -103,3 +103,14 @@ async fn when_multicast_fails_unicast_takes_over_until_it_works_again() {
     assert!(!rig.links.iter().any(Link::multicast_is_failing));
     assert!(cost_of_multicall(&rig, &nodes(0..6), 1 << 20).await < 1.1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn more_multicalls_than_a_receiver_can_reassemble_at_once_still_cross_once() {
+    let (rig, request) = (Rig::new(1, 8).await, noise(4 << 20));
+    rig.links.iter().for_each(|link| link.serve(OWN, async |_, _| Bytes::new()));
+    let calls = rig.links.iter().flat_map(|link| [link; 6]);
+    let calls = calls.map(|link| link.multicall(&nodes(0..8), OWN, Class::Ingest, request.clone()));
+    assert!(futures::stream::select_all(calls).all(async |(_, reply)| reply.is_ok()).await);
+    let cost = rig.airtime().ingest as f64 / (48 * request.len()) as f64;
+    assert!(cost < 1.065, "{cost}");
+}
