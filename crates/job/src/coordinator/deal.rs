@@ -4,10 +4,11 @@
 //! be, and large buckets go first.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use xorcast_model::engine::Token;
 
+use super::ledger::TaskId;
 use crate::batches::Batches;
 use crate::protocol::SCHEDULED_TASK_BYTES_MAX;
 
@@ -43,6 +44,8 @@ pub struct Waiting {
     pub number: u32,
     pub first: Token,
     pub bytes: u64,
+    /// The task that was overtaken on it, and may still win.
+    pub rival: Option<TaskId>,
 }
 
 /// The sizes of a cell's tasks.
@@ -71,8 +74,26 @@ impl Sizes {
 }
 
 /// `waiting` is in order of size, largest first. Returns the bucket numbers of at most `reducers` tasks.
+///
+/// A task that was overtaken can win only if no copy has mixed its buckets with others. So these come last, which gives
+/// it time, and apart. Calling a healthy box slow then costs at most the airtime of a wave that nothing waits for.
 pub fn deal(waiting: &[Waiting], reducers: usize, sizes: Sizes) -> Vec<Vec<u32>> {
-    let bytes: u64 = waiting.iter().map(|bucket| bucket.bytes).sum();
+    let mut by_rival = BTreeMap::<_, Vec<_>>::new();
+    waiting.iter().for_each(|&bucket| by_rival.entry(bucket.rival).or_default().push(bucket));
+    if let Some(unrivalled) = by_rival.get(&None) {
+        return deal_evenly(unrivalled, reducers, sizes);
+    }
+    let (bytes, spare) = (bytes_of(waiting).max(1), reducers.saturating_sub(by_rival.len()) as u64);
+    let copy = |buckets: &Vec<_>| deal_evenly(buckets, 1 + (spare * bytes_of(buckets) / bytes) as usize, sizes);
+    by_rival.values().take(reducers).flat_map(copy).collect()
+}
+
+fn bytes_of(buckets: &[Waiting]) -> u64 {
+    buckets.iter().map(|bucket| bucket.bytes).sum()
+}
+
+fn deal_evenly(waiting: &[Waiting], reducers: usize, sizes: Sizes) -> Vec<Vec<u32>> {
+    let bytes = bytes_of(waiting);
     let tasks = reducers.min(bytes.div_ceil(TASK_BYTES_MIN).max(1) as usize).min(waiting.len());
     let share = bytes / tasks.max(1) as u64;
     let largest = waiting.iter().map(|bucket| bucket.bytes).find(|&bytes| bytes <= SCHEDULED_TASK_BYTES_MAX);
@@ -126,7 +147,8 @@ mod tests {
     const SIZES: Sizes = Sizes { least: 400_000, quota: 1_000_000 };
 
     fn waiting(bytes: impl IntoIterator<Item = u64>) -> Vec<Waiting> {
-        let mut waiting: Vec<_> = (0..).zip(bytes).map(|(i, bytes)| Waiting { number: i, first: i, bytes }).collect();
+        let mut waiting: Vec<_> =
+            (0..).zip(bytes).map(|(i, bytes)| Waiting { number: i, first: i, bytes, rival: None }).collect();
         waiting.sort_by_key(|bucket| Reverse(bucket.bytes));
         waiting
     }
@@ -140,6 +162,17 @@ mod tests {
     #[test]
     fn a_small_remainder_is_one_task() {
         assert_eq!(deal(&waiting([100, 0, 0]), 25, SIZES), [[0, 1, 2]]);
+    }
+
+    #[test]
+    fn the_buckets_of_overtaken_tasks_come_last_and_apart() {
+        let mut waiting = waiting([50_000; 7]);
+        for (bucket, wave) in waiting.iter_mut().zip([0, 1, 0, 1, 0, 0]) {
+            bucket.rival = Some(TaskId { wave, node: xorcast_model::NodeId(3) });
+        }
+        assert_eq!(deal(&waiting, 4, SIZES), [[6]]);
+        assert_eq!(deal(&waiting[..6], 4, SIZES), [[0, 4], [2, 5], [1, 3]]);
+        assert_eq!(deal(&waiting[..6], 1, SIZES), [[0, 2, 4, 5]]);
     }
 
     #[test]

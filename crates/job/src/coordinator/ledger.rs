@@ -44,6 +44,8 @@ enum Owner {
 struct Entry {
     bucket: Bucket,
     owner: Owner,
+    /// The last task that was overtaken on it.
+    taken_from: Option<TaskId>,
     moves: u32,
     failures: u32,
 }
@@ -79,8 +81,10 @@ impl Ledger {
         for (number, bucket) in (0..).zip(&buckets) {
             pools[usize::from(bucket.cell)].insert(number);
         }
-        let entries: Vec<_> =
-            buckets.into_iter().map(|bucket| Entry { bucket, owner: Owner::Pool, moves: 0, failures: 0 }).collect();
+        let entries: Vec<_> = buckets
+            .into_iter()
+            .map(|bucket| Entry { bucket, owner: Owner::Pool, taken_from: None, moves: 0, failures: 0 })
+            .collect();
         Self { buckets_left: entries.len(), entries, pools, tasks: BTreeMap::new(), paces: BTreeMap::new(), results }
     }
 
@@ -117,7 +121,7 @@ impl Ledger {
         for &range in &part.ranges {
             let bucket = Bucket { range, bytes: part.held.task_bytes / part.ranges.len() as u64, cell };
             self.pools[usize::from(cell)].insert(self.entries.len() as u32);
-            self.entries.push(Entry { bucket, owner: Owner::Pool, moves: 0, failures: 0 });
+            self.entries.push(Entry { bucket, owner: Owner::Pool, taken_from: None, moves: 0, failures: 0 });
             self.buckets_left += 1;
         }
     }
@@ -129,8 +133,9 @@ impl Ledger {
     /// Largest first.
     pub fn waiting(&self, cell: u16) -> Vec<Waiting> {
         let describe = |&number: &u32| {
-            let Bucket { range, bytes, .. } = self.entries[number as usize].bucket;
-            Waiting { number, first: range.first, bytes }
+            let Entry { bucket, taken_from, .. } = self.entries[number as usize];
+            let rival = taken_from.filter(|task| self.tasks.contains_key(task));
+            Waiting { number, first: bucket.range.first, bytes: bucket.bytes, rival }
         };
         let mut waiting: Vec<_> = self.pools[usize::from(cell)].iter().map(describe).collect();
         waiting.sort_by_key(|bucket| Reverse(bucket.bytes));
@@ -191,7 +196,10 @@ impl Ledger {
             overtaken.push((id, task.buckets.clone()));
         }
         for (id, buckets) in &overtaken {
-            buckets.iter().for_each(|&number| self.entries[number as usize].moves += 1);
+            for &number in buckets {
+                let entry = &mut self.entries[number as usize];
+                (entry.moves, entry.taken_from) = (entry.moves + 1, Some(*id));
+            }
             self.give_back(*id, buckets);
         }
         overtaken.len()
