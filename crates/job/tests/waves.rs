@@ -275,6 +275,15 @@ async fn a_box_that_missed_the_end_frees_the_job_by_itself() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_next_job_evicts_one_whose_end_was_missed() {
+    let cluster = Cluster::start(SMALL).await;
+    cluster.run("group").await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.run("combine").await;
+    assert!(cluster.boxes.iter().all(|member| member.worker.counters().stages == 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_others() {
     // What a stage keeps fits an eighth of the first budget, and not of the others.
     for (verb, budget_bytes) in [("rekey", usize::MAX), ("rekey", 1 << 20), ("sort", 1 << 20), ("combine", 1 << 19)] {

@@ -34,6 +34,7 @@ use crate::{Env, JobSpec};
 /// its finished work.
 const LEASE: Duration = Duration::from_secs(20);
 const LEASE_RENEWAL: Duration = Duration::from_secs(6);
+const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(1);
 const REDUCES_AT_ONCE_MAX: usize = 4;
 
 #[derive(Clone)]
@@ -211,9 +212,21 @@ impl Shared {
         let progress = self.suspensions.resume(&spec, named.key);
         let stage = Arc::new(StageState::new(&self.env, named, spec, progress, self.stop.child_token())?);
         self.drop_stages(|earlier| earlier.spec.job == stage.spec.job && earlier.spec.info.id < stage.spec.info.id);
+        let others: Vec<_> = self.stages.lock().keys().copied().collect();
         self.stages.lock().insert(named.key, stage.clone());
         stage.spawn(self.clone().hold_lease(stage.clone()));
+        stage.spawn(self.clone().drop_finished(others, coordinator));
         Ok(stage)
+    }
+
+    /// A box that was away when a job ended still has its map output, and the next job would spill beside it.
+    async fn drop_finished(self: Arc<Self>, stages: Vec<Digest>, coordinator: NodeId) {
+        for stage in stages {
+            let request = Describe { stage, part: StagePart::Nothing };
+            if call(&self.env.link, coordinator, Class::Control, &request).await.is_err() {
+                self.drop_stages(|other| other.key == stage && other.lease().1.elapsed() > SILENCE_BEFORE_EVICTION);
+            }
+        }
     }
 
     async fn hold_lease(self: Arc<Self>, stage: Arc<StageState>) {
