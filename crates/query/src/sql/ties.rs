@@ -1,4 +1,5 @@
-//! Gives window and aggregate functions that see the order of their rows one order, whatever the input's.
+//! Gives window and aggregate functions that see the order of their rows one order, whatever the input's, and an as-of
+//! join one match.
 
 use std::sync::Arc;
 
@@ -6,14 +7,17 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window, WindowFrame, WindowFrameBound, WindowFrameUnits};
+use datafusion::logical_expr::{
+    Aggregate, AggregateUDF, AsOfJoin, Expr, Filter, LogicalPlan, SortExpr, Window, WindowFrame, WindowFrameBound,
+    WindowFrameUnits, lit,
+};
 use itertools::Itertools;
 
 use super::order::total_order;
-use crate::leaf::{columns, project};
+use crate::leaf::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
-const SEE_ORDER: [&str; 6] = ["array_agg", "string_agg", "first_value", "last_value", "nth_value", "any_value"];
+const SEE_ORDER: [&str; 5] = ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
 /// These count rows, whatever the frame.
 const COUNT_ROWS: [&str; 4] = ["row_number", "lag", "lead", "ntile"];
 /// These treat tied rows alike, whatever the frame.
@@ -23,6 +27,7 @@ pub fn break_all(node: LogicalPlan) -> Result<LogicalPlan> {
     match node {
         LogicalPlan::Aggregate(aggregate) => in_aggregate(aggregate),
         LogicalPlan::Window(window) => in_window(window),
+        LogicalPlan::AsOfJoin(join) => in_as_of_join(join),
         other => Ok(other),
     }
 }
@@ -33,21 +38,41 @@ fn tie_breakers(input: &DFSchema) -> Vec<Expr> {
     columns(input).into_iter().sorted_by_key(is_shared).collect()
 }
 
+/// Stands in for `any_value`.
+fn least() -> Arc<AggregateUDF> {
+    super::SESSION.aggregate_functions()["min"].clone()
+}
+
+/// DataFusion matches any one of the right rows that tie, so only the first of them is left.
+fn in_as_of_join(join: AsOfJoin) -> Result<LogicalPlan> {
+    let keys =
+        join.on.iter().map(|(_, right)| right).chain([&join.match_condition.right]).cloned().unique().collect_vec();
+    let mut breakers = tie_breakers(join.right.schema());
+    breakers.retain(|column| !keys.contains(column));
+    if breakers.is_empty() {
+        return Ok(LogicalPlan::AsOfJoin(join));
+    }
+    let place = Expr::WindowFunction(row_number(keys, total_order(Vec::new(), breakers))).alias("#tie");
+    let numbered = LogicalPlan::Window(Window::try_new(vec![place], join.right.clone())?);
+    let firsts = LogicalPlan::Filter(Filter::try_new(named("#tie").eq(lit(1_u64)), Arc::new(numbered))?);
+    let right = Arc::new(project(firsts, columns(join.right.schema()))?);
+    Ok(LogicalPlan::AsOfJoin(AsOfJoin { right, ..join }))
+}
+
 fn in_aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
     let mut breakers = tie_breakers(aggregate.input.schema());
     breakers.retain(|column| !aggregate.group_expr.contains(column));
     for expr in &mut aggregate.aggr_expr {
         let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { continue };
-        if !SEE_ORDER.contains(&call.func.name()) {
-            continue;
-        }
         let params = &mut call.params;
         if call.func.name() == "any_value" {
-            call.func = super::SESSION.aggregate_functions()["min"].clone();
+            call.func = least();
             params.order_by.clear();
-        } else {
+        } else if SEE_ORDER.contains(&call.func.name()) {
             let breakers = if params.distinct { &params.args[..1] } else { &breakers };
             params.order_by = total_order(std::mem::take(&mut params.order_by), breakers.iter().cloned());
+        } else {
+            continue;
         }
         let name = expr.schema_name().to_string();
         *expr = Expr::AggregateFunction(call).alias(name);
@@ -69,6 +94,12 @@ fn in_window(window: Window) -> Result<LogicalPlan> {
         let Expr::WindowFunction(mut call) = expr.clone().unalias_nested().data else {
             return plan_err!("{expr} is not a window function");
         };
+        let mut expr = expr.clone();
+        if call.fun.name() == "any_value" {
+            call.fun = least().into();
+            let name = expr.schema_name().to_string();
+            expr = Expr::WindowFunction(call.clone()).alias(name);
+        }
         let name = call.fun.name().to_owned();
         let sees_order = SEE_ORDER.contains(&name.as_str());
         if sees_order && call.params.distinct {
@@ -95,12 +126,10 @@ fn in_window(window: Window) -> Result<LogicalPlan> {
             continue;
         }
         if sees_order {
-            let mut count = WindowFunction::new(row_number_udwf(), Vec::new());
-            (count.params.partition_by, count.params.order_by) = (call.params.partition_by, call.params.order_by);
-            count.params.window_frame = rows_so_far();
-            sorter = Some(make_total(Box::new(count), "#sorter".to_owned()));
+            let count = row_number(call.params.partition_by, call.params.order_by);
+            sorter = Some(make_total(count, "#sorter".to_owned()));
         }
-        by_peers.push(expr.clone());
+        by_peers.push(expr);
     }
     // last_value and the like see order among peers, so rows must reach them sorted further than they ask.
     if total.is_empty() {
@@ -121,6 +150,13 @@ pub fn relies_on_row_order(plan: &LogicalPlan) -> bool {
     };
     plan.exists(|node| Ok(matches!(node, LogicalPlan::Window(window) if window.window_expr.iter().any(relies))))
         .unwrap_or(true)
+}
+
+fn row_number(partition_by: Vec<Expr>, order_by: Vec<SortExpr>) -> Box<WindowFunction> {
+    let mut call = WindowFunction::new(row_number_udwf(), Vec::new());
+    (call.params.partition_by, call.params.order_by, call.params.window_frame) =
+        (partition_by, order_by, rows_so_far());
+    Box::new(call)
 }
 
 fn rows_so_far() -> WindowFrame {
