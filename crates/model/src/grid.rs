@@ -12,6 +12,13 @@ pub struct NodeId(pub u16);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId(pub u16);
 
+/// Openraft's storage suite asks for this.
+impl From<u64> for NodeId {
+    fn from(number: u64) -> Self {
+        Self(number.try_into().expect("a box's number has 16 bits"))
+    }
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "n{:03}", self.0)

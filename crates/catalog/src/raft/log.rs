@@ -48,9 +48,9 @@ impl Content {
                 self.entries.truncate(self.offset(entry.log_id.index));
                 self.entries.push_back(entry);
             }
-            Change::TruncateAfter(last) => self.entries.truncate(self.offset(last.map_or(0, |last| last.index + 1))),
+            Change::TruncateAfter(last) => self.entries.truncate(last.map_or(0, |last| self.offset_after(last.index))),
             Change::PurgeThrough(last) => {
-                self.entries.drain(..self.offset(last.index + 1));
+                self.entries.drain(..self.offset_after(last.index));
                 self.purged = Some(last);
             }
         }
@@ -59,6 +59,10 @@ impl Content {
     /// The number of entries before `index`.
     fn offset(&self, index: u64) -> usize {
         self.entries.partition_point(|entry| entry.log_id.index < index)
+    }
+
+    fn offset_after(&self, index: u64) -> usize {
+        self.entries.partition_point(|entry| entry.log_id.index <= index)
     }
 
     fn last(&self) -> Option<LogId> {
@@ -204,7 +208,7 @@ impl Log {
         let content = &self.inner.lock().content;
         let first = match range.start_bound() {
             Bound::Included(&index) => content.offset(index),
-            Bound::Excluded(&index) => content.offset(index + 1),
+            Bound::Excluded(&index) => content.offset_after(index),
             Bound::Unbounded => 0,
         };
         let mut bytes = 0;

@@ -103,6 +103,10 @@ impl Machine {
         self.replica.borrow().meta.last_log_id
     }
 
+    fn freeze(&self) -> Frozen {
+        Frozen { replica: Arc::new(self.replica.borrow().clone()), machine: self.clone() }
+    }
+
     /// Waits out a full disk, because an error would stop Raft.
     async fn save(&self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
         let mut saved = self.saved.lock().await;
@@ -130,7 +134,7 @@ impl Machine {
 
 impl RaftStateMachine<Types> for Machine {
     type SnapshotData = Bytes;
-    type SnapshotBuilder = Self;
+    type SnapshotBuilder = Frozen;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
         let meta = self.replica.borrow().meta.clone();
@@ -163,17 +167,20 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
-    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
-        (force || self.bytes_until_snapshot.load(Ordering::Relaxed) == 0).then(|| self.clone())
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Frozen> {
+        (force || self.bytes_until_snapshot.load(Ordering::Relaxed) == 0).then(|| self.freeze())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Self {
-        self.clone()
+    async fn get_snapshot_builder(&mut self) -> Frozen {
+        self.freeze()
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, content: Bytes) -> io::Result<()> {
         let (replica, file) = self.cpu.brief(move || (Replica::from_snapshot(&content), record::frame(content))).await;
         let replica = replica?;
+        if replica.meta != *meta {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a snapshot does not cover what its sender said"));
+        }
         self.save(meta, file).await?;
         self.replica.send_replace(replica);
         Ok(())
@@ -187,20 +194,25 @@ impl RaftStateMachine<Types> for Machine {
             None => {
                 tracing::warn!("the catalog's snapshot is damaged, and is being made again");
                 drop(saved);
-                self.build_snapshot().await.map(Some)
+                self.freeze().build_snapshot().await.map(Some)
             }
         }
     }
 }
 
-impl RaftSnapshotBuilder<Types> for Machine {
+/// The replica as it was when Raft asked for a snapshot, which must not cover more than Raft knows to be applied.
+pub struct Frozen {
+    replica: Arc<Replica>,
+    machine: Machine,
+}
+
+impl RaftSnapshotBuilder<Types> for Frozen {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let replica = self.replica.borrow().clone();
-        let meta = replica.meta.clone();
-        let file = self.cpu.heavy(move || record::frame(replica.to_snapshot())).await;
-        self.save(&meta, file.clone()).await?;
+        let (replica, meta) = (self.replica.clone(), self.replica.meta.clone());
+        let file = self.machine.cpu.heavy(move || record::frame(replica.to_snapshot())).await;
+        self.machine.save(&meta, file.clone()).await?;
         Ok(Snapshot { meta, snapshot: file.slice(record::HEADER_BYTES..) })
     }
 }

@@ -2,12 +2,16 @@
 
 use openraft::RaftLogReader;
 use openraft::entry::RaftEntry;
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::testing::log::{StoreBuilder, Suite};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use xorcast_model::Cpu;
 use xorcast_store::MemoryDisk;
 
 use super::election::{Support, Tally};
 use super::log::Log;
+use super::machine::Machine;
 use super::*;
 
 async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
@@ -15,6 +19,43 @@ async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
     let log = Log::load(&*disk, None).await.unwrap();
     let writer = log.clone();
     (AbortOnDropHandle::new(tokio::spawn(async move { writer.write_for_ever(&*disk).await })), log)
+}
+
+async fn open_machine(disk: &MemoryDisk) -> Machine {
+    Machine::load(disk.mount(), Cpu::simulated(), CancellationToken::new()).await.unwrap()
+}
+
+struct EmptyDisks;
+
+impl StoreBuilder<Types, Log, Machine, AbortOnDropHandle<()>> for EmptyDisks {
+    async fn build(&self) -> Result<(AbortOnDropHandle<()>, Log, Machine), openraft::StorageError<Types>> {
+        let disk = MemoryDisk::new(0);
+        let (writer, log) = open(&disk).await;
+        Ok((writer, log, open_machine(&disk).await))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_storage_passes_the_suite_of_openraft() {
+    Runtime::scope(0, Suite::test_all(EmptyDisks)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_covers_what_was_applied_when_it_was_asked_for_and_is_installed_only_as_that() {
+    let mut machine = open_machine(&MemoryDisk::new(0)).await;
+    let ids = [0, 1].map(|index| LogId::new(Vote::new(1, NodeId(0)).leader_id, index));
+    let entries = |id| futures::stream::iter([Ok((Entry::new_blank(id), None))]);
+    machine.apply(entries(ids[0])).await.unwrap();
+    let mut builder = machine.get_snapshot_builder().await;
+    machine.apply(entries(ids[1])).await.unwrap();
+    let Snapshot { meta, snapshot } = builder.build_snapshot().await.unwrap();
+    assert_eq!(meta.last_log_id, Some(ids[0]));
+
+    let mut other = open_machine(&MemoryDisk::new(0)).await;
+    let later = SnapshotMeta { last_log_id: Some(ids[1]), ..meta.clone() };
+    other.install_snapshot(&later, snapshot.clone()).await.unwrap_err();
+    other.install_snapshot(&meta, snapshot).await.unwrap();
+    assert_eq!(other.applied(), Some(ids[0]));
 }
 
 #[tokio::test(start_paused = true)]
