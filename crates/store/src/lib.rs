@@ -34,9 +34,6 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes the file, and all that was appended to it, durable.
     async fn sync(&self, name: &str) -> io::Result<()>;
 
-    /// Cuts a file to at most `bytes`, durably.
-    async fn truncate(&self, name: &str, bytes: u64) -> io::Result<()>;
-
     /// Up to `bytes` from `offset`: fewer if the file ends first.
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes>;
 

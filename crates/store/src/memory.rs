@@ -146,7 +146,7 @@ impl MemoryDisk {
         self.0.lock().capacity_bytes = bytes.unwrap_or(u64::MAX);
     }
 
-    /// How long `put`, `sync` and `truncate` take.
+    /// How long `put` and `sync` take.
     pub fn set_sync_latency(&self, latency: Duration) {
         self.0.lock().sync_latency = latency;
     }
@@ -220,15 +220,6 @@ impl Disk for Mounted {
     async fn sync(&self, name: &str) -> io::Result<()> {
         self.wait_for_sync().await?;
         self.state()?.sync(name)
-    }
-
-    async fn truncate(&self, name: &str, bytes: u64) -> io::Result<()> {
-        self.wait_for_sync().await?;
-        let mut state = self.state()?;
-        let mut content = state.file(name)?.content();
-        content.truncate(usize::try_from(bytes).unwrap_or(usize::MAX));
-        state.settle(name, content);
-        Ok(())
     }
 
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {

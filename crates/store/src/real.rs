@@ -181,15 +181,6 @@ impl Disk for RealDisk {
         self.on_file(name, Files::sync).await
     }
 
-    async fn truncate(&self, name: &str, bytes: u64) -> io::Result<()> {
-        self.on_file(name, move |files, name| {
-            let file = OpenOptions::new().write(true).open(files.root.join(name))?;
-            file.set_len(bytes.min(file.metadata()?.len()))?;
-            files.sync(name)
-        })
-        .await
-    }
-
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
         self.on_file(name, move |files, name| files.read_at(name, offset, bytes)).await
     }

@@ -20,10 +20,8 @@ async fn keeps_the_contract(disk: &dyn Disk) {
     assert_eq!(disk.read_at("log/a", 2, 3).await.unwrap(), "etw");
     assert_eq!(disk.read_at_blocking("log/a", 4, 100).unwrap(), "wo");
     assert_eq!(disk.read_at("log/a", 40, 1).await.unwrap(), "");
-    disk.truncate("log/a", 4).await.unwrap();
-    disk.truncate("log/a", 400).await.unwrap();
     disk.append("log/a", "!".into()).await.unwrap();
-    assert_eq!(disk.read("log/a").await.unwrap(), "onet!");
+    assert_eq!(disk.read("log/a").await.unwrap(), "onetwo!");
     disk.remove("log/a").await.unwrap();
     disk.remove("log/a").await.unwrap();
     assert_eq!(disk.list("log").await.unwrap(), [info("log/b", 5)]);

@@ -18,7 +18,8 @@ async fn empty_old_and_damaged_disks_are_found_and_refilled() {
     cluster.disks[2].roll_back(&old);
     cluster.disks[3].corrupt(&name, Some(15));
     cluster.disks[4].corrupt(&name, Some(5000));
-    cluster.disks[5].mount().truncate(&name, 5000).await.unwrap();
+    let disk = cluster.disks[5].mount();
+    disk.put(&name, disk.read_at(&name, 0, 5000).await.unwrap()).await.unwrap();
     for node in 1..=5 {
         cluster.restart(node).await;
     }
