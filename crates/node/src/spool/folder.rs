@@ -102,7 +102,7 @@ impl Folder {
     pub fn refuse(&self, name: &OsStr, label: &str, reason: &str) -> io::Result<()> {
         let dir = self.explain(label, reason)?;
         fs::rename(self.claimed(name), dir.join(label))?;
-        File::open(dir)?.sync_all()
+        self.sync_refused()
     }
 
     /// Returns once the rows are safe, so that the file they came from may go.
@@ -111,7 +111,12 @@ impl Folder {
         let mut file = File::create(dir.join(label))?;
         pieces.iter().try_for_each(|piece| file.write_all(&piece.read_all()?))?;
         file.sync_all()?;
-        [&dir, &self.0].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
+        self.sync_refused()
+    }
+
+    /// The folder may itself be new.
+    fn sync_refused(&self) -> io::Result<()> {
+        [&self.0.join(REFUSED), &self.0].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
     }
 
     fn explain(&self, label: &str, reason: &str) -> io::Result<PathBuf> {
