@@ -30,7 +30,7 @@ pub struct Submission {
 /// How an attempt runs. None of this changes the result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobOptions {
-    /// The faults that it must survive.
+    /// The faults that it was asked to survive. It survives the cluster's limit, which is no lower.
     pub s: u16,
     pub shuffle: Shuffle,
     /// How long it may wait for boxes that are away.

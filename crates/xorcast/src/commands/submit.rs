@@ -29,7 +29,7 @@ pub struct Args {
     output: OutputArgs,
     #[command(flatten)]
     report: ReportArg,
-    /// The faulty boxes to survive [default: the cluster's limit]
+    /// Refuse unless this many faulty boxes can be survived. Every job survives the cluster's limit
     #[arg(short, value_name = "S")]
     s: Option<u16>,
     #[arg(long, value_enum, default_value_t)]

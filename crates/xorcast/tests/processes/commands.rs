@@ -37,7 +37,8 @@ fn an_id_names_one_result_for_ever_and_a_refusal_does_not_use_it() {
     site.fails(&format!("submit --cluster c {later} --job-id j --sql count.sql --output out.csv"), 4, "empty");
     assert!(!site.path("out.csv").exists());
 
-    site.ok(&format!("{SUBMIT} --job-id j --sql sum.sql --output out.csv"));
+    site.ok(&format!("{SUBMIT} --job-id j --sql sum.sql --output out.csv -s 0 --report report.json"));
+    assert_eq!(site.json("report.json")["output_copies"].as_array().unwrap().len(), 3, "the cluster's s still holds");
     site.ok(&format!("ingest --cluster c --node n002 --table t --window {WINDOW} a.csv"));
     site.ok(&format!("ingest --cluster c --node n002 --table t {later} a.csv"));
     site.ok(&format!("{SUBMIT} --job-id j --sql sum.sql --output again.csv -s 99 --shuffle plain"));
