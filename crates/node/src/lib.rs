@@ -4,6 +4,7 @@ pub mod api;
 mod audit;
 mod error;
 mod explain;
+mod feeds;
 pub mod http;
 mod ingest;
 mod jobs;

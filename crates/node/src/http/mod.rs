@@ -1,11 +1,13 @@
 //! The HTTP API. Users' text, such as a job's ID, travels in JSON or the query string, never in a path.
 
+mod audit;
 mod auth;
 mod console;
+mod feeds;
 mod inbox;
 mod monitor;
 mod openapi;
-mod service;
+mod schedules;
 
 use std::io;
 use std::path::Path;
@@ -51,7 +53,9 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         .route("/v1/job", get(job))
         .route("/v1/job/output", get(output))
         .route("/v1/explain", post(explain))
-        .merge(service::read_routes())
+        .merge(schedules::read_routes())
+        .merge(feeds::read_routes())
+        .merge(audit::read_routes())
         .route_layer(from_fn_with_state((api.clone(), Role::Read), auth::require));
     let admin = Router::new()
         .route("/v1/tables", post(create_table))
@@ -60,7 +64,9 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         .route("/v1/jobs", post(submit))
         .route("/v1/job/cancel", post(cancel))
         .route("/v1/recover", post(recover))
-        .merge(service::admin_routes())
+        .merge(schedules::admin_routes())
+        .merge(feeds::admin_routes())
+        .merge(audit::admin_routes())
         .route_layer(from_fn_with_state((api.clone(), Role::Admin), auth::require));
     Ok(open.merge(read).merge(admin).with_state(api))
 }

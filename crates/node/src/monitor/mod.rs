@@ -2,7 +2,6 @@
 
 mod diagnosis;
 mod metrics;
-mod note;
 mod redundancy;
 mod slots;
 

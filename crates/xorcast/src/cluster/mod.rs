@@ -3,7 +3,6 @@
 //! No daemon watches over them. All that a later command needs is in the cluster's folder.
 
 mod fault;
-pub mod inventory;
 pub mod process;
 mod shape;
 mod state;

@@ -10,8 +10,9 @@ use xorcast_node::api::{BoxStatus, Status};
 
 use super::ClusterArg;
 use crate::cluster::process::Lifetime;
-use crate::cluster::{self, Cluster, Fault, GridArgs, inventory};
+use crate::cluster::{self, Cluster, Fault, GridArgs};
 use crate::config::CONFIG_FILE;
+use crate::deploy::inventory;
 use crate::exit::{bad_input, print};
 
 #[derive(Subcommand)]

@@ -44,7 +44,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "T", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Standard input is a listening socket, on which to serve the API
-    #[arg(long)]
+    #[arg(long, hide = true)]
     api_on_stdin: bool,
     /// Log one JSON object on each line
     #[arg(long)]

@@ -14,10 +14,10 @@ use xorcast_node::api::{Feed, Table};
 use xorcast_node::http::Role;
 use xorcast_node::monitor::Redundancy;
 
-use super::Authority;
 use super::roster::Contents;
+use super::{Authority, inventory};
 use crate::client::Client;
-use crate::cluster::{self, inventory};
+use crate::cluster;
 use crate::commands::ClusterArg;
 use crate::config::{CONFIG_FILE, Config, named_token_path};
 use crate::exit::{bad_input, print};

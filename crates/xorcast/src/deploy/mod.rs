@@ -8,6 +8,7 @@
 mod authority;
 pub mod commands;
 pub mod doctor;
+pub mod inventory;
 mod member;
 mod peers;
 mod roster;

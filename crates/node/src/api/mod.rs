@@ -1,6 +1,8 @@
 //! Requests and answers, as clients see them in JSON. Boxes go by name here, and windows by their start.
 
-mod service;
+mod audit;
+mod feeds;
+mod schedules;
 
 use std::collections::BTreeMap;
 
@@ -9,7 +11,9 @@ pub use xorcast_job::Phase;
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 
-pub use self::service::*;
+pub use self::audit::*;
+pub use self::feeds::*;
+pub use self::schedules::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

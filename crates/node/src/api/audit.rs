@@ -1,0 +1,38 @@
+//! The audit trail, and a job's pinned input.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AuditEntry {
+    /// Give this as `before` to list older entries.
+    pub position: u64,
+    pub unix_ms: i64,
+    pub who: String,
+    pub what: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobInput {
+    /// The value of `now()` in the job.
+    pub now_unix_ms: i64,
+    pub tables: Vec<InputTable>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InputTable {
+    pub name: String,
+    pub definition: String,
+    /// The Parquet files that hold its rows.
+    pub parts: usize,
+    pub files: Vec<InputFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InputFile {
+    pub node: String,
+    pub name: String,
+    /// The first 128 bits of BLAKE3 over the file as it was delivered.
+    pub digest: String,
+    /// Those that fell in the job's window.
+    pub rows: u64,
+}
