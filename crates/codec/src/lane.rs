@@ -143,6 +143,14 @@ impl Lane {
         }
     }
 
+    pub(crate) fn extend(&mut self, kind: Kind, source: &Self) {
+        let (start, moved_by) = (self.len() as u32, if kind == Kind::Bytes { self.bytes.len() as i64 } else { 0 });
+        self.nulls.extend(source.nulls.iter().map(|row| start + row));
+        self.values.extend(source.values.iter().map(|value| value + moved_by));
+        self.high.extend_from_slice(&source.high);
+        self.bytes.extend_from_slice(&source.bytes);
+    }
+
     /// Appends these rows of `source`.
     #[inline]
     pub(crate) fn gather(&mut self, kind: Kind, source: &Self, rows: impl Iterator<Item = usize> + Clone) {

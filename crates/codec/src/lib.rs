@@ -23,6 +23,7 @@ mod integers;
 mod lane;
 mod layout;
 mod map;
+mod merge;
 mod reader;
 mod record;
 mod run_set;

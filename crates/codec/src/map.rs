@@ -209,8 +209,8 @@ impl Builder {
 
 /// Puts records in the order of their tokens, turning their lengths into their starts. Each of `order` is a token above
 /// its record's place in `places`.
-fn lay_out(mut order: Vec<u64>, places: &mut [u32], len: u32) -> Vec<Page> {
-    order.sort_unstable();
+fn lay_out(order: Vec<u64>, places: &mut [u32], len: u32) -> Vec<Page> {
+    let order = sorted_by_upper_half(order);
     let tokens = order.windows(2).filter(|pair| pair[0] >> 32 != pair[1] >> 32).count() + 1;
     let page_bytes = if tokens * TOKEN_PAGE_BYTES_MIN <= len as usize { 0 } else { SHARED_PAGE_BYTES };
     // Whether a run starts a page is a toss-up, so the next page is always written and only sometimes kept.
@@ -228,6 +228,27 @@ fn lay_out(mut order: Vec<u64>, places: &mut [u32], len: u32) -> Vec<Page> {
     }
     pages.truncate(count);
     pages
+}
+
+/// A stable radix sort. Tokens are in no order, so a sort by comparisons would guess half its branches wrongly.
+fn sorted_by_upper_half(mut entries: Vec<u64>) -> Vec<u64> {
+    const SHIFTS: [u32; 3] = [32, 43, 54];
+    const DIGITS: usize = 1 << 11;
+    let digit = |entry: u64, shift: u32| (entry >> shift) as usize % DIGITS;
+    let (mut counts, mut sorted) = ([[0_u32; DIGITS]; SHIFTS.len()], vec![0; entries.len()]);
+    for &entry in &entries {
+        counts.iter_mut().zip(SHIFTS).for_each(|(counts, shift)| counts[digit(entry, shift)] += 1);
+    }
+    for (next, shift) in counts.iter_mut().zip(SHIFTS) {
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for &entry in &entries {
+            let next = &mut next[digit(entry, shift)];
+            sorted[*next as usize] = entry;
+            *next += 1;
+        }
+        std::mem::swap(&mut entries, &mut sorted);
+    }
+    entries
 }
 
 /// Every holder compresses each stream anew, which costs more time than the link saves unless a fifth goes.

@@ -72,9 +72,7 @@ impl Pile {
     }
 
     pub fn add(&mut self, runs: Runs) {
-        for (index, column) in self.layout.heads() {
-            self.heads[index].gather(column.stored_kind(), &runs.heads[index], 0..runs.len());
-        }
+        runs.append_heads(&mut self.heads);
         let mut start = 0;
         self.body_lens.extend(runs.ends.iter().map(|&end| (end - std::mem::replace(&mut start, end)) as u32));
         self.parts.push((runs.bodies, runs.ends.len()));

@@ -8,16 +8,19 @@ use bytes::Bytes;
 use xorcast_model::Blob;
 use xorcast_model::engine::Result;
 
+use crate::Decoded;
 use crate::arrays::{Rows, batch_of, project};
 use crate::bits::prefetch;
 use crate::chunk::{SORT_BYTES_MAX, read_runs};
 use crate::cut::cut_by;
 use crate::lane::{Kind, Lane};
 use crate::layout::{Layout, Role};
+use crate::merge::Merger;
 use crate::reader::Frames;
 use crate::runs::{Runs, mask};
 
 const RECUT_BYTES_MAX: usize = SORT_BYTES_MAX / 4;
+const COPIED_BYTES_PER_RUN_MAX: usize = 16;
 
 /// Runs of 1 to 256 rows, in no order, held in memory but still compressed.
 ///
@@ -30,6 +33,7 @@ pub struct RunSet {
     constant: Vec<usize>,
     time: Option<usize>,
     varying: Vec<bool>,
+    copied_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -45,31 +49,44 @@ impl RunSet {
     /// One input's streams, with the constant and time columns that most of their rows already have.
     ///
     /// Gives up once it has met more than `runs_max` runs, each of which takes about 64 bytes beside the blobs. A row
-    /// that is in no series counts as a run.
+    /// that is in no series counts as a run. If the blobs are small beside that limit, they are copied, for speed.
     pub fn read(input: usize, schema: &SchemaRef, blobs: &[Blob], runs_max: usize) -> Result<Option<Self>> {
-        let (mut frames, mut count) = (Vec::new(), 0);
+        let bytes: usize = blobs.iter().map(Blob::len).sum();
+        let is_copied = bytes / COPIED_BYTES_PER_RUN_MAX <= runs_max;
+        let (mut frames, mut count) = (Merger::default(), 0);
         for runs in Frames::new(input, Kind::all(schema), blobs.to_vec()) {
-            count += frames.push_mut(runs?).len();
+            let runs = runs?;
+            count += runs.len();
             if count > runs_max {
                 return Ok(None);
             }
+            if is_copied { frames.add(runs) } else { frames.add_whole(runs) }
         }
-        Self::collect(schema, frames, runs_max)
+        let set = Self::collect(schema, frames.finish(), &vec![true; schema.fields().len()], runs_max)?;
+        Ok(set.map(|set| Self { copied_bytes: if is_copied { bytes } else { 0 }, ..set }))
     }
 
-    /// The same for a few chunks. Columns are then numbered as in `projection`.
-    pub fn from_chunks_as_cut(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
-        let (projected, kinds) = (project(schema, projection)?, Kind::all(schema));
-        let frames = chunks.iter().map(|chunk| Ok(read_runs(&kinds, chunk)?.project(projection)?));
-        Ok(Self::collect(&projected, frames.collect::<Result<_>>()?, usize::MAX)?.expect("no limit"))
+    /// The same for some `columns` of a few chunks, in one set for each way that they were cut. The other columns are
+    /// neither constant nor decoded.
+    pub fn from_chunks_as_cut(schema: &SchemaRef, chunks: &[Bytes], columns: &[usize]) -> Result<Vec<Self>> {
+        project(schema, columns)?;
+        let (kinds, mut sets) = (Kind::all(schema), BTreeMap::<_, Merger>::new());
+        let wanted = mask(kinds.len(), columns.iter().copied());
+        for chunk in chunks {
+            let runs = read_runs(&kinds, chunk)?;
+            sets.entry(cut_of(&runs.layout, &wanted)).or_default().add(runs);
+        }
+        let collect =
+            |frames: Merger| Ok(Self::collect(schema, frames.finish(), &wanted, usize::MAX)?.expect("no limit"));
+        sets.into_values().map(collect).collect()
     }
 
-    fn collect(schema: &SchemaRef, source: Vec<Runs>, runs_max: usize) -> Result<Option<Self>> {
-        let (constant, time) = commonest_cut(&source)?;
+    fn collect(schema: &SchemaRef, source: Vec<Runs>, wanted: &[bool], runs_max: usize) -> Result<Option<Self>> {
+        let (constant, time) = commonest_cut(&source, wanted)?;
         let head_columns: Vec<usize> = constant.iter().copied().chain(time).collect();
         let head_schema = project(schema, &head_columns)?;
         let kinds = Kind::all(schema);
-        let varying: Vec<bool> = mask(kinds.len(), constant.iter().copied()).iter().map(|is| !is).collect();
+        let varying: Vec<bool> = (0..kinds.len()).map(|column| wanted[column] && !constant.contains(&column)).collect();
         let (mut frames, mut places, mut heads) = (Vec::new(), Vec::new(), Lane::many(head_columns.len()));
         let mut admit = |mut runs: Runs| -> Result<usize> {
             for (lane, &column) in heads.iter_mut().zip(&head_columns) {
@@ -82,7 +99,8 @@ impl RunSet {
                 places.push(Place { frame: frames.len() as u32, start: start as u32, len: len as u16, rows });
                 start += len;
             }
-            constant.iter().for_each(|&column| runs.heads[column] = Lane::default());
+            let unused = runs.heads.iter_mut().zip(&varying).filter(|(_, varies)| !**varies);
+            unused.for_each(|(head, _)| *head = Lane::default());
             frames.push(runs);
             Ok(places.len())
         };
@@ -116,7 +134,13 @@ impl RunSet {
             constant,
             time,
             varying,
+            copied_bytes: 0,
         }))
+    }
+
+    /// Of the blobs, at most.
+    pub fn copied_bytes(&self) -> usize {
+        self.copied_bytes
     }
 
     pub fn constant(&self) -> &[usize] {
@@ -168,17 +192,26 @@ impl RunSet {
     }
 }
 
-/// The constant and time columns that the most rows have.
-fn commonest_cut(frames: &[Runs]) -> Result<(Vec<usize>, Option<usize>)> {
-    let mut votes = BTreeMap::new();
-    for runs in frames {
-        let roles = || runs.layout.columns.iter().map(|column| column.role).enumerate();
-        let constant = roles().filter(|&(_, role)| role == Role::Head && !runs.layout.is_flat);
-        let time = roles().find(|(_, role)| matches!(role, Role::Clock(clock) if clock.period_seconds == 60));
-        let cut = (constant.map(|(column, _)| column).collect(), time.map(|(column, _)| column));
-        *votes.entry(cut).or_insert(0) += runs.row_count()?;
+/// The constant columns and the time.
+type Cut = (Vec<usize>, Option<usize>);
+
+fn cut_of(layout: &Layout, wanted: &[bool]) -> Cut {
+    let roles = || layout.columns.iter().map(|column| column.role).enumerate().filter(|&(column, _)| wanted[column]);
+    let constant = roles().filter(|&(_, role)| role == Role::Head && !layout.is_flat);
+    let time = roles().find(|(_, role)| matches!(role, Role::Clock(clock) if clock.period_seconds == 60));
+    (constant.map(|(column, _)| column).collect(), time.map(|(column, _)| column))
+}
+
+/// The one that the most rows have.
+fn commonest_cut(frames: &[Runs], wanted: &[bool]) -> Result<Cut> {
+    let mut votes = BTreeMap::<_, Vec<&Runs>>::new();
+    frames.iter().for_each(|runs| votes.entry(cut_of(&runs.layout, wanted)).or_default().push(runs));
+    if votes.len() < 2 {
+        return Ok(votes.into_keys().next().unwrap_or_default());
     }
-    Ok(votes.into_iter().max_by_key(|&(_, rows)| rows).unwrap_or_default().0)
+    let rows =
+        |(cut, frames): (Cut, Vec<&Runs>)| Ok((frames.into_iter().map(Runs::row_count).sum::<Decoded<usize>>()?, cut));
+    Ok(votes.into_iter().map(rows).collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or_default().1)
 }
 
 fn suits(layout: &Layout, constant: &[usize], time: Option<usize>) -> bool {

@@ -1,5 +1,6 @@
 //! Runs of one layout in memory: heads decoded, bodies not.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -13,6 +14,11 @@ use crate::layout::{Layout, Role};
 use crate::{Decoded, ensure};
 
 pub const RUN_ROWS_MAX: usize = BLOCK_LEN_MAX;
+
+thread_local! {
+    /// One run's values of a column that is passed over, or whose templates are still to be filled in.
+    static STORED: RefCell<Lane> = RefCell::default();
+}
 
 pub struct Runs {
     pub layout: Layout,
@@ -53,6 +59,13 @@ impl Runs {
         (0..self.len()).map(|run| self.rows(run)).sum()
     }
 
+    /// Appends the heads, as they are stored, to those of other runs with this layout.
+    pub fn append_heads(&self, heads: &mut [Lane]) {
+        for (index, column) in self.layout.heads() {
+            heads[index].extend(column.stored_kind(), &self.heads[index]);
+        }
+    }
+
     /// Appends one column of these runs' heads. For a clock, that is the start of the period.
     pub fn decode_heads(&self, column: usize, runs: Range<usize>, lane: &mut Lane) -> Decoded<()> {
         let (head, column, start) = (&self.heads[column], &self.layout.columns[column], lane.len());
@@ -69,8 +82,9 @@ impl Runs {
     /// Appends a run's rows to the lanes that are `wanted`, and returns how many there are.
     fn decode(&self, run: usize, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
         let (rows, mut bits) = self.open(run)?;
-        let mut stored = Lane::default();
-        for (index, (column, lane)) in self.layout.columns.iter().zip(lanes).enumerate() {
+        // A column is found only by reading those before it, but those after the last that is wanted are left unread.
+        let needed = wanted.iter().rposition(|&is_wanted| is_wanted).map_or(0, |last| last + 1);
+        for (index, (column, lane)) in self.layout.columns[..needed].iter().zip(lanes).enumerate() {
             let start = lane.len();
             if !column.in_body() {
                 if wanted[index] {
@@ -78,11 +92,12 @@ impl Runs {
                     lane.repeat_last(column.kind, rows - 1);
                 }
             } else if !wanted[index] || column.templates.is_some() {
-                stored.clear();
-                block::read(&mut bits, column.stored_kind(), rows, &mut stored)?;
-                if let Some(templates) = column.templates.as_ref().filter(|_| wanted[index]) {
-                    templates.render(&stored, 0..rows, lane)?;
-                }
+                STORED.with_borrow_mut(|stored| {
+                    stored.clear();
+                    block::read(&mut bits, column.stored_kind(), rows, stored)?;
+                    let templates = column.templates.as_ref().filter(|_| wanted[index]);
+                    templates.map_or(Ok(()), |templates| templates.render(stored, 0..rows, lane))
+                })?;
             } else {
                 block::read(&mut bits, column.kind, rows, lane)?;
                 if let Role::Clock(clock) = column.role {
@@ -92,7 +107,8 @@ impl Runs {
                 }
             }
         }
-        ensure(bits.align()? == self.body(run).len()).map(|()| rows)
+        let (read, len) = (bits.align()?, self.ends[run] - self.start_of(run));
+        ensure(read == len || (read < len && needed < wanted.len())).map(|()| rows)
     }
 
     /// Appends several runs, and returns how many rows they have.

@@ -113,7 +113,8 @@ fn picks() -> impl Strategy<Value = Vec<usize>> {
 }
 
 /// Puts one run's rows together again, and checks its times on the way.
-fn rows_of_run(runs: &RunSet, run: usize, schema: &SchemaRef, constant: &[usize], time: Option<usize>) -> RecordBatch {
+fn rows_of_run(runs: &RunSet, run: usize, schema: &SchemaRef, columns: &[usize]) -> RecordBatch {
+    let (constant, time) = (runs.constant(), runs.time());
     let mut lanes = vec![Lane::default(); schema.fields().len()];
     assert_eq!(runs.decode(run, &mut lanes).unwrap(), runs.rows(run));
     let head = |at| take(runs.heads().column(at), &UInt32Array::from(vec![run as u32; runs.rows(run)]), None).unwrap();
@@ -125,7 +126,8 @@ fn rows_of_run(runs: &RunSet, run: usize, schema: &SchemaRef, constant: &[usize]
         assert!(lanes[time].values.is_sorted());
         assert_eq!(&floor_times(&column(time), 60), &head(constant.len()));
     }
-    RecordBatch::try_new(schema.clone(), (0..lanes.len()).map(column).collect()).unwrap()
+    RecordBatch::try_new(schema.project(columns).unwrap().into(), columns.iter().copied().map(column).collect())
+        .unwrap()
 }
 
 proptest! {
@@ -175,16 +177,18 @@ proptest! {
         let mixed = [whole_stream(&odd), whole_stream(&rows), keyed].concat();
         let all = arrow::compute::concat_batches(&rows.schema(), [&odd, &rows, &rows]).unwrap();
         let projection = [pick(&projection, &rows), vec![0]].concat();
-        for (runs, rows) in [
-            (RunSet::read(0, &rows.schema(), &blobs(&mixed), usize::MAX).unwrap().unwrap(), all),
-            (RunSet::from_chunks_as_cut(&rows.schema(), &chunks_of(&rows), &projection).unwrap(), rows.project(&projection).unwrap()),
-        ] {
-            let rebuild = |run| rows_of_run(&runs, run, &rows.schema(), runs.constant(), runs.time());
-            assert_same_rows(&Vec::from_iter((0..runs.len()).map(rebuild)), &rows);
+        let runs = RunSet::read(0, &rows.schema(), &blobs(&mixed), usize::MAX).unwrap().unwrap();
+        let rebuild = |run| rows_of_run(&runs, run, &rows.schema(), &Vec::from_iter(0..rows.num_columns()));
+        assert_same_rows(&Vec::from_iter((0..runs.len()).map(rebuild)), &all);
+
+        let chunks = [chunks_of(&odd), chunks_of(&rows)].concat();
+        let mut rebuilt = Vec::new();
+        for runs in RunSet::from_chunks_as_cut(&rows.schema(), &chunks, &projection).unwrap() {
+            rebuilt.extend((0..runs.len()).map(|run| rows_of_run(&runs, run, &rows.schema(), &projection)));
         }
+        assert_same_rows(&rebuilt, &all.slice(0, odd.num_rows() + rows.num_rows()).project(&projection).unwrap());
     }
 
-    /// Digests catch damage. A decoder need only survive it, and notice bytes that are cut short.
     #[test]
     fn damage_never_panics(seed: u64, hits in prop::collection::vec((any::<usize>(), 0..12_u32, 1..=255_u8), 30)) {
         let rows = any_table(seed);

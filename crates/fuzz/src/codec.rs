@@ -66,7 +66,7 @@ fn read_runs(schema: &SchemaRef, runs: &RunSet) {
 pub fn chunk(input: &[u8]) {
     let Some((schema, chunk)) = split(input) else { return };
     let (all, chunks) = (Vec::from_iter(0..schema.fields().len()), [Bytes::copy_from_slice(chunk)]);
-    if let Ok(runs) = RunSet::from_chunks_as_cut(&schema, &chunks, &all) {
+    for runs in RunSet::from_chunks_as_cut(&schema, &chunks, &all).into_iter().flatten() {
         read_runs(&schema, &runs);
     }
     match read_chunk(&schema, chunk, &all) {

@@ -5,5 +5,5 @@ mod aggregates;
 mod narrow;
 mod reduce;
 
-pub use aggregates::{aggregate_functions, with_resources};
-pub use reduce::{Emit, Fallback, Limits, Pipeline, Streams};
+pub use aggregates::{aggregate_functions, over_counts, with_resources};
+pub use reduce::{Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, over_whole_partition, spine};

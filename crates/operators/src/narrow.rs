@@ -50,6 +50,6 @@ pub fn canonical(value: f64) -> f64 {
     if value.is_nan() { f64::from_bits(0x7ff8 << 48) } else { value + 0.0 }
 }
 
-fn flip_if_negative(bits: i64) -> i64 {
+pub fn flip_if_negative(bits: i64) -> i64 {
     bits ^ (((bits >> 63) as u64) >> 1) as i64
 }

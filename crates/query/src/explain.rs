@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use crate::cut::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{Leaf, Origin, collect_sources, named, source_name};
-use crate::run::Fast;
+use crate::run::FastReduce;
 
 pub fn explain(cut: &Cut) -> String {
     let mut lines = Vec::new();
@@ -18,7 +18,7 @@ pub fn explain(cut: &Cut) -> String {
             lines.push(format!("  give every box: {}", sides.iter().map(source_name).join(", ")));
         }
         lines.extend(steps("  reduce", &stage.reduce));
-        let fast = Fast::for_reduce(&stage.reduce).filter(|_| stage.inputs.len() == 1);
+        let fast = FastReduce::new(&stage.reduce).filter(|_| stage.inputs.len() == 1);
         lines.extend(fast.map(|fast| format!("    on runs: {}", fast.operator_names().join("; "))));
     }
     if let Some(finish) = &cut.finish {
@@ -55,7 +55,11 @@ fn input(input: &InputSpec) -> Vec<String> {
     let passes = matches!((&input.tokens, Leaf::of(&input.map)), (Tokens::Hash(_), Some(_))) && input.source.is_some();
     let title = if input.may_skip_map { "    map, unless it would keep most rows" } else { "    map" };
     let map = steps(title, &input.map).or_else(|| passes.then(|| "    map: pass stored runs through".to_owned()));
-    [format!("  read {source}"), format!("    key: {key}")].into_iter().chain(map).collect()
+    let cutoff = input
+        .cutoff
+        .as_ref()
+        .map(|it| format!("    where that drops most rows, keep the first {} of each partition", it.count));
+    [format!("  read {source}"), format!("    key: {key}")].into_iter().chain(map).chain(cutoff).collect()
 }
 
 /// The operators that matter, in the order that they run.

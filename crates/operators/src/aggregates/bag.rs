@@ -97,11 +97,15 @@ impl<K: Key> Bag<K> {
 
     pub fn merge(&mut self, encoded: &[u8]) -> Result<()> {
         for (key, count) in decode::<K>(encoded)? {
-            self.len = self.len.saturating_add(count);
-            self.keys_heap_bytes += key.heap_bytes();
-            self.counted.push((key, count));
+            self.add_counted(key, count);
         }
         Ok(())
+    }
+
+    pub fn add_counted(&mut self, key: K, count: u64) {
+        self.len = self.len.saturating_add(count);
+        self.keys_heap_bytes += key.heap_bytes();
+        self.counted.push((key, count));
     }
 }
 

@@ -51,6 +51,8 @@ pub struct Function {
     name: &'static str,
     aliases: Vec<String>,
     pub kind: Kind,
+    /// A percentile with one more argument, which says how many rows each one stands for.
+    takes_counts: bool,
     signature: Signature,
     /// DataFusion's function of this name, for the cases in which it is exact already.
     builtin: Option<Arc<AggregateUDF>>,
@@ -66,7 +68,16 @@ impl Function {
         };
         let aliases = builtin.iter().flat_map(|builtin| builtin.aliases()).cloned().collect();
         let scratch = Scratch::new(MemoryBudget::new(0), std::env::temp_dir());
-        Self { name, aliases, kind, signature, builtin, scratch, heap_bytes_max: DEFAULT_HEAP_BYTES_MAX }
+        Self {
+            name,
+            aliases,
+            kind,
+            takes_counts: false,
+            signature,
+            builtin,
+            scratch,
+            heap_bytes_max: DEFAULT_HEAP_BYTES_MAX,
+        }
     }
 
     pub fn with_aliases(mut self, aliases: impl IntoIterator<Item = &'static str>) -> Self {
@@ -76,6 +87,11 @@ impl Function {
 
     pub fn with_room(&self, scratch: Scratch, heap_bytes_max: usize) -> Self {
         Self { scratch, heap_bytes_max, ..self.clone() }
+    }
+
+    pub fn taking_counts(&self) -> Option<Self> {
+        let is_plain = matches!(self.kind, Kind::Median | Kind::Percentile { descending: Some(_), .. });
+        (is_plain && !self.takes_counts).then(|| Self { takes_counts: true, ..self.clone() })
     }
 
     pub fn of(udf: &AggregateUDF) -> Option<&Self> {
@@ -88,7 +104,7 @@ impl Function {
 
     /// A percentile's second argument is a constant, which its accumulators have already.
     pub fn columns_read_max(&self) -> usize {
-        if matches!(self.kind, Kind::Percentile { .. }) { 1 } else { usize::MAX }
+        if matches!(self.kind, Kind::Percentile { .. }) && !self.takes_counts { 1 } else { usize::MAX }
     }
 
     /// The function to leave this call to, if it is not ours.
@@ -170,7 +186,14 @@ impl Function {
 
     fn holistic_of<K: Key, S>(&self, summary: S, input: &DataType) -> Holistic<K, S> {
         let (scratch, heap_bytes_max) = (self.scratch.clone(), self.heap_bytes_max);
-        Holistic { summary, input: input.clone(), scratch, heap_bytes_max, key: PhantomData }
+        Holistic {
+            summary,
+            input: input.clone(),
+            takes_counts: self.takes_counts,
+            scratch,
+            heap_bytes_max,
+            key: PhantomData,
+        }
     }
 
     fn fraction(&self, args: &AccumulatorArgs) -> Result<f64> {
@@ -225,6 +248,7 @@ impl AggregateUDFImpl for Function {
         let continuous = |arg: &DataType| if can_interpolate(arg) { Some(arg.clone()) } else { float(arg) };
         let is_single = matches!(self.kind, Kind::Statistic(Statistic::Variance { .. } | Statistic::Deviation { .. }));
         let coerced = match (self.kind, args.iter().map(plain).collect::<Vec<_>>().as_slice()) {
+            _ if self.takes_counts => return Ok(args.to_vec()),
             (Kind::Extreme { .. }, _) => return self.builtin()?.coerce_types(args),
             (Kind::Sum { is_mean: true }, [Interval(_)]) => vec![None],
             (Kind::Sum { .. }, [value]) => vec![widest(value)],
@@ -337,7 +361,7 @@ impl AggregateUDFImpl for Function {
 /// Where a function spills makes no difference to its result.
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        self.kind == other.kind
+        (self.kind, self.takes_counts) == (other.kind, other.takes_counts)
     }
 }
 

@@ -29,23 +29,32 @@ pub trait Summary: Debug + Send + Sync + 'static {
 pub struct Holistic<K, S> {
     pub summary: S,
     pub input: DataType,
+    /// Its last argument says how many rows each one stands for.
+    pub takes_counts: bool,
     pub scratch: Scratch,
     pub heap_bytes_max: usize,
     pub key: PhantomData<K>,
 }
 
 impl<K: Key, S: Summary> Fold for Holistic<K, S> {
-    type Values = K::Column;
+    type Values = (K::Column, Option<Int64Array>);
     type State = Bag<K>;
 
-    fn read(&self, args: &[ArrayRef]) -> Result<K::Column> {
-        K::read(&args[0])
+    fn read(&self, args: &[ArrayRef]) -> Result<Self::Values> {
+        let counts = args.last().filter(|_| self.takes_counts).map(|counts| narrow(counts)).transpose()?;
+        Ok((K::read(&args[0])?, counts))
     }
 
     #[inline]
-    fn add(&self, bag: &mut Bag<K>, column: &K::Column, rows: Range<usize>) {
-        let keys = K::of(column, rows);
-        if self.summary.ignores_repeats() { bag.extend(keys.dedup()) } else { bag.extend(keys) }
+    fn add(&self, bag: &mut Bag<K>, (column, counts): &Self::Values, rows: Range<usize>) {
+        let keys = K::of(column, rows.clone());
+        match counts {
+            Some(counts) => {
+                keys.zip(&counts.values()[rows]).for_each(|(key, &count)| bag.add_counted(key, count as u64))
+            }
+            None if self.summary.ignores_repeats() => bag.extend(keys.dedup()),
+            None => bag.extend(keys),
+        }
     }
 
     fn encode(&self, bag: &mut Bag<K>) -> Result<Vec<u8>> {

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::functions_aggregate::all_default_aggregate_functions;
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
 use xorcast_model::engine::Resources;
 
@@ -69,6 +70,14 @@ pub fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         Arc::new(AggregateUDF::new_from_impl(function.with_aliases(aliases)))
     };
     kinds.map(function).collect()
+}
+
+/// A percentile of `value`s that each stand for `count` rows, if `call` is a percentile of every row.
+pub fn over_counts(call: &AggregateFunction, value: Expr, count: Expr) -> Option<Expr> {
+    let function = Function::of(&call.func)?.taking_counts()?;
+    let args = [value].into_iter().chain(call.params.args[1..].iter().cloned()).chain([count]);
+    (!call.params.distinct && call.params.filter.is_none())
+        .then(|| AggregateUDF::new_from_impl(function).call(args.collect()))
 }
 
 /// Tells the plan's percentiles and DISTINCT aggregates how much memory they have, and where to spill.

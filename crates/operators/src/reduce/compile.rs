@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Result, not_impl_err};
+use datafusion::common::{DFSchemaRef, Result, not_impl_err};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    self as logical, Expr, ExprSchemable, LogicalPlan, SortExpr, WindowFunctionDefinition, cast, lit,
+    self as logical, Expr, ExprSchemable, LogicalPlan, SortExpr, WindowFunctionDefinition, lit,
 };
 use datafusion::physical_planner::create_window_expr;
 use itertools::Itertools;
@@ -19,10 +18,13 @@ use super::aggregate::Aggregate;
 use super::deferred::{DeferredWindow, Totals, can_defer};
 use super::expression::{Columns, Expression, Shape};
 use super::first_row::FirstRow;
+use super::first_rows::FirstRows;
 use super::grouper::Keys;
 use super::head::Classes;
 use super::measure::Measure;
+use super::numbering::cutoff_of;
 use super::ordered_window::{Call, OrderedWindow};
+use super::scan::Cutoff;
 use super::task::{Operator, Step};
 use super::whole_window::WholeWindow;
 use super::window_frame::Bounds;
@@ -31,22 +33,8 @@ use crate::aggregates::Function;
 /// The steps of `chain`, which lists its nodes from the first to the last. The first one's input has columns of these
 /// shapes, in this many runs.
 pub fn compile(chain: &[LogicalPlan], shapes: Vec<Shape>, runs: usize, props: &ExecutionProps) -> Result<Vec<Step>> {
-    let columns = Columns { schema: chain[0].inputs()[0].schema().clone(), shapes, runs: Classes::one(runs), props };
-    let mut compiler = Compiler { columns, steps: Vec::new() };
-    for (place, node) in chain.iter().enumerate() {
-        if node.expressions().iter().any(has_subquery) {
-            return not_impl_err!("a subquery needs a plan of its own");
-        }
-        match node {
-            LogicalPlan::SubqueryAlias(_) => {}
-            LogicalPlan::Projection(projection) => compiler.project(compiler.columns.compile_all(&projection.expr)?),
-            LogicalPlan::Filter(filter) => compiler.filter(&filter.predicate)?,
-            LogicalPlan::Window(window) => compiler.window(window, &chain[place + 1..])?,
-            LogicalPlan::Aggregate(aggregate) => compiler.aggregate(aggregate)?,
-            other => return not_impl_err!("there is no rule for {}", other.display()),
-        }
-        compiler.columns.schema = node.schema().clone();
-    }
+    let mut compiler = Compiler::new(chain[0].inputs()[0].schema(), shapes, runs, props);
+    compiler.chain(chain)?;
     Ok(compiler.steps)
 }
 
@@ -55,20 +43,60 @@ fn has_subquery(expr: &Expr) -> bool {
     expr.exists(is_subquery).unwrap_or(true)
 }
 
-struct Compiler<'a> {
+pub struct Compiler<'a> {
     columns: Columns<'a>,
-    steps: Vec<Step>,
+    pub steps: Vec<Step>,
 }
 
-impl Compiler<'_> {
+impl<'a> Compiler<'a> {
+    pub fn new(schema: &DFSchemaRef, shapes: Vec<Shape>, runs: usize, props: &'a ExecutionProps) -> Self {
+        Self { columns: Columns { schema: schema.clone(), shapes, runs: Classes::one(runs), props }, steps: Vec::new() }
+    }
+
+    pub fn chain(&mut self, chain: &[LogicalPlan]) -> Result<()> {
+        for (place, node) in chain.iter().enumerate() {
+            if node.expressions().iter().any(has_subquery) {
+                return not_impl_err!("a subquery needs a plan of its own");
+            }
+            match node {
+                LogicalPlan::SubqueryAlias(_) => {}
+                LogicalPlan::Projection(projection) => self.project(self.columns.compile_all(&projection.expr)?),
+                LogicalPlan::Filter(filter) => self.filter(&filter.predicate)?,
+                LogicalPlan::Window(window) => self.window(window, &chain[place + 1..])?,
+                LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate)?,
+                other => return not_impl_err!("there is no rule for {}", other.display()),
+            }
+            self.columns.schema = node.schema().clone();
+        }
+        Ok(())
+    }
+
+    pub fn cut_off(&mut self, &Cutoff { ref partition, ref order, count }: &Cutoff) -> Result<()> {
+        if partition.iter().chain(order.iter().map(|key| &key.expr)).any(has_subquery) {
+            return not_impl_err!("a subquery needs a plan of its own");
+        }
+        let (keys, order) = (self.keys(partition)?, self.columns.compile_order(order)?);
+        if count == 1 {
+            self.operate(&keys, FirstRow { keys: keys.clone(), order });
+        } else {
+            self.operate(&keys, FirstRows { keys: keys.clone(), order, count });
+        }
+        Ok(())
+    }
+
     fn project(&mut self, exprs: Vec<Expression>) {
         self.columns.shapes = exprs.iter().map(|expr| expr.shape.clone()).collect();
         self.steps.push(Step::Project(exprs));
     }
 
     fn filter(&mut self, predicate: &Expr) -> Result<()> {
+        let tests = split_conjunction(predicate);
+        if self.steps.is_empty() {
+            let may_pass: Vec<_> = tests.iter().map(|test| self.columns.may_pass(test)).try_collect()?;
+            self.steps.extend(may_pass.into_iter().flatten().map(Step::SkipRuns));
+        }
         // One test at a time, so that each guards the next, as in `x <> 0 AND 1 / x > y`, in frames of any size.
-        for test in split_conjunction(predicate) {
+        for test in tests {
             let test = self.columns.compile(test)?;
             if !test.is_always_true() {
                 self.steps.push(Step::Filter(test));
@@ -87,8 +115,7 @@ impl Compiler<'_> {
 
     /// Keeps each partition's first row, and makes these columns of it.
     fn first_row(&mut self, partition: &[Expr], order: &[SortExpr], results: &[Expr]) -> Result<()> {
-        let keys = self.keys(partition)?;
-        self.operate(&keys, FirstRow { keys: keys.clone(), order: self.columns.compile_order(order)? });
+        self.cut_off(&Cutoff { partition: partition.to_vec(), order: order.to_vec(), count: 1 })?;
         self.project(self.columns.compile_all(results)?);
         Ok(())
     }
@@ -123,13 +150,13 @@ impl Compiler<'_> {
             other => not_impl_err!("{other} is not a window function"),
         };
         let calls: Vec<_> = window.window_expr.iter().map(call).try_collect()?;
-        if let [(call, _)] = &calls[..]
-            && call.fun.name() == "row_number"
-            && only_one_passes(self.columns.shapes.len(), later)
-        {
-            let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
-            let results = columns.chain([lit(1_u64)]).collect_vec();
-            return self.first_row(&call.params.partition_by, &call.params.order_by, &results);
+        match cutoff_of(window, later) {
+            Some(Cutoff { partition, order, count: 1 }) => {
+                let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
+                return self.first_row(&partition, &order, &columns.chain([lit(1_u64)]).collect_vec());
+            }
+            Some(cutoff) => self.cut_off(&cutoff)?,
+            None => {}
         }
         let is_alike = |a: &WindowFunction, b: &WindowFunction| {
             (&a.params.partition_by, &a.params.order_by, over_whole_partition(a).is_some())
@@ -194,39 +221,6 @@ impl Compiler<'_> {
     }
 }
 
-/// Whether a filter drops every row that has more than 1 in this column, before any other operator can see it.
-fn only_one_passes(mut column: usize, later: &[LogicalPlan]) -> bool {
-    for node in later {
-        let number = Expr::Column(node.inputs()[0].schema().qualified_field(column).into());
-        let signed = cast(number.clone(), DataType::Int64);
-        match node {
-            LogicalPlan::SubqueryAlias(_) => {}
-            LogicalPlan::Projection(projection) => {
-                match projection
-                    .expr
-                    .iter()
-                    .position(|expr| [&number, &signed].contains(&&expr.clone().unalias_nested().data))
-                {
-                    Some(place) => column = place,
-                    None => return false,
-                }
-            }
-            LogicalPlan::Filter(filter) => {
-                let tests = [(number, lit(1_u64), lit(2_u64)), (signed, lit(1_i64), lit(2_i64))]
-                    .map(|(number, one, two)| {
-                        [number.clone().eq(one.clone()), number.clone().lt_eq(one), number.lt(two)]
-                    })
-                    .concat();
-                if split_conjunction(&filter.predicate).into_iter().any(|test| tests.contains(test)) {
-                    return true;
-                }
-            }
-            _ => return false,
-        }
-    }
-    false
-}
-
 /// DataFusion writes DISTINCT ON as `first_value` of every column.
 fn order_of_first_value(call: &AggregateFunction) -> Option<Vec<SortExpr>> {
     let params = &call.params;
@@ -236,7 +230,7 @@ fn order_of_first_value(call: &AggregateFunction) -> Option<Vec<SortExpr>> {
 }
 
 /// The aggregate that this window function is, if every row's frame is its whole partition, in any order.
-fn over_whole_partition(call: &WindowFunction) -> Option<AggregateFunction> {
+pub fn over_whole_partition(call: &WindowFunction) -> Option<AggregateFunction> {
     let (WindowFunctionDefinition::AggregateUDF(function), params) = (&call.fun, &call.params) else { return None };
     let is_whole = params.window_frame.start_bound.is_unbounded() && params.window_frame.end_bound.is_unbounded();
     let ignores_order = function.order_sensitivity().is_insensitive() || Function::of(function).is_some();

@@ -9,7 +9,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, float_semantics::has_float_leaf};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{Expr, ExprSchemable, SortExpr};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, SortExpr, binary_expr};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use itertools::Itertools;
 
@@ -150,6 +150,36 @@ impl Columns<'_> {
         Order::new(order.iter().map(key).collect::<Result<_>>()?)
     }
 
+    /// Heads that are true for every run that has a row for which `test` is.
+    pub fn may_pass(&self, test: &Expr) -> Result<Vec<Arc<Head>>> {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+        if let Some(head) = self.compile(test)?.as_head() {
+            return Ok(vec![head.clone()]);
+        }
+        let Expr::BinaryExpr(BinaryExpr { left: time, op, right: bound }) = test else { return Ok(Vec::new()) };
+        let (Some(Shape::Time(minutes)), Expr::Literal(..)) = (self.shape_of(time), &**bound) else {
+            return Ok(Vec::new());
+        };
+        let (starts, ends) = (minutes.values.clone(), last_instants(&minutes.values)?);
+        let trials = match op {
+            Lt | LtEq => vec![(*op, starts)],
+            Gt | GtEq => vec![(*op, ends)],
+            Eq => vec![(LtEq, starts), (GtEq, ends)],
+            _ => Vec::new(),
+        };
+        let trial = |(op, times)| {
+            let values = self.evaluate_at(&binary_expr(*time.clone(), op, *bound.clone()), &times)?;
+            Ok(Arc::new(Head { classes: minutes.classes.clone(), values }))
+        };
+        trials.into_iter().map(trial).collect()
+    }
+
+    /// For an expression that reads only the time.
+    fn evaluate_at(&self, expr: &Expr, times: &ArrayRef) -> Result<ArrayRef> {
+        let (inputs, physical) = self.lower(expr)?;
+        physical.evaluate(&inputs.batch(|_| Ok(times.clone()), times.len())?)?.into_array(times.len())
+    }
+
     pub fn inputs_of(&self, expr: &Expr) -> Result<(Inputs, DFSchema)> {
         let indices = expr.column_refs().into_iter().map(|column| self.schema.index_of_column(column));
         let indices = indices.process_results(|indices| indices.sorted().dedup().collect_vec())?;
@@ -184,20 +214,7 @@ impl Columns<'_> {
     /// Asking the function spares us knowing units, origins and time zones.
     fn is_constant_in_minutes(&self, expr: &Expr) -> Result<bool> {
         let Some(Shape::Time(minutes)) = self.stepped_time(expr) else { return Ok(false) };
-        let data_type = minutes.values.data_type();
-        let per_second = match data_type {
-            DataType::Timestamp(TimeUnit::Second, _) => 1,
-            DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000,
-            DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000_000,
-            DataType::Timestamp(TimeUnit::Nanosecond, _) => 1_000_000_000,
-            _ => return Ok(false),
-        };
-        let ends = narrow(&minutes.values)?.unary::<_, Int64Type>(|start| start.saturating_add(60 * per_second - 1));
-        let (inputs, physical) = self.lower(expr)?;
-        let at = |times: ArrayRef| {
-            physical.evaluate(&inputs.batch(|_| Ok(times.clone()), times.len())?)?.into_array(times.len())
-        };
-        Ok(at(minutes.values.clone())? == at(widen(&ends, data_type)?)?)
+        Ok(self.evaluate_at(expr, &minutes.values)? == self.evaluate_at(expr, &last_instants(&minutes.values)?)?)
     }
 
     /// The column of which this is a function that, within one minute, never returns to a value it has left.
@@ -234,6 +251,17 @@ impl Columns<'_> {
         let values = physical.evaluate(&inputs.batch(array, classes.count)?)?.into_array(classes.count)?;
         Head::new(classes, &values).map(Some)
     }
+}
+
+/// Of the minutes that start at these times.
+fn last_instants(starts: &ArrayRef) -> Result<ArrayRef> {
+    let per_second = match starts.data_type() {
+        DataType::Timestamp(TimeUnit::Second, _) => 1,
+        DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000,
+        DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000_000,
+        _ => 1_000_000_000,
+    };
+    widen(&narrow(starts)?.unary::<_, Int64Type>(|start| start.saturating_add(60 * per_second - 1)), starts.data_type())
 }
 
 /// The second argument of a call to one of these functions, if the others are constants.

@@ -94,7 +94,7 @@ impl FirstRow {
     fn by_hashing(&self, frame: &Frame, order: &RowOrder) -> Result<BooleanBuffer> {
         let groups = Grouper::new(&self.keys).group(frame)?;
         let mut firsts: Vec<Entry> = Vec::with_capacity(groups.count);
-        for (group, entry) in groups.of_rows.into_iter().zip(order.leads()?.into_iter().zip(0..)) {
+        for (group, entry) in groups.of_rows.into_iter().zip(self.order.leads(frame)?.into_iter().zip(0..)) {
             match firsts.get_mut(group) {
                 Some(best) if entry.0.cmp(&best.0).then_with(|| order.compare(entry.1, best.1)).is_lt() => {
                     *best = entry

@@ -72,6 +72,9 @@ impl Frame {
         };
         let classes = self.run_ids().map(|run| head.classes.of_run[run as usize]);
         Ok(match head.values.as_primitive_opt::<Int64Type>() {
+            Some(values) if values.null_count() == 0 && values.len() == 1 => {
+                Arc::new(Int64Array::from_value(values.value(0), self.rows()))
+            }
             Some(values) if values.null_count() == 0 => {
                 Arc::new(Int64Array::from(self.spread(classes.map(|class| values.value(class as usize)))))
             }

@@ -14,13 +14,16 @@ mod compile;
 mod deferred;
 mod expression;
 mod first_row;
+mod first_rows;
 mod frame;
 mod grouper;
 mod head;
 mod measure;
+mod numbering;
 mod order;
 mod ordered_window;
 mod pipeline;
+mod scan;
 mod source;
 mod streams;
 mod task;
@@ -32,7 +35,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use datafusion::common::{DataFusionError, Result};
 use xorcast_model::engine::{EngineError, Resources};
 
-pub use self::pipeline::{Emit, Fallback, Pipeline};
+pub use self::compile::over_whole_partition;
+pub use self::numbering::cutoff_of;
+pub use self::pipeline::{Emit, Fallback, Pipeline, spine};
+pub use self::scan::{Cutoff, Scan};
 pub use self::streams::Streams;
 
 #[derive(Clone, Copy)]

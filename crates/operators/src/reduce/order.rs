@@ -2,8 +2,9 @@
 
 use std::cmp::Ordering;
 
-use arrow::array::{Array, ArrayRef, DynComparator, make_comparator};
+use arrow::array::{Array, AsArray, DynComparator, make_comparator};
 use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::Result;
 use itertools::Itertools;
 
@@ -28,15 +29,43 @@ impl Order {
         let arrays: Vec<_> = self.0.iter().map(|(key, _)| key.array(frame)).try_collect()?;
         let comparators =
             arrays.iter().zip(&self.0).map(|(array, (_, options))| make_comparator(array, array, *options));
-        let lead = arrays.first().map(|array| (array.clone(), self.0[0].1));
-        Ok(RowOrder { comparators: comparators.try_collect()?, lead, rows: frame.rows() })
+        Ok(RowOrder { comparators: comparators.try_collect()? })
     }
+
+    /// For each row, an integer that never contradicts the order, in this frame or any other. Where two are equal,
+    /// [`RowOrder::compare`] decides.
+    pub fn leads(&self, frame: &Frame) -> Result<Vec<i64>> {
+        let Some(((key, options), others)) = self.0.split_first() else { return Ok(vec![0; frame.rows()]) };
+        // Whether a key fails must not depend on which rows turn out to tie.
+        others.iter().try_for_each(|(key, _)| key.column(frame).map(drop))?;
+        let array = key.array(frame)?;
+        let mut leads = match array.data_type() {
+            integer if narrow::is_lossless(integer) => narrow::narrow(&array)?.values().to_vec(),
+            DataType::Float64 => {
+                let floats = array.as_primitive::<Float64Type>().values().iter();
+                floats.map(|float| narrow::flip_if_negative(float.to_bits() as i64)).collect()
+            }
+            DataType::Utf8 => array.as_string::<i32>().iter().map(text_lead).collect(),
+            DataType::Utf8View => array.as_string_view().iter().map(text_lead).collect(),
+            _ => return Ok(vec![0; frame.rows()]),
+        };
+        if options.descending {
+            leads.iter_mut().for_each(|lead| *lead = !*lead);
+        }
+        for row in array.nulls().iter().flat_map(|valid| (!valid.inner()).set_indices().collect_vec()) {
+            leads[row] = if options.nulls_first { i64::MIN } else { i64::MAX };
+        }
+        Ok(leads)
+    }
+}
+
+fn text_lead(text: Option<&str>) -> i64 {
+    let bytes = text.unwrap_or_default().as_bytes();
+    i64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))) ^ i64::MIN
 }
 
 pub struct RowOrder {
     comparators: Vec<DynComparator>,
-    lead: Option<(ArrayRef, SortOptions)>,
-    rows: usize,
 }
 
 impl RowOrder {
@@ -44,20 +73,6 @@ impl RowOrder {
     pub fn compare(&self, a: u32, b: u32) -> Ordering {
         let mut orderings = self.comparators.iter().map(|compare| compare(a as usize, b as usize));
         orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
-    }
-
-    /// For each row, an integer that never contradicts the order. Where two are equal, `compare` decides.
-    pub fn leads(&self) -> Result<Vec<i64>> {
-        let Some((array, options)) = self.lead.as_ref().filter(|(array, _)| narrow::is_lossless(array.data_type()))
-        else {
-            return Ok(vec![0; self.rows]);
-        };
-        let (values, flip) = (narrow::narrow(array)?, -i64::from(options.descending));
-        let mut leads = values.values().iter().map(|value| value ^ flip).collect_vec();
-        for row in values.nulls().iter().flat_map(|valid| (!valid.inner()).set_indices().collect_vec()) {
-            leads[row] = if options.nulls_first { i64::MIN } else { i64::MAX };
-        }
-        Ok(leads)
     }
 }
 

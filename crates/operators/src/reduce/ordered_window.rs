@@ -76,7 +76,7 @@ impl OrderedWindow {
     fn sort(&self, frame: &Frame) -> Result<Sorted> {
         let (groups, order) = (Grouper::new(&self.keys).group(frame)?, self.order.over(frame)?);
         let group = |row: u32| groups.of_rows[row as usize];
-        let leads = order.leads()?;
+        let leads = self.order.leads(frame)?;
         let rows = sorted_by(&(0..frame.rows() as u32).collect_vec(), |row| group(row) as u32, groups.count);
         let mut entries: Vec<Entry> = rows.into_iter().map(|row| (leads[row as usize], row)).collect();
         let (mut partitions, mut spare) = (Vec::<Range<usize>>::with_capacity(groups.count), Vec::new());

@@ -1,16 +1,12 @@
 //! Finds the part of a plan that the operators can run, and runs it within the memory that it has.
 
-use std::sync::atomic::AtomicBool;
-
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::{DataType, SchemaRef};
-use bytes::Bytes;
+use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::context::ExecutionProps;
 use datafusion::functions::datetime::expr_fn::date_trunc;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use itertools::Itertools;
-use xorcast_model::Scratch;
 use xorcast_model::engine::Resources;
 
 use super::Limits;
@@ -62,25 +58,13 @@ impl Pipeline {
             .collect()
     }
 
-    pub fn is_whole_plan(&self) -> bool {
-        self.above.is_empty()
-    }
-
     /// Emits the plan's result over `rows`, which stand for the leaf, in no order.
     pub fn run(&self, rows: &Streams, limits: Limits, fallback: Fallback<'_>, emit: Emit<'_>) -> Result<()> {
-        if self.is_whole_plan() {
+        if self.above.is_empty() {
             return self.run_chain(&self.chain, rows, limits, fallback, emit);
         }
         let results = spooled(&self.chain, limits, |emit| self.run_chain(&self.chain, rows, limits, fallback, emit))?;
         fallback(&self.above, &results, emit)
-    }
-
-    /// The same for a whole plan, over some columns of a few stored chunks. The rows and their order depend on the chunks alone, and
-    /// not on this box's memory.
-    pub fn run_chunks(&self, schema: &SchemaRef, chunks: &[Bytes], projection: &[usize], emit: Emit<'_>) -> Result<()> {
-        let resources = Resources { scratch: Scratch::unlimited(), working_bytes_max: usize::MAX };
-        let limits = Limits { resources: &resources, cancelled: &AtomicBool::new(false) };
-        self.execute(&self.chain, Source::of_chunks(schema, chunks, projection)?, limits, emit).map(drop)
     }
 
     fn run_chain(
@@ -190,7 +174,7 @@ impl Pipeline {
 }
 
 /// The nodes that lead from the plan's first leaf, which is not among them, to its root.
-fn spine(plan: &LogicalPlan) -> Vec<LogicalPlan> {
+pub fn spine(plan: &LogicalPlan) -> Vec<LogicalPlan> {
     let nodes = std::iter::successors(Some(plan), |node| node.inputs().first().copied());
     let mut nodes = nodes.filter(|node| !node.inputs().is_empty()).cloned().collect_vec();
     nodes.reverse();

@@ -55,15 +55,10 @@ impl Source<'_> {
         set.map(|set| Self::new(set, &rows.schema, 0..rows.schema.fields().len(), loaded_bytes)).transpose()
     }
 
-    pub fn of_chunks(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Self> {
-        // Having the codec leave columns out would only mean reading each run twice.
-        let all = (0..schema.fields().len()).collect_vec();
-        Self::new(
-            RunSet::from_chunks_as_cut(schema, chunks, &all).map_err(external)?,
-            schema,
-            projection.iter().copied(),
-            0,
-        )
+    /// Each has some of the rows.
+    pub fn of_chunks(schema: &SchemaRef, chunks: &[Bytes], projection: &[usize]) -> Result<Vec<Self>> {
+        let sets = RunSet::from_chunks_as_cut(schema, chunks, projection).map_err(external)?;
+        sets.into_iter().map(|set| Self::new(set, schema, projection.iter().copied(), 0)).collect()
     }
 
     fn new(
@@ -95,7 +90,7 @@ impl Source<'_> {
 
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Runs(runs) => runs.loaded_bytes + runs.set.len() * RUN_BYTES,
+            Self::Runs(runs) => runs.loaded_bytes.max(runs.set.copied_bytes()) + runs.set.len() * RUN_BYTES,
             Self::Plain(_) => 0,
         }
     }

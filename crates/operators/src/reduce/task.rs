@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use datafusion::common::{Result, resources_err};
@@ -10,7 +11,7 @@ use itertools::Itertools;
 use super::Limits;
 use super::expression::{Expression, Shape};
 use super::frame::{Frame, truths};
-use super::head::Classes;
+use super::head::{Classes, Head};
 use super::source::Source;
 
 /// A few columns of this many rows stay in a core's own cache.
@@ -30,6 +31,8 @@ pub trait Operator: Debug {
 
 #[derive(Debug)]
 pub enum Step {
+    /// Runs for which this is not true are not even decoded. It comes before all other steps.
+    SkipRuns(Arc<Head>),
     Project(Vec<Expression>),
     Filter(Expression),
     /// With the classes of runs that its partitions stay within.
@@ -51,6 +54,16 @@ pub struct Task<'a> {
 impl<'a> Task<'a> {
     pub fn new(source: Source<'a>, mut steps: Vec<Step>, limits: Limits<'a>) -> Self {
         let mut order = (0..source.run_count() as u32).collect_vec();
+        for step in &steps {
+            if let Step::SkipRuns(test) = step {
+                let passes = truths(&test.values);
+                order.retain(|&run| passes.value(test.classes.of_run[run as usize] as usize));
+            }
+        }
+        // An aggregate of no rows still has a row, and gives it only for a piece. The filter itself drops this run.
+        if order.is_empty() && source.run_count() > 0 {
+            order.push(0);
+        }
         if let Some(Shape::Time(minutes)) = source.shapes().iter().find(|shape| matches!(shape, Shape::Time(_)))
             && let Ok(ranks) = minutes.sorted_classes(SortOptions::default())
         {
@@ -138,6 +151,7 @@ impl<'a> Input<'a> {
         };
         let below = move |runs| Self { task, depth, runs };
         match &task.steps[depth] {
+            Step::SkipRuns(_) => below(runs).frames(),
             Step::Project(exprs) => Box::new(below(runs).frames().map(|frame| {
                 let frame = frame?;
                 Ok(Frame { columns: exprs.iter().map(|expr| expr.column(&frame)).try_collect()?, ..frame })

@@ -109,11 +109,18 @@ fn step(rng: &mut StdRng, input: &str) -> String {
         "w > rev",
         "CASE WHEN rev <> 0 THEN 1 / rev = 1 END",
         "id < 0",
+        "meter = 'none'",
+        "ts >= TIMESTAMP '1970-01-01 00:00:59' AND feeder <> 'f1'",
+        "ts < TIMESTAMP '1970-01-01 00:01:00.5'",
+        "ts = TIMESTAMP '1970-01-01 00:01:00'",
     ];
     match rng.random_range(0..11) {
         0 => format!("SELECT * FROM ({input}) WHERE {}", tests.choose(rng).unwrap()),
         1 => format!("SELECT {COLUMNS}, w FROM (SELECT *, {numbered} AS n FROM ({input})) WHERE n = 1"),
-        2 => format!("SELECT * FROM ({input}) QUALIFY {numbered} {}", ["= 1", "< 2", "<= 2"].choose(rng).unwrap()),
+        2 => format!(
+            "SELECT * FROM ({input}) QUALIFY {numbered} {}",
+            ["= 1", "< 2", "<= 2", "= 3", "< 40"].choose(rng).unwrap()
+        ),
         3 => format!("SELECT DISTINCT ON ({keys}) * FROM ({input}) ORDER BY {keys}, {order}"),
         4 | 5 => format!("SELECT {COLUMNS}, {call} OVER (PARTITION BY {keys}) AS w FROM ({input})"),
         6 => format!("SELECT {COLUMNS}, {ordered}) AS w FROM ({input})"),
@@ -194,7 +201,7 @@ fn random_queries_agree_with_datafusion() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let count = *[0, 3, 300, 2000, 2000, 2000, 20_000].choose(rng).unwrap();
         let (rows, sql) = (readings(rng, count), random_query(rng));
-        let working_bytes_max = *[1 << 17, 1 << 20, 1 << 27, 1 << 27].choose(rng).unwrap();
+        let working_bytes_max = *[1 << 17, 1 << 19, 1 << 20, 1 << 27, 1 << 27].choose(rng).unwrap();
         let case = Case::new(&rows, &sql, working_bytes_max)?;
         case.check(&case.ours().unwrap_or_else(|error| panic!("seed {seed}, {sql}: {error}")));
         let runs = RunSet::read(0, &case.streams.schema, &case.streams.blobs, usize::MAX).unwrap().unwrap();

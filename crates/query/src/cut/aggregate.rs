@@ -5,14 +5,16 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
+use xorcast_operators::over_counts;
 
 use super::Cutter;
 use super::flow::{Flow, Keyed};
 use super::key;
 use super::phase::Combinable;
 use crate::leaf::{self, Origin, named};
+use crate::sql::SESSION;
 
 impl Cutter<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &Aggregate) -> Result<Flow> {
@@ -38,6 +40,11 @@ impl Cutter<'_> {
         if let Some((values, outer)) = by_distinct_values(aggregate)? {
             let values = self.aggregate_over(input, &values)?;
             return self.aggregate_over(values, &outer)?.then(&as_columns_of(outer, aggregate)?);
+        }
+        if let Some((values, outer)) = by_counted_values(aggregate)? {
+            let values = self.aggregate_over(input, &values)?;
+            let outer_node = LogicalPlan::Aggregate(outer.clone());
+            return self.together(values, &[])?.then(&outer_node)?.then(&as_columns_of(outer, aggregate)?);
         }
         if aggregate.group_expr.is_empty()
             && let Some(parts) = in_parts(aggregate)?
@@ -148,16 +155,44 @@ fn by_distinct_values(aggregate: &Aggregate) -> Result<Option<(Aggregate, Aggreg
     Ok(Some((values, outer)))
 }
 
-/// With no GROUP BY, one DISTINCT among other aggregates would send every row to one box. Each kind gets its own pass.
+/// The argument of a percentile that can be worked out from how often each value occurs.
+fn counted_arg(expr: &Expr) -> Option<Expr> {
+    let Expr::AggregateFunction(call) = expr.clone().unalias_nested().data else { return None };
+    over_counts(&call, lit(0), lit(0)).map(|_| call.params.args[0].clone())
+}
+
+/// A percentile of all rows must be found in one task. Measurements repeat, so that task gets each value once, counted.
+fn by_counted_values(aggregate: &Aggregate) -> Result<Option<(Aggregate, Aggregate)>> {
+    let (Ok(Some(arg)), []) =
+        (aggregate.aggr_expr.iter().map(counted_arg).all_equal_value(), &aggregate.group_expr[..])
+    else {
+        return Ok(None);
+    };
+    let (value, count) = (group_name(0, &arg), SESSION.aggregate_functions()["count"].call(vec![lit(1)]));
+    let values =
+        Aggregate::try_new(aggregate.input.clone(), vec![arg.unalias().alias(&value)], vec![count.alias("#count")])?;
+    let calls = aggregate.aggr_expr.iter().filter_map(|expr| {
+        let Expr::AggregateFunction(call) = expr.clone().unalias_nested().data else { return None };
+        Some(over_counts(&call, named(&value), named("#count"))?.alias(expr.schema_name().to_string()))
+    });
+    let outer = Aggregate::try_new(Arc::new(LogicalPlan::Aggregate(values.clone())), Vec::new(), calls.collect())?;
+    Ok(Some((values, outer)))
+}
+
+/// With no GROUP BY, one DISTINCT or percentile among other aggregates would send every row to one box. Each kind gets its own pass.
 fn in_parts(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
+    let kind = |expr: &Expr| (distinct_args(expr), counted_arg(expr));
     let mut parts: Vec<Vec<Expr>> = Vec::new();
     for expr in &aggregate.aggr_expr {
-        match parts.iter_mut().find(|part| distinct_args(&part[0]) == distinct_args(expr)) {
+        match parts.iter_mut().find(|part| kind(&part[0]) == kind(expr)) {
             Some(part) => part.push(expr.clone()),
             None => parts.push(vec![expr.clone()]),
         }
     }
-    if parts.len() < 2 {
+    // A part that needs every row in one task anyway may as well serve for all.
+    let is_gathered =
+        |expr: &Expr| kind(expr) == (None, None) && Combinable::new(expr, aggregate.input.schema()).is_none();
+    if parts.len() < 2 || aggregate.aggr_expr.iter().any(is_gathered) {
         return Ok(None);
     }
     let part = |calls| Aggregate::try_new(aggregate.input.clone(), Vec::new(), calls).map(LogicalPlan::Aggregate);

@@ -11,7 +11,7 @@ use super::key::{self, Lineage};
 use crate::leaf::{self, Origin, with_inputs};
 
 /// A gathered stage with no more rows than this is known to be small before it runs.
-const FEW_ROWS_MAX: usize = 1000;
+pub const FEW_ROWS_MAX: usize = 1000;
 
 #[expect(clippy::large_enum_variant, reason = "a query has only a few")]
 pub enum Flow {

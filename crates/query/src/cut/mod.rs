@@ -8,18 +8,20 @@
 
 mod aggregate;
 mod bound;
+mod cutoff;
 mod flow;
 mod join;
 mod key;
 mod phase;
 mod ship;
 mod spec;
+mod window;
 
 use std::collections::BTreeMap;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, Window};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 use xorcast_model::engine::{OutputFormat, Source, StageId};
 
@@ -75,10 +77,7 @@ impl Cutter<'_> {
             LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_) => {
                 self.flow(node.inputs()[0])?.then(node)
             }
-            LogicalPlan::Window(window) => {
-                let input = self.flow(&window.input)?;
-                self.together(input, &common_partition(window))?.then(node)
-            }
+            LogicalPlan::Window(window) => self.window(window),
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
             LogicalPlan::Sort(sort) => {
                 let mut input = self.flow(&sort.input)?;
@@ -263,12 +262,4 @@ impl Cutter<'_> {
         self.answers |= if fits { 0 } else { bit };
         fits
     }
-}
-
-fn common_partition(window: &Window) -> Vec<Expr> {
-    let partitions = window.window_expr.iter().map(|expr| match expr.clone().unalias_nested().data {
-        Expr::WindowFunction(call) => call.params.partition_by,
-        _ => Vec::new(),
-    });
-    key::common(partitions)
 }

@@ -10,7 +10,7 @@ use xorcast_model::engine::StageId;
 
 use super::flow::{self, Branch, Keyed};
 use super::key::{self, Lineage};
-use super::{InputSpec, Role, StageSpec, Tokens};
+use super::{InputSpec, Role, StageSpec, Tokens, cutoff};
 use crate::leaf::{self, Leaf, Origin};
 use crate::sql::{self, Compiled};
 
@@ -40,6 +40,9 @@ pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
         }
         inputs.extend(feed(port.branches, index, &Tokens::Hash(key)));
     }
+    if let [input] = &mut inputs[..] {
+        input.cutoff = cutoff::for_map(&reduce, &input.map);
+    }
     Ok(stage(inputs, reduce, keyed.merge.map_or(Role::Rows, Role::Combines)))
 }
 
@@ -48,7 +51,10 @@ fn undecoded(branch: &Branch, key: &[Expr], port: usize) -> Result<Option<(Input
     let Some((map, key)) = before_cheap_steps(&branch.plan, key) else { return Ok(None) };
     let steps = replace_leaf(branch.plan.clone(), |_| true, &leaf::scan(Origin::Port(port), map.schema()))?;
     let (source, may_skip_map) = (branch.source.clone(), matches!(map, LogicalPlan::Filter(_)));
-    Ok(Some((InputSpec { source, port, map, may_skip_map, stands_in: false, tokens: Tokens::Hash(key) }, steps)))
+    Ok(Some((
+        InputSpec { source, port, map, may_skip_map, stands_in: false, cutoff: None, tokens: Tokens::Hash(key) },
+        steps,
+    )))
 }
 
 /// The same for a branch that ends by combining, to stand in for it on a second port.
@@ -64,7 +70,7 @@ fn uncombined(branch: &Branch, key: &[Expr]) -> Result<Option<(InputSpec, Logica
 }
 
 /// The key in terms of the input of a projection or an aggregate.
-fn key_below(node: &LogicalPlan, key: &[Expr]) -> Option<Vec<Expr>> {
+pub fn key_below(node: &LogicalPlan, key: &[Expr]) -> Option<Vec<Expr>> {
     let inputs = leaf::columns(node.inputs().first()?.schema());
     let lineage = inputs.into_iter().filter_map(|column| Some((column.try_as_col()?.clone(), column)));
     let lineage = lineage.collect::<Lineage>().through(node);
@@ -90,6 +96,7 @@ fn feed(branches: Vec<Branch>, port: usize, tokens: &Tokens) -> Vec<InputSpec> {
         map: plan,
         may_skip_map: false,
         stands_in: false,
+        cutoff: None,
         tokens: tokens.clone(),
     };
     branches.into_iter().map(input).collect()

@@ -3,7 +3,9 @@
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use xorcast_model::engine::{Source, StageId, StageInfo};
+use xorcast_operators::Cutoff;
 
+use super::flow::FEW_ROWS_MAX;
 use crate::leaf::{Leaf, Origin, collect_sources};
 
 pub struct Cut {
@@ -45,6 +47,8 @@ pub struct InputSpec {
     pub may_skip_map: bool,
     /// It is not one of the stage's inputs, but takes the first one's place for a batch that combining does not shrink.
     pub stands_in: bool,
+    /// The reduce keeps only these of its rows. A batch in which most others can be told drops them.
+    pub cutoff: Option<Cutoff>,
     pub tokens: Tokens,
 }
 
@@ -74,7 +78,7 @@ impl StageSpec {
                 .filter_map(|input| input.source.clone())
                 .collect(),
             sides,
-            combines: matches!(self.role, Role::Combines(_) | Role::Samples),
+            combines: matches!(self.role, Role::Combines(_) | Role::Samples) || self.inputs.iter().all(keeps_few_rows),
             writes_output: matches!(self.role, Role::Writes { .. }),
         }
     }
@@ -88,6 +92,10 @@ impl StageSpec {
         (&self.inputs, &self.reduce, &self.role) == (&other.inputs, &other.reduce, &other.role)
             && self.inputs.iter().map(|input| &input.map).chain([&self.reduce]).all(is_told_by_equality)
     }
+}
+
+fn keeps_few_rows(input: &InputSpec) -> bool {
+    matches!(&input.map, LogicalPlan::Sort(sort) if sort.fetch.is_some_and(|rows| rows <= FEW_ROWS_MAX))
 }
 
 /// Plans compare their leaves by name, which says all only of stored and shuffled rows.

@@ -4,10 +4,10 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{LogicalPlan, Sort};
 use xorcast_model::Blob;
 use xorcast_model::engine::{Resources, Result};
-use xorcast_operators::{Pipeline, Streams};
+use xorcast_operators::{Cutoff, Pipeline, Scan, Streams};
 
 use super::feed::Feed;
 use super::map::Input;
@@ -17,37 +17,48 @@ use crate::error::{external, failed};
 use crate::leaf::{self, Leaf, Origin};
 use crate::sql::{SESSION, relies_on_row_order};
 
-pub struct Fast(Pipeline);
+/// Whether the plan's first leaf is the only one that is not yet bound to rows.
+fn reads_only(plan: &LogicalPlan, first_leaf: &LogicalPlan) -> bool {
+    let mut unbound = 0;
+    let count = |node: &LogicalPlan| {
+        unbound += usize::from(Leaf::of(node).is_some());
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(count).is_ok() && unbound == 1 && Leaf::of(first_leaf).is_some()
+}
 
-impl Fast {
-    /// The plan's first leaf must be the only one that is not yet bound to rows.
-    fn new(plan: &LogicalPlan) -> Option<Self> {
-        let pipeline = Pipeline::new(plan, SESSION.execution_props())?;
-        let mut unbound = 0;
-        let count = |node: &LogicalPlan| {
-            unbound += usize::from(Leaf::of(node).is_some());
-            Ok(TreeNodeRecursion::Continue)
+pub struct FastMap(Scan);
+
+impl FastMap {
+    pub fn new(plan: &LogicalPlan, cutoff: Option<Cutoff>) -> Option<Self> {
+        let (plan, cutoff) = match (plan, cutoff) {
+            // The reduce sorts them again, so the first rows need not come in order.
+            (LogicalPlan::Sort(Sort { expr, input, fetch: Some(count @ 1..) }), None) => {
+                (&**input, Some(Cutoff { partition: Vec::new(), order: expr.clone(), count: *count }))
+            }
+            other => other,
         };
-        plan.apply_with_subqueries(count).ok()?;
-        (unbound == 1 && Leaf::of(pipeline.leaf()).is_some()).then_some(Self(pipeline))
+        Scan::new(plan, cutoff, SESSION.execution_props()).filter(|scan| reads_only(plan, scan.leaf())).map(Self)
     }
 
-    pub fn for_reduce(plan: &LogicalPlan) -> Option<Self> {
-        Self::new(plan).filter(|_| !relies_on_row_order(plan))
+    /// Returns how many rows the chunks have.
+    pub fn map(&self, chunks: &[Bytes], emit: Emit<'_>) -> Result<usize> {
+        let (leaf, scan) = Leaf::of(self.0.leaf()).expect("checked when it was made");
+        let projection = leaf::projection(leaf, scan);
+        self.0.run(&leaf.schema, chunks, &projection, &mut |batch| emit(batch).map_err(external)).map_err(failed)
+    }
+}
+
+pub struct FastReduce(Pipeline);
+
+impl FastReduce {
+    pub fn new(plan: &LogicalPlan) -> Option<Self> {
+        let pipeline = Pipeline::new(plan, SESSION.execution_props())?;
+        (reads_only(plan, pipeline.leaf()) && !relies_on_row_order(plan)).then_some(Self(pipeline))
     }
 
     pub fn operator_names(&self) -> Vec<&'static str> {
         self.0.operator_names()
-    }
-
-    pub fn for_map(plan: &LogicalPlan) -> Option<Self> {
-        Self::new(plan).filter(|fast| fast.0.is_whole_plan())
-    }
-
-    pub fn map(&self, chunks: &[Bytes], emit: Emit<'_>) -> Result<()> {
-        let (leaf, scan) = Leaf::of(self.0.leaf()).expect("checked when it was made");
-        let projection = leaf::projection(leaf, scan);
-        self.0.run_chunks(&leaf.schema, chunks, &projection, &mut |batch| emit(batch).map_err(external)).map_err(failed)
     }
 
     pub fn reduce(

@@ -48,6 +48,10 @@ impl Feed {
         Self { open: Arc::new(move || Box::new(batches.clone().into_iter().map(Ok))), bytes }
     }
 
+    pub fn weighing(self, decoded_bytes: usize) -> Self {
+        Self { bytes: decoded_bytes, ..self }
+    }
+
     pub fn open(&self) -> Batches {
         (self.open)()
     }

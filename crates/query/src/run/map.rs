@@ -14,7 +14,7 @@ use xorcast_codec::{Key, MapOutput, TimeGrain, read_chunk};
 use xorcast_model::Scratch;
 use xorcast_model::engine::{Mapped, Result, Token};
 
-use super::fast::Fast;
+use super::fast::FastMap;
 use super::feed::{self, Feed};
 use super::rank::{SAMPLES, Sampler, Splitters};
 use super::token::{KeyBytes, Tokenizer};
@@ -30,6 +30,8 @@ const BATCH_WEIGHT_BYTES: usize = 1 << 32;
 
 /// A filter that keeps this share of the rows is left to the reducer.
 const PASS_THROUGH_PERCENT_MIN: usize = 80;
+/// Rows that are thinned must be coded anew by every holder, so most of them must go.
+const THINNED_PERCENT_MAX: usize = 50;
 const CHUNKS_PER_TRIED_CHUNK: usize = 12;
 
 /// What one map gave.
@@ -38,6 +40,8 @@ pub struct Parts {
     pub outputs: Vec<MapOutput>,
     /// How many rows it has, or none if they are stored runs that were passed through.
     pub rows: usize,
+    /// How many rows the chunks had, if that came to be known.
+    pub rows_read: Option<usize>,
     /// Set for rows in a stage that otherwise sends partial aggregates.
     pub is_uncombined: bool,
 }
@@ -120,12 +124,14 @@ pub struct Input {
     pub tokenizer: Tokenizer,
     way: Way,
     /// What to do in place of a filter that keeps most rows.
-    unfiltered: Option<(LogicalPlan, PassThrough)>,
+    unfiltered: Option<PassThrough>,
+    /// The same map, but for the rows that are too far down their partition to matter.
+    thinned: Option<FastMap>,
 }
 
 enum Way {
     PassThrough(Box<PassThrough>),
-    Fast(Box<Fast>),
+    Fast(Box<FastMap>),
     Compute(LogicalPlan),
     Sample(LogicalPlan, Vec<KeyBytes>),
 }
@@ -153,30 +159,37 @@ impl Input {
                     tokenizer: Tokenizer::Zero,
                     way: Way::Sample(plan, key),
                     unfiltered: None,
+                    thinned: None,
                 });
             }
         };
-        let pass = if spec.may_skip_map { PassThrough::new(plan.inputs()[0], &key, None)? } else { None };
-        let unfiltered = pass.map(|pass| (plan.clone(), pass));
-        let way = match (PassThrough::new(&plan, &key, splitters.clone())?, Fast::for_map(&plan)) {
+        let unfiltered = if spec.may_skip_map { PassThrough::new(plan.inputs()[0], &key, None)? } else { None };
+        let thinned = spec.cutoff.and_then(|cutoff| FastMap::new(&plan, Some(cutoff)));
+        let way = match (PassThrough::new(&plan, &key, splitters.clone())?, FastMap::new(&plan, None)) {
             (Some(pass), _) => Way::PassThrough(Box::new(pass)),
             (None, Some(fast)) => Way::Fast(Box::new(fast)),
             (None, None) => Way::Compute(plan),
         };
         let tokenizer = Tokenizer::new(&key, splitters, &columns)?;
-        Ok(Self { index, port, schema, tokenizer, way, unfiltered })
+        Ok(Self { index, port, schema, tokenizer, way, unfiltered, thinned })
     }
 
     pub fn map(&self, chunks: &[Bytes], limits: Limits, scratch: &Scratch) -> Result<Parts> {
-        if let Some((filter, pass)) = &self.unfiltered
-            && keeps_most(filter, &pass.stored, chunks)?
+        let mut parts = PartsWriter::new(self, scratch);
+        if let Some(thinned) = &self.thinned
+            && percent_kept(thinned, chunks)? <= THINNED_PERCENT_MAX
+        {
+            thinned.map(chunks, &mut |batch| parts.push(&batch))?;
+            return parts.finish();
+        }
+        if let (Some(pass), Way::Fast(filter)) = (&self.unfiltered, &self.way)
+            && percent_kept(filter, chunks)? >= PASS_THROUGH_PERCENT_MIN
         {
             return Ok(Parts::passed(pass.map(self.index, chunks, scratch)?));
         }
-        let mut parts = PartsWriter::new(self, scratch);
         match &self.way {
             Way::PassThrough(pass) => return Ok(Parts::passed(pass.map(self.index, chunks, scratch)?)),
-            Way::Fast(fast) => fast.map(chunks, &mut |batch| parts.push(&batch))?,
+            Way::Fast(fast) => parts.parts.rows_read = Some(fast.map(chunks, &mut |batch| parts.push(&batch))?),
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
             Way::Sample(plan, key) => {
                 let (mut sampler, chunks) = Sampler::new(key, chunks);
@@ -192,15 +205,13 @@ pub fn count_rows(stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
 }
 
 /// Judges by the same chunks on every holder.
-fn keeps_most(filter: &LogicalPlan, stored: &SchemaRef, chunks: &[Bytes]) -> Result<bool> {
-    let tried = chunks.iter().step_by(CHUNKS_PER_TRIED_CHUNK).cloned().collect_vec();
-    let rows = count_rows(stored, &tried)?;
-    let mut kept = 0;
-    execute(over_chunks(filter, &tried)?, Limits::default(), &mut |batch| {
+fn percent_kept(map: &FastMap, chunks: &[Bytes]) -> Result<usize> {
+    let (tried, mut kept) = (chunks.iter().step_by(CHUNKS_PER_TRIED_CHUNK).cloned().collect_vec(), 0);
+    let rows = map.map(&tried, &mut |batch| {
         kept += batch.num_rows();
         Ok(())
     })?;
-    Ok(kept * 100 >= rows * PASS_THROUGH_PERCENT_MIN)
+    Ok(kept * 100 / rows.max(1))
 }
 
 fn over_chunks(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<LogicalPlan> {

@@ -20,7 +20,7 @@ use xorcast_model::engine::Result;
 use xorcast_model::{Blob, Scratch};
 
 pub use self::execute::{Limits, check, execute};
-pub use self::fast::Fast;
+pub use self::fast::FastReduce;
 pub use self::sides::Sides;
 pub use self::stage::SqlStage;
 use crate::error::failed;

@@ -11,7 +11,7 @@ use xorcast_codec::{StreamReader, write_stream};
 use xorcast_model::Blob;
 use xorcast_model::engine::{Resources, Result, Token, TokenRange};
 
-use super::fast::Fast;
+use super::fast::FastReduce;
 use super::feed::{self, Feed};
 use super::map::{Input, PartsWriter};
 use super::sort::Sorter;
@@ -30,7 +30,7 @@ pub struct Reducer {
     plan: LogicalPlan,
     /// DataFusion's joins and windows do not spill, so a large task is given to them a few keys at a time.
     holds_its_rows: bool,
-    fast: Option<Fast>,
+    fast: Option<FastReduce>,
     sorter: Option<Sorter>,
 }
 
@@ -42,7 +42,7 @@ impl Reducer {
         Self {
             holds_its_rows: plan.exists(holds).unwrap_or(true),
             sorter: Sorter::new(&plan),
-            fast: Fast::for_reduce(&plan),
+            fast: FastReduce::new(&plan),
             plan,
         }
     }
@@ -72,7 +72,7 @@ impl Reducer {
             return execute(bind_ports(&self.plan, &|port| Feed::of_batches(ports[port].clone()))?, limits, emit);
         }
 
-        let (mut parts, mut bucket_bytes) = (Vec::new(), vec![0; BUCKETS]);
+        let (mut parts, mut bucket_bytes) = (Vec::new(), vec![vec![0; BUCKETS]; port_count(inputs)]);
         for input in inputs {
             let mut writer = PartsWriter::new(input, &resources.scratch);
             for batch in StreamReader::new(input.index, input.schema.clone(), streams.to_vec()) {
@@ -81,20 +81,27 @@ impl Reducer {
                 let row_bytes = decoded_bytes(&batch) / batch.num_rows().max(1) + 1;
                 let buckets =
                     input.tokenizer.tokens(&batch)?.iter().map(|token| token % BUCKETS as Token).collect_vec();
-                buckets.iter().for_each(|&bucket| bucket_bytes[bucket as usize] += row_bytes);
+                buckets.iter().for_each(|&bucket| bucket_bytes[input.port][bucket as usize] += row_bytes);
                 writer.push_with(&batch, buckets)?;
             }
             parts.push(writer.finish()?);
         }
         let parts = parts.iter().flat_map(|parts| parts.each()).collect_vec();
-        for range in slices(&bucket_bytes, bytes_max) {
+        let totals = (0..BUCKETS).map(|bucket| bucket_bytes.iter().map(|of_port| of_port[bucket]).sum()).collect_vec();
+        for range in slices(&totals, bytes_max) {
             let mut streams = Vec::new();
             for &part in &parts {
                 let mut stream = Vec::new();
                 write_stream(&[part], &[range], &mut stream)?;
                 streams.push(resources.scratch.keep(stream)?);
             }
-            self.run_whole(inputs, &streams, limits, emit)?;
+            // A join holds its smaller side, and which that is varies from key to key.
+            let bytes = |port: usize| bucket_bytes[port][range.first as usize..=range.last as usize].iter().sum();
+            execute(
+                bind_ports(&self.plan, &|port| shuffled(inputs, port, &streams).weighing(bytes(port)))?,
+                limits,
+                emit,
+            )?;
         }
         Ok(())
     }
@@ -116,6 +123,10 @@ impl Reducer {
     }
 }
 
+fn port_count(inputs: &[Input]) -> usize {
+    inputs.iter().map(|input| input.port).max().unwrap_or(0) + 1
+}
+
 /// Runs of buckets that hold rows, each within `bytes_max` unless one bucket is not.
 fn slices(bucket_bytes: &[usize], bytes_max: usize) -> Vec<TokenRange> {
     let mut slices: Vec<(TokenRange, usize)> = Vec::new();
@@ -131,7 +142,7 @@ fn slices(bucket_bytes: &[usize], bytes_max: usize) -> Vec<TokenRange> {
 /// The rows of each port, unless they take more than `bytes_max`.
 fn decode_within(inputs: &[Input], streams: &[Blob], bytes_max: usize) -> Result<Option<Vec<Vec<RecordBatch>>>> {
     let (mut ports, mut bytes) = (Vec::new(), 0);
-    for port in 0..=inputs.iter().map(|input| input.port).max().unwrap_or(0) {
+    for port in 0..port_count(inputs) {
         let mut batches = Vec::new();
         for batch in shuffled(inputs, port, streams).open() {
             let batch = batch?;

@@ -65,7 +65,7 @@ impl Stage for SqlStage {
         let map = |input: usize| self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch);
         let parts = map(input)?;
         if let Some(stored) = &self.stand_in
-            && parts.rows * 100 > count_rows(stored, chunks)? * COMBINED_PERCENT_MAX
+            && parts.rows * 100 > parts.rows_read.map_or_else(|| count_rows(stored, chunks), Ok)? * COMBINED_PERCENT_MAX
         {
             drop(parts);
             return Ok(Arc::new(Parts { is_uncombined: true, ..map(input + 1)? }));

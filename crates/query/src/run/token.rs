@@ -57,8 +57,13 @@ impl KeyBytes {
         });
         if let Some((column, unit)) = time {
             let ticks = cast(column, &DataType::Int64).map_err(failed)?;
+            // Divisions are slow, and neighbouring runs mostly share their minute.
+            let mut last = (0, split_time(0, unit));
             let split = |(ticks, minute): (Option<i64>, &mut Option<Token>)| {
-                let (half_hour, minute_in_it) = split_time(ticks?, unit);
+                if ticks? != last.0 {
+                    last = (ticks?, split_time(ticks?, unit));
+                }
+                let (_, (half_hour, minute_in_it)) = last;
                 *minute = minute_in_it;
                 Some(half_hour)
             };

@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
 
 use super::arithmetic::cast_is_risky;
@@ -19,12 +19,26 @@ const TOTAL_FUNCTIONS: [&str; 6] = ["lower", "upper", "character_length", "start
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let guarded = plan.transform_up_with_subqueries(|node| {
         let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+        let is_filter = matches!(node, LogicalPlan::Filter(_));
         node.map_expressions(|expr| {
+            if is_filter {
+                return guard_filter(expr, &schema).map(Transformed::yes);
+            }
             let name = names.save(&expr);
             Ok(expr.transform_up(|expr| guard(expr, &schema))?.update_data(|expr| name.restore(expr)))
         })
     })?;
     Ok(guarded.data)
+}
+
+/// Tests that cannot fail go first, and guard all the others. So it changes no outcome to skip the rows that one of them
+/// turns away, which a map does where the heads of runs allow it.
+fn guard_filter(predicate: Expr, schema: &DFSchema) -> Result<Expr> {
+    let (risky, safe): (Vec<_>, Vec<_>) =
+        split_conjunction_owned(predicate).into_iter().partition(|test| can_fail(test, schema));
+    let all = (!risky.is_empty()).then(|| conjunction(safe.iter().cloned().chain(risky))).flatten();
+    let guarded = all.map(|all| all.transform_up(|expr| guard(expr, schema))).transpose()?;
+    Ok(conjunction(safe.into_iter().chain(guarded.map(|guarded| guarded.data))).expect("a filter has a test"))
 }
 
 fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

@@ -98,6 +98,20 @@ fn a_condition_guards_whatever_can_fail_after_it() {
 }
 
 #[test]
+fn a_test_that_cannot_fail_guards_a_whole_filter() {
+    let values = ["0", "3", "3", "3", "3", "3", "3"];
+    assert_eq!(
+        answer("BIGINT", &values, "SELECT count(*) AS n FROM t WHERE 9 // v > 1 AND k = 'b'").unwrap(),
+        "n\n0\n"
+    );
+    assert_eq!(
+        answer("BIGINT", &values, "SELECT median(v) AS m FROM t WHERE 9 // v > 1 AND v <> 0").unwrap(),
+        "m\n3.0\n"
+    );
+    assert!(answer("BIGINT", &values, "SELECT count(*) FROM t WHERE 9 // v > 1 AND k = 'a'").is_err());
+}
+
+#[test]
 fn guards_that_nest_do_not_multiply() {
     let nested =
         (0..20).fold("abs(v) = 1".to_owned(), |inner, at| format!("v <> {} AND (v = -{at} OR {inner})", at + 5));

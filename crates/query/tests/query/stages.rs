@@ -24,6 +24,9 @@ fn plans_are_as_recorded() {
         "a CTE used twice",
         "top five",
         "a filter alone",
+        "the first three of each feeder",
+        "shares of the total",
+        "percentiles of two columns",
     ];
     let plans: String = names.map(|name| format!("== {name}\n{}\n", explain(&corpus::case(name).sql))).concat();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/query/plans.txt");
@@ -35,7 +38,7 @@ fn plans_are_as_recorded() {
 
 #[test]
 fn a_query_with_a_key_is_never_gathered() {
-    let keyless = ["percentiles of the whole table", "scalar subqueries", "no equality", "recursion"];
+    let keyless = ["filters that the heads of runs decide", "scalar subqueries", "no equality", "recursion"];
     for case in corpus::cases() {
         let plan = explain(&case.sql);
         let gathers_readings = plan

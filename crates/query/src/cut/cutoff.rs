@@ -1,0 +1,41 @@
+//! Finds the rows that a stage's map may drop because its reduce keeps only the first of each partition.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use itertools::Itertools;
+use xorcast_operators::{Cutoff, cutoff_of, spine};
+
+use super::ship::key_below;
+
+/// In terms of the reduce's leaf, whose rows `map` gives.
+pub fn for_map(reduce: &LogicalPlan, map: &LogicalPlan) -> Option<Cutoff> {
+    let chain = spine(reduce);
+    let (place, window) = chain.iter().enumerate().find_map(|(place, node)| match node {
+        LogicalPlan::Window(window) => Some((place, window)),
+        _ => None,
+    })?;
+    let mut cutoff = cutoff_of(window, &chain[place + 1..])?;
+    // Such a partition only drops duplicates, and they are too few to be worth decoding every row for.
+    let is_instant = |part: &Expr| {
+        part.try_as_col().is_some() && matches!(part.get_type(window.input.schema()), Ok(DataType::Timestamp(..)))
+    };
+    if cutoff.partition.iter().any(is_instant) {
+        return None;
+    }
+    for (place, node) in chain[..place].iter().enumerate().rev() {
+        match node {
+            // An expression might fail for a dropped row, and then the outcome would depend on the batches.
+            LogicalPlan::Projection(projection)
+                if projection.expr.iter().all(|expr| expr.clone().unalias().try_as_col().is_some()) =>
+            {
+                cutoff.partition = key_below(node, &cutoff.partition)?;
+                let exprs = key_below(node, &cutoff.order.iter().map(|key| key.expr.clone()).collect_vec())?;
+                cutoff.order.iter_mut().zip(exprs).for_each(|(key, expr)| key.expr = expr);
+            }
+            LogicalPlan::Filter(own)
+                if place == 0 && matches!(map, LogicalPlan::Filter(same) if same.predicate == own.predicate) => {}
+            _ => return None,
+        }
+    }
+    Some(cutoff)
+}
