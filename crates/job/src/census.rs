@@ -8,6 +8,11 @@ use xorcast_model::engine::Token;
 const HEAVY_ONE_IN: u64 = 32_768;
 const TOKENS_TRACKED_MAX: usize = 4 * HEAVY_ONE_IN as usize;
 
+/// A map that leaves so little of its input costs more to repeat on every holder than XOR could save.
+pub fn is_sparse(output_bytes: u64, input_bytes: u64) -> bool {
+    output_bytes * 16 < input_bytes
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
     /// In token order, each token given as its distance from the one before, which is shorter on the wire.
@@ -26,6 +31,10 @@ impl Census {
             *token = token.wrapping_add(distance);
             Some((*token, bytes))
         })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.light_bytes + self.heavy.iter().map(|(_, bytes)| bytes).sum::<u64>()
     }
 
     /// Makes up for members that were not heard from.

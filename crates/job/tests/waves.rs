@@ -138,6 +138,19 @@ async fn coding_gains_about_r_and_rows_stay_on_their_segment() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_map_that_drops_most_rows_is_not_repeated_for_xor() {
+    let cluster = Cluster::start(SMALL).await;
+    let stats = cluster.run("filter").await;
+    assert!(stats.bytes["held"] == 0 && stats.bytes["decoded"] == 0 && stats.bytes["pulled_in_cell"] > 0, "{stats:#?}");
+    cluster.boxes[0].worker.release(Digest::of(b"filter"));
+    sleep(Duration::from_secs(1)).await;
+    tokio::join!(cluster.run("filter"), async {
+        cluster.reach("filter", Phase::Shuffle).await;
+        [3, 12].into_iter().for_each(|node| cluster.kill(node));
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_kind_of_stage_is_right_with_no_memory_to_spare() {
     let cluster = Cluster::start(Setup { budget_bytes: 0, rows_per_box: 5000, ..SMALL }).await;
     for verb in ["group", "combine", "rekey", "sort"] {

@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | `group` | one, then a finish | a checksum of each key's values |
 //! | `combine` | the same, pulled and not coded | the same |
+//! | `filter` | the same as `group`, for one row in fifty | their checksums |
 //! | `rekey` | two, the second with the first as its side input | the checksums, grouped again by another key |
 //! | `sort` | one, whose tasks write the output | every row, in token order |
 //! | `fail` | one | an error |
@@ -46,6 +47,7 @@ pub fn file(rows: &[Row]) -> String {
 pub fn reference(verb: &str, rows: &[Row]) -> Vec<u8> {
     let answer = match verb {
         "sort" => in_token_order(rows.to_vec()),
+        "filter" => group(&Vec::from_iter(rows.iter().copied().filter(is_rare))),
         "rekey" => {
             let groups = group(rows);
             group(&rekey(&groups, checksum(&groups)))
@@ -53,6 +55,10 @@ pub fn reference(verb: &str, rows: &[Row]) -> Vec<u8> {
         _ => group(rows),
     };
     (HEADER.to_owned() + &file(&answer)).into_bytes()
+}
+
+fn is_rare(row: &Row) -> bool {
+    checksum(&[*row]).is_multiple_of(50)
 }
 
 fn token(key: u32) -> Token {
@@ -115,7 +121,7 @@ impl Engine for Toy {
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
         match query.sql.split_once(' ') {
-            Some((verb @ ("group" | "combine" | "rekey" | "sort" | "fail"), table)) => {
+            Some((verb @ ("group" | "combine" | "filter" | "rekey" | "sort" | "fail"), table)) => {
                 Ok(Arc::new(ToyPlan { toy: *self, verb: verb.to_owned(), table: table.to_owned(), salt: None }))
             }
             _ => Err(EngineError::Invalid("a query is a verb and a table".to_owned())),
@@ -179,7 +185,8 @@ impl Mapped for MappedRows {
 
 impl Stage for ToyPlan {
     fn map(&self, _: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
-        let rows: Vec<_> = chunks.iter().flat_map(|chunk| decode(chunk)).collect();
+        let rows: Vec<_> =
+            chunks.iter().flat_map(|chunk| decode(chunk)).filter(|row| self.verb != "filter" || is_rare(row)).collect();
         let rows = in_token_order(self.salt.map_or_else(|| rows.clone(), |salt| rekey(&rows, salt)));
         Ok(Arc::new(MappedRows(rows.into_iter().map(|row| (token(row.0), row)).collect())))
     }

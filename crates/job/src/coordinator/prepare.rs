@@ -73,10 +73,7 @@ pub fn open_ledger(
             }
         }
     }
-    let bytes: u64 = cells
-        .iter()
-        .map(|cell| cell.census.light_bytes + cell.census.heavy().map(|(_, bytes)| bytes).sum::<u64>())
-        .sum();
+    let bytes: u64 = cells.iter().map(|cell| cell.census.bytes()).sum();
     let whole_task_bytes =
         writes_output.then(|| deal::quota(&batches[0], bytes / u64::from(reducers.iter().sum::<u32>())));
     let covered: Vec<_> = covered.into_iter().map(|(first, last)| TokenRange { first, last }).collect();

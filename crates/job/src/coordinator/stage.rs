@@ -24,6 +24,7 @@ use super::outline::Outlined;
 use super::prepare::{keep, no_reducers, open_ledger, prepare};
 use crate::JobSpec;
 use crate::batches::{Batches, CellOutline};
+use crate::census::is_sparse;
 use crate::protocol::*;
 use crate::worker::Shared;
 
@@ -58,6 +59,7 @@ struct StageRun<'a, 'j> {
     worker: &'a Shared,
     link: &'a Link,
     info: &'a StageInfo,
+    maps_once: bool,
     shuffle: Shuffle,
     scratch: &'a Scratch,
     journal: &'a mut Journal<'j>,
@@ -103,6 +105,8 @@ pub async fn run(
     if reducers.iter().all(|&count| count == 0) {
         return Err(no_reducers(left_out));
     }
+    let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
+    let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes.iter().sum());
     let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, info.writes_output, scratch)?;
     journal.count("tasks_adopted", adopted as u64);
     if !left_out.is_empty() {
@@ -119,6 +123,7 @@ pub async fn run(
         worker,
         link,
         info,
+        maps_once,
         shuffle: job.shuffle,
         scratch,
         journal,
@@ -383,7 +388,7 @@ impl StageRun<'_, '_> {
         };
         let start = |(&member, buckets)| {
             let (ranges, bytes) = self.ledger.start(TaskId { wave, node: run.outline.node(member) }, buckets);
-            TaskOrder { member, ranges, bytes, is_scheduled: !self.info.combines && bytes <= SCHEDULED_TASK_BYTES_MAX }
+            TaskOrder { member, ranges, bytes, is_scheduled: !self.maps_once && bytes <= SCHEDULED_TASK_BYTES_MAX }
         };
         let tasks = free.iter().zip(dealt).map(start).collect();
         let order = WaveOrder {
@@ -392,6 +397,7 @@ impl StageRun<'_, '_> {
             cell,
             shuffle: self.shuffle,
             usable: usable.to_vec(),
+            maps_once: self.maps_once,
             is_first: run.waves == 0,
             tasks,
         };

@@ -99,8 +99,7 @@ impl<'a> Gatherer<'a> {
         let candidates = outline.members_where(is_candidate);
         let usable =
             Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
-        // A stage that combines maps each batch only once, so all its tasks must ask the same holder.
-        let is_as_counted = self.stage.spec.info.combines || (self.order.is_first && cell != self.order.cell);
+        let is_as_counted = self.order.maps_once || (self.order.is_first && cell != self.order.cell);
         let turn = (!is_as_counted).then_some(link.id().0.into());
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };

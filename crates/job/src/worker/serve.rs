@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use xorcast_model::engine::EngineError;
 
 use super::Shared;
 use super::seal::Seal;
+use super::stage::StageState;
 use crate::batches::Servers;
-use crate::census::Tally;
+use crate::census::{Census, Tally, is_sparse};
 use crate::protocol::*;
 
 /// The input behind one page of a stream that is expected to be large, and of one that is not.
@@ -22,27 +24,25 @@ const EARLIER_TASKS_WAIT_MAX: Duration = Duration::from_secs(3);
 pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared> {
     let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
     let Prepare { cell, usable, manifest, .. } = request;
-    stage.input(cell, Some(manifest)).await?.check_fit()?;
+    let input = stage.input(cell, Some(manifest)).await?;
+    input.check_fit()?;
     let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
     let share = batches.share(member, Servers { usable, benched: 0, turn: None });
     let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
-    if !stage.spec.info.combines {
-        rest.extend(batches.all().filter(|&batch| batches.is_held_by(batch, member)));
-    }
+    let held: Vec<_> = batches.all().filter(|&batch| batches.is_held_by(batch, member)).collect();
+    let input_bytes = input.units(&counted).iter().map(|unit| unit.bytes).sum();
 
     // The lead may stop waiting for this box, which should still be ready for a later wave.
-    let (ahead, first) = (stage.clone(), counted.clone());
+    let (ahead, (tell, told)) = (stage.clone(), oneshot::channel());
     stage.spawn(async move {
-        ahead.map_batches(cell, &first).await?;
+        let census = count(&ahead, cell, &counted).await;
+        if !ahead.spec.info.combines && census.as_ref().is_ok_and(|it| !is_sparse(it.bytes(), input_bytes)) {
+            rest.extend(held);
+        }
+        drop(tell.send(census));
         ahead.map_batches(cell, &rest).await
     });
-    let counted = stage.map_batches(cell, &counted).await?;
-    let count = move || {
-        let mut tally = Tally::default();
-        counted.units.iter().try_for_each(|unit| unit.weigh(&mut |token, bytes| tally.add(token, bytes.into())))?;
-        Ok::<_, EngineError>(tally.into_census())
-    };
-    let census = stage.env.cpu.brief(count).await?;
+    let census = told.await.map_err(|_| Failure::of_box("the stage has ended"))??;
     // An earlier coordinator's tasks have had their airtime, so let them finish and be adopted.
     let settling = async {
         worker.waves.close_all(stage.key).await;
@@ -50,6 +50,16 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     };
     drop(timeout(EARLIER_TASKS_WAIT_MAX, settling).await);
     Ok(Prepared { ready: 1 << member, census, finished: stage.finished.lock().clone() })
+}
+
+async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census> {
+    let mapped = stage.map_batches(cell, batches).await?;
+    let count = move || {
+        let mut tally = Tally::default();
+        mapped.units.iter().try_for_each(|unit| unit.weigh(&mut |token, bytes| tally.add(token, bytes.into())))?;
+        Ok::<_, EngineError>(tally.into_census())
+    };
+    Ok(stage.env.cpu.brief(count).await?)
 }
 
 pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {

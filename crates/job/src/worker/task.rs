@@ -75,7 +75,7 @@ async fn collect(
     let across = try_join_all(other_cells.map(|cell| gatherer.whole_cell(cell)));
     let in_cell = async {
         let mut traffic = TaskTraffic::default();
-        if stage.spec.info.combines {
+        if order.maps_once {
             let pulled = gatherer.whole_cell(order.cell).await?;
             traffic.pulled_in_cell = bytes_of(&pulled);
             return Ok((pulled, traffic));
