@@ -6,17 +6,18 @@ use std::time::Duration;
 use tokio::time::Instant;
 use xorcast_model::NodeId;
 
-/// Each spell is longer than the last, so a passing hiccup costs a box one wave and lasting slowness costs the job little.
+/// Each spell is longer than the last, so a passing hiccup costs a box a few waves and lasting slowness costs the job little.
 const GROWTH: u32 = 4;
 const SPELL_MAX: Duration = Duration::from_secs(60);
+const LATE_BY_THEMSELVES_MAX: usize = 2;
 
 #[derive(Clone, Copy)]
 pub enum Offence {
     /// It was late with its count. That costs it only the first wave, as the second has time to wait and see.
     Uncounted,
-    /// Its cell went on without it.
+    /// Its cell went on without it and several others, which suggests a common and passing cause.
     Late,
-    /// It fell behind with its tasks, or could not do one.
+    /// It fell behind by itself, or could not do a task.
     Slow,
 }
 
@@ -34,6 +35,12 @@ impl Bench {
         let (until, spell) = self.0.entry(node).or_insert((now, Duration::ZERO));
         *spell = (if *until <= now { *spell * GROWTH } else { *spell }).clamp(least, SPELL_MAX);
         *until = now + *spell;
+    }
+
+    /// The members of one cell that a wave went on without.
+    pub fn add_late(&mut self, nodes: &[NodeId], now: Instant) {
+        let offence = if nodes.len() <= LATE_BY_THEMSELVES_MAX { Offence::Slow } else { Offence::Late };
+        nodes.iter().for_each(|&node| self.add(node, offence, now));
     }
 
     pub fn has(&self, node: NodeId, now: Instant) -> bool {

@@ -15,6 +15,8 @@ use crate::protocol::Held;
 
 /// A task is late when it has taken twice as long as its peers for its size, and this much more.
 const LATENESS: Duration = Duration::from_millis(800);
+/// In an idle cell a second copy costs nothing, so it is made sooner.
+const IDLE_LATENESS: Duration = Duration::from_millis(200);
 /// With no finished peer to compare with, a task is late after this, beyond its bytes at the slowest speed.
 const LONE_LATENESS: Duration = Duration::from_secs(3);
 const SLOWEST_BYTES_PER_S: f64 = 500e3;
@@ -238,29 +240,30 @@ impl Ledger {
         Some(losers)
     }
 
-    /// The boxes with a task that lags its peers. In an idle cell a second copy costs nothing, so it is made sooner.
+    /// The boxes with a task that lags its peers.
     pub fn late(&self, now: Instant, is_idle: impl Fn(u16) -> bool) -> BTreeSet<NodeId> {
         let is_late = |id: &TaskId, task: &Task| {
             let lag = task.closed_at.map_or(Duration::ZERO, |closed_at| now - closed_at);
-            let lag = if is_idle(self.entries[task.buckets[0] as usize].bucket.cell) { lag * 3 / 2 } else { lag };
+            let lateness =
+                if is_idle(self.entries[task.buckets[0] as usize].bucket.cell) { IDLE_LATENESS } else { LATENESS };
             let back_off = || {
                 BACK_OFF.pow(task.buckets.iter().map(|&n| self.entries[n as usize].moves).max().unwrap_or(0).min(12))
             };
             !task.is_overtaken
-                && lag > LATENESS
-                && self.allowance(id.wave, task.bytes).is_some_and(|allowed| lag > allowed * back_off())
+                && lag > lateness
+                && self.allowance(id.wave, task.bytes, lateness).is_some_and(|allowed| lag > allowed * back_off())
         };
         self.tasks.iter().filter(|(id, task)| is_late(id, task)).map(|(id, _)| id.node).collect()
     }
 
     /// `None` while most of a wave's tasks are unfinished: then the work is slow, not the box.
-    fn allowance(&self, wave: u32, bytes: u64) -> Option<Duration> {
+    fn allowance(&self, wave: u32, bytes: u64, lateness: Duration) -> Option<Duration> {
         const PEERS_MIN: usize = 3;
         let pace = &self.paces[&wave];
         if pace.finished.len() * 2 >= pace.tasks {
             let lag = median(pace.finished.iter().map(|&(lag, _)| lag))?;
             let peer_bytes = median(pace.finished.iter().map(|&(_, bytes)| bytes))?;
-            let by_peers = lag.mul_f64(2.0 * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + LATENESS;
+            let by_peers = lag.mul_f64(2.0 * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + lateness;
             // Next to much smaller tasks, whose time is mostly fixed cost, the ratio says little.
             let allowance = by_peers.min(lag * 2 + lone_allowance(bytes));
             // Many late tasks are more likely waiting for one faulty source than slow themselves.

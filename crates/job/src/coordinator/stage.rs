@@ -231,7 +231,7 @@ impl StageRun<'_, '_> {
             }
             Event::WaveEnded { end, drained: Drained { absent, lagging } } => {
                 let lagging = self.cells[usize::from(end.cell)].outline.nodes(lagging);
-                lagging.iter().for_each(|&node| self.bench.add(node, Offence::Late, Instant::now()));
+                self.bench.add_late(&lagging, Instant::now());
                 self.cells[usize::from(end.cell)].waves_under_way -= 1;
                 self.ledger.close_wave(end.wave.number, Instant::now());
                 self.journal.note("wave_end", lagging, format!("cell {}, wave {}", end.cell, end.wave.number));
@@ -260,7 +260,7 @@ impl StageRun<'_, '_> {
                 }
                 end.senders = ready;
                 let late = run.outline.nodes(end.invited & !ready);
-                late.iter().for_each(|&node| self.bench.add(node, Offence::Late, Instant::now()));
+                self.bench.add_late(&late, Instant::now());
                 self.journal.add_bytes("shuffle_sent", sent_bytes);
                 self.journal.add_bytes("shuffle_delivered", delivered_bytes);
                 let (cell, wave) = (end.cell, end.wave.number);

@@ -26,6 +26,7 @@ const ANSWERING: &[Patience] = &[
 const SENDING: &[Patience] = &[
     Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_secs(3) },
     Patience { awaited_percent: 15, time_percent: 25, grace: Duration::from_millis(400) },
+    Patience { awaited_percent: 9, time_percent: 5, grace: Duration::from_millis(200) },
 ];
 const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
 

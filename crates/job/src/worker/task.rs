@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join, try_join_all};
+use futures::StreamExt;
+use futures::future::{try_join, try_join_all};
+use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use xorcast_coding::Gap;
@@ -28,8 +30,8 @@ const INLINE_BYTES_MAX: u64 = 32 << 10;
 const STORED_AT_ONCE_DIVISOR: u64 = 16;
 const REPORT_TRIES: u32 = 5;
 const REPORT_PAUSE: Duration = Duration::from_millis(300);
-/// A repair that takes longer than this, beyond its bytes at the slowest speed, is asked of another holder. It doubles
-/// with each round. After the last, whole streams are pulled.
+/// When no repair has come for this long, beyond the awaited bytes at the slowest speed, other holders are asked. It
+/// doubles with each round. After the last, whole streams are pulled.
 const REPAIR_PATIENCE: Duration = Duration::from_millis(400);
 const SLOWEST_REPAIR_BYTES_PER_S: f64 = 400e3;
 const REPAIR_ROUNDS: u32 = 3;
@@ -149,28 +151,29 @@ async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, receive
             None => received.gaps.push(gap),
         }
     }
-    let ask = async |(holder, gaps): (u8, Vec<Gap>)| {
+    let bytes_of = |gaps: &[Gap]| gaps.iter().map(|gap| gap.span.len()).sum::<usize>();
+    let ask = |(&holder, gaps): (&u8, &Vec<Gap>)| {
         let pieces =
             gaps.iter().map(|gap| (gap.stream - first_stream, gap.span.start, gap.span.len() as u32)).collect();
         let request = Repair { stage: order.stage, cell: order.cell, ranges: task.ranges.clone(), pieces };
-        let bytes: usize = gaps.iter().map(|gap| gap.span.len()).sum();
-        let patience = REPAIR_PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_REPAIR_BYTES_PER_S);
-        let reply = timeout(patience * (1 << round), call(link, outline.node(holder), Class::Repair, &request)).await;
-        tracing::debug!(holder, round, bytes, is_late = reply.is_err(), "repair");
-        (holder, gaps, reply.ok().and_then(Result::ok).filter(|reply| reply.len() == bytes))
+        async move { (holder, call(link, outline.node(holder), Class::Repair, &request).await) }
     };
+    let mut replies: FuturesUnordered<_> = by_holder.iter().map(ask).collect();
     let mut repaired_bytes = 0;
-    for (holder, gaps, reply) in join_all(by_holder.into_iter().map(ask)).await {
-        match reply {
-            Some(mut pieces) => {
-                repaired_bytes += pieces.len() as u64;
-                gaps.iter().for_each(|gap| received.decoder.fill(gap, &pieces.split_to(gap.span.len())));
-            }
-            None => {
-                received.lagging |= 1 << holder;
-                received.gaps.extend(gaps);
+    loop {
+        let awaited_bytes: usize = by_holder.values().map(|gaps| bytes_of(gaps)).sum();
+        let patience = REPAIR_PATIENCE + Duration::from_secs_f64(awaited_bytes as f64 / SLOWEST_REPAIR_BYTES_PER_S);
+        let Ok(Some((holder, reply))) = timeout(patience * (1 << round), replies.next()).await else { break };
+        if let Some(mut pieces) = reply.ok().filter(|pieces| pieces.len() == bytes_of(&by_holder[&holder])) {
+            repaired_bytes += pieces.len() as u64;
+            for gap in by_holder.remove(&holder).into_iter().flatten() {
+                received.decoder.fill(&gap, &pieces.split_to(gap.span.len()));
             }
         }
+    }
+    for (holder, gaps) in by_holder {
+        received.lagging |= 1 << holder;
+        received.gaps.extend(gaps);
     }
     received.gaps.sort_unstable_by_key(|gap| gap.stream);
     repaired_bytes
