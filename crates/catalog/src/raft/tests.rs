@@ -59,6 +59,27 @@ async fn a_snapshot_covers_what_was_applied_when_it_was_asked_for_and_is_install
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_snapshot_has_the_whole_state_on_disk_and_on_another_box() {
+    let (table, by, life) = (|| "t".into(), crate::Stamp::default, crate::SpoolLife::UNRECORDED);
+    let commands = [
+        Command::CreateTable { name: table(), definition: String::new(), is_lookup: false, by: by() },
+        Command::OpenSpool { table: table(), node: NodeId(0), window_s: 900, life, by: by() },
+    ];
+    let (disk, leader) = (MemoryDisk::new(0), Vote::new(1, NodeId(0)).leader_id);
+    let entry = |(index, command)| Ok((Entry::new_normal(LogId::new(leader, index), Proposal::new(command, 0)), None));
+    let mut machine = open_machine(&disk).await;
+    machine.apply(futures::stream::iter((0..).zip(&commands).map(entry))).await.unwrap();
+    let Snapshot { meta, snapshot } = machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    let mut other = open_machine(&MemoryDisk::new(0)).await;
+    other.install_snapshot(&meta, snapshot).await.unwrap();
+    let state = machine.replica.borrow().state.clone();
+    assert_ne!(state.continuities, Default::default());
+    for copy in [other, open_machine(&disk).await] {
+        assert_eq!(copy.replica.borrow().state, state);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flipped_bit_anywhere_leaves_a_prefix_of_the_log() {
     let disk = MemoryDisk::new(0);
     let (_writer, mut log) = open(&disk).await;
