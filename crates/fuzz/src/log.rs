@@ -1,7 +1,7 @@
 //! Seeds for the catalog's target.
 
 use xorcast_catalog::fuzz::SEPARATOR;
-use xorcast_catalog::{Command, File, Owner, Stamp, Submission};
+use xorcast_catalog::{Command, File, Owner, Span, SpoolLife, Stamp, Submission};
 use xorcast_model::{
     Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, wire,
 };
@@ -21,6 +21,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (windows, tables) = ([window].into(), [name("t"), name("l")].into());
         Command::Submit(Submission { id: name("j"), windows, tables, ..Submission::default() })
     };
+    let spans = vec![Span { seconds: 1..3, silence_s_max: [1, 1] }];
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };
     let commands = [
         Command::CreateTable { name: name("t"), definition: name("t"), is_lookup: false, by: by() },
@@ -29,6 +30,17 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Command::AddFile { table: name("t"), window, file: file(2), unix_ms: 0 },
         submit(),
         Command::StartFeeding { table: name("t"), node, from: window },
+        Command::OpenSpool {
+            table: name("t"),
+            node,
+            window_s: 9,
+            life: SpoolLife { id: 1, marked_through: window },
+            by: by(),
+        },
+        Command::AddSpooledFile { table: name("t"), window, file: file(4), spans, unix_ms: 0 },
+        Command::NoteMarker { table: name("t"), node, window },
+        Command::Mark { table: name("t"), node, through: window, refused: Vec::new(), unix_ms: 0 },
+        Command::DeclareLost { table: name("t"), node, window: None, by: by() },
         Command::LoadLookup { table: name("l"), files: vec![file(3)], by: by() },
         Command::Fail { job: name("j"), attempt: 1, error: JobError::Query(name("")), unix_ms: 0 },
         submit(),

@@ -11,9 +11,9 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| Target::named(&std::env::var
 
 #[cfg(fuzzing)]
 libfuzzer_sys::fuzz_target!(
-    // Its own hook would also stop at the panics of Arrow's row format, which the codec turns into errors.
+    // Its own hook would also stop at the panics of Arrow and Parquet, which the decoders turn into errors.
     init: std::panic::set_hook(Box::new(|panic| {
-        if !panic.location().is_some_and(|at| at.file().contains("/arrow-")) {
+        if !panic.location().is_some_and(|at| at.file().contains("/arrow-") || at.file().contains("/parquet-")) {
             eprintln!("{panic}");
         }
     })),
