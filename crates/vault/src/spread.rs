@@ -115,15 +115,22 @@ impl<'a> Spread<'a> {
         let (peers, members) = (&self.vault.0.peers, self.object.placement.cell.members.clone());
         let grace = (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX);
         let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
+        // With s = 0 this box's own pack can make the object safe while its multicast still waits for airtime.
+        let patience = |spread: &Self| {
+            if spread.is_queueing() { spread.patience(grace) } else { grace.max(spread.disk_patience()) }
+        };
         while self.pending.difference(&self.lagging).any(|&node| is_awaited(node))
-            && self.wait(|spread| grace.max(spread.disk_patience()), is_awaited).await
+            && self.wait(patience, is_awaited).await
         {}
         self.pending.iter().for_each(|&node| peers.missed(node));
     }
 
+    fn is_queueing(&self) -> bool {
+        self.unheard.iter().any(|node| self.pending.contains(node) && !self.lagging.contains(node))
+    }
+
     fn patience(&self, least: Duration) -> Duration {
-        let is_queueing = self.unheard.iter().any(|node| self.pending.contains(node) && !self.lagging.contains(node));
-        if is_queueing {
+        if self.is_queueing() {
             FIRST_ANSWER_WAIT + self.queueing_time_max()
         } else {
             let for_traffic = (self.first_answer_time * 2).max(self.vault.airtime(self.object.bytes) * 4);

@@ -138,6 +138,18 @@ async fn a_box_whose_own_disk_stalls_expects_the_same_of_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_object_that_is_safe_on_its_origin_alone_still_waits_for_its_airtime() {
+    let cluster = Cluster::start(1, 4, 0, 2).await;
+    let set_capacity = |bytes| cluster.disks[1..].iter().for_each(|disk| disk.set_capacity(bytes));
+    set_capacity(Some(0));
+    cluster.vaults[0].put(chunks(1, 5), INPUT).await.unwrap();
+    set_capacity(None);
+    for object in join_all((0..4).map(|seed| cluster.vaults[0].put(chunks(seed, 1500), INPUT))).await {
+        assert_eq!(keepers(&object.unwrap()).len(), 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_boxes_are_waited_for_when_there_are_no_others() {
     let cluster = Cluster::start(1, 3, 2, 1).await;
     cluster.disks[2].set_sync_latency(Duration::from_secs(30));
