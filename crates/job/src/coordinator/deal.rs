@@ -16,9 +16,10 @@ use crate::protocol::SCHEDULED_TASK_BYTES_MAX;
 const WAVES_WANTED: u64 = 4;
 /// Shorter streams differ too much in length for XOR to gain its r.
 const STREAM_BYTES_MIN: u64 = 3 << 10;
-/// What a member holds for one wave is r times the quota.
-const SIDE_INFORMATION_BYTES_MAX: u64 = 24 << 20;
-const QUOTA_BYTES_MAX: u64 = 5 << 20;
+/// What a member holds for one wave: r times the quota, less what the receivers hold themselves.
+const SIDE_INFORMATION_BYTES_MAX: u64 = 32 << 20;
+/// A design with very many batches gets more than the first, so that its streams are not far too short.
+const QUOTA_BYTES_MAX: [u64; 2] = [5 << 20, 10 << 20];
 const TAPER_PERCENT: u64 = 45;
 /// A bucket of more than this share of a task is dealt by its size, and others by their tokens.
 const LARGE_ONE_IN: u64 = 8;
@@ -32,7 +33,9 @@ fn useful_bytes(batches: &Batches) -> u64 {
 
 /// The size of a task, for a cell with this much to do for each reducer.
 pub fn quota(batches: &Batches, bytes_per_reducer: u64) -> u64 {
-    let most = QUOTA_BYTES_MAX.min(SIDE_INFORMATION_BYTES_MAX / u64::from(batches.layout.r()));
+    let (r, members) = (u64::from(batches.layout.r()), u64::from(batches.layout.holding().count_ones()));
+    let fitting = SIDE_INFORMATION_BYTES_MAX * members / (r * (members - r)).max(1);
+    let most = (useful_bytes(batches) * 2 / 3).clamp(QUOTA_BYTES_MAX[0], QUOTA_BYTES_MAX[1]).min(fitting);
     let quota = (bytes_per_reducer / WAVES_WANTED).max(useful_bytes(batches));
     let waves = (bytes_per_reducer / quota).max(bytes_per_reducer.div_ceil(most)).max(1);
     (bytes_per_reducer / waves).max(TASK_BYTES_MIN)
