@@ -1,6 +1,7 @@
 //! The local stream between a box and its emulator.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 
@@ -33,11 +34,11 @@ impl Stream {
 
     /// Appends some of what has arrived. Returns whether there may be more, and an error once the stream has ended.
     pub fn read(&self, received: &mut BytesMut) -> io::Result<bool> {
-        let mut buffer = [0; READ_BYTES];
-        let outcome = self.0.try_io(Interest::READABLE, |mut stream| {
-            let len = stream.read(&mut buffer)?;
-            received.extend_from_slice(&buffer[..len]);
-            match len {
+        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+        let outcome = self.0.try_io(Interest::READABLE, |stream| {
+            let (read, _) = rustix::io::read(stream, &mut buffer)?;
+            received.extend_from_slice(read);
+            match read.len() {
                 0 => Err(io::ErrorKind::UnexpectedEof.into()),
                 READ_BYTES => Ok(()),
                 // A short read has emptied the socket.
