@@ -57,6 +57,30 @@ The first calendar (ef5d9d3) gave 93% in simulation. With real processes on a bu
 5. **The emulator stalled for up to 180 ms** and then found its queue full of frames that a wire would have carried
    meanwhile. It now gives late frames the airtime that it missed, and asks for a higher priority.
 
+## Senders that lagged, and a box that woke
+
+In every wave some healthy senders took half as long again as the median, and after faults the next ingest sometimes
+took 2.5 to 3.8 s in place of 1.5. Both were found by logging each box's frames and bookings in steps of 100 ms, on the
+quarter grid, and then shown in simulation.
+
+**Lag.** The guesses were the processor, and then a calendar that had drifted. The cause is plain: turns were equal, and a
+box serves other segments' pulls ahead of its own spray. In the test of 25 sprays of 1 MB, three boxes that also served
+1.7 MB of pulls each ended at 1,310 ms, and most others at 1,060. The job had worked round that by making a box that had
+finished wait up to 0.4 s for its wave ([waves](waves.md)). The log showed what that cost: the air was 98% full inside a wave,
+and about half empty for 0.1 to 0.2 s between two.
+
+| Option | Verdict |
+|---|---|
+| Sprays strictly ahead of pulls | Not built. Sprays follow each other for seconds, so no reduce could begin meanwhile |
+| Equal turns, and a box waits for its wave (24dcc2f) | The gaps above |
+| **Claims carry the spray's sequence number and frames left, and slots follow them** (4800f7a) | All 25 end within 150 ms. No box waits, and a later wave fills whatever an earlier one leaves |
+
+**Waking.** A box that had been paused claimed a slot, and then read the seconds of claims that it had slept through. All
+preceded its own, so each pushed its slot back. It answered calls, and so looked healthy, but sent no bulk: 1,958 ms for
+500 kB after a pause of 3 s. The first fix entered old claims into the gap before the box's own. It failed (1,924 ms) for
+neighbours never heard before, whose clocks are unknown. Now a slot never starts later than the calendar's end, which was
+already kept near the others' view.
+
 ## A wire slower than the share
 
 The calendar knows only our own traffic. Three boxes therefore make an empty claim every 25 ms, and their delay stretches
@@ -65,12 +89,30 @@ the share it swung between an empty queue and a full one: 990 drops in 50 MB fro
 derivative term was added (before the fourth fix above; 3,806 in a like run after it). A proportional-integral controller
 on the last four delays drops 1,400 to 1,700 frames while it learns the rate, then none, at 93 to 95% of the wire.
 
+A starved machine looks the same as a slow wire. At a load average of 450 on 32 cores, boxes booked 13.6 s for 7.8 s of
+bytes in one job. Ignoring any delay of less than 150 ms was tried. A wire of half the share then dropped 2,387 frames in
+place of 1,313 from one sender, and 829 after it should have settled, so that was taken out again.
+
 ## Between segments
 
 A receiver buys credit with its own slots, and the sender then needs a slot on its side too. A pull's first frame comes
 without credit, so the request pays a deposit for it. The poll for a missing reply mattered more than expected: at 50 ms
 it fired while most replies were merely waiting for slots, and pulls of 2 kB got 77%. At 100 ms they get 82%, and losses
-take longer to mend. A timer that follows the measured wait might have both.
+take longer to mend. It now follows twice the measured wait, from 100 to 300 ms.
+
+When every box pulls, a reply waits long for credit, and its sender polls meanwhile. With pulls of 40 kB on 16 x 25 boxes,
+polls and statuses took 52 MB beside 1,200 MB of payload. Payload as a share of the segment, from
+`traffic --simulate all-pull-large`:
+
+| Credit | 16 x 25, 150 MB | 4 x 25, 100 MB | The same, 1% loss |
+|---|---|---|---|
+| All messages take turns (54fd1f9) | 86.6 | 88.3 | 84.8 |
+| **Nearly whole ones first, in a window of 32 frames** | 88.2 | 89.5 | 87.4 |
+| The same, and polls up to 1 s apart in place of 0.5 | 88.7 | 89.9 | 79.6 |
+
+For pulls of 4.5 kB the link adds 12%: 5.5 in the replies' headers, and the rest in the request, one credit and one
+acknowledgement. Credit could travel in the request, and the acknowledgement could go. That would save 3%, or 0.1 s of the
+main job (calculated), for a second way to repair a reply. It was not built.
 
 ## Waking costs more than copying
 

@@ -49,6 +49,19 @@ decode also built tables, which took 20 ms and 2,400 page faults.
 XOR parity needs about two spare frames a block, and its work grows with the loss. Real processes then delivered 86 to 87%
 at 1% loss (72% in their first two seconds) and 74% at 10%. Under 24 fragments, plain resends are used.
 
+## Multicast has no window
+
+A multicall is sent whether or not its receivers have room, and each receiver sets aside the whole message at its first frame.
+Placing a sort's 1.2 GB, 16 boxes each had up to eight objects of 4 MiB under way, in turns, against 96 MiB of room. Receivers
+admitted different ones. Puts ended with the keepers that were quick, a reducer held 20% of its rows where r=8 should give
+50%, and XOR gained 1.5 in place of 7. A slow disk was blamed first, but a tmpfs did the same. In simulation, 8 boxes with
+six such messages each took 1.49 times their bytes in airtime.
+
+Asking receivers for room first was thought through and not built: those that agree hold memory while others refuse,
+and senders that are refused return all at once. A bound needs no agreement. A box now sends its long multicasts one after
+another, and objects have 2 MiB, so a cell has 64 MiB under way at most, and whatever is being repaired. The same simulation
+takes under 1.065 times.
+
 ## Finding losses
 
 A status names the newest frame that its sender has seen. Whatever was sent before that and is still wanted is lost. Timers

@@ -47,8 +47,8 @@ at once under different leads, and each lead heard its own first. Beginning them
 symptom: the link shares airtime by box, so boxes that had finished went on to the next wave and held back the last
 senders of this one. On the busiest segment three quarters of the reduce then began 7.8 s into the job, and 3.5 s of it
 was left when the air fell silent. Now a box that has sent its part waits up to 0.4 s for the wave to end, and starts its
-next pulls only with its next packets. Why a few boxes lag was not found. In one run their numbers were 8 apart, on a
-machine of 8 cores.
+next pulls only with its next packets. The lag was later traced to the link, which now puts the older
+wave first itself, and the wait is gone ([flow control](flow-control.md)).
 
 **A box that comes back is a hazard.** Runs with faults showed up to 200 MB of repair airtime for 10 MB of repairs. Slow
 boxes were the first suspect, and runs with only slow boxes cleared them. Logging showed that boxes which had been cut
@@ -81,4 +81,4 @@ long. Dead boxes do not depend on this, because calls to them fail. That gave 74
 
 A sort showed a similar loop. Storing its output slowed the senders, they were benched, and their batches were rebuilt:
 1,654 MB of repair for 301 MB of coded packets. A holder on the bench is now asked before any rebuild.
-That halved the repair, to 890 MB, and the sort went from 281 to 217 s. The rest of that loop is still there.
+That halved the repair, to 890 MB, and the sort went from 281 to 217 s.

@@ -151,3 +151,16 @@ async fn a_box_that_wakes_does_not_queue_behind_the_claims_that_it_slept_through
     let ((_, ms), ()) = tokio::join!(timed(spray_from(&rig.links[24..], 500_000)), waking);
     assert!(ms < 400, "{ms} ms");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_air_stays_full_from_one_spray_to_the_next() {
+    let rig = Rig::new(1, 25).await;
+    let in_turn = async |link: &Link| {
+        for sequence in 0..10 {
+            link.spray(OWN, Class::Coded, sequence, &nodes(0..2), vec![(0b11, noise(SPRAY_BYTES_MAX)); 200]).await;
+        }
+    };
+    let (_, ms) = timed(join_all(rig.links.iter().map(in_turn))).await;
+    let useful = (25 * 10 * 200 * SPRAY_BYTES_MAX) as f64 / BYTES_PER_MS / ms as f64;
+    assert!(useful > 0.92 && drops(&rig) == 0, "{useful}, {} drops", drops(&rig));
+}
