@@ -61,10 +61,8 @@ attempt took 45 s to give up. Only a box's own failure benches it now.
 ## Waiting for more boxes, or starting at once
 
 The unified framework trades latency for load: start with the first q boxes, and gain less. Here the choice is made for
-each wave, so a box that is left out costs one wave and not the job. With two of 25 left out the model's gain falls from
-3.99 to 3.57 ([placement](placement.md)), which is about 5% for each box. A wave is about 0.8 s of coded airtime, so
-leaving a box out costs about 0.04 s, and any wait for it costs more. The grace is therefore only long enough to ride
-out scheduling noise. The whole curve has not been measured.
+each wave, so a box that is left out costs one wave and not the job. [Latency and load](latency-and-load.md) has the
+measured curve beside its formula, and this policy against waiting for all.
 
 ## Keeping work when the coordinator is lost
 
