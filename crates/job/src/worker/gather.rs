@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Either, select, try_join_all};
+use futures::future::{BoxFuture, Either, OptionFuture, select, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -16,13 +16,14 @@ use xorcast_model::{Blob, JobError, NodeId};
 use xorcast_net::Class;
 
 use super::stage::StageState;
+use super::window::{PULLS_MAX, PULLS_MIN};
 use crate::batches::{Servers, rendezvous};
 use crate::protocol::*;
 
-const PULLS_AT_ONCE: usize = 48;
-const LARGE_PULLS_AT_ONCE: usize = 6;
 /// When none of a task's pulls has moved for this long, another holder is asked too. It doubles with each one asked.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// On a busy segment it is longer: so many times what recent pulls took.
+const USUAL_TIMES_WAITED: u32 = 3;
 /// More pulls than this share the air, and all end late together. Asking for them twice would only add to the crowd.
 const LAGGING_PULLS_MAX: usize = 5;
 /// Or than one for this many pages that have come, as a task with many small pulls meets more faulty boxes.
@@ -47,7 +48,7 @@ pub struct Gatherer<'a> {
 
 impl<'a> Gatherer<'a> {
     pub fn new(stage: &'a StageState, order: &'a WaveOrder, task: &'a TaskOrder) -> Self {
-        let permits_max = if task.bytes > SCHEDULED_TASK_BYTES_MAX { LARGE_PULLS_AT_ONCE } else { PULLS_AT_ONCE };
+        let permits_max = if task.bytes > SCHEDULED_TASK_BYTES_MAX { PULLS_MIN } else { PULLS_MAX };
         Self {
             stage,
             order,
@@ -130,7 +131,10 @@ impl<'a> Gatherer<'a> {
         tried: &[NodeId],
     ) -> Outcome<Vec<Blob>> {
         let patience = self.patience(cell, server, &part, tried);
-        let permit = self.permits.acquire().await;
+        // Second tries, and what packets did not bring, belong to old tasks and must not queue behind new ones.
+        let is_planned = tried.is_empty() && matches!(selection, Selection::Share(_));
+        let place = OptionFuture::from(is_planned.then(|| self.stage.pulls.enter())).await;
+        let permit = (place, self.permits.acquire().await);
         let asked_at = Instant::now();
         let mut pulling = pin!(self.pull(server, cell, selection, tried.len() >= SERVERS_TRIED_BEFORE_INSISTING));
         let early = match select(pulling.as_mut(), pin!(self.stall(asked_at, patience))).await {
@@ -171,8 +175,9 @@ impl<'a> Gatherer<'a> {
         (*moved_at, *pages) = (Instant::now(), *pages + 1);
     }
 
-    async fn stall(&self, since: Instant, patience: Duration) {
+    async fn stall(&self, since: Instant, least_patience: Duration) {
         loop {
+            let patience = least_patience.max(self.stage.pulls.usual_time() * USUAL_TIMES_WAITED);
             let ((moved_at, pages), under_way) =
                 (*self.progress.lock(), self.permits_max - self.permits.available_permits());
             let lagging_max = if self.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
@@ -180,7 +185,7 @@ impl<'a> Gatherer<'a> {
             if quiet_for >= patience * if is_crowded { CROWDED_PATIENCE_FACTOR } else { 1 } {
                 return;
             }
-            sleep(if quiet_for < patience { patience - quiet_for } else { patience }).await;
+            sleep(if quiet_for < patience { patience - quiet_for } else { patience }.min(least_patience)).await;
         }
     }
 
@@ -189,8 +194,12 @@ impl<'a> Gatherer<'a> {
         let mut request = Pull { stage: self.order.stage, cell, selection, ranges, is_large, insists, first_unit: 0 };
         let mut blobs = Vec::new();
         loop {
+            let asked_at = Instant::now();
             let page = call(&self.stage.env.link, server, Class::Plain, &request).await?;
             self.note_page();
+            if matches!(request.selection, Selection::Share(_)) {
+                self.stage.pulls.note(page.stream.len(), asked_at.elapsed());
+            }
             if !page.stream.is_empty() {
                 let scratch = self.stage.env.resources.scratch.clone();
                 blobs.push(self.stage.env.cpu.brief(move || scratch.keep(page.stream)).await?);

@@ -8,6 +8,7 @@ mod stage;
 mod suspension;
 mod task;
 mod wave;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

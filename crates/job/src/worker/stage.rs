@@ -15,6 +15,7 @@ use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Sta
 use xorcast_model::{Blob, Digest, NodeId, Object, Scratch, wire};
 use xorcast_net::Class;
 
+use super::window::PullWindow;
 use crate::Env;
 use crate::batches::{Batches, CellOutline};
 use crate::protocol::*;
@@ -40,6 +41,7 @@ pub struct StageState {
     pub held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
     /// Each task holds this for reading until it has its result.
     pub working: RwLock<()>,
+    pub pulls: PullWindow,
     sides: Vec<Vec<Blob>>,
     lease: Mutex<(NodeId, Instant)>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
@@ -122,6 +124,7 @@ impl StageState {
             finished,
             held,
             working: RwLock::default(),
+            pulls: PullWindow::new(),
             lease: Mutex::new((named.coordinator, Instant::now())),
             engine,
             cells,

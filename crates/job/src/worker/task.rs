@@ -73,7 +73,9 @@ async fn collect(
     received: oneshot::Receiver<Received>,
 ) -> Outcome<(Vec<Blob>, TaskTraffic)> {
     let gatherer = Gatherer::new(stage, order, task);
-    let other_cells = (0..stage.spec.cells.len() as u16).filter(|&cell| cell != order.cell);
+    // Each member starts at another cell, or all would wait for the air of the first.
+    let (cells, start) = (stage.spec.cells.len(), usize::from(stage.env.link.id().0));
+    let other_cells = (start..start + cells).map(|cell| (cell % cells) as u16).filter(|&cell| cell != order.cell);
     let across = try_join_all(other_cells.map(|cell| gatherer.whole_cell(cell)));
     let in_cell = async {
         let mut traffic = TaskTraffic::default();
