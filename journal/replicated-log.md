@@ -87,6 +87,3 @@ comparing totals shows whether the input is still whole.
 
 A snapshot every 10,000 entries would write 47 MB 58 times a day: 2.7 GB of a voter's 12 GB flash budget (calculated).
 Waiting until the log is half the snapshot's size bounds snapshots at twice the log, about 0.2 GB.
-
-Openraft's storage suite passed on this log and state machine. It is not among the tests, because it needs box numbers
-that can be made from any `u64`.
