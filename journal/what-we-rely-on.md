@@ -36,7 +36,7 @@ The neighbour table's 1,024 entries and the need for an IGMP querier are now in 
 
 ## Two answers depended on how rows were dealt
 
-The trial ran 132 queries that see order on one table with many ties, shuffled three ways. The first version found
+The trial ran queries that see order, 132 in the end, on one table with many ties, shuffled three ways. The first version found
 nothing, and could not have: it shuffled within one file, and the codec sorts a file. The second dealt the rows over 3, 40
 and 300 files, and found `any_value`. The as-of join showed only at 300,000 rows, because a side of under 1 MiB is sorted
 before it is sent to every box.
@@ -44,10 +44,10 @@ before it is sent to every box.
 | Found | Cause | Now |
 |---|---|---|
 | `ASOF JOIN` with right rows that tie | DataFusion's source calls the winner "intentionally nondeterministic" | Only the first of the tied rows is joined |
-| `any_value(x) OVER (PARTITION BY k)` | It was given an order, which our operator for whole partitions does not keep | It is `min`, as in a group |
+| `any_value(x) OVER (PARTITION BY k)` | DataFusion declares it insensitive to order, so our operator for whole partitions dropped the order that it had been given | It is `min`, as in a group |
 
-One is left: `first_value` of a struct, with no other column to order by, can fail because Arrow cannot sort structs. Whether
-it does depends on the dealing. It gave no other bytes.
+One is left: `first_value` of a struct, with no other column to order by, fails when memory is short, because Arrow
+cannot sort structs. It gave no other bytes.
 
 DataFusion promises no order among peers, nor a stable sort. Both are covered by making orders total. Its sessions have one
 partition, so nothing is interleaved. It does not promise the order of groups either, which decides a map's stream. A
