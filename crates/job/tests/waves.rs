@@ -227,6 +227,22 @@ async fn a_box_that_turns_slow_loses_its_work_to_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_box_that_is_the_last_holder_of_a_few_batches_is_not_waited_for() {
+    for (slow, phase) in [(5, Phase::Map), (5, Phase::Shuffle), (1, Phase::Shuffle), (9, Phase::Shuffle)] {
+        let cluster = Cluster::start(Setup { per_segment: 12, rows_per_box: 20_000, ..SMALL }).await;
+        [3, 4].into_iter().for_each(|node| cluster.kill(node));
+        sleep(Duration::from_secs(2)).await;
+        let strike = async {
+            cluster.reach("group", phase).await;
+            cluster.boxes[slow].cpu.set_simulated_cost(Duration::from_secs(1000));
+        };
+        let (stats, ()) = tokio::join!(cluster.run("group"), strike);
+        // Simulated time, in which only timeouts pass. The one before a whole share is rebuilt is 4 s.
+        assert!(stats.seconds.values().sum::<f64>() < 2.0, "{stats:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_coordinator_keeps_the_finished_work() {
     let cluster = Cluster::start(SMALL).await;
     tokio::select! {

@@ -33,7 +33,9 @@ impl Bench {
             Offence::Slow => 6000,
         });
         let (until, spell) = self.0.entry(node).or_insert((now, Duration::ZERO));
-        *spell = (if *until <= now { *spell * GROWTH } else { *spell }).clamp(least, SPELL_MAX);
+        // A box that fails its second chance would otherwise be back for the last wave, where nothing hides the wait.
+        let is_relapse = *until <= now && !spell.is_zero();
+        *spell = (least.max(*spell) * if is_relapse { GROWTH } else { 1 }).min(SPELL_MAX);
         *until = now + *spell;
     }
 

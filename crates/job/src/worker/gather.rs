@@ -29,7 +29,8 @@ const LAGGING_PULLS_MAX: usize = 5;
 /// Or than one for this many pages that have come, as a task with many small pulls meets more faulty boxes.
 const PAGES_PER_LAGGING_PULL: usize = 10;
 const CROWDED_PATIENCE_FACTOR: u32 = 16;
-/// Rebuilding from shards takes longer, and asking twice doubles its airtime.
+/// Rebuilding from shards takes longer, and asking twice doubles its airtime. This is for one member's share of the
+/// batches. Where files were placed while boxes were away, most members are the last holder of a batch or two.
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// A page takes at least its bytes at this speed before it counts as stuck.
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
@@ -158,11 +159,12 @@ impl<'a> Gatherer<'a> {
         let batches = self.stage.batches(cell);
         let others = self.stage.outline(cell).members_where(|node| node != server && !tried.contains(&node));
         let others = others & self.order.usable[usize::from(cell)];
-        let has_other_holders = part.iter().all(|&batch| batches.holders(batch) & others != 0);
+        let irreplaceable = part.iter().filter(|&&batch| batches.holders(batch) & others == 0).count();
+        let shares = irreplaceable as f64 * self.stage.outline(cell).cell.members.len() as f64 / batches.len() as f64;
         let expected_bytes =
             self.task.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
         let carrying = if cell == self.order.cell || self.is_large() { expected_bytes } else { 0.0 };
-        let base = if has_other_holders { PATIENCE } else { PATIENCE_BEFORE_REBUILDING };
+        let base = PATIENCE.max(PATIENCE_BEFORE_REBUILDING.mul_f64(shares.min(1.0)));
         (base + Duration::from_secs_f64(carrying / SLOWEST_BYTES_PER_S)) * (1 << tried.len().min(6))
     }
 
