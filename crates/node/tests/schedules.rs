@@ -208,6 +208,42 @@ async fn missed_windows_are_caught_up_newest_first() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_final_result_goes_before_a_newer_windows_provisional_one() {
+    let site = Site::small().await;
+    for index in -3..0 {
+        site.deliver(0..3, index).await;
+    }
+    site.schedule(-3).await;
+    site.job(-3, "", 30).await;
+    site.nodes[0].remove_schedule("test", "s".into()).await.unwrap();
+    site.deliver(3..5, -3).await;
+    site.deliver(3..4, -2).await;
+    site.deliver(3..4, -1).await;
+    sleep(Duration::from_secs(310)).await;
+    site.schedule(-3).await;
+    site.job(-2, ".2", 30).await;
+    let jobs = site.nodes[0].jobs(None, 3).await.unwrap();
+    let order: Vec<_> = jobs.iter().rev().map(|job| (job.windows[0].clone(), job.provisional)).collect();
+    assert_eq!(order, [(-1, true), (-3, false), (-2, true)].map(|(index, it)| (window(index).to_string(), it)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_does_not_expire_while_its_window_waits_for_its_turn() {
+    let site = Site::small().await;
+    for index in -6..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(300)));
+    site.schedule(-6).await;
+    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(1), by: Default::default() }).await;
+    let oldest = site.job(-6, "", 300).await;
+    assert!(oldest.submitted_unix_ms > CLOSE_UNIX_MS - LEAD_MS + 10_000, "it waited through two rounds of expiry");
+    site.assert_output(&oldest, 0..5).await;
+    sleep(Duration::from_secs(15)).await;
+    assert!(site.nodes[0].windows("t", 10).await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_is_cut_off_is_left_out_until_it_is_back() {
     for cut_after_close_ms in [-5_000, 150] {
         let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;

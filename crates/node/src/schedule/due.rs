@@ -7,6 +7,8 @@ use xorcast_catalog::{
 };
 use xorcast_model::{Grid, JobError, NodeId, SegmentId, Window};
 
+use crate::retention::DEFAULT_RETENTION_S;
+
 /// Stands for the schedules in the audit trail.
 const SCHEDULER: &str = "(scheduler)";
 /// Late readings come in dribs and drabs, so a window waits this share of its length before it runs again, and twice as
@@ -36,7 +38,8 @@ struct Slot<'a> {
 }
 
 impl Outlook<'_> {
-    /// A window that is newer than any result starts at once. Of the others, one runs at a time, newest first.
+    /// A window that is newer than any result starts at once. Of the others, one runs at a time, newest first,
+    /// but an older window's provisional result is refreshed only when there is nothing else to do.
     pub fn commands(&self) -> Vec<Command> {
         let (schedules, cut_off) = (self.state.schedules(), self.cut_off_segments());
         let running: Vec<_> = self.state.running_jobs().filter(|job| job.schedule.is_some()).collect();
@@ -44,19 +47,38 @@ impl Outlook<'_> {
         let is_near_a_close = schedules.values().any(|schedule| self.is_near_a_close(schedule));
         let mut backlog = Vec::new();
         for (name, schedule) in &schedules {
-            let mut slots = self.slots(name, schedule).into_iter().peekable();
+            let slots = self.slots(name, schedule);
+            let newest_window = slots.first().map(|slot| slot.window);
+            let mut slots = slots.into_iter().peekable();
             let has_no_result = |slot: &Slot| self.state.revisions(name, slot.window).all(|job| job.output().is_none());
             if let Some(newest) = slots.next_if(has_no_result) {
                 commands.extend(self.submission(&newest, &cut_off).map(Command::Submit));
             }
             if running.is_empty() && !is_near_a_close {
-                backlog.extend(slots.find_map(|slot| self.submission(&slot, &cut_off)));
+                let is_whole = |slot: &Slot| self.state.gaps(&schedule.tables, &[slot.window].into()).is_empty();
+                let (pressing, refreshes): (Vec<_>, Vec<_>) =
+                    slots.partition(|slot| Some(slot.window) == newest_window || has_no_result(slot) || is_whole(slot));
+                let first_due = |slots: &[Slot]| slots.iter().find_map(|slot| self.submission(slot, &cut_off));
+                let due = first_due(&pressing).map(|it| (true, it));
+                backlog.extend(due.or_else(|| Some((false, first_due(&refreshes)?))));
             }
         }
         if commands.is_empty() {
-            commands.extend(backlog.into_iter().max_by_key(|it| it.windows.last().copied()).map(Command::Submit));
+            let next = backlog.into_iter().max_by_key(|(is_pressing, it)| (*is_pressing, it.windows.last().copied()));
+            commands.extend(next.map(|(_, submission)| Command::Submit(submission)));
         }
         commands
+    }
+
+    /// Whether a window whose input is past its time still waits for its turn.
+    pub fn needs_expired_input(&self) -> bool {
+        let is_past_its_time = |(table, summary): (&&str, &WindowSummary)| {
+            let retention_s = self.state.table(table).and_then(|it| it.retention_s).unwrap_or(DEFAULT_RETENTION_S);
+            summary.newest_unix_ms < self.now_unix_ms.saturating_sub_unsigned(retention_s.saturating_mul(1000))
+        };
+        let (schedules, cut_off) = (self.state.schedules(), self.cut_off_segments());
+        let mut slots = schedules.iter().flat_map(|(name, schedule)| self.slots(name, schedule));
+        slots.any(|slot| slot.input.iter().any(is_past_its_time) && self.submission(&slot, &cut_off).is_some())
     }
 
     /// A job that started now would slow the window's last files down, and then be stopped for its first result.

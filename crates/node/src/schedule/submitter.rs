@@ -18,7 +18,7 @@ const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(75);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-/// After an outage, input that is past its time gets its missed results first, unless they take this long.
+/// Input that is past its time first gets the results that it is owed, unless they take this long.
 const EXPIRY_DELAY_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn run(node: Node) {
@@ -32,14 +32,12 @@ pub(crate) async fn run(node: Node) {
 }
 
 async fn serve(node: &Node, mut lead: Leadership) {
-    let (led_since, mut expiry_due) = (Instant::now(), Instant::now() + EXPIRY_INTERVAL);
-    let mut has_caught_up = false;
+    let (mut expiry_due, mut expiry_held_since) = (Instant::now() + EXPIRY_INTERVAL, None);
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
-        let mut outcome = if has_schedules { submit_due(node, &lead).await } else { Ok(true) };
-        has_caught_up |= outcome == Ok(true) || led_since.elapsed() > EXPIRY_DELAY_MAX;
-        if has_caught_up && Instant::now() >= expiry_due {
-            outcome = expire(node, &lead).await.and(outcome);
+        let mut outcome = if has_schedules { submit_due(node, &lead).await } else { Ok(()) };
+        if Instant::now() >= expiry_due {
+            outcome = expire(node, &lead, &mut expiry_held_since).await.and(outcome);
             expiry_due = Instant::now() + EXPIRY_INTERVAL;
         }
         if let Err(error) = outcome {
@@ -51,16 +49,16 @@ async fn serve(node: &Node, mut lead: Leadership) {
     }
 }
 
-/// Whether the schedules have nothing due and nothing running.
-async fn submit_due(node: &Node, lead: &Leadership) -> Result<bool> {
+async fn look<T>(node: &Node, lead: &Leadership, read: impl FnOnce(Outlook) -> T) -> Result<T> {
     let now_unix_ms = node.grid_unix_ms().await?;
     let (grid, health, faults_max) =
         (node.link.grid(), node.link.health().borrow().clone(), node.policy.faults_max.into());
-    let (commands, is_running) = lead.state(|state| {
-        let commands = Outlook { state, grid: &grid, down: &health.down, faults_max, now_unix_ms }.commands();
-        (commands, state.running_jobs().any(|job| job.schedule.is_some()))
-    });
-    let mut outcome = Ok(commands.is_empty() && !is_running);
+    Ok(lead.state(|state| read(Outlook { state, grid: &grid, down: &health.down, faults_max, now_unix_ms })))
+}
+
+async fn submit_due(node: &Node, lead: &Leadership) -> Result<()> {
+    let commands = look(node, lead, |outlook| outlook.commands()).await?;
+    let mut outcome = Ok(());
     for command in commands {
         match lead.propose(command).await {
             Ok(applied) => {
@@ -77,10 +75,14 @@ async fn submit_due(node: &Node, lead: &Leadership) -> Result<bool> {
     outcome
 }
 
-async fn expire(node: &Node, lead: &Leadership) -> Result<()> {
-    let is_due = |now_unix_ms| lead.state(|state| state.has_expired_input(now_unix_ms, DEFAULT_RETENTION_S));
-    let now_unix_ms = node.grid_unix_ms().await?;
-    if is_due(now_unix_ms) {
+async fn expire(node: &Node, lead: &Leadership, held_since: &mut Option<Instant>) -> Result<()> {
+    let read = |outlook: Outlook| {
+        let is_due = outlook.state.has_expired_input(outlook.now_unix_ms, DEFAULT_RETENTION_S);
+        (outlook.now_unix_ms, is_due, is_due && outlook.needs_expired_input())
+    };
+    let (now_unix_ms, is_due, is_needed) = look(node, lead, read).await?;
+    *held_since = is_needed.then(|| held_since.unwrap_or_else(Instant::now));
+    if is_due && held_since.is_none_or(|since| since.elapsed() > EXPIRY_DELAY_MAX) {
         lead.propose(Command::Expire { now_unix_ms, default_retention_s: DEFAULT_RETENTION_S }).await?;
     }
     Ok(())
