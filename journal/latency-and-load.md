@@ -64,7 +64,7 @@ saved 1.2 to 1.8 s on every cluster.
 smaller than those between runs.
 
 **Choosing for each wave lands in the flat part, and no lower.** It beat waiting for all on two clusters, by 1.9 and 1.4 s,
-and lost on one by 0.6 s. It left out two or three boxes at the start, yet its load is that of leaving out six, because it
+and lost on one by 0.6 s. It left out at most three boxes at the start, yet its load is that of leaving out six, because it
 moved 27 to 36 tasks off slow reducers and sent their bytes again. The earlier estimate, that a box left out costs
 0.04 s a wave, counted only the lost gain. The best fixed q on each cluster was 0.4 to 1.9 s faster, but it was a different
 q each time, picked afterwards from noisy runs.

@@ -5,26 +5,26 @@ use xorcast_model::Design;
 use crate::Layout;
 
 /// The share of a segment's capacity that a shuffle fills with payload.
-const LINK_EFFICIENCY: f64 = 0.87;
+const LINK_EFFICIENCY: f64 = 0.92;
 /// Planning, the round trips of a wave, the output and the commit.
-const FIXED_S: f64 = 0.15;
+const FIXED_S: f64 = 0.17;
 /// CPU costs, each as the bytes that a box could map in the same time: to count one byte by key, which only one of its
 /// holders does, to cut it into a stream and XOR it, and to reduce it; to map one batch; to schedule one stream.
-const COUNT_COST: f64 = 3.0;
-const CUT_COST: f64 = 0.3;
-const REDUCE_COST: f64 = 15.0;
-const BATCH_COST: f64 = 4_000.0;
-const STREAM_COST: f64 = 130.0;
+const COUNT_COST: f64 = 0.5;
+const CUT_COST: f64 = 0.4;
+const REDUCE_COST: f64 = 8.3;
+const BATCH_COST: f64 = 29_000.0;
+const STREAM_COST: f64 = 30.0;
 /// Streams of this length differ so much that XOR gains half of what it might.
-const RAGGED_STREAM_BYTES: f64 = 330.0;
+const RAGGED_STREAM_BYTES: f64 = 260.0;
 /// A stream's digest, length and framing.
-const STREAM_OVERHEAD_BYTES: f64 = 40.0;
+const STREAM_OVERHEAD_BYTES: f64 = 32.0;
 /// A pack's header, its part-filled last block, and the file's entry in the log.
 const FLASH_BYTES_PER_FILE: f64 = 20e3;
 /// With one copy, every box that is away costs a rebuild from shards, which doubles a job's time.
 const R_MIN: u8 = 2;
 /// A design must save this much of a job's time, and this many seconds, to replace the one in use.
-const SAVING_MIN: (f64, f64) = (0.05, 0.25);
+const SAVING_MIN: (f64, f64) = (0.05, 0.1);
 /// It must also be faster if the map's speed is wrong by this factor, either way. Then noise cannot undo the change.
 const SPEED_ERROR: f64 = 1.25;
 /// A design must fit into this share of the budget to be taken up, so that a slightly larger window does not undo it.
@@ -68,7 +68,7 @@ impl Workload {
         let (held_share, output_share) = (r / holders, self.local_share + self.crossing_share);
         let (held_bytes, local_bytes) = (self.window_bytes * held_share, self.window_bytes * self.local_share);
 
-        let waves = waves(local_bytes / holders, batches, r);
+        let (waves, cut_work) = waves(layout, local_bytes);
         let streams = batches * holders * waves;
         let raggedness = RAGGED_STREAM_BYTES / (RAGGED_STREAM_BYTES + local_bytes / streams);
         let real_gain = gain - (gain - 1.0) * raggedness;
@@ -77,10 +77,9 @@ impl Workload {
         let crossing_bytes = 2.0 * self.window_bytes * self.crossing_share;
         let air_s = (coded_bytes + crossing_bytes) / (self.link_bytes_per_s * LINK_EFFICIENCY);
 
-        let map_s = Self::map_work(layout, self.window_bytes) / self.map_bytes_per_s;
-        let cut_work = held_bytes * self.local_share * CUT_COST + streams * STREAM_COST;
+        let map_s = Self::map_work(layout, self.window_bytes, self.local_share) / self.map_bytes_per_s;
         let reduce_work = self.window_bytes * output_share / holders * REDUCE_COST;
-        let cpu_s = (cut_work + reduce_work) / self.map_bytes_per_s;
+        let cpu_s = (cut_work * (waves - 1.0) + reduce_work) / self.map_bytes_per_s;
         // One wave is reduced while the next is on the air.
         let seconds = FIXED_S + map_s + air_s.max(cpu_s) + air_s.min(cpu_s) / waves;
 
@@ -90,10 +89,12 @@ impl Workload {
         Cost { design: layout.design(), seconds, flash_bytes_per_day: flash_bytes * self.windows_per_day }
     }
 
-    /// One box's part in the map of a cell's input, in bytes. Over the time that it took, this is `map_bytes_per_s`.
-    pub fn map_work(layout: &Layout, input_bytes: f64) -> f64 {
+    /// What one box does before the first wave can be sent, in bytes of map. Over the time that it took, this is
+    /// `map_bytes_per_s`.
+    pub fn map_work(layout: &Layout, input_bytes: f64, local_share: f64) -> f64 {
         let each_copy = input_bytes + f64::from(layout.batches()) * BATCH_COST;
-        (each_copy * f64::from(layout.r()) + input_bytes * COUNT_COST) / f64::from(layout.holding().count_ones())
+        let all_boxes = each_copy * f64::from(layout.r()) + input_bytes * COUNT_COST;
+        all_boxes / f64::from(layout.holding().count_ones()) + waves(layout, input_bytes * local_share).1
     }
 
     /// The design to use in place of `current`, which is `current` itself unless it breaks the budget or another is
@@ -128,11 +129,17 @@ impl Workload {
     }
 }
 
-/// Roughly as the coordinator deals them: four, or fewer to keep streams long, or more to bound a wave's memory.
-/// It is not rounded, because a step in the cost would make the choice flap.
-fn waves(bytes_per_reducer: f64, batches: f64, r: f64) -> f64 {
+/// How many waves shuffle these bytes, and a box's work to build one.
+///
+/// The coordinator deals about four, or fewer to keep streams long, or more to bound a wave's memory. The number is not
+/// rounded, because a step in the cost would make the choice flap.
+fn waves(layout: &Layout, local_bytes: f64) -> (f64, f64) {
+    let (r, batches) = (f64::from(layout.r()), f64::from(layout.batches()));
+    let holders = f64::from(layout.holding().count_ones());
+    let bytes_per_reducer = local_bytes / holders;
     let wanted = (bytes_per_reducer / (batches * 3e3).max(200e3) - 0.5).clamp(1.0, 4.0);
-    wanted.max(bytes_per_reducer / (25e6 / r).min(5e6))
+    let waves = wanted.max(bytes_per_reducer / (25e6 / r).min(5e6));
+    (waves, bytes_per_reducer * r / waves * CUT_COST + batches * holders * STREAM_COST)
 }
 
 #[cfg(test)]
@@ -144,9 +151,9 @@ mod tests {
     const USUAL: Workload = Workload {
         members: 25,
         link_bytes_per_s: 25e6,
-        map_bytes_per_s: 80e6,
+        map_bytes_per_s: 90e6,
         memory_bytes: 150e6,
-        window_bytes: 380e6,
+        window_bytes: 390e6,
         window_files: 375.0,
         windows_per_day: 96.0,
         shard_share: 0.1,

@@ -16,7 +16,7 @@ const JOBS_MAX: usize = 16;
 /// Of a job's map phase, what goes to planning and round trips.
 const MAP_FIXED_S: f64 = 0.05;
 /// Until a job has shuffled: the main job, on a third of a server core.
-const ASSUMED_PACE: Pace = Pace { map_bytes_per_s: 80e6, local_share: 0.9, crossing_share: 0.1 };
+const ASSUMED_PACE: Pace = Pace { map_bytes_per_s: 90e6, local_share: 0.9, crossing_share: 0.1 };
 
 pub struct Survey {
     /// The newest window that has files and has begun.
@@ -126,16 +126,17 @@ impl Node {
         let all_bytes = intakes.values().map(|intake| intake.bytes).sum::<f64>().max(1.0);
         let pace_of = |(job, stats): (&Job, &JobStats)| {
             let (input, &window) = (input_bytes(job), job.windows.last()?);
+            let local = ["held", "decoded", "repaired", "pulled_in_cell"].map(|name| bytes(stats, name));
+            let local_share = local.iter().sum::<f64>() / input;
             // The map lasts as long as that of the cell with most to do.
             let work = intakes.iter().filter_map(|(&segment, intake)| {
                 let layout = Layout::of(&self.cell_under(plan, segment, window)?)?;
-                Some(Workload::map_work(&layout, input * intake.bytes / all_bytes))
+                Some(Workload::map_work(&layout, input * intake.bytes / all_bytes, local_share))
             });
             let map_s = (*stats.counts.get("map_ms")? as f64 / 1e3 - MAP_FIXED_S).max(MAP_FIXED_S / 5.0);
-            let local = ["held", "decoded", "repaired", "pulled_in_cell"].map(|name| bytes(stats, name));
             Some(Pace {
                 map_bytes_per_s: work.reduce(f64::max)? / map_s,
-                local_share: local.iter().sum::<f64>() / input,
+                local_share,
                 crossing_share: bytes(stats, "cross_segment") / input,
             })
         };
