@@ -6,7 +6,9 @@ use xorcast_model::{Digest, JobStats, NodeId, TimelineEvent};
 use super::desk::{Desk, Phase};
 
 /// The timeline goes into the log with the commit.
-const EVENTS_MAX: usize = 200;
+const EVENTS_MAX: usize = 280;
+/// The rest is kept for what went wrong.
+const ROUTINE_EVENTS_MAX: usize = 200;
 
 pub struct Journal<'a> {
     desk: &'a Desk,
@@ -34,7 +36,8 @@ impl<'a> Journal<'a> {
     pub fn note(&mut self, kind: &str, nodes: Vec<NodeId>, detail: String) {
         let at_s = self.began.elapsed().as_secs_f64();
         tracing::info!(job = %self.job, at_s, kind, ?nodes, detail);
-        if self.stats.timeline.len() < EVENTS_MAX {
+        let is_routine = kind.starts_with("wave") && nodes.is_empty();
+        if self.stats.timeline.len() < if is_routine { ROUTINE_EVENTS_MAX } else { EVENTS_MAX } {
             self.stats.timeline.push(TimelineEvent { at_s, kind: kind.to_owned(), nodes, detail });
         }
     }

@@ -13,10 +13,10 @@ use super::copies::Part;
 use super::deal::Waiting;
 use crate::protocol::Held;
 
-/// A task is late when it has taken twice as long as its peers for its size, and this much more.
-const LATENESS: Duration = Duration::from_millis(800);
+/// A task is late when it has taken so many times as long as its peers for its size, and this much more.
+const LATENESS: (f64, Duration) = (2.0, Duration::from_millis(800));
 /// In an idle cell a second copy costs nothing, so it is made sooner.
-const IDLE_LATENESS: Duration = Duration::from_millis(200);
+const IDLE_LATENESS: (f64, Duration) = (1.25, Duration::from_millis(250));
 /// With no finished peer to compare with, a task is late after this, beyond its bytes at the slowest speed.
 const LONE_LATENESS: Duration = Duration::from_secs(3);
 const SLOWEST_BYTES_PER_S: f64 = 500e3;
@@ -250,20 +250,20 @@ impl Ledger {
                 BACK_OFF.pow(task.buckets.iter().map(|&n| self.entries[n as usize].moves).max().unwrap_or(0).min(12))
             };
             !task.is_overtaken
-                && lag > lateness
+                && lag > lateness.1
                 && self.allowance(id.wave, task.bytes, lateness).is_some_and(|allowed| lag > allowed * back_off())
         };
         self.tasks.iter().filter(|(id, task)| is_late(id, task)).map(|(id, _)| id.node).collect()
     }
 
     /// `None` while most of a wave's tasks are unfinished: then the work is slow, not the box.
-    fn allowance(&self, wave: u32, bytes: u64, lateness: Duration) -> Option<Duration> {
+    fn allowance(&self, wave: u32, bytes: u64, (factor, grace): (f64, Duration)) -> Option<Duration> {
         const PEERS_MIN: usize = 3;
         let pace = &self.paces[&wave];
         if pace.finished.len() * 2 >= pace.tasks {
             let lag = median(pace.finished.iter().map(|&(lag, _)| lag))?;
             let peer_bytes = median(pace.finished.iter().map(|&(_, bytes)| bytes))?;
-            let by_peers = lag.mul_f64(2.0 * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + lateness;
+            let by_peers = lag.mul_f64(factor * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + grace;
             // Next to much smaller tasks, whose time is mostly fixed cost, the ratio says little.
             let allowance = by_peers.min(lag * 2 + lone_allowance(bytes));
             // Many late tasks are more likely waiting for one faulty source than slow themselves.

@@ -49,6 +49,14 @@ struct CellRun {
     has_fallen_back: bool,
 }
 
+impl CellRun {
+    /// Its last waves are over, and few of its members still have tasks.
+    fn is_idle(&self, busy: &BTreeSet<NodeId>) -> bool {
+        let busy = self.outline.members_where(|node| busy.contains(&node)).count_ones() as usize;
+        self.waves_under_way == 0 && busy <= self.outline.cell.members.len().div_ceil(4)
+    }
+}
+
 enum Event {
     WaveBegan { end: EndWave, lead: u8, outcome: Outcome<WaveSummary> },
     WaveEnded { end: EndWave, drained: Drained },
@@ -194,7 +202,9 @@ impl StageRun<'_, '_> {
         for task in lost {
             self.fail(task, Failure::of_box("boxes keep going down"))?;
         }
-        let late = self.ledger.late(now, |cell| self.cells[usize::from(cell)].waves_under_way == 0);
+        let busy: BTreeSet<_> = self.ledger.running().map(|task| task.node).collect();
+        let idle: Vec<_> = self.cells.iter().map(|cell| cell.is_idle(&busy)).collect();
+        let late = self.ledger.late(now, |cell| idle[usize::from(cell)]);
         late.iter().for_each(|&node| self.bench.add(node, Offence::Slow, now));
         let overtaken = late.iter().map(|&node| self.ledger.overtake(node)).sum();
         self.note_moved("straggler", late, overtaken);
