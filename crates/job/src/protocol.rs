@@ -172,6 +172,8 @@ pub struct Prepared {
     pub census: Census,
     /// Work that was done for an earlier coordinator.
     pub finished: Vec<TaskResult>,
+    /// What most of those said that could not.
+    pub excuse: Option<String>,
 }
 
 /// Tells waves apart across stages and coordinators.
@@ -237,6 +239,8 @@ pub struct WaveSummary {
     pub sent_bytes: u64,
     pub delivered_bytes: u64,
     pub multicast_is_failing: bool,
+    /// What most of those said that could not take part.
+    pub excuse: Option<String>,
 }
 
 /// Starts the transmissions.

@@ -23,10 +23,18 @@ struct Setup {
     rows_per_box: usize,
     odd_box: Option<u16>,
     budget_bytes: usize,
+    can_spill: bool,
 }
 
-const SMALL: Setup =
-    Setup { segments: 2, per_segment: 8, s: 4, rows_per_box: 40_000, odd_box: None, budget_bytes: usize::MAX };
+const SMALL: Setup = Setup {
+    segments: 2,
+    per_segment: 8,
+    s: 4,
+    rows_per_box: 40_000,
+    odd_box: None,
+    budget_bytes: usize::MAX,
+    can_spill: true,
+};
 
 struct Member {
     link: Link,
@@ -56,7 +64,8 @@ impl Cluster {
             let vault = Vault::open(config, link.clone(), MemoryDisk::new(1).mount(), cpu.clone()).await.unwrap();
             let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
             let budget = MemoryBudget::new(setup.budget_bytes);
-            let scratch = Scratch::new(budget.clone(), std::env::temp_dir());
+            let dir = if setup.can_spill { std::env::temp_dir() } else { "/dev/null".into() };
+            let scratch = Scratch::new(budget.clone(), dir);
             let resources = Resources { scratch, working_bytes_max: 1 << 20 };
             let worker =
                 Worker::start(Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine, resources });
@@ -158,6 +167,16 @@ async fn every_kind_of_stage_is_right_with_no_memory_to_spare() {
     }
     let failed = cluster.boxes[0].worker.coordinate(cluster.job("fail", Shuffle::Coded)).await;
     assert_eq!(failed.unwrap_err(), JobError::Query("the sum does not fit".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_fails_for_want_of_disk_says_so() {
+    // The disk is needed for the count, for the rest of the map, or for the reduce.
+    for budget_bytes in [0, 1 << 20, 1600 << 10] {
+        let cluster = Cluster::start(Setup { budget_bytes, can_spill: false, ..SMALL }).await;
+        let error = cluster.boxes[0].worker.coordinate(cluster.job("group", Shuffle::Coded)).await.unwrap_err();
+        assert!(error.to_string().contains("cannot spill"), "{budget_bytes}: {error}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

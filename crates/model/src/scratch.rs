@@ -94,9 +94,11 @@ impl Scratch {
         if let Some(reservation) = self.0.budget.try_reserve(bytes.len()) {
             return Ok(Blob(Arc::new(Place::Memory { bytes, _reservation: reservation })));
         }
-        let file = self.spill_file()?;
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot spill to the data folder: {error}"));
+        let file = self.spill_file().map_err(named)?;
         let offset = self.0.spilled_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        file.write_all_at(&bytes, offset)?;
+        file.write_all_at(&bytes, offset).map_err(named)?;
         Ok(Blob(Arc::new(Place::Disk { file, offset, len: bytes.len() })))
     }
 

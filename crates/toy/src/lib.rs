@@ -18,8 +18,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use xorcast_model::Blob;
 use xorcast_model::engine::*;
+use xorcast_model::{Blob, Scratch};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A key and a value.
@@ -122,7 +122,13 @@ impl Engine for Toy {
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
         match query.sql.split_once(' ') {
             Some((verb @ ("group" | "combine" | "filter" | "rekey" | "sort" | "fail"), table)) => {
-                Ok(Arc::new(ToyPlan { toy: *self, verb: verb.to_owned(), table: table.to_owned(), salt: None }))
+                Ok(Arc::new(ToyPlan {
+                    toy: *self,
+                    verb: verb.to_owned(),
+                    table: table.to_owned(),
+                    salt: None,
+                    scratch: None,
+                }))
             }
             _ => Err(EngineError::Invalid("a query is a verb and a table".to_owned())),
         }
@@ -136,6 +142,8 @@ struct ToyPlan {
     table: String,
     /// Only in the second stage.
     salt: Option<u64>,
+    /// Only in a stage.
+    scratch: Option<Scratch>,
 }
 
 impl Plan for ToyPlan {
@@ -153,9 +161,9 @@ impl Plan for ToyPlan {
         })
     }
 
-    fn stage(&self, _: &StageInfo, sides: Vec<Vec<Blob>>, _: &Resources) -> Result<Arc<dyn Stage>> {
+    fn stage(&self, _: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
         let salt = sides.first().map(|side| decode_all(side)).transpose()?.map(|rows| checksum(&rows));
-        Ok(Arc::new(Self { salt, ..self.clone() }))
+        Ok(Arc::new(Self { salt, scratch: Some(resources.scratch.clone()), ..self.clone() }))
     }
 
     fn finish(&self, _: &[Source], inputs: Vec<Vec<Blob>>, _: &Resources, sink: Sink<'_>) -> Result<()> {
@@ -173,12 +181,16 @@ impl Plan for ToyPlan {
     }
 }
 
-/// In token order.
-struct MappedRows(Vec<(Token, Row)>);
+struct MappedRows {
+    /// In token order.
+    rows: Vec<(Token, Row)>,
+    /// So that they count against the budget, as real map output does.
+    _kept: Option<Blob>,
+}
 
 impl Mapped for MappedRows {
     fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()> {
-        self.0.iter().for_each(|&(token, _)| visit(token, ROW_BYTES as u32));
+        self.rows.iter().for_each(|&(token, _)| visit(token, ROW_BYTES as u32));
         Ok(())
     }
 }
@@ -188,7 +200,8 @@ impl Stage for ToyPlan {
         let rows: Vec<_> =
             chunks.iter().flat_map(|chunk| decode(chunk)).filter(|row| self.verb != "filter" || is_rare(row)).collect();
         let rows = in_token_order(self.salt.map_or_else(|| rows.clone(), |salt| rekey(&rows, salt)));
-        Ok(Arc::new(MappedRows(rows.into_iter().map(|row| (token(row.0), row)).collect())))
+        let _kept = self.scratch.as_ref().map(|scratch| scratch.keep(encode(&rows))).transpose()?;
+        Ok(Arc::new(MappedRows { rows: rows.into_iter().map(|row| (token(row.0), row)).collect(), _kept }))
     }
 
     fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
@@ -196,7 +209,7 @@ impl Stage for ToyPlan {
             ranges.get(ranges.partition_point(|range| range.last < token)).is_some_and(|range| range.first <= token)
         };
         let all =
-            mapped.iter().flat_map(|&mapped| &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").0);
+            mapped.iter().flat_map(|&mapped| &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").rows);
         let mut rows: Vec<_> = all.filter(|&&(token, _)| is_wanted(token)).map(|&(_, row)| row).collect();
         if self.toy.reverses_streams {
             rows.reverse();

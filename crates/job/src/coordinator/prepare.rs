@@ -22,7 +22,7 @@ pub async fn prepare(link: &Link, outlined: &Outlined) -> Outcome<Vec<Prepared>>
 
 async fn prepare_cell(link: &Link, outlined: &Outlined, cell: usize) -> Outcome<Prepared> {
     let outline = &outlined.cells[cell];
-    let mut failed: Mask = 0;
+    let (mut failed, mut excuse): (Mask, _) = (0, None);
     loop {
         let usable = outline.members_where(|node| link.is_up(node)) & !failed;
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
@@ -30,12 +30,12 @@ async fn prepare_cell(link: &Link, outlined: &Outlined, cell: usize) -> Outcome<
         let (spec, manifest) = (outlined.spec.clone(), outlined.manifests[cell].clone());
         let request = Prepare { coordinator: link.id(), spec, cell: cell as u16, manifest, usable };
         match call(link, outline.node(lead), request.class(), &PrepareCell(request)).await {
-            Ok(prepared) if prepared.ready == 0 => break,
-            Err(Failure::Box(_)) => failed |= 1 << lead,
+            Ok(prepared) if prepared.ready == 0 => (failed, excuse) = (Mask::MAX, prepared.excuse),
+            Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << lead, Some(reason)),
             outcome => return outcome,
         }
     }
-    Ok(Prepared { census: Census::light(outlined.input_bytes[cell]), ..Default::default() })
+    Ok(Prepared { census: Census::light(outlined.input_bytes[cell]), excuse, ..Default::default() })
 }
 
 pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
@@ -48,8 +48,9 @@ pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
     })
 }
 
-pub fn no_reducers(nodes: Vec<NodeId>) -> Failure {
-    Failure::Job(JobError::Unavailable { reason: "no box that holds the input is up".to_owned(), nodes })
+pub fn no_reducers(nodes: Vec<NodeId>, excuse: Option<&String>) -> Failure {
+    let state = excuse.map_or("is up".to_owned(), |excuse| format!("can map it: {excuse}"));
+    Failure::Job(JobError::Unavailable { reason: format!("no box that holds the input {state}"), nodes })
 }
 
 /// The ledger, and how many results of earlier attempts it starts with.

@@ -111,7 +111,7 @@ pub async fn run(
     let reducers: Vec<_> =
         prepared.iter().zip(&batches).map(|(cell, batches)| reducers(batches, cell.ready).count_ones()).collect();
     if reducers.iter().all(|&count| count == 0) {
-        return Err(no_reducers(left_out));
+        return Err(no_reducers(left_out, prepared.iter().find_map(|cell| cell.excuse.as_ref())));
     }
     let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
     let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes.iter().sum());
@@ -245,7 +245,7 @@ impl StageRun<'_, '_> {
                 self.cells[usize::from(end.cell)].waves_under_way -= 1;
                 self.ledger.close_wave(end.wave.number, Instant::now());
                 self.journal.note("wave_end", lagging, format!("cell {}, wave {}", end.cell, end.wave.number));
-                self.fail_absent(&end, absent)?;
+                self.fail_absent(&end, absent, None)?;
                 self.start_waves()
             }
         }
@@ -261,8 +261,10 @@ impl StageRun<'_, '_> {
         }
         let mut leads: Vec<_> =
             [lead].into_iter().chain(members_of(end.invited).filter(|&other| other != lead)).collect();
+        let mut cause = None;
         match outcome {
-            Ok(WaveSummary { ready, sent_bytes, delivered_bytes, multicast_is_failing }) => {
+            Ok(WaveSummary { ready, sent_bytes, delivered_bytes, multicast_is_failing, excuse }) => {
+                cause = excuse;
                 if multicast_is_failing && !std::mem::replace(&mut run.has_fallen_back, true) {
                     self.journal.count("multicast_fallbacks", 1);
                     let detail = "multicast does not arrive, so packets go by unicast and XOR saves nothing";
@@ -287,14 +289,15 @@ impl StageRun<'_, '_> {
             }
         }
         let leads = leads.into_iter().map(|member| run.outline.node(member)).collect();
-        self.fail_absent(&end, end.invited & !end.senders)?;
+        self.fail_absent(&end, end.invited & !end.senders, cause)?;
         self.events.push(end_wave(self.link.clone(), leads, end).boxed());
         Ok(())
     }
 
-    fn fail_absent(&mut self, end: &EndWave, absent: Mask) -> Outcome<()> {
+    fn fail_absent(&mut self, end: &EndWave, absent: Mask, cause: Option<String>) -> Outcome<()> {
+        let reason = "boxes keep missing their waves".to_owned() + &cause.map_or(String::new(), |it| format!(": {it}"));
         for node in self.cells[usize::from(end.cell)].outline.nodes(absent) {
-            self.fail(TaskId { wave: end.wave.number, node }, Failure::of_box("boxes keep missing their waves"))?;
+            self.fail(TaskId { wave: end.wave.number, node }, Failure::of_box(&reason))?;
         }
         Ok(())
     }
@@ -360,7 +363,10 @@ impl StageRun<'_, '_> {
         let (able, unable): (Vec<_>, Vec<_>) =
             (0..self.cells.len() as u16).partition(|&cell| usable[usize::from(cell)] != 0);
         if able.is_empty() {
-            return Err(no_reducers(self.cells.iter().flat_map(|cell| cell.outline.cell.members.clone()).collect()));
+            return Err(no_reducers(
+                self.cells.iter().flat_map(|cell| cell.outline.cell.members.clone()).collect(),
+                None,
+            ));
         }
         unable.into_iter().for_each(|cell| self.ledger.rehome(cell, &able));
         for &cell in &able {

@@ -41,9 +41,9 @@ pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell
     let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
     let outline = stage.outline(request.cell);
     let asked = multicall(&worker.env.link, &outline.nodes(request.usable), request.class(), &request);
-    let answers = answers_in_time(outline, request.usable, asked, ANSWERING).await?;
+    let (answers, excuse) = answers_in_time(outline, request.usable, asked, ANSWERING).await?;
 
-    let (mut tally, mut prepared) = (Tally::default(), Prepared::default());
+    let (mut tally, mut prepared) = (Tally::default(), Prepared { excuse, ..Default::default() });
     for answer in answers.into_values() {
         tally.add_census(&answer.census);
         prepared.ready |= answer.ready;
@@ -59,7 +59,8 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let (outline, batches) = (stage.outline(order.cell), stage.batches(order.cell));
     let invited = order.usable[usize::from(order.cell)];
     let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
-    let lengths = agree(batches, &order.tasks, answers_in_time(outline, invited, opening, ANSWERING).await?);
+    let (answers, excuse) = answers_in_time(outline, invited, opening, ANSWERING).await?;
+    let lengths = agree(batches, &order.tasks, answers);
     let (ready, wants) = (lengths.ready, batches.wants(&order.tasks, &lengths));
 
     // From here the wave ends by itself, so that its work is not lost with the coordinator.
@@ -74,6 +75,7 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
         sent_bytes: schedule.total_bytes() as u64,
         delivered_bytes: schedule.delivered_bytes() as u64,
         multicast_is_failing: link.multicast_is_failing(),
+        excuse,
     })
 }
 
@@ -81,7 +83,7 @@ pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained>
     let (link, stage) = (&worker.env.link, worker.stage(request.stage).await?);
     let outline = stage.outline(request.cell);
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
-    let has_part = answers_in_time(outline, request.senders, draining, SENDING).await?;
+    let (has_part, _) = answers_in_time(outline, request.senders, draining, SENDING).await?;
     let members =
         |answer| has_part.iter().filter(|&(_, &given)| given == answer).fold(0, |mask, (member, _)| mask | 1 << member);
     let (absent, lagging): (Mask, Mask) = (members(false), request.senders & !members(false) & !members(true));
@@ -91,26 +93,31 @@ pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained>
     Ok(Drained { absent, lagging })
 }
 
-/// Takes answers until all have come or the rest lag too far behind their peers.
+/// Takes answers until all have come or the rest lag too far behind their peers. Also gives the commonest failure.
 async fn answers_in_time<T>(
     outline: &CellOutline,
     asked: Mask,
     mut replies: impl Stream<Item = (NodeId, Outcome<T>)> + Unpin,
     patience: &[Patience],
-) -> Outcome<BTreeMap<u8, T>> {
-    let began = Instant::now();
+) -> Outcome<(BTreeMap<u8, T>, Option<String>)> {
+    let (began, mut excuses) = (Instant::now(), BTreeMap::<String, usize>::new());
     let (mut answers, mut awaited, mut deadline) = (BTreeMap::new(), asked.count_ones() as usize, None);
     loop {
         let reply = match deadline {
             Some(deadline) => timeout_at(deadline, replies.next()).await.ok().flatten(),
             None => replies.next().await,
         };
-        let Some((node, reply)) = reply else { return Ok(answers) };
+        let Some((node, reply)) = reply else {
+            return Ok((answers, excuses.into_iter().max_by_key(|&(_, count)| count).map(|(excuse, _)| excuse)));
+        };
         awaited -= 1;
         match reply {
             Ok(answer) => drop(answers.insert(outline.member(node).expect("only members were asked"), answer)),
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
-            Err(failure) => tracing::debug!(%node, ?failure, "a member is left out"),
+            Err(Failure::Box(reason) | Failure::Job(JobError::Unavailable { reason, .. })) => {
+                tracing::debug!(%node, reason, "a member is left out");
+                *excuses.entry(reason).or_default() += 1;
+            }
         }
         let applies = |rule: &&Patience| awaited * 100 <= (answers.len() + awaited) * rule.awaited_percent;
         let due = |rule: &Patience| Instant::now() + began.elapsed() * rule.time_percent / 100 + rule.grace;
