@@ -68,7 +68,7 @@ impl Sizes {
     /// reduce, but only so fast that each wave's airtime hides the reduce of the one before.
     fn next(self, share: u64) -> u64 {
         let tapered = (share * TAPER_PERCENT / 100).max(self.least);
-        if tapered + self.least <= share && !std::env::var("OFF").is_ok_and(|it| it.contains("taper")) {
+        if tapered + self.least <= share {
             tapered.min(self.quota)
         } else {
             share / ((share + self.quota / 2) / self.quota).max(1)

@@ -414,7 +414,7 @@ impl StageRun<'_, '_> {
             shuffle: self.shuffle,
             usable: usable.to_vec(),
             maps_once: self.maps_once,
-            is_first: run.waves == 0 && !std::env::var("OFF").is_ok_and(|it| it.contains("early")),
+            is_first: run.waves == 0,
             tasks,
         };
         let end = EndWave { stage: self.stage, wave: order.id, cell, invited, senders: invited };

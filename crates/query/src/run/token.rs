@@ -55,7 +55,7 @@ impl KeyBytes {
             DataType::Timestamp(unit, _) => Some((column, unit)),
             _ => None,
         });
-        if let Some((column, unit)) = time.filter(|_| !std::env::var("OFF").is_ok_and(|it| it.contains("neighbours"))) {
+        if let Some((column, unit)) = time {
             let ticks = cast(column, &DataType::Int64).map_err(failed)?;
             // Divisions are slow, and neighbouring runs mostly share their minute.
             let mut last = (0, split_time(0, unit));
