@@ -1,5 +1,6 @@
 //! Codes some rows of a lane of any kind: its NULLs, and then the other rows as integers.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use crate::bits::{BitReader, BitWriter};
@@ -91,11 +92,32 @@ impl BlockWriter {
 }
 
 pub fn read_lane(bits: &mut BitReader<'_>, kind: Kind, len: usize) -> Decoded<Lane> {
-    let mut lane = Lane::default();
+    let mut lane = Lane { values: Vec::with_capacity(len), ..Lane::default() };
     while lane.len() < len {
         read(bits, kind, BLOCK_LEN_MAX.min(len - lane.len()), &mut lane)?;
     }
     Ok(lane)
+}
+
+pub fn skip_lane(bits: &mut BitReader<'_>, kind: Kind, len: usize) -> Decoded<()> {
+    (0..len).step_by(BLOCK_LEN_MAX).try_for_each(|start| peruse(bits, kind, BLOCK_LEN_MAX.min(len - start), |_| Ok(())))
+}
+
+/// Reads `len` rows that are not to be kept as they are.
+pub fn peruse(
+    bits: &mut BitReader<'_>,
+    kind: Kind,
+    len: usize,
+    visit: impl FnOnce(&Lane) -> Decoded<()>,
+) -> Decoded<()> {
+    thread_local! {
+        static LANE: RefCell<Lane> = RefCell::default();
+    }
+    LANE.with_borrow_mut(|lane| {
+        lane.clear();
+        read(bits, kind, len, lane)?;
+        visit(lane)
+    })
 }
 
 /// Appends `len` rows to `lane`.

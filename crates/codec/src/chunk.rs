@@ -115,21 +115,21 @@ fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize]) -> Bytes {
     chunk.into()
 }
 
-pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes) -> Result<Runs> {
-    let runs = read_heads(kinds, chunk)?;
+pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes, wanted: &[bool]) -> Result<Runs> {
+    let runs = read_heads(kinds, chunk, wanted)?;
     ensure(runs.row_count()? <= CHUNK_ROWS_MAX)?;
     Ok(runs)
 }
 
 /// Does not look at the bodies, so it sets no bound on what they decode to.
-pub(crate) fn read_heads(kinds: &[Kind], chunk: &Bytes) -> Result<Runs> {
+pub(crate) fn read_heads(kinds: &[Kind], chunk: &Bytes, wanted: &[bool]) -> Result<Runs> {
     let (check, frame) = chunk.split_first_chunk().ok_or(Damaged)?;
     let header = Header::read(frame, frame.len())?;
     if *check != schema_check(kinds) {
         return Err(EngineError::Local("a chunk was written with other columns".into()));
     }
     ensure(header.payload.end == frame.len())?;
-    Ok(header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds)?)
+    Ok(header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds, |column| wanted[column])?)
 }
 
 /// The listed columns of a chunk that was written with this schema.
@@ -137,7 +137,7 @@ pub fn read_chunk(schema: &SchemaRef, chunk: &[u8], projection: &[usize]) -> Res
     project(schema, projection)?;
     let kinds = Kind::all(schema);
     let mut rows = Rows::new(kinds.len());
-    let runs = read_runs(&kinds, &Bytes::copy_from_slice(chunk))?;
-    runs.decode_all(&mask(kinds.len(), projection.iter().copied()), &mut rows)?;
+    let wanted = mask(kinds.len(), projection.iter().copied());
+    read_runs(&kinds, &Bytes::copy_from_slice(chunk), &wanted)?.decode_all(&wanted, &mut rows)?;
     rows.to_batch(schema, projection)
 }

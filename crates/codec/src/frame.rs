@@ -117,13 +117,19 @@ impl Header {
         Ok(Self { input, is_compressed, payload: start..start + len as usize })
     }
 
-    pub fn read_runs(&self, payload: Bytes, kinds: &[Kind]) -> Decoded<Runs> {
+    /// Flat rows get only the columns that are `wanted`, and the lanes of the others stay empty.
+    pub fn read_runs(&self, payload: Bytes, kinds: &[Kind], wanted: impl Fn(usize) -> bool) -> Decoded<Runs> {
         let payload = if self.is_compressed { inflate(&payload)? } else { payload };
         let mut bits = BitReader::new(&payload);
         let layout = Layout::read(&mut bits, kinds)?;
         let count = bits.count(FRAME_RUNS_MAX - 1)? + 1;
         let mut heads = Lane::many(kinds.len());
-        for (index, column) in layout.heads() {
+        let needed = (0..kinds.len()).rposition(|index| !layout.is_flat || wanted(index)).map_or(0, |last| last + 1);
+        for (index, column) in layout.heads().take_while(|&(index, _)| index < needed) {
+            if layout.is_flat && !wanted(index) {
+                block::skip_lane(&mut bits, column.stored_kind(), count)?;
+                continue;
+            }
             heads[index] = block::read_lane(&mut bits, column.stored_kind(), count)?;
             ensure(layout.is_flat || fits_head(column.stored_kind(), &heads[index]))?;
         }
@@ -135,7 +141,8 @@ impl Header {
                 *end = total;
             }
         }
-        let bodies = payload.slice(bits.align()?..);
+        let front_len = bits.align()?;
+        let bodies = if needed < kinds.len() { Bytes::new() } else { payload.slice(front_len..) };
         ensure(ends[count - 1] == bodies.len())?;
         Ok(Runs { layout, heads, bodies, ends })
     }

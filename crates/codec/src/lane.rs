@@ -143,12 +143,17 @@ impl Lane {
         }
     }
 
-    pub(crate) fn extend(&mut self, kind: Kind, source: &Self) {
-        let (start, moved_by) = (self.len() as u32, if kind == Kind::Bytes { self.bytes.len() as i64 } else { 0 });
-        self.nulls.extend(source.nulls.iter().map(|row| start + row));
-        self.values.extend(source.values.iter().map(|value| value + moved_by));
-        self.high.extend_from_slice(&source.high);
-        self.bytes.extend_from_slice(&source.bytes);
+    #[inline]
+    pub(crate) fn extend(&mut self, kind: Kind, source: &Self, rows: Range<usize>) {
+        let (start, mut moved_by) = (self.len(), 0);
+        self.nulls.extend(source.nulls_in(&rows).iter().map(|&row| (row as usize - rows.start + start) as u32));
+        if kind == Kind::Bytes {
+            moved_by = self.bytes.len() as i64 - source.start_of(rows.start) as i64;
+            self.bytes.extend_from_slice(&source.bytes[source.start_of(rows.start)..source.start_of(rows.end)]);
+        } else if kind == Kind::Wide {
+            self.high.extend_from_slice(&source.high[rows.clone()]);
+        }
+        self.values.extend(source.values[rows].iter().map(|value| value + moved_by));
     }
 
     /// Appends these rows of `source`.

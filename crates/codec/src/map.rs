@@ -87,7 +87,7 @@ impl MapOutput {
         let (mut keys, mut whole) = (Rows::new(key.columns.len()), Vec::with_capacity(chunks.len()));
         let mut odd = Vec::new();
         for chunk in chunks {
-            let runs = read_heads(&kinds, chunk)?;
+            let runs = read_heads(&kinds, chunk, &wanted)?;
             if !key.is_known_from_heads(&runs.layout) {
                 odd.push(chunk);
                 continue;
@@ -105,7 +105,7 @@ impl MapOutput {
             }
         }
         for (index, chunk) in odd.iter().enumerate() {
-            read_runs(&kinds, chunk)?.decode_all(&wanted, &mut rows)?;
+            read_runs(&kinds, chunk, &wanted)?.decode_all(&wanted, &mut rows)?;
             if index + 1 == odd.len() || rows.memory_bytes() >= MAP_SORT_BYTES_MAX {
                 let rows = rows.take();
                 let tokens = key.tokens_of(&rows.to_batch(schema, key.columns)?)?;

@@ -52,7 +52,7 @@ impl Frames {
             let frame = self.ahead.split_to(header.payload.end.min(self.ahead.len()));
             self.offset += header.payload.end;
             if header.input == self.input {
-                return Ok(Some(header.read_runs(frame.slice(header.payload.clone()), &self.kinds)?));
+                return Ok(Some(header.read_runs(frame.slice(header.payload.clone()), &self.kinds, |_| true)?));
             }
         }
         Ok(None)

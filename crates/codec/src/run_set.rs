@@ -73,7 +73,7 @@ impl RunSet {
         let (kinds, mut sets) = (Kind::all(schema), BTreeMap::<_, Merger>::new());
         let wanted = mask(kinds.len(), columns.iter().copied());
         for chunk in chunks {
-            let runs = read_runs(&kinds, chunk)?;
+            let runs = read_runs(&kinds, chunk, &wanted)?;
             sets.entry(cut_of(&runs.layout, &wanted)).or_default().add(runs);
         }
         let collect =

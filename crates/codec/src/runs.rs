@@ -1,6 +1,5 @@
 //! Runs of one layout in memory: heads decoded, bodies not.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,11 +13,6 @@ use crate::layout::{Layout, Role};
 use crate::{Decoded, ensure};
 
 pub const RUN_ROWS_MAX: usize = BLOCK_LEN_MAX;
-
-thread_local! {
-    /// One run's values of a column that is passed over, or whose templates are still to be filled in.
-    static STORED: RefCell<Lane> = RefCell::default();
-}
 
 pub struct Runs {
     pub layout: Layout,
@@ -56,13 +50,13 @@ impl Runs {
     }
 
     pub fn row_count(&self) -> Decoded<usize> {
-        (0..self.len()).map(|run| self.rows(run)).sum()
+        if self.layout.is_flat { Ok(self.len()) } else { (0..self.len()).map(|run| self.rows(run)).sum() }
     }
 
     /// Appends the heads, as they are stored, to those of other runs with this layout.
     pub fn append_heads(&self, heads: &mut [Lane]) {
         for (index, column) in self.layout.heads() {
-            heads[index].extend(column.stored_kind(), &self.heads[index]);
+            heads[index].extend(column.stored_kind(), &self.heads[index], 0..self.len());
         }
     }
 
@@ -72,7 +66,7 @@ impl Runs {
         if let Some(templates) = &column.templates {
             return templates.render(head, runs, lane);
         }
-        lane.gather(column.kind, head, runs);
+        lane.extend(column.kind, head, runs);
         if let Role::Clock(clock) = column.role {
             lane.values[start..].iter_mut().for_each(|period| *period = period.saturating_mul(clock.period));
         }
@@ -92,9 +86,7 @@ impl Runs {
                     lane.repeat_last(column.kind, rows - 1);
                 }
             } else if !wanted[index] || column.templates.is_some() {
-                STORED.with_borrow_mut(|stored| {
-                    stored.clear();
-                    block::read(&mut bits, column.stored_kind(), rows, stored)?;
+                block::peruse(&mut bits, column.stored_kind(), rows, |stored| {
                     let templates = column.templates.as_ref().filter(|_| wanted[index]);
                     templates.map_or(Ok(()), |templates| templates.render(stored, 0..rows, lane))
                 })?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::bits::{BitReader, BitWriter, word_at};
+use crate::bits::{BitReader, BitWriter, low_bits, word_at};
 use crate::lane::Lane;
 use crate::{Damaged, Decoded};
 
@@ -66,7 +66,11 @@ impl Template {
     /// The number of the name at `bytes[name]`. Whole words are read, and what lies past the name is ignored.
     #[inline(always)]
     fn parse(&self, bytes: &[u8], name: &Range<usize>) -> Option<i64> {
-        if name.len() != self.len() || bytes[name.start..].iter().zip(self.prefix()).any(|(a, b)| a != b) {
+        let has_prefix = || match self.prefix_len {
+            len @ ..8 => low_bits(word_at(bytes, name.start), 8 * len as u32) == word_at(&self.prefix, 0),
+            _ => bytes[name.start..].starts_with(self.prefix()),
+        };
+        if name.len() != self.len() || !has_prefix() {
             return None;
         }
         let (mut number, mut at) = (0, name.end - self.digits);
