@@ -38,10 +38,6 @@ const CHUNKS_PER_TRIED_CHUNK: usize = 12;
 #[derive(Default)]
 pub struct Parts {
     pub outputs: Vec<MapOutput>,
-    /// How many rows it has, or none if they are stored runs that were passed through.
-    pub rows: usize,
-    /// How many rows the chunks had, if that came to be known.
-    pub rows_read: Option<usize>,
     /// Set for rows in a stage that otherwise sends partial aggregates.
     pub is_uncombined: bool,
 }
@@ -53,10 +49,6 @@ impl Mapped for Parts {
 }
 
 impl Parts {
-    fn passed(output: MapOutput) -> Self {
-        Self { outputs: vec![output], ..Self::default() }
-    }
-
     pub fn of(mapped: &dyn Mapped) -> &Self {
         (mapped as &dyn Any).downcast_ref().expect("a stage is given only what it mapped")
     }
@@ -73,12 +65,24 @@ pub struct PartsWriter<'a> {
     batches: Vec<RecordBatch>,
     tokens: Vec<Token>,
     bytes: usize,
+    rows: usize,
+    /// Of the chunks, if the map came to know that.
+    rows_read: Option<usize>,
     parts: Parts,
 }
 
 impl<'a> PartsWriter<'a> {
     pub fn new(input: &'a Input, scratch: &'a Scratch) -> Self {
-        Self { input, scratch, batches: Vec::new(), tokens: Vec::new(), bytes: 0, parts: Parts::default() }
+        Self {
+            input,
+            scratch,
+            batches: Vec::new(),
+            tokens: Vec::new(),
+            bytes: 0,
+            rows: 0,
+            rows_read: None,
+            parts: Parts::default(),
+        }
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -87,6 +91,7 @@ impl<'a> PartsWriter<'a> {
 
     pub fn push_with(&mut self, batch: &RecordBatch, tokens: Vec<Token>) -> Result<()> {
         self.bytes += decoded_bytes(batch) + size_of_val(&tokens[..]);
+        self.rows += tokens.len();
         self.tokens.extend(tokens);
         self.batches.push(relabel(batch, &self.input.schema)?);
         if self.bytes >= PART_BYTES_MAX { self.flush() } else { Ok(()) }
@@ -95,7 +100,6 @@ impl<'a> PartsWriter<'a> {
     fn flush(&mut self) -> Result<()> {
         if !self.tokens.is_empty() {
             let Input { index, schema, .. } = self.input;
-            self.parts.rows += self.tokens.len();
             self.parts.outputs.push(MapOutput::from_batches(
                 *index,
                 schema,
@@ -108,6 +112,11 @@ impl<'a> PartsWriter<'a> {
         self.tokens.clear();
         self.bytes = 0;
         Ok(())
+    }
+
+    /// The rows pushed, as a share of those of the `chunks` that they stem from.
+    pub fn percent_of(&self, stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
+        Ok(self.rows * 100 / self.rows_read.map_or_else(|| count_rows(stored, chunks), Ok)?.max(1))
     }
 
     pub fn finish(mut self) -> Result<Parts> {
@@ -174,33 +183,35 @@ impl Input {
         Ok(Self { index, port, schema, tokenizer, way, unfiltered, thinned })
     }
 
-    pub fn map(&self, chunks: &[Bytes], limits: Limits, scratch: &Scratch) -> Result<Parts> {
+    /// The last rows are not encoded yet, so a caller that finds them too many has wasted little.
+    pub fn map<'a>(&'a self, chunks: &[Bytes], limits: Limits, scratch: &'a Scratch) -> Result<PartsWriter<'a>> {
         let mut parts = PartsWriter::new(self, scratch);
         if let Some(thinned) = &self.thinned
             && percent_kept(thinned, chunks)? <= THINNED_PERCENT_MAX
         {
             thinned.map(chunks, &mut |batch| parts.push(&batch))?;
-            return parts.finish();
+            return Ok(parts);
         }
         if let (Some(pass), Way::Fast(filter)) = (&self.unfiltered, &self.way)
             && percent_kept(filter, chunks)? >= PASS_THROUGH_PERCENT_MIN
         {
-            return Ok(Parts::passed(pass.map(self.index, chunks, scratch)?));
+            parts.parts.outputs.push(pass.map(self.index, chunks, scratch)?);
+            return Ok(parts);
         }
         match &self.way {
-            Way::PassThrough(pass) => return Ok(Parts::passed(pass.map(self.index, chunks, scratch)?)),
-            Way::Fast(fast) => parts.parts.rows_read = Some(fast.map(chunks, &mut |batch| parts.push(&batch))?),
+            Way::PassThrough(pass) => parts.parts.outputs.push(pass.map(self.index, chunks, scratch)?),
+            Way::Fast(fast) => parts.rows_read = Some(fast.map(chunks, &mut |batch| parts.push(&batch))?),
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
             Way::Sample(plan, key) => {
                 let (mut sampler, chunks) = Sampler::new(key, chunks);
                 execute(over_chunks(plan, &chunks)?, limits, &mut |batch| parts.push(&sampler.sample(&batch)?))?;
             }
         }
-        parts.finish()
+        Ok(parts)
     }
 }
 
-pub fn count_rows(stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
+fn count_rows(stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
     chunks.iter().map(|chunk| Ok(read_chunk(stored, chunk, &[])?.num_rows())).sum()
 }
 

@@ -10,7 +10,7 @@ use xorcast_codec::{ChunkWriter, write_stream};
 use xorcast_model::engine::{Mapped, Resources, Result, Sink, Source, Stage, TokenRange};
 use xorcast_model::{Blob, Scratch};
 
-use super::map::{Input, Parts, PartsWriter, count_rows};
+use super::map::{Input, Parts, PartsWriter};
 use super::rank::{self, SPLITTERS, Splitters};
 use super::reduce::{Reducer, bind_ports, shuffled};
 use super::{Limits, Sides, csv_rows, execute, relabel};
@@ -51,7 +51,7 @@ impl SqlStage {
             let is_local = input.source.is_none();
             let input = Input::new(index, input, sides, splitters.clone()).map_err(failed)?;
             if is_local {
-                local.outputs.extend(input.map(&[], Limits::of(resources), &resources.scratch)?.outputs);
+                local.outputs.extend(input.map(&[], Limits::of(resources), &resources.scratch)?.finish()?.outputs);
             }
             inputs.push(input);
         }
@@ -65,12 +65,12 @@ impl Stage for SqlStage {
         let map = |input: usize| self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch);
         let parts = map(input)?;
         if let Some(stored) = &self.stand_in
-            && parts.rows * 100 > parts.rows_read.map_or_else(|| count_rows(stored, chunks), Ok)? * COMBINED_PERCENT_MAX
+            && parts.percent_of(stored, chunks)? > COMBINED_PERCENT_MAX
         {
             drop(parts);
-            return Ok(Arc::new(Parts { is_uncombined: true, ..map(input + 1)? }));
+            return Ok(Arc::new(Parts { is_uncombined: true, ..map(input + 1)?.finish()? }));
         }
-        Ok(Arc::new(parts))
+        Ok(Arc::new(parts.finish()?))
     }
 
     fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
