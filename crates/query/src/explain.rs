@@ -5,7 +5,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 
 use crate::cut::{Cut, InputSpec, Role, StageSpec, Tokens};
-use crate::leaf::{Leaf, Origin, collect_sources, named, source_name};
+use crate::leaf::{Leaf, Origin, collect_sources, source_name};
+use crate::rewrite::named;
 use crate::run::FastReduce;
 
 pub fn explain(cut: &Cut) -> String {

@@ -1,11 +1,11 @@
-//! The leaves of a logical plan, which say where rows come from, and small helpers for building plans.
+//! The leaves of a logical plan, which say where rows come from.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, TableReference};
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, TableScan, TableSource};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchema, DFSchemaRef, TableReference};
+use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
 use xorcast_model::engine::Source;
 
 #[derive(Clone, Debug)]
@@ -89,48 +89,4 @@ pub fn collect_sources(plan: &LogicalPlan, sides_only: bool, sources: &mut Vec<S
         Ok(TreeNodeRecursion::Continue)
     });
     walk.expect("the visitor never fails");
-}
-
-/// Gives `node` new inputs that have the same columns as its old ones.
-pub fn with_inputs(node: &LogicalPlan, inputs: impl IntoIterator<Item = LogicalPlan>) -> Result<LogicalPlan> {
-    let mut inputs = inputs.into_iter();
-    Ok(node.clone().map_children(|old| Ok(Transformed::yes(inputs.next().unwrap_or(old))))?.data)
-}
-
-pub fn columns(schema: &DFSchema) -> Vec<Expr> {
-    schema.columns().into_iter().map(Expr::Column).collect()
-}
-
-pub fn named(name: impl Into<String>) -> Expr {
-    Expr::Column(Column::new_unqualified(name))
-}
-
-pub fn project(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPlan> {
-    Ok(LogicalPlan::Projection(Projection::try_new(exprs, Arc::new(input))?))
-}
-
-/// Names each expression after the column of `schema` in its place.
-pub fn aliased(exprs: Vec<Expr>, schema: &DFSchema) -> Vec<Expr> {
-    let alias = |(expr, name): (Expr, Column)| match expr {
-        Expr::Column(column) if column == name => Expr::Column(column),
-        expr => expr.alias_qualified(name.relation, name.name),
-    };
-    exprs.into_iter().zip(schema.columns()).map(alias).collect()
-}
-
-/// The first columns of `input`, under the names of `schema`.
-pub fn renamed(input: LogicalPlan, schema: &DFSchema) -> Result<LogicalPlan> {
-    if input.schema().columns() == schema.columns() {
-        return Ok(input);
-    }
-    let exprs = aliased(columns(input.schema()), schema);
-    project(input, exprs)
-}
-
-pub fn only_columns(schema: &DFSchema, indices: &[usize]) -> Result<DFSchema> {
-    let fields = indices.iter().map(|&index| schema.qualified_field(index));
-    DFSchema::new_with_metadata(
-        fields.map(|(table, field)| (table.cloned(), field.clone())).collect(),
-        schema.metadata().clone(),
-    )
 }

@@ -13,7 +13,8 @@ use super::Cutter;
 use super::flow::{Flow, Keyed};
 use super::key;
 use super::phase::Combinable;
-use crate::leaf::{self, Origin, named};
+use crate::leaf::{self, Origin};
+use crate::rewrite::{self, named};
 use crate::sql::SESSION;
 
 impl Cutter<'_> {
@@ -92,8 +93,8 @@ fn group_name(index: usize, expr: &Expr) -> String {
 }
 
 fn as_columns_of(new: Aggregate, original: &Aggregate) -> Result<LogicalPlan> {
-    let exprs = leaf::aliased(leaf::columns(&new.schema), &original.schema);
-    leaf::project(LogicalPlan::Aggregate(new), exprs)
+    let exprs = rewrite::aliased(rewrite::columns(&new.schema), &original.schema);
+    rewrite::project(LogicalPlan::Aggregate(new), exprs)
 }
 
 fn shared_by_all_sets(groups: &[Expr]) -> Vec<Expr> {
@@ -142,7 +143,7 @@ fn by_distinct_values(aggregate: &Aggregate) -> Result<Option<(Aggregate, Aggreg
     let exprs = aggregate.group_expr.iter().chain(&args).enumerate();
     let exprs = exprs.map(|(index, expr)| expr.clone().unalias().alias(group_name(index, expr))).collect();
     let values = Aggregate::try_new(aggregate.input.clone(), exprs, Vec::new())?;
-    let mut groups = leaf::columns(&values.schema);
+    let mut groups = rewrite::columns(&values.schema);
     let value = groups.split_off(aggregate.group_expr.len());
     let calls = aggregate.aggr_expr.iter().map(|expr| {
         let mut plain = expr.clone().unalias_nested().data;
@@ -200,5 +201,5 @@ fn in_parts(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     for calls in parts {
         joined = joined.cross_join(part(calls)?)?;
     }
-    leaf::project(joined.build()?, leaf::columns(&aggregate.schema)).map(Some)
+    rewrite::project(joined.build()?, rewrite::columns(&aggregate.schema)).map(Some)
 }

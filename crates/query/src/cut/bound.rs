@@ -8,7 +8,7 @@ use datafusion::common::{Result, exec_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{ColumnarValue, LogicalPlan, LogicalPlanBuilder, Volatility, create_udf};
 
-use crate::leaf::{columns, named};
+use crate::rewrite::{columns, named};
 
 pub const SERIES_ROWS_MAX: u64 = 10_000_000;
 pub const RECURSION_ROWS_MAX: u64 = 1_000_000;

@@ -8,7 +8,8 @@ use itertools::Itertools;
 use xorcast_model::engine::Source;
 
 use super::key::{self, Lineage};
-use crate::leaf::{self, Origin, with_inputs};
+use crate::leaf::{self, Origin};
+use crate::rewrite::{self, with_inputs};
 
 /// A gathered stage with no more rows than this is known to be small before it runs.
 pub const FEW_ROWS_MAX: usize = 1000;
@@ -93,7 +94,7 @@ impl Keyed {
         let lineage = Lineage::of_variables(&schema);
         // A part that cannot be traced holds a subquery. Leaving it out only makes the key coarser.
         let key = exprs.iter().filter_map(|expr| lineage.trace(expr)).filter(key::varies).unique().collect();
-        let ports = vec![Port { branches, variables: leaf::columns(&schema) }];
+        let ports = vec![Port { branches, variables: rewrite::columns(&schema) }];
         Ok(Self { ports, plan: leaf::scan(Origin::Port(0), &schema), key, lineage, merge: None })
     }
 
@@ -120,7 +121,7 @@ impl Keyed {
     /// Takes off the last projections, if they only rename. Two uses of one CTE differ in nothing else.
     pub fn without_renaming(mut self) -> Self {
         while let LogicalPlan::Projection(last) = &self.plan
-            && last.expr.iter().map(|expr| expr.clone().unalias_nested().data).eq(leaf::columns(last.input.schema()))
+            && last.expr.iter().map(|expr| expr.clone().unalias_nested().data).eq(rewrite::columns(last.input.schema()))
         {
             self.plan = LogicalPlan::clone(&last.input);
         }

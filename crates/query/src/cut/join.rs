@@ -11,7 +11,8 @@ use xorcast_model::engine::Source;
 use super::flow::{self, Flow, Keyed};
 use super::key::{self, Lineage};
 use super::{Cutter, SIDE_BYTES_MAX};
-use crate::leaf::{self, named, with_inputs};
+use crate::leaf;
+use crate::rewrite::{self, named, with_inputs};
 use crate::sql::SESSION;
 
 const LEFT: usize = 0;
@@ -83,7 +84,7 @@ impl Cutter<'_> {
             LogicalPlanBuilder::from(rows)
                 .cross_join(counts.clone())?
                 .filter(keeps.clone())?
-                .project(leaf::columns(&join.schema))?
+                .project(rewrite::columns(&join.schema))?
                 .build()
         };
         self.by_keys(&plain, JoinType::LeftAnti, &join.on, sides)?.map(build, Lineage::clone)
@@ -132,7 +133,7 @@ impl Cutter<'_> {
 }
 
 fn distinct(input: &Arc<LogicalPlan>) -> Result<LogicalPlan> {
-    let mut groups = leaf::columns(input.schema());
+    let mut groups = rewrite::columns(input.schema());
     if groups.is_empty() {
         groups.push(lit(true));
     }

@@ -4,7 +4,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
-use crate::leaf::named;
+use crate::rewrite::named;
 
 /// A key is worked out for every row, before any filter, so it may use only functions that have a value for all.
 const CANNOT_FAIL: [&str; 7] = ["date_trunc", "date_bin", "date_part", "timezone", "lower", "upper", "left"];

@@ -29,7 +29,8 @@ use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
 pub use self::ship::is_whole_minutes;
 pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
-use crate::leaf::{self, Leaf, Origin, with_inputs};
+use crate::leaf::{self, Leaf, Origin};
+use crate::rewrite::{self, with_inputs};
 use crate::sql::Compiled;
 
 /// A source up to this size may be given whole to every box.
@@ -92,7 +93,7 @@ impl Cutter<'_> {
                 let mut branches = Vec::new();
                 for input in inputs {
                     for Branch { source, plan } in self.branches(input)? {
-                        branches.push(Branch { source, plan: leaf::renamed(plan, &union.schema)? });
+                        branches.push(Branch { source, plan: rewrite::renamed(plan, &union.schema)? });
                     }
                 }
                 let is_local = branches.iter().all(|branch| branch.source.is_none());

@@ -12,6 +12,7 @@ use super::flow::{self, Branch, Keyed};
 use super::key::{self, Lineage};
 use super::{InputSpec, Role, StageSpec, Tokens, cutoff};
 use crate::leaf::{self, Leaf, Origin};
+use crate::rewrite;
 use crate::sql::{self, Compiled};
 
 pub fn by_hash(keyed: Keyed) -> Result<StageSpec> {
@@ -66,12 +67,12 @@ fn uncombined(branch: &Branch, key: &[Expr]) -> Result<Option<(InputSpec, Logica
     };
     let rows = Branch { source: branch.source.clone(), plan: LogicalPlan::clone(&combine.input) };
     let Some((input, steps)) = undecoded(&rows, &key, 1)? else { return Ok(None) };
-    Ok(Some((InputSpec { stands_in: true, ..input }, leaf::with_inputs(&branch.plan, [steps])?)))
+    Ok(Some((InputSpec { stands_in: true, ..input }, rewrite::with_inputs(&branch.plan, [steps])?)))
 }
 
 /// The key in terms of the input of a projection or an aggregate.
 pub fn key_below(node: &LogicalPlan, key: &[Expr]) -> Option<Vec<Expr>> {
-    let inputs = leaf::columns(node.inputs().first()?.schema());
+    let inputs = rewrite::columns(node.inputs().first()?.schema());
     let lineage = inputs.into_iter().filter_map(|column| Some((column.try_as_col()?.clone(), column)));
     let lineage = lineage.collect::<Lineage>().through(node);
     key.iter().map(|part| lineage.trace(part)).collect()

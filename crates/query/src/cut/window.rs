@@ -8,6 +8,7 @@ use super::Cutter;
 use super::flow::{self, Flow};
 use super::key::{self, Lineage};
 use crate::leaf;
+use crate::rewrite;
 
 impl Cutter<'_> {
     pub(super) fn window(&mut self, window: &Window) -> Result<Flow> {
@@ -23,8 +24,9 @@ impl Cutter<'_> {
         let totals = Aggregate::try_new(window.input.clone(), Vec::new(), totals)?;
         let totals = self.aggregate_over(Flow::Spread(rows.clone()), &totals)?;
         let totals = leaf::side(flow::union(self.branches(totals)?));
-        let join =
-            |rows| leaf::renamed(LogicalPlanBuilder::from(rows).cross_join(totals.clone())?.build()?, &window.schema);
+        let join = |rows| {
+            rewrite::renamed(LogicalPlanBuilder::from(rows).cross_join(totals.clone())?.build()?, &window.schema)
+        };
         Flow::Spread(rows).map(join, Lineage::clone)
     }
 }

@@ -15,6 +15,7 @@ use super::reduce::bind_ports;
 use super::{Emit, Limits, execute};
 use crate::error::{external, failed};
 use crate::leaf::{self, Leaf, Origin};
+use crate::rewrite;
 use crate::sql::{SESSION, relies_on_row_order};
 
 /// Whether the plan's first leaf is the only one that is not yet bound to rows.
@@ -71,7 +72,7 @@ impl FastReduce {
     ) -> Result<()> {
         let fallback = |nodes: &[LogicalPlan], rows: &Streams, emit: xorcast_operators::Emit<'_>| {
             let port = leaf::scan(Origin::Port(0), nodes[0].inputs()[0].schema());
-            let plan = nodes.iter().try_fold(port, |input, node| leaf::with_inputs(node, [input]))?;
+            let plan = nodes.iter().try_fold(port, |input, node| rewrite::with_inputs(node, [input]))?;
             let (bytes, rows) = (rows.blobs.iter().map(Blob::len).sum(), rows.clone());
             let feed = Feed::of_stored(bytes, move || Box::new(rows.batches().map(|batch| batch.map_err(failed))));
             let plan = bind_ports(&plan, &|_| feed.clone()).map_err(external)?;

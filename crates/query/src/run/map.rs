@@ -22,6 +22,7 @@ use super::{Limits, Sides, decoded_bytes, execute, relabel};
 use crate::cut::{InputSpec, Tokens, is_whole_minutes};
 use crate::error::failed;
 use crate::leaf::{self, Leaf};
+use crate::rewrite;
 
 /// A map holds no more decoded rows than this before it encodes them.
 const PART_BYTES_MAX: usize = 16 << 20;
@@ -268,7 +269,7 @@ impl PassThrough {
                 .iter()
                 .find(is_by_minute)
                 .map(|&index| TimeGrain { column: projection[index], seconds: 60 }),
-            tokenizer: Tokenizer::new(key, splitters, &leaf::only_columns(columns, &used)?)?,
+            tokenizer: Tokenizer::new(key, splitters, &rewrite::only_columns(columns, &used)?)?,
             projection,
         }))
     }

@@ -15,7 +15,8 @@ use xorcast_model::engine::{Resources, Source};
 use super::feed::{self, Feed};
 use super::{Limits, decoded_bytes, execute, keep_in, relabel};
 use crate::error::external;
-use crate::leaf::{self, Leaf, Origin};
+use crate::leaf::{Leaf, Origin};
+use crate::rewrite;
 use crate::sql::{sort, total_order};
 
 /// A side that decodes to more than this stays in the scratch space, as chunks.
@@ -65,7 +66,7 @@ impl<'a> Sides<'a> {
 
     /// They are sorted, so that a map that joins with them gives the same bytes on every box.
     fn rows(&self, leaf: &Leaf, plan: &LogicalPlan) -> Result<Feed> {
-        let sorted = sort(plan.clone(), total_order(Vec::new(), leaf::columns(plan.schema())), None);
+        let sorted = sort(plan.clone(), total_order(Vec::new(), rewrite::columns(plan.schema())), None);
         let (mut held, mut bytes, mut chunks) = (Vec::new(), 0, Vec::new());
         let mut keep = keep_in(&self.resources.scratch, &mut chunks);
         let mut writer = ChunkWriter::new(leaf.schema.clone());

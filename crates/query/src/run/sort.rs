@@ -9,7 +9,8 @@ use xorcast_model::engine::Result;
 use super::Emit;
 use super::token::{KeyBytes, prefix};
 use crate::error::failed;
-use crate::leaf::{Leaf, only_columns};
+use crate::leaf::Leaf;
+use crate::rewrite::only_columns;
 
 const BATCH_ROWS: usize = 8192;
 

@@ -9,7 +9,7 @@ use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
 
 use super::ties;
-use crate::leaf::{aliased, columns, project, renamed};
+use crate::rewrite::{aliased, columns, project, renamed};
 
 /// The plan may gain columns at its end, for the order's sake.
 pub fn of_output(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {

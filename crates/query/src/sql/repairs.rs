@@ -12,7 +12,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Union, Window, cast};
 use itertools::Itertools;
 
-use crate::leaf::{aliased, columns, named, project};
+use crate::rewrite::{aliased, columns, named, project};
 
 /// Their arguments are brought to one type.
 const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];

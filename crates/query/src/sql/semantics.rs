@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, Win
 use super::arithmetic::checked;
 use super::functions::canonical;
 use super::intervals::by_length;
-use crate::leaf::{aliased, columns, project};
+use crate::rewrite::{aliased, columns, project};
 
 /// It must run before constants are folded.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {

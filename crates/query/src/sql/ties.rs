@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::order::total_order;
-use crate::leaf::{columns, named, project};
+use crate::rewrite::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
 const SEE_ORDER: [&str; 5] = ["array_agg", "string_agg", "first_value", "last_value", "nth_value"];
