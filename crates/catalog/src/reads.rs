@@ -1,6 +1,6 @@
 //! The reads of [`State`] that any box may make through the leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -54,7 +54,6 @@ reads! {
     fn job(id: String) -> Option<Job> = |state| state.job(&id);
     fn jobs(filter: JobFilter, before: Option<Position>, limit: usize) -> Vec<Job> =
         |state| state.jobs(&filter, before, limit);
-    fn gaps(tables: BTreeSet<String>, windows: BTreeSet<Window>) -> Gaps = |state| state.gaps(&tables, &windows);
     fn pinned_input(job: String) -> Result<PinnedInput, Refusal> = |state| state.pinned_input(&job);
     fn schedules() -> BTreeMap<String, Schedule> = |state| state.schedules();
     fn setting(name: String) -> Option<Setting> = |state| state.setting(&name);

@@ -69,7 +69,7 @@ pub enum Command {
         job: String,
         by: Stamp,
     },
-    /// From window `from` on, no result is final without this box's mark. A box that already feeds is unchanged.
+    /// From window `from` on, no result is final without this box's mark. Logs from before `OpenSpool` have it.
     StartFeeding {
         table: String,
         node: NodeId,
