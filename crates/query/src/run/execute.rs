@@ -15,9 +15,9 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use futures::StreamExt;
 use xorcast_model::engine::{EngineError, Resources, Result};
 
-use super::Emit;
 use super::feed::{self, Feed};
 use super::pool::Pool;
+use super::{Emit, unread};
 use crate::error::{failed, without_panic};
 use crate::sql::SESSION;
 
@@ -56,7 +56,7 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
     let context = TaskContext::from(&*SESSION).with_runtime(runtime.build_arc().map_err(failed)?);
     let work = async {
         let physical = physical(&plan).await.map_err(failed)?;
-        let mut batches = execute_stream(physical, Arc::new(context)).map_err(failed)?;
+        let mut batches = execute_stream(physical.clone(), Arc::new(context)).map_err(failed)?;
         // Operators yield now and then, even while they have nothing to give.
         let mut next = |context: &mut Context| match limits.check_cancelled() {
             Ok(()) => batches.poll_next_unpin(context).map_err(failed),
@@ -65,9 +65,10 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
         while let Some(batch) = poll_fn(&mut next).await {
             emit(batch?)?;
         }
-        Ok(())
+        unread::sides(&plan, &physical).map_err(failed)
     };
-    without_panic(EngineError::Query, || block_on(work))
+    let unread = without_panic(EngineError::Query, || block_on(work))?;
+    unread.into_iter().try_for_each(|side| execute(side, limits, &mut |_| Ok(())))
 }
 
 /// Fails if DataFusion has no operator for some part of `plan`.

@@ -11,6 +11,7 @@ mod sides;
 mod sort;
 mod stage;
 mod token;
+mod unread;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;

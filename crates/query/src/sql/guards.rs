@@ -71,7 +71,7 @@ fn size(expr: &Expr) -> usize {
 }
 
 /// Whatever is not known to work for every value is taken to fail for some.
-fn can_fail(expr: &Expr, schema: &DFSchema) -> bool {
+pub fn can_fail(expr: &Expr, schema: &DFSchema) -> bool {
     use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
     let is_total = |part: &Expr| match part {
         Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::ScalarSubquery(_) => true,

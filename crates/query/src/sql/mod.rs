@@ -27,6 +27,7 @@ use xorcast_table::Table;
 
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
+pub use guards::can_fail;
 pub use order::{sort, total_order};
 pub use ties::relies_on_row_order;
 

@@ -112,6 +112,23 @@ fn a_test_that_cannot_fail_guards_a_whole_filter() {
 }
 
 #[test]
+fn a_row_that_joins_nothing_fails_on_any_cluster() {
+    let values = ["0", "1", "2", "3", "4", "5", "6", "7", "8", "9"];
+    for (side, key) in [
+        ("SELECT v, 9 // v AS x FROM t", "a.v"),
+        ("SELECT v, v AS x FROM t WHERE 9 // v > 0", "a.v + 1"),
+        ("SELECT v, v AS x FROM t", "63 // a.v"),
+    ] {
+        for other in ["SELECT v FROM t WHERE v = 7", "SELECT v FROM t WHERE v = 77"] {
+            for from in [format!("({side}) a JOIN ({other}) b"), format!("({other}) b JOIN ({side}) a")] {
+                let sql = format!("SELECT max(x) AS x FROM {from} ON {key} = b.v");
+                assert!(answer("BIGINT", &values, &sql).is_err(), "{sql}");
+            }
+        }
+    }
+}
+
+#[test]
 fn guards_that_nest_do_not_multiply() {
     let nested =
         (0..20).fold("abs(v) = 1".to_owned(), |inner, at| format!("v <> {} AND (v = -{at} OR {inner})", at + 5));
