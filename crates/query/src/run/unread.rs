@@ -9,7 +9,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::ExecutionPlan;
 
-use crate::leaf::{columns, project};
+use crate::rewrite::{columns, project};
 use crate::sql::can_fail;
 
 /// The inputs of `plan`'s outermost joins that can fail, with their keys, unless `ran` has surely read them.
