@@ -85,14 +85,15 @@ Each end of a span says what silence is ordinary there, and two spans join only 
 the box, a single late correction, which is a file of few readings, would have bridged a gap among steady ones. The
 limits, 30 s and ten evenly spaced times, are judgements. Too strict a limit costs a provisional result and an alert.
 
-Two more ways to a final result that lacked readings were closed at the same time:
+Three more ways to a final result that lacked readings were closed at the same time:
 
 | Way | Now |
 |---|---|
 | A window had a final result, and then a provisional one because a late file was refused. Those who asked for final results still got the first | The window has no final result |
+| A box was down when the table was made, as a dozen always are, so nobody knew that it had a folder | The leader calls the roll, and counts on each box until it denies having one |
 | A job read two tables, and the window had expired from one, which passed for empty | Provisional |
 
-Still open: a box that has never run is not known to feed anything, and one silent meter among many leaves no gap.
+Still open: a folder that is made while its box is down counts only from the box's return, and one silent meter among many leaves no gap.
 
 ## Rows to windows
 

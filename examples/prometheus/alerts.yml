@@ -42,6 +42,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Boxes have left readings out of {{ $labels.table }}: resend them, or declare them lost"
+      - alert: XorcastSpoolFailing
+        expr: xorcast_spools_failing > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver the files in its spool"
       - alert: XorcastDisk
         expr: xorcast_disk_free_bytes / xorcast_disk_size_bytes < 0.1 or xorcast_disk_failing == 1
         for: 5m

@@ -51,6 +51,7 @@ pub struct Node {
     pub(crate) grid_time: Arc<time::GridTime>,
     pub(crate) known_plan: Arc<placement::KnownPlan>,
     pub(crate) tallies: Arc<schedule::Tallies>,
+    pub(crate) spool_errors: Arc<crate::spool::SpoolErrors>,
     stop: CancellationToken,
 }
 
@@ -65,7 +66,7 @@ impl Node {
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let ingesting = Arc::new(Semaphore::new(ingest::FILES_AT_ONCE_MAX));
-        let (grid_time, known_plan, tallies) = Default::default();
+        let (grid_time, known_plan, tallies, spool_errors) = Default::default();
         let node = Self {
             link,
             vault,
@@ -80,6 +81,7 @@ impl Node {
             grid_time,
             known_plan,
             tallies,
+            spool_errors,
             stop,
         };
         runner::serve_phases(&node);

@@ -2,6 +2,8 @@
 //!
 //! These types are a stored format: add variants at the end, and never reorder fields.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
@@ -163,6 +165,12 @@ pub enum Command {
         node: NodeId,
         window: Option<Window>,
         by: Stamp,
+    },
+    /// Of the boxes that have not been heard from, those `without` a folder do not feed the table, and the rest do.
+    RollCall {
+        table: String,
+        presumed: BTreeSet<NodeId>,
+        without: BTreeSet<NodeId>,
     },
 }
 

@@ -25,9 +25,13 @@ impl Feed {
     }
 }
 
-/// By table and box.
+/// By table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Continuities(pub(super) BTreeMap<String, BTreeMap<NodeId, Continuity>>);
+pub struct Continuities {
+    pub(super) of_feeds: BTreeMap<String, BTreeMap<NodeId, Continuity>>,
+    /// Boxes that have said that they have no folder, or that an admin has stopped.
+    pub(super) excused: BTreeMap<String, BTreeSet<NodeId>>,
+}
 
 impl State {
     pub fn feeds(&self, table: &str) -> BTreeMap<NodeId, Feed> {
@@ -36,15 +40,34 @@ impl State {
 
     /// The seconds for which a box has delivered no readings, though it has gone on to later ones.
     pub fn feed_gaps(&self, table: &str) -> BTreeMap<NodeId, Vec<Range<i64>>> {
-        let all = self.continuities.0.get(table).into_iter().flatten();
+        let all = self.continuities.of_feeds.get(table).into_iter().flatten();
         let gaps = all.map(|(&node, continuity)| (node, continuity.gaps(self.last_mark(table, node))));
         gaps.filter(|(_, gaps)| !gaps.is_empty()).collect()
+    }
+
+    /// Those of `boxes` that have neither opened a spool for the table nor been excused, once any box has opened one.
+    pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+        let Some(opened) = self.continuities.of_feeds.get(table) else { return Vec::new() };
+        let is_excused = |node: &NodeId| self.continuities.excused.get(table).is_some_and(|it| it.contains(node));
+        boxes
+            .filter(|node| !opened.contains_key(node) && !is_excused(node) && self.last_mark(table, *node).is_none())
+            .collect()
+    }
+
+    pub(super) fn roll_call(&mut self, table: &str, presumed: BTreeSet<NodeId>, without: BTreeSet<NodeId>) -> Verdict {
+        for node in self.unheard(table, presumed.union(&without).copied()) {
+            match without.contains(&node) {
+                true => self.stop_feeding(table, node)?,
+                false => self.start_feeding(table, node, Window::EARLIEST)?,
+            };
+        }
+        Ok(Applied::Changed)
     }
 
     pub(super) fn missing_boxes(&self, table: &str, window: Window) -> BTreeSet<NodeId> {
         let feeds = self.tables.get(table).into_iter().flat_map(|data| &data.feeds);
         let unmarked = feeds.filter(|(_, feed)| feed.from <= window && feed.marked_through < Some(window));
-        let broken = self.continuities.0.get(table).into_iter().flatten().filter(|(_, it)| it.has_gap(window));
+        let broken = self.continuities.of_feeds.get(table).into_iter().flatten().filter(|(_, it)| it.has_gap(window));
         unmarked.map(|(&node, _)| node).chain(broken.map(|(&node, _)| node)).collect()
     }
 
@@ -56,8 +79,10 @@ impl State {
     }
 
     pub(super) fn stop_feeding(&mut self, table: &str, node: NodeId) -> Verdict {
-        self.continuities.0.get_mut(table).and_then(|boxes| boxes.remove(&node));
-        changed(self.table_mut(table)?.feeds.remove(&node).is_some())
+        let has_fed = self.table_mut(table)?.feeds.remove(&node).is_some();
+        self.continuities.of_feeds.get_mut(table).and_then(|boxes| boxes.remove(&node));
+        self.continuities.excused.entry(table.to_owned()).or_default().insert(node);
+        changed(has_fed)
     }
 
     pub(super) fn open_spool(
@@ -74,7 +99,7 @@ impl State {
         // The spool may hold rows of any window, so the box owes them all until its first mark.
         let verdict = self.start_feeding(table, node, Window::EARLIEST)?;
         let (marked, now_unix_s) = (self.last_mark(table, node), by.unix_ms / 1000);
-        let boxes = self.continuities.0.entry(table.to_owned()).or_default();
+        let boxes = self.continuities.of_feeds.entry(table.to_owned()).or_default();
         let continuity = boxes.entry(node).or_insert_with(|| Continuity::new(window_s, life.id, marked, now_unix_s));
         if continuity.open(life, marked, now_unix_s) {
             self.record(by, format!("found that its spool for table {table:?} is new, or an old copy"));
@@ -151,7 +176,7 @@ impl State {
     }
 
     fn continuity_mut(&mut self, table: &str, node: NodeId) -> Result<&mut Continuity, Refusal> {
-        let continuity = self.continuities.0.get_mut(table).and_then(|boxes| boxes.get_mut(&node));
+        let continuity = self.continuities.of_feeds.get_mut(table).and_then(|boxes| boxes.get_mut(&node));
         continuity.ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })
     }
 }

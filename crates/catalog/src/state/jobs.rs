@@ -47,7 +47,8 @@ impl State {
                 gaps.missing_boxes.extend(self.missing_boxes(name, window));
                 // Another of the job's tables may keep its input for longer.
                 if data.has_expired(window) && !data.windows.contains_key(&window) {
-                    gaps.missing_boxes.extend(self.continuities.0.get(name).into_iter().flat_map(BTreeMap::keys));
+                    gaps.missing_boxes
+                        .extend(self.continuities.of_feeds.get(name).into_iter().flat_map(BTreeMap::keys));
                 }
                 gaps.refused_files
                     .extend(data.windows.get(&window).into_iter().flat_map(|it| it.refused_files(window)));

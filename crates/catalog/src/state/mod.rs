@@ -162,6 +162,7 @@ impl State {
                 self.condemned.check(&file.objects)?;
                 self.add_spooled_file(&table, window, file, spans, unix_ms)
             }
+            Command::RollCall { table, presumed, without } => self.roll_call(&table, presumed, without),
             Command::NoteMarker { table, node, window } => self.note_marker(&table, node, window),
             Command::DeclareLost { table, node, window, .. } => self.declare_lost(&table, node, window),
         }

@@ -143,7 +143,8 @@ impl State {
             self.drop_part(&name, part);
         }
         self.tables.remove(&name);
-        self.continuities.0.remove(&name);
+        self.continuities.of_feeds.remove(&name);
+        self.continuities.excused.remove(&name);
         Ok(Applied::Changed)
     }
 
@@ -225,7 +226,7 @@ impl State {
                     self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
                 }
                 let oldest = data.windows.keys().next().map_or(window, |&oldest| oldest.min(window));
-                for continuity in self.continuities.0.get_mut(table).into_iter().flat_map(BTreeMap::values_mut) {
+                for continuity in self.continuities.of_feeds.get_mut(table).into_iter().flat_map(BTreeMap::values_mut) {
                     continuity.forget_before(oldest.start_unix_s);
                 }
             }

@@ -1,5 +1,7 @@
 //! What one box knows of its own condition. It costs no traffic and needs no leader.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Result};
@@ -17,6 +19,8 @@ pub struct Diagnosis {
     pub disk_is_failing: bool,
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,
+    /// The spool folders whose files it cannot deliver now, each with the reason.
+    pub spool_errors: BTreeMap<String, String>,
 }
 
 impl Node {
@@ -33,6 +37,7 @@ impl Node {
             disk_is_failing: log.disk_is_failing,
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: disk.f_bavail * disk.f_frsize,
+            spool_errors: self.spool_errors.all(),
         })
     }
 }

@@ -69,6 +69,11 @@ impl Node {
         let is_deaf = own.multicast_is_failing;
         page.single("multicast_failing", "Whether some boxes of this segment miss multicast.", is_deaf.into());
         page.single("disk_failing", "Whether the log cannot be written to this disk.", own.disk_is_failing.into());
+        page.single(
+            "spools_failing",
+            "Spool folders whose files cannot be delivered now.",
+            own.spool_errors.len() as u64,
+        );
         page.single("disk_size_bytes", "The size of the data folder's file system.", own.disk_bytes);
         page.single("disk_free_bytes", "Its free space.", own.disk_free_bytes);
         let stored = self.vault.packs().iter().map(|pack| pack.bytes).sum();

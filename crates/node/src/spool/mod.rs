@@ -11,6 +11,7 @@
 mod folder;
 mod label;
 mod life;
+mod roll_call;
 mod spans;
 mod take;
 
@@ -20,6 +21,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -44,12 +46,30 @@ const SKEW_S_MAX: i64 = 2;
 /// A file that cannot be read counts against this many windows at most.
 const SUSPECT_WINDOWS_MAX: usize = 96;
 
+/// By folder, why its last pass failed.
+#[derive(Default)]
+pub(crate) struct SpoolErrors(Mutex<BTreeMap<String, String>>);
+
+impl SpoolErrors {
+    pub fn all(&self) -> BTreeMap<String, String> {
+        self.0.lock().clone()
+    }
+
+    fn note(&self, folder: &str, error: Option<&Error>) {
+        match error {
+            Some(error) => self.0.lock().insert(folder.to_owned(), error.to_string()),
+            None => self.0.lock().remove(folder),
+        };
+    }
+}
+
 impl Node {
     /// Feeds each table that has a folder of its name in `root`, from now on.
     pub fn watch_spool(&self, root: PathBuf) -> std::io::Result<()> {
         std::fs::create_dir_all(&root)?;
         // A writer that opens a file during our brief lease on it sends this signal, which would end the process.
         drop(signal(SignalKind::io())?);
+        self.spawn(roll_call::run(self.clone(), root.clone()));
         self.spawn(watch(self.clone(), root));
         Ok(())
     }
@@ -59,9 +79,12 @@ async fn watch(node: Node, root: PathBuf) {
     let mut feeds = BTreeMap::new();
     loop {
         let entries = std::fs::read_dir(&root).into_iter().flatten().flatten().filter(|it| it.path().is_dir());
-        let names: BTreeSet<_> =
-            entries.filter_map(|it| it.file_name().into_string().ok()).filter(|it| !it.starts_with('.')).collect();
+        let names: BTreeSet<_> = entries
+            .filter_map(|it| it.file_name().into_string().ok())
+            .filter(|it| !it.starts_with('.') && it != "lost+found")
+            .collect();
         feeds.retain(|name, task: &mut AbortOnDropHandle<()>| names.contains(name) && !task.is_finished());
+        node.spool_errors.0.lock().retain(|name, _| names.contains(name));
         for name in names {
             let folder = Folder(root.join(&name));
             let start = || AbortOnDropHandle::new(tokio::spawn(feed(node.clone(), folder, name.clone())));
@@ -86,6 +109,7 @@ async fn feed(node: Node, folder: Folder, name: String) {
             feed.take_if(|_| error.kind != ErrorKind::Unavailable);
         }
         last_error = outcome.clone().err();
+        node.spool_errors.note(&name, last_error.as_ref());
         sleep(outcome.unwrap_or(RETRY_DELAY)).await;
     }
 }
@@ -106,6 +130,8 @@ impl Feed {
     async fn start(node: &Node, folder: &Folder, name: &str) -> Result<Self> {
         let table = node.table_info(node.table(name).await?.definition).await?;
         let (id, unix_ms) = (node.link.id(), node.grid_unix_ms().await?);
+        // First of all, so that a box which cannot use its folder is missed.
+        node.propose(Command::StartFeeding { table: table.name.clone(), node: id, from: Window::EARLIEST }).await?;
         let (mut life, by) = (Life::of(folder, unix_ms)?, Stamp { who: node.link.grid().name(id), unix_ms });
         folder.begin_use()?;
         let TableInfo { name, window_s, .. } = table.clone();
@@ -114,6 +140,11 @@ impl Feed {
         let marked = marked.ok_or(Refusal::NotFeeding { table: table.name.clone(), node: id })?.marked_through;
         let (node, folder, marked) = (node.clone(), folder.clone(), marked.unwrap_or(Window::EARLIEST));
         life.note_mark(marked)?;
+        if marked == Window::EARLIEST {
+            // The first mark may come before the leader has called the roll.
+            let (table, presumed) = (table.name.clone(), node.link.grid().nodes().collect());
+            node.propose(Command::RollCall { table, presumed, without: BTreeSet::new() }).await?;
+        }
         Ok(Self { node, folder, life, table, marked, reach_unix_s: None, awaited: BTreeSet::new() })
     }
 

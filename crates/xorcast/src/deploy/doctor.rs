@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
+use xorcast_node::api::{Feed, Table};
 use xorcast_node::monitor::Diagnosis;
 
 use super::Authority;
@@ -31,6 +32,8 @@ struct Survey {
     /// Boxes, by the reason why they gave no answer.
     silent: BTreeMap<String, Vec<String>>,
     on_old_roster: Vec<String>,
+    /// Boxes, by the table in whose readings they have left a gap.
+    with_gaps: BTreeMap<String, Vec<String>>,
 }
 
 pub async fn doctor(cluster: ClusterArg) -> Result<()> {
@@ -45,6 +48,10 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
             Ok(answer) => survey.answers.push(answer),
             Err(reason) => survey.silent.entry(reason).or_default().push(node.name.clone()),
         }
+    }
+    if survey.answers.iter().any(|it| it.diagnosis.leader.is_some()) {
+        // The other checks say why the log cannot be read.
+        survey.with_gaps = boxes_with_gaps(&client).await.unwrap_or_default();
     }
     print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len()))?;
     let mut faults = 0;
@@ -72,6 +79,15 @@ async fn ask(client: &Client, node: &NodeState) -> Result<Answer, String> {
     })
 }
 
+async fn boxes_with_gaps(client: &Client) -> Result<BTreeMap<String, Vec<String>>> {
+    let mut boxes = BTreeMap::new();
+    for Table { name, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
+        let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &name)]).await?;
+        boxes.insert(name, feeds.into_iter().filter(|feed| !feed.gaps.is_empty()).map(|feed| feed.node).collect());
+    }
+    Ok(boxes)
+}
+
 async fn is_behind(authority: Option<&Authority>, node: &NodeState) -> bool {
     let Some(Authority { peers, contents, roster, .. }) = authority else { return false };
     matches!(peers.fetch(contents.config.api_address(&node.name), roster.serial() - 1).await, Ok(None))
@@ -85,7 +101,7 @@ fn about<'a>(names: impl IntoIterator<Item = &'a String>, text: impl std::fmt::D
 }
 
 impl Survey {
-    fn findings(&self) -> [(&'static str, Vec<String>); 7] {
+    fn findings(&self) -> [(&'static str, Vec<String>); 9] {
         [
             ("reachability", self.reachability()),
             ("multicast", self.multicast()),
@@ -97,6 +113,8 @@ impl Survey {
             ),
             ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
             ("versions", self.versions()),
+            ("spools", self.spools()),
+            ("readings", self.gaps()),
         ]
     }
 
@@ -151,6 +169,22 @@ impl Survey {
             .collect()
     }
 
+    fn spools(&self) -> Vec<String> {
+        let mut by_error = BTreeMap::<_, Vec<_>>::new();
+        for Diagnosis { name, spool_errors, .. } in self.answers.iter().map(|it| &it.diagnosis) {
+            spool_errors.iter().for_each(|error| by_error.entry(error).or_default().push(name));
+        }
+        let advice = "A folder must have its table's name, and the box must be allowed to write in it";
+        let finding = |((folder, error), names)| about(names, format_args!("folder {folder:?}: {error}. {advice}"));
+        by_error.into_iter().filter_map(finding).collect()
+    }
+
+    fn gaps(&self) -> Vec<String> {
+        let advice = "`xorcast table feeds` shows it. Send those files again, or run `xorcast table declare-lost`";
+        let finding = |(table, names)| about(names, format_args!("a gap in table {table}. {advice}"));
+        self.with_gaps.iter().filter_map(finding).collect()
+    }
+
     fn versions(&self) -> Vec<String> {
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         self.answers.iter().for_each(|it| versions.entry(&it.diagnosis.version).or_default().push(&it.diagnosis.name));
@@ -187,7 +221,8 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 9] = [
+        let ailments: [Ailment; 10] = [
+            ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
             ("multicast", "it does not reach every box of segment 3", |it| it.diagnosis.multicast_is_failing = true),

@@ -221,6 +221,8 @@ fn readings_lost_with_a_disk_keep_their_windows_provisional_until_resent_or_decl
     let minute = |second| Window { start_unix_s: spools.start_unix_s + second };
     let feed = format!("n000  {}  gap from {} to {}\n", minute(180), minute(80), minute(200));
     eventually("the gap shows", || site.ok("table feeds --cluster c --table t").starts_with(&feed));
+    let doctor = site.command("doctor --cluster c").output().unwrap().stdout;
+    assert!(String::from_utf8(doctor).unwrap().contains("MEND  readings: n000: a gap in table t"));
     let submit = |id: &str, window: i64| {
         format!("submit --cluster c --job-id {id} --sql job.sql --output x --window {}", spools.time(window * 60))
     };
@@ -238,6 +240,25 @@ fn readings_lost_with_a_disk_keep_their_windows_provisional_until_resent_or_decl
     assert!(
         log.contains("admin        declared lost the readings that n000") && log.matches("is new, or").count() == 1
     );
+}
+
+#[test]
+fn a_box_that_is_down_when_feeding_begins_is_missed_until_it_denies_having_a_folder() {
+    let spools = Spools::new();
+    let site = &spools.site;
+    site.ok("cluster fault --cluster c kill n002");
+    site.write("u.sql", &SCHEMA.replace("TABLE t", "TABLE u"));
+    site.write("job.sql", &SQL.replace("FROM t", "FROM u"));
+    site.ok("table create --cluster c --schema u.sql");
+    site.write("c/spool/n000/u/all.csv", &spools.csv("a", 0..60));
+    let marked = format!("n000  {}\n", Window { start_unix_s: spools.start_unix_s });
+    let feeds = || site.ok("table feeds --cluster c --table u");
+    eventually("the dead box is counted on", || feeds() == format!("{marked}n002  -\n"));
+    let submit = format!("submit --cluster c --job-id j --sql job.sql --output x --window {}", spools.time(0));
+    site.fails(&submit, 4, "n002");
+    site.ok("cluster fault --cluster c restart n002");
+    eventually("it is excused", || feeds() == marked);
+    site.ok(&submit);
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct Collectors {
 }
 
 impl Collectors {
-    /// Returns once every box feeds every table, because the grid cannot miss a box that it never heard from.
+    /// Returns once every box counts as feeding every table.
     pub async fn open(args: &Args, task: &Task, cluster: &Cluster, client: &Client) -> Result<Self> {
         let (table, files) = &task.tables[0];
         let collector = |(files, name): (_, String)| Collector { files, spool: cluster.config.spool_dir(&name), name };
