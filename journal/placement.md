@@ -52,6 +52,22 @@ design by the holders that its chunks really have. The scheduler sees only masks
 smaller groups with no special case. It shows in real runs: after a burst of 350 files on one segment, 625 batches had
 become 1,525, and waves gained 3.7 to 3.9 where the model says 3.99.
 
+## Reducing a key on the box that heard it
+
+A chunk's holders are chosen without regard to its origin, so a key is placed by segment and not by box. The origin could
+keep its files whole, and reduce the keys that it hears most. This was worked out from the workload's meters on the full
+grid, and not built. The figures are the busiest segment's seconds of airtime at r=5.
+
+| A feeder's meters | By segment | By box, reducers kept even | By box, uneven | Busiest reducer, uneven |
+|---|---|---|---|---|
+| 90% on one segment (`metro`) | 6.0 | 6.0 | 5.7 | 15 times the mean |
+| 80% on one box (`local`) | 4.8 | 2.7 | 1.9 | 6.6 times |
+| Anywhere (`scattered`) | 27.4 | 27.3 | 27.3 | 3.9 times |
+
+It would save up to 2 s of airtime on one shape and nothing on the others. Every stream would have to leave out its
+receiver's own rows, so map output would need each run's origin, and a task's input would no longer be whole batches,
+which is what the argument for counting each chunk once rests on.
+
 ## The choice
 
 Without `-r`, a cell takes the design that gains most with r of at most 5 and at most 700 batches. For 25 boxes that is
