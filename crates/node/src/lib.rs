@@ -17,6 +17,7 @@ mod retention;
 mod runner;
 mod schedule;
 mod spool;
+mod stalls;
 mod status;
 mod tables;
 mod time;

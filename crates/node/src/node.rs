@@ -87,6 +87,7 @@ impl Node {
         runner::serve_phases(&node);
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
+        node.spawn(crate::stalls::run(node.clone()));
         time::serve(&node);
         node.spawn(schedule::run(node.clone()));
         node.spawn(placement::run(node.clone()));

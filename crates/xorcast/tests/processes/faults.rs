@@ -135,3 +135,13 @@ fn a_box_works_on_when_its_log_file_cannot_be_written() {
     node.wait().unwrap();
     assert!(!has_ended);
 }
+
+#[test]
+fn a_slow_leader_hands_over() {
+    let site = Site::with_small_table();
+    let leader = || site.ok_json("status --cluster c --json")["leader"].as_str().map(str::to_owned);
+    let slow = leader().unwrap();
+    site.ok(&format!("cluster fault --cluster c slow {slow}"));
+    eventually("another box leads", || leader().is_some_and(|leader| leader != slow));
+    assert!(site.read(&format!("c/logs/{slow}.log")).contains("hands over the lead"));
+}
