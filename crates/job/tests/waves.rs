@@ -335,15 +335,16 @@ async fn the_next_job_evicts_one_whose_end_was_missed() {
 async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_others() {
     // What a stage keeps fits an eighth of the first budget, and not of the others.
     for (verb, budget_bytes) in [("rekey", usize::MAX), ("rekey", 1 << 20), ("sort", 1 << 20), ("combine", 1 << 19)] {
-        let setup = Setup { segments: 1, per_segment: 14, budget_bytes, rows_per_box: 20_000, ..SMALL };
+        // A stage that combines maps only a third of what a box holds.
+        let per_segment = if verb == "combine" { 32 } else { 20 };
+        let setup = Setup { segments: 1, per_segment, budget_bytes, rows_per_box: 20_000, ..SMALL };
         let cluster = Cluster::start(setup).await;
-        // A box then takes 6 s to map its 78 batches, which is longer than a turn.
+        // A box then takes 6 s or more to map its 155 or 171 batches, which is longer than a turn.
         cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(300)));
         let interrupt = async {
-            // The first pause is longer than a lease. A stage that combines maps only a third, and is over within 5 s.
-            let first_turn_s = if verb == "combine" { 2 } else { 5 };
-            for (turn_s, pause_s) in [(first_turn_s, 30)].into_iter().chain(std::iter::repeat((5, 2))) {
-                sleep(Duration::from_secs(turn_s)).await;
+            // The first is longer than a lease.
+            for pause_s in [30].into_iter().chain(std::iter::repeat(2)) {
+                sleep(Duration::from_secs(5)).await;
                 cluster.is_suspended.send_replace(true);
                 sleep(Duration::from_secs(pause_s)).await;
                 if cluster.boxes[0].worker.phase(Digest::of(verb.as_bytes())).is_some() {
@@ -354,7 +355,7 @@ async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_o
             }
         };
         let stats = tokio::select! { biased; stats = cluster.run(verb) => stats, () = interrupt => unreachable!() };
-        assert!(stats.counts.contains_key("suspensions"), "{verb}: {stats:?}");
+        assert!(stats.counts["suspensions"] >= 2, "{verb}: {stats:?}");
         cluster.boxes[0].worker.release(Digest::of(verb.as_bytes()));
         sleep(Duration::from_secs(5)).await;
         assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));
