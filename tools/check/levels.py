@@ -10,11 +10,13 @@ from product import Cluster, Json
 def measure(cluster: Cluster, results: list[Json]) -> dict[str, list[float]]:
     """A figure for each box that runs. Kept results are meant to grow, so the disk is counted without them."""
     boxes = list(cluster.boxes().values())
-    levels: dict[str, list[float]] = {"memory MiB": [], "open files": []}
+    levels: dict[str, list[float]] = {"memory MiB": [], "of it heap": [], "open files": []}
     for box in boxes:
         with suppress(OSError, IndexError):
             process = Path(f"/proc/{box.pid}")
-            levels["memory MiB"].append(int((process / "status").read_text().split("VmRSS:")[1].split()[0]) // 1024)
+            status = (process / "status").read_text()
+            for name, label in [("memory MiB", "VmRSS:"), ("of it heap", "RssAnon:")]:
+                levels[name].append(round(int(status.split(label)[1].split()[0]) / 1024, 1))
             levels["open files"].append(len(list((process / "fd").iterdir())))
     # `du` counts nothing twice, so the second list is without the first.
     sizes = sizes_of([box.data_dir / "catalog" for box in boxes] + [box.data_dir for box in boxes])
