@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the records of record.py against each promise. It needs the program only for reference runs."""
+"""Checks the records of record.py or record_service.py against each promise. It needs the program only for reference runs."""
 
 import argparse
 import sys
@@ -8,29 +8,44 @@ from collections import Counter
 from pathlib import Path
 
 import history
-from doctor import missed_forgeries
+import service_promises
+from doctor import FORGERIES, missed_forgeries
 from evidence import Evidence, References
-from promises import PROMISES, completes_within_s
+from promises import PATIENCE_S, PROMISES, completes_within_s
+from service_doctor import SERVICE_FORGERIES
 
 COMPLAINTS_SHOWN_MAX = 5
 
 
-def summarize(evidence: Evidence) -> bool:
-    """False if the record is too thin to show anything."""
-    for kind in ("ingest", "submit", "run", "look", "fetch", "cancel", "windows", "disks"):
-        outcomes = Counter(op.outcome for op in evidence.of(kind))
-        print(f"{kind:8}", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()))
+def count_operations(evidence: Evidence) -> None:
+    for kind in ("ingest", "spool", "submit", "run", "result", "look", "fetch", "cancel", "windows", "disks"):
+        if outcomes := Counter(op.outcome for op in evidence.of(kind)):
+            print(f"{kind:8}", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()))
     faults = Counter(op.sent["action"] for op in evidence.of("fault") for _ in op.sent["boxes"])
     print("faults  ", ", ".join(f"{count} {action}" for action, count in faults.items()) or "none recorded")
+    events = {
+        (op.sent["job"], event) for op in evidence.operations for event in op.got.get("job", {}).get("events", [])
+    }
+    print(
+        "jobs with", ", ".join(f"{count} {kind}" for kind, count in Counter(kind for _, kind in events).most_common())
+    )
+
+
+def summarize(evidence: Evidence) -> str | None:
+    """Says why, if the record is too thin to show anything."""
     commits = [views[0] for job in list(evidence.by_job) if (views := evidence.views(job, "committed"))]
     times = [view.got["job"]["ended_unix_ms"] / 1000 for view in commits]
     raced = [view for view in commits if any(op.outcome == "id_taken" for op in evidence.by_job[view.sent["job"]])]
+    judged = sum(0 < evidence.faults_between(at - PATIENCE_S / 3, at) <= evidence.s for at in times)
     print(
         f"{len(commits)} jobs committed: {len(raced)} against a rival query,",
         f"{sum(evidence.faults_between(at, at) > 0 for at in times)} while boxes were known to be faulty,",
+        f"{judged} well within s,",
         f"{sum(view.got['job']['attempt'] > 1 for view in commits)} on a later attempt\n",
     )
-    return bool(raced)
+    if evidence.are_faults_recorded and not judged:
+        return "no job ran with 1 to s faults"
+    return None if raced else "no raced job committed"
 
 
 def main() -> int:
@@ -43,11 +58,14 @@ def main() -> int:
 
     with tempfile.TemporaryDirectory() as folder:
         evidence = Evidence(history.read(args.records), References(args.program.resolve(), Path(folder)), args.skew)
-        is_sound = summarize(evidence)
-        if not is_sound:
-            print("VOID   no raced job committed, so the record shows too little")
-        for promise in PROMISES:
-            if promise is completes_within_s and not evidence.are_faults_recorded:
+        count_operations(evidence)
+        is_service = bool(evidence.of("schedule"))
+        promises = service_promises.PROMISES if is_service else PROMISES
+        if lack := (service_promises.summarize if is_service else summarize)(evidence):
+            print(f"VOID   {lack}, so the record shows too little")
+        is_sound = not lack
+        for promise in promises:
+            if promise in (completes_within_s, service_promises.slots_are_kept) and not evidence.are_faults_recorded:
                 print(f"-      {promise.__name__} cannot be judged without a record of the faults")
                 continue
             complaints = list(promise(evidence))
@@ -57,7 +75,7 @@ def main() -> int:
             is_sound &= not complaints
         if args.doctor:
             print()
-            is_sound &= not missed_forgeries(evidence)
+            is_sound &= not missed_forgeries(evidence, SERVICE_FORGERIES if is_service else FORGERIES)
     return 0 if is_sound else 1
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history import Record
 from packs import OutputFinder
-from product import HUNG, Answer, Cluster, Json, sha256
+from product import HUNG, Answer, Cluster, Exit, Json, sha256
 from readings import TABLE, files_in, make_file
 
 OUTCOME_OF_EXIT = {0: "ok", 2: "invalid", 3: "id_taken", HUNG: "hung"}
@@ -30,7 +30,16 @@ def describe_output(content: bytes) -> Json:
 
 
 def without_figures(job: Json) -> Json:
-    return {key: value for key, value in job.items() if key not in ("seconds", "bytes", "counts", "timeline")}
+    """The kinds of event stay, to show which paths a record has tried."""
+    events = sorted({event["kind"] for event in job.get("timeline") or []})
+    figures = ("seconds", "bytes", "counts", "timeline")
+    return {key: value for key, value in job.items() if key not in figures} | {"events": events}
+
+
+def outcome_of_command(end: Exit, output: Path, report: Path) -> Json:
+    got: Json = {"outcome": OUTCOME_OF_EXIT.get(end.code, "unknown"), "exit": end.code, "message": end.stderr}
+    got |= {"output": describe_output(output.read_bytes())} if output.exists() else {}
+    return got | ({"job": without_figures(json.loads(report.read_text()))} if report.exists() else {})
 
 
 class Client:
@@ -87,11 +96,12 @@ class Client:
     def cancel(self, job: str) -> Json:
         return self.ask_for_job("cancel", {"job": job}, "POST", "/v1/job/cancel", id=job)
 
-    def fetch(self, job: str, offset: int = 0) -> Json:
+    def fetch(self, job: str, offset: int = 0, **query: object) -> Json:
         box = self.any_box()
 
         def act() -> Json:
-            answer = self.cluster.ask(box, "GET", "/v1/job/output", wait_s=ANSWER_WAIT_S, id=job, offset=offset)
+            asked = query | {"id": job, "offset": offset}
+            answer = self.cluster.ask(box, "GET", "/v1/job/output", None, wait_s=ANSWER_WAIT_S, **asked)
             if answer.status != 200:
                 return outcome_of(answer)
             if offset == 0 and answer.is_whole:
@@ -111,14 +121,25 @@ class Client:
                 files = ["--sql", query, "--output", output, "--report", report]
                 options = ["--window", window, "--deadline", DEADLINE_S, "--timeout", 40]
                 end = self.cluster.start("submit", "--job-id", job, *files, *options).wait()
-                got = {"outcome": OUTCOME_OF_EXIT.get(end.code, "unknown"), "exit": end.code, "message": end.stderr}
-                got |= {"output": describe_output(output.read_bytes())} if output.exists() else {}
-                return got | ({"job": without_figures(json.loads(report.read_text()))} if report.exists() else {})
+                return outcome_of_command(end, output, report)
 
             got = self.record.perform("run", {"job": job, "sql": sql, "window": window}, act)
             if got["outcome"] == "ok" and "output" in got:
                 self.search_disks(job, got["job"]["output_copies"], output.read_bytes())
             return got
+
+    def result(self, schedule: str, window: str | None, takes_provisional: bool) -> Json:
+        """The `schedule result` command."""
+
+        def act() -> Json:
+            with tempfile.TemporaryDirectory() as folder:
+                output, report = Path(folder) / "output.csv", Path(folder) / "report.json"
+                options = [*(["--window", window] if window else []), *(["--provisional"] if takes_provisional else [])]
+                files = ["--output", output, "--report", report]
+                end = self.cluster.start("schedule", "result", "--name", schedule, *files, *options).wait()
+                return outcome_of_command(end, output, report)
+
+        return self.record.perform("result", {"window": window, "takes_provisional": takes_provisional}, act)
 
     def search_disks(self, job: str, listed: list[str], output: bytes) -> None:
         def act() -> Json:

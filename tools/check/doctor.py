@@ -10,11 +10,12 @@ from history import Operation
 from product import sha256
 
 Forgery = Callable[[Evidence], None]
-FORGERIES: list[tuple[Forgery, Callable[[Evidence], Iterator[str]]]] = []
+Forgeries = list[tuple[Forgery, Callable[[Evidence], Iterator[str]]]]
+FORGERIES: Forgeries = []
 
 
-def breaks(promise: Callable[[Evidence], Iterator[str]]) -> Callable[[Forgery], None]:
-    return lambda forgery: FORGERIES.append((forgery, promise))
+def breaks(promise: Callable[[Evidence], Iterator[str]], among: Forgeries = FORGERIES) -> Callable[[Forgery], None]:
+    return lambda forgery: among.append((forgery, promise))
 
 
 def last_result(evidence: Evidence) -> Operation:
@@ -181,9 +182,9 @@ def committed_job_lost(evidence: Evidence) -> None:
     evidence.operations[:] = [op for op in evidence.operations if op.began < step.began or op.sent.get("job") != job]
 
 
-def missed_forgeries(sound: Evidence) -> list[str]:
+def missed_forgeries(sound: Evidence, forgeries: Forgeries) -> list[str]:
     missed = []
-    for forgery, promise in FORGERIES:
+    for forgery, promise in forgeries:
         draft = Evidence(copy.deepcopy(sound.operations), sound.references, sound.skew_s)
         forgery(draft)
         forged = Evidence(sorted(draft.operations, key=lambda op: op.began), sound.references, sound.skew_s)

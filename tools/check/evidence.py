@@ -7,11 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from history import Operation
-from product import Json, reference
-from readings import make_file
+from nemesis import SETTLE_S
+from oracle import reference
+from product import Json
+from readings import make
 
-# A mended box takes a moment to be heard from again.
-SETTLE_S = 1.0
 REFERENCES_AT_ONCE = 4
 
 
@@ -24,7 +24,7 @@ class References:
         """A question is a query and the names of its files."""
         new = sorted(set(questions) - set(self.outputs))
         for name in {name for _, files in new for name in files if not (self.folder / name).exists()}:
-            (self.folder / name).write_bytes(make_file(**contents[name]))
+            (self.folder / name).write_bytes(make(contents[name]))
 
         def answer(question: tuple[str, tuple[str, ...]]) -> bytes:
             with tempfile.TemporaryDirectory(dir=self.folder) as work:
@@ -48,11 +48,14 @@ class Evidence:
         self.offers: dict[str, list[Operation]] = defaultdict(list)
         """By window. These are all the requests that may have added a file."""
         for op in operations:
+            if op.kind == "result" and "job" in op.got:
+                op.sent["job"] = op.got["job"]["job_id"]
             if "job" in op.sent:
                 self.by_job[op.sent["job"]].append(op)
             elif op.kind == "ingest" and op.outcome not in ("unsent", "invalid"):
                 self.offers[op.sent["window"]].append(op)
         self.contents = {content_of(op): op.sent["content"] for op in self.of("ingest")}
+        self.contents |= {piece["name"]: piece for op in self.of("spool") for piece in op.sent["pieces"]}
         self.fault_counts = list(self.count_faults())
         references.compute(filter(None, (self.question(op) for op in operations if "output" in op.got)), self.contents)
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from enemy import CHOICES, KINDS, MOMENTS, attack
 from product import Json, Violation
-from readings import LOAD_SQL, SORT_SQL, TWO_STAGE_SQL
+from readings import LOAD_SQL, MINUTES_SQL, SORT_ALL_SQL, SORT_SQL, TOP_SQL, TWO_STAGE_SQL
 from scenarios import SCENARIOS
 from trial import Trial, Workload
 
@@ -23,7 +23,14 @@ TRIES_TO_HIT_MAX = 4
 # How far into the shuffle a strike may fall. It shrinks after each miss.
 SHUFFLE_DELAY_S_MAX = 0.3
 # Each query, and the stage of it that the enemy strikes.
-QUERIES = {"load": (LOAD_SQL, 1), "two-stage": (TWO_STAGE_SQL, 2), "sort": (SORT_SQL, 2)}
+QUERIES = {
+    "load": (LOAD_SQL, 1),
+    "two-stage": (TWO_STAGE_SQL, 2),
+    "sort": (SORT_SQL, 2),
+    "sort-all": (SORT_ALL_SQL, 2),
+    "minutes": (MINUTES_SQL, 1),
+    "top": (TOP_SQL, 1),
+}
 TESTS = [*map("/".join, product(CHOICES, KINDS, MOMENTS)), *SCENARIOS]
 
 

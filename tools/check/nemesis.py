@@ -7,7 +7,9 @@ import threading
 from history import Record
 from product import MENDS, Cluster, Json
 
-ROUNDS_WITHIN_S = 8
+ROUNDS_WITHIN_S = 10
+# A mended box takes a moment to be heard from again. Until then it counts among the faults.
+SETTLE_S = 1.0
 
 
 class Nemesis:
@@ -47,6 +49,7 @@ class Nemesis:
             if boxes := [name for name in names if MENDS[self.broken[name]] == action]:
                 self.apply(action, boxes)
         self.broken = {name: kind for name, kind in self.broken.items() if name not in names}
+        self.stop.wait(SETTLE_S)
 
     def room(self) -> int:
         return self.s - len(self.wiped | set(self.broken))

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import signal
+import ssl
 import subprocess
 import time
 import urllib.parse
@@ -18,6 +19,7 @@ from readings import SCHEMA, TABLE
 Json = dict[str, Any]
 T = TypeVar("T")
 MENDS = {"kill": "restart", "wipe": "restart", "pause": "resume", "slow": "heal", "cut": "heal"}
+NAMESPACES_VARIABLE = "XORCAST_CHECK_NAMESPACES"
 COMMAND_S_MAX = 150.0
 HUNG = -1
 """Stands for the exit code of a command that had to be ended."""
@@ -78,14 +80,6 @@ class Command:
         return end.stdout
 
 
-def reference(program: Path, input_dir: Path, sql: str, work: Path) -> bytes:
-    (work / "schema.sql").write_text(SCHEMA)
-    (work / "reference.sql").write_text(sql)
-    files = ["--schema", work / "schema.sql", "--sql", work / "reference.sql", "--output", work / "reference.csv"]
-    Command([program, "reference", "--input", input_dir, *files]).succeed()
-    return (work / "reference.csv").read_bytes()
-
-
 @dataclass(frozen=True)
 class Box:
     name: str
@@ -93,6 +87,7 @@ class Box:
     pid: int | None
     api: str
     data_dir: Path
+    spool_dir: Path
 
 
 @dataclass(frozen=True)
@@ -111,13 +106,15 @@ class Cluster:
         self.program, self.folder = program, folder
 
     def start(self, *words: object) -> Command:
-        return Command([self.program, *words, "--cluster", self.folder])
+        is_wired = words[0] == "cluster" and NAMESPACES_VARIABLE in os.environ
+        stand_in = [Path(__file__).with_name("wires.py")] if is_wired else []
+        return Command([*stand_in, self.program, *words, "--cluster", self.folder])
 
     def run(self, *words: object) -> str:
         return self.start(*words).succeed()
 
-    def create_table(self) -> None:
-        (self.folder / "schema.sql").write_text(SCHEMA)
+    def create_table(self, options: str = "") -> None:
+        (self.folder / "schema.sql").write_text(SCHEMA + options)
         self.run("table", "create", "--schema", self.folder / "schema.sql")
 
     def ingest(self, box: str, window: str, *files: Path) -> Command:
@@ -125,7 +122,10 @@ class Cluster:
 
     def boxes(self) -> dict[str, Box]:
         nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
-        return {n["name"]: Box(n["name"], n["segment"], n["pid"], n["api"], Path(n["data_dir"])) for n in nodes}
+        return {
+            n["name"]: Box(n["name"], n["segment"], n["pid"], n["api"], Path(n["data_dir"]), Path(n["spool_dir"]))
+            for n in nodes
+        }
 
     def status(self) -> Json:
         status: Json = json.loads(self.run("status", "--json"))
@@ -153,7 +153,11 @@ class Cluster:
     ) -> Answer:
         token = (self.folder / "admin.token").read_text().strip()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        connection = http.client.HTTPConnection(urllib.parse.urlsplit(self.boxes()[box].api).netloc, timeout=wait_s)
+        api = urllib.parse.urlsplit(self.boxes()[box].api)
+        connection = http.client.HTTPConnection(api.netloc, timeout=wait_s)
+        if api.scheme == "https":
+            trust = ssl.create_default_context(cafile=self.folder / "api.crt")
+            connection = http.client.HTTPSConnection(api.netloc, timeout=wait_s, context=trust)
         try:
             content = json.dumps(body).encode() if isinstance(body, dict) else body
             connection.request(method, f"{path}?{urllib.parse.urlencode(query)}", content, headers)

@@ -33,13 +33,12 @@ def window_at(unix_s: float) -> str:
     return time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(unix_s // WINDOW_S % 1_000_000 * 900))
 
 
-class Load:
+class Crowd:
+    """Clients that work side by side until they are stopped."""
+
     def __init__(self, client: Client, stop: threading.Event) -> None:
         self.client, self.stop = client, stop
         self.segments = {box.name: box.segment for box in client.cluster.boxes().values()}
-        self.files: deque[tuple[str, str, str, Json]] = deque(maxlen=50)
-        self.jobs: list[tuple[str, str, str]] = []
-        self.places = threading.Semaphore(RACES_AT_ONCE_MAX)
         # Ample, so that a request to a paused box holds up no other.
         self.pool = ThreadPoolExecutor(256)
         self.errors: list[BaseException] = []
@@ -54,6 +53,25 @@ class Load:
 
         if not self.stop.is_set():
             self.pool.submit(guarded)
+
+    def run(self, seconds: float, loops: list[Callable[[], object]]) -> None:
+        for loop in loops:
+            self.spawn(loop)
+        try:
+            self.stop.wait(seconds)
+        finally:
+            self.stop.set()
+            self.pool.shutdown()
+        if self.errors:
+            raise self.errors[0]
+
+
+class Load(Crowd):
+    def __init__(self, client: Client, stop: threading.Event) -> None:
+        super().__init__(client, stop)
+        self.files: deque[tuple[str, str, str, Json]] = deque(maxlen=50)
+        self.jobs: list[tuple[str, str, str]] = []
+        self.places = threading.Semaphore(RACES_AT_ONCE_MAX)
 
     def content_for(self, box: str) -> Json:
         return {"name": f"f{uuid.uuid4().hex[:12]}", "meters": random.randint(1, 40), "segment": self.segments[box]}
@@ -115,17 +133,6 @@ class Load:
                 ]
                 self.spawn(random.choice(requests))
 
-    def run(self, seconds: float, nemesis: Nemesis | None) -> None:
-        for loop in [self.offer_files, self.start_races, self.revisit_jobs, *([nemesis.run] if nemesis else [])]:
-            self.spawn(loop)
-        try:
-            self.stop.wait(seconds)
-        finally:
-            self.stop.set()
-            self.pool.shutdown()
-        if self.errors:
-            raise self.errors[0]
-
 
 def verify(client: Client, operations: list[history.Operation]) -> Json:
     """Runs every known job again, and a new one on every window. Whether they came out right is for the checker."""
@@ -149,8 +156,19 @@ def verify(client: Client, operations: list[history.Operation]) -> Json:
     return {"outcome": "ok"}
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
+def load(client: Client, s: int, seconds: float, seed: int | None) -> None:
+    client.cluster.create_table()
+    crowd = Load(client, threading.Event())
+    faults = [] if seed is None else [Nemesis(client.cluster, client.record, s, seed, crowd.stop).run]
+    crowd.run(seconds, [crowd.offer_files, crowd.start_races, crowd.revisit_jobs, *faults])
+
+
+def main(
+    description: str | None,
+    load: Callable[[Client, int, float, int | None], None],
+    verify: Callable[[Client, list[history.Operation]], Json],
+) -> int:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("step", choices=["load", "verify"], help="verify re-reads all that the record acknowledges")
     parser.add_argument("program", type=Path)
     parser.add_argument("--cluster", type=Path, required=True)
@@ -166,14 +184,12 @@ def main() -> int:
         operations = history.read([args.record])
         record.perform("verify", {}, lambda: verify(client, operations))
         return 0
-    cluster.create_table()
-    status, stop = cluster.status(), threading.Event()
+    status = cluster.status()
     grid = {"s": status["faults_max"], "segments": {box["name"]: box["segment"] for box in status["boxes"]}}
     record.perform("grid", grid | {"are_faults_recorded": args.faults is not None}, lambda: {"outcome": "ok"})
-    nemesis = None if args.faults is None else Nemesis(cluster, record, grid["s"], args.faults, stop)
-    Load(client, stop).run(args.seconds, nemesis)
+    load(client, grid["s"], args.seconds, args.faults)
     return 0
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(__doc__, load, verify))

@@ -11,9 +11,11 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from oracle import reference
 from packs import holders_by_chunk, pack_names, packs_of
-from product import Box, Json, eventually, reference, require
+from product import MENDS, Box, Json, eventually, require
 from readings import TWO_STAGE_SQL
+from rivals import held_results_lost, stragglers_wake
 from spool import boxes_fail_while_spooling
 from trial import NAMES, SEGMENT_BOXES, WINDOW, Phases, S, Trial, spin_until
 
@@ -348,4 +350,6 @@ SCENARIOS: dict[str, Callable[[Trial], Json]] = {
     "ingest-does-not-wait": ingest_does_not_wait,
     "spool": boxes_fail_while_spooling,
     "scratch-is-freed": scratch_is_freed,
+    **{f"held-results-lost/{kind}": partial(held_results_lost, kind) for kind in MENDS},
+    "stragglers-wake": stragglers_wake,
 }

@@ -4,7 +4,8 @@ import json
 import time
 from pathlib import Path
 
-from product import Json, eventually, reference, require
+from oracle import reference
+from product import Json, eventually, require
 from readings import TABLE
 from trial import NAMES, S, Trial
 
@@ -26,8 +27,7 @@ def boxes_fail_while_spooling(trial: Trial) -> Json:
         (input_dir / f"{path.name}.csv").write_text(text)
     expected = reference(trial.program, input_dir, trial.workload.sql, trial.folder)
 
-    nodes = json.loads((trial.folder / "cluster.json").read_text())["nodes"]
-    spools = {node["name"]: trial.folder / node["spool_dir"] / TABLE for node in nodes}
+    spools = {name: box.spool_dir / TABLE for name, box in trial.boxes().items()}
     for spool in spools.values():
         spool.mkdir()
     feeds = ["table", "feeds", "--table", TABLE]

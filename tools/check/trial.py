@@ -8,7 +8,8 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from product import MENDS, Box, Cluster, Command, Json, reference, require
+from oracle import reference
+from product import MENDS, Box, Cluster, Command, Json, require
 from readings import make_file
 
 S = 12

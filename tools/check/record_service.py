@@ -1,0 +1,188 @@
+#!/usr/bin/env python3
+"""Records a grid in service: collectors fill the spools, a schedule runs, and a forecaster and analysts ask for results.
+
+With --faults, boxes also come back with a new spool, or with an old copy of theirs. All boxes must be on this machine.
+"""
+
+import itertools
+import json
+import random
+import shutil
+import sys
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from itertools import pairwise
+from pathlib import Path
+
+import record
+from client import Client
+from history import Operation
+from nemesis import Nemesis
+from product import Json, eventually
+from readings import ANALYST_SQL, HEADER, TABLE, TELLING_SQL, make
+from service_promises import SCHEDULE, WINDOW_S, pieces_lost, window_name
+
+FILE_S = 5
+METERS = 400
+ANALYSTS = 2
+ANALYST_WINDOWS_MAX = 6
+SETTLE_S_MAX = 90
+OK = {"outcome": "ok"}
+
+
+def drop(spool: Path, name: str, content: bytes) -> None:
+    (spool / f".{name}").write_bytes(content)
+    (spool / f".{name}").rename(spool / name)
+
+
+def file_of(pieces: list[Json]) -> bytes:
+    return f"{HEADER}\n".encode() + b"".join(make(piece).partition(b"\n")[2] for piece in pieces)
+
+
+class Service(record.Crowd):
+    def __init__(self, client: Client, seconds: float) -> None:
+        super().__init__(client, threading.Event())
+        self.first = int(time.time()) // WINDOW_S * WINDOW_S
+        self.end = self.first + int(seconds) // WINDOW_S * WINDOW_S
+        self.spools = {name: box.spool_dir / TABLE for name, box in client.cluster.boxes().items()}
+        self.locks = {name: threading.Lock() for name in self.spools}
+
+    def collect(self, box: str) -> None:
+        """Some boxes' files cross the windows' ends. Some collectors mark each end, whatever their box has lost."""
+        turn = self.client.names.index(box)
+        for start, end in pairwise([*range(self.first - FILE_S + turn % 4 // 2, self.end, FILE_S), self.end]):
+            time.sleep(max(0, end - time.time()))
+            cuts = [start, *(at for at in range(start + 1, end) if at % WINDOW_S == 0), end]
+            shape = {"meters": METERS, "segment": self.segments[box]}
+            pieces = [shape | {"name": f"{box}-{span[0]}", "span": span} for span in pairwise(cuts)]
+            ended = [at - WINDOW_S for at in cuts[1:] if at % WINDOW_S == 0 and at > self.first and turn % 3 == 0]
+            sent = {"box": box, "name": f"{start}.csv", "pieces": pieces}
+            self.client.record.perform("spool", sent, partial(self.hand_over, sent, ended))
+
+    def hand_over(self, sent: Json, ended_windows: list[int]) -> Json:
+        content = file_of(sent["pieces"])
+        with self.locks[sent["box"]]:
+            drop(self.spools[sent["box"]], sent["name"], content)
+            for start in ended_windows:
+                (self.spools[sent["box"]] / f"{window_name(start)}.end").touch()
+        return OK
+
+    def closed_windows(self) -> list[str]:
+        return [window_name(start) for start in range(self.first, min(self.end, int(time.time()) - WINDOW_S), WINDOW_S)]
+
+    def forecast(self) -> None:
+        while not self.stop.wait(0.3):
+            window = random.choice([None, *self.closed_windows()[-4:]])
+            self.spawn(partial(self.client.result, SCHEDULE, window, random.random() < 0.6))
+
+    def analyse(self, analyst: int) -> None:
+        for number in itertools.count(analyst):
+            if self.stop.wait(0.5):
+                return
+            job, sql = f"analyst{analyst}-{number}", ANALYST_SQL[number % len(ANALYST_SQL)]
+            windows = self.closed_windows()[-ANALYST_WINDOWS_MAX:]
+            request = {"job_id": job, "sql": sql, "windows": windows, "provisional": random.random() < 0.8}
+            if windows and "job" in self.client.ask_for_job(
+                "submit", request | {"job": job}, "POST", "/v1/jobs", request
+            ):
+                while (
+                    not self.stop.wait(0.1)
+                    and self.client.look(job).get("job", {}).get("state", "running") == "running"
+                ):
+                    pass
+                self.client.fetch(job, provisional="true")
+
+
+class SpoolLoser(Nemesis):
+    """A box that is down may come back with an empty spool, or with the one that it had when it was last down."""
+
+    def __init__(self, service: Service, s: int, seed: int) -> None:
+        super().__init__(service.client.cluster, service.client.record, s, seed, service.stop)
+        self.service = service
+
+    def mend(self, names: list[str]) -> None:
+        for box in (box for box in names if self.broken[box] in ("kill", "wipe")):
+            spool, backup = self.service.spools[box], self.cluster.folder / "backups" / box
+            with self.service.locks[box]:
+                if self.broken[box] == "wipe" or self.dice.random() < 1 / len(names):
+                    sent: Json = {"box": box, "files": sorted(path.name for path in spool.rglob("*") if path.is_file())}
+                    sent["is_restored"] = backup.exists() and self.dice.random() < 0.5
+                    self.record.perform("lose", sent, partial(self.replace, spool, backup, sent))
+                elif not backup.exists():
+                    shutil.copytree(spool, backup)
+        super().mend(names)
+
+    @staticmethod
+    def replace(spool: Path, backup: Path, sent: Json) -> Json:
+        shutil.rmtree(spool)
+        spool.mkdir()
+        if sent["is_restored"]:
+            shutil.copytree(backup, spool, dirs_exist_ok=True)
+        return OK
+
+
+def load(client: Client, s: int, seconds: float, seed: int | None) -> None:
+    cluster, service = client.cluster, Service(client, seconds)
+    cluster.create_table(f"WITH (window_seconds = {WINDOW_S})")
+    for spool in service.spools.values():
+        spool.mkdir()
+    feeds = partial(cluster.run, "table", "feeds", "--table", TABLE)
+    eventually(lambda: len(feeds().splitlines()) == len(client.names), SETTLE_S_MAX, "not every box feeds the table")
+    (sql := cluster.folder / "schedule.sql").write_text(TELLING_SQL[0])
+    cluster.run("schedule", "set", "--name", SCHEDULE, "--sql", sql, "--from", window_name(service.first))
+    client.record.perform("schedule", {"first": service.first, "end": service.end}, lambda: OK)
+    loops: list[Callable[[], object]] = [partial(service.collect, box) for box in client.names]
+    loops += [service.forecast, *(partial(service.analyse, analyst) for analyst in range(ANALYSTS))]
+    # The last window's first result is due before the cluster is restarted.
+    service.run(
+        service.end + WINDOW_S - time.time(), loops + ([] if seed is None else [SpoolLoser(service, s, seed).run])
+    )
+
+
+def verify(client: Client, operations: list[Operation]) -> Json:
+    """Sends half of the lost files again, gives up the others, and reads every result. The checker judges them."""
+    cluster, span = client.cluster, next(op.sent for op in operations if op.kind == "schedule")
+    pieces = [piece for op in operations if op.kind == "spool" for piece in op.sent["pieces"]]
+    losers = sorted({op.sent["box"] for op in operations if op.kind == "lose"})
+
+    def read_all(lost: set[str], are_given_up: bool = False) -> None:
+        """Waits for each window to have a result with all that is not lost, and a final one if it can."""
+        deadline = time.monotonic() + SETTLE_S_MAX
+        for start in reversed(range(span["first"], span["end"], WINDOW_S)):
+            own = {piece["name"] for piece in pieces if start <= piece["span"][0] < start + WINDOW_S}
+            while True:
+                got = client.result(SCHEDULE, window_name(start), True)
+                lacking = own - set(got.get("output", {}).get("files", []))
+                is_final = "job" in got and not got["job"]["provisional"]
+                if is_final or (lacking and lacking <= lost and not are_given_up) or time.monotonic() > deadline:
+                    break
+                time.sleep(0.5)
+
+    def send_again(sent: Json) -> Json:
+        drop(cluster.boxes()[sent["box"]].spool_dir / TABLE, sent["name"], file_of(sent["pieces"]))
+        return OK
+
+    def declare_lost(box: str) -> Json:
+        end = cluster.start("table", "declare-lost", "--table", TABLE, "--node", box).wait()
+        return {"outcome": "ok" if end.code == 0 else "unknown", "message": end.stderr}
+
+    read_all(pieces_lost(operations, losers))
+    resent, gone = pieces_lost(operations, losers[::2]), pieces_lost(operations, losers[1::2])
+    for op in (op for op in reversed(operations) if op.kind == "spool" and op.sent["box"] not in losers[1::2]):
+        if op.sent["pieces"][0]["name"] in resent or random.random() < 0.05:
+            client.record.perform("spool", op.sent, partial(send_again, op.sent))
+    read_all(gone)
+    client.record.perform("settled", {"but": losers[1::2]}, lambda: OK)
+    for box in losers[1::2]:
+        client.record.perform("declare", {"box": box}, partial(declare_lost, box))
+    read_all(gone, are_given_up=True)
+    for job in json.loads(cluster.run("job", "list", "--json", "--limit", 1000)):
+        if client.look(job["job_id"], wait_ms=10_000).get("job", {}).get("state") == "committed":
+            client.fetch(job["job_id"], provisional="true")
+    return OK | {"audit": cluster.run("audit", "log", "--limit", 1000).splitlines()}
+
+
+if __name__ == "__main__":
+    sys.exit(record.main(__doc__, load, verify))

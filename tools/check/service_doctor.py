@@ -1,0 +1,53 @@
+"""Forgeries of a record of record_service.py. See doctor.py."""
+
+import service_promises as promises
+from doctor import Forgeries, breaks
+from evidence import Evidence
+from product import Json
+
+SERVICE_FORGERIES: Forgeries = []
+
+
+def jobs_in(evidence: Evidence) -> list[Json]:
+    return [op.got["job"] for op in evidence.operations if "job" in op.got]
+
+
+@breaks(promises.whatever_is_missing_is_named, SERVICE_FORGERIES)
+def provisional_called_final(evidence: Evidence) -> None:
+    for job in jobs_in(evidence):
+        job |= {"provisional": False, "missing_boxes": []}
+
+
+@breaks(promises.whatever_is_missing_is_named, SERVICE_FORGERIES)
+def gap_unnoticed(evidence: Evidence) -> None:
+    pieces = evidence.of("spool")[len(evidence.of("spool")) // 2].sent["pieces"]
+    pieces.append(pieces[0] | {"name": "nobody-lost"})
+
+
+@breaks(promises.provisional_only_on_request, SERVICE_FORGERIES)
+def provisional_given_unasked(evidence: Evidence) -> None:
+    for op in evidence.of("result"):
+        op.sent["takes_provisional"] = False
+
+
+@breaks(promises.every_window_ends_final, SERVICE_FORGERIES)
+def window_stays_provisional(evidence: Evidence) -> None:
+    evidence.of("result")[-1].got["job"]["provisional"] = True
+
+
+@breaks(promises.every_window_ends_final, SERVICE_FORGERIES)
+def spooled_file_dropped(evidence: Evidence) -> None:
+    for op in evidence.outputs(evidence.of("result")[-1].sent["job"]):
+        op.got["output"]["files"].pop()
+
+
+@breaks(promises.slots_are_kept, SERVICE_FORGERIES)
+def results_late(evidence: Evidence) -> None:
+    for job in (job for job in jobs_in(evidence) if job["ended_unix_ms"]):
+        job["ended_unix_ms"] += promises.WINDOW_S * 1000
+
+
+@breaks(promises.analysts_get_results, SERVICE_FORGERIES)
+def suspended_for_ever(evidence: Evidence) -> None:
+    job = next(op.sent["job"] for op in evidence.of("submit") if evidence.outputs(op.sent["job"]))
+    evidence.operations[:] = [op for op in evidence.operations if op not in evidence.outputs(job)]
