@@ -27,6 +27,4 @@ mimalloc saves a sixth of the user time in DataFusion, and gives it back in syst
 memory. Huge pages were the first suspect, and turning them off changed little. Raising glibc's thresholds may save a few
 percent of CPU, which is within the noise, and costs 70 MiB.
 
-The program uses the system allocator as it comes, and so do the examples that time the codec and the stages. Those
-examples still linked mimalloc when the figures for [chunks](../docs/formats.md) and [operators](../docs/operators.md)
-were taken.
+The program uses the system allocator as it comes, and so do the examples that time the codec and the stages.

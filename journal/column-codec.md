@@ -106,6 +106,32 @@ zstd on every stream with text took random printable rows from 100.3 to 84.6 byt
 ns a row, on each holder. Short streams pay mostly for Huffman tables. Streams now use zstd only if a sample shrinks by
 a fifth. That threshold is a judgement, not a measured optimum.
 
+## The map, measured in a cluster
+
+With 25 boxes and 112 million rows, the maps took 3.4 CPU-seconds and cutting streams 3.5, about 180 ns for each run in
+each. The map sorted runs by token and then fetched each from its chunk, which missed the cache and guessed wrongly
+whether it was a long run or a late one. Streams waited for memory at every record, since one's length gives the next
+one's place.
+
+| Option | Verdict |
+|---|---|
+| Work out the key once for neighbouring runs that share it | Nothing to gain: a chunk's 132 runs had 128 keys, because a box hears 400 feeders |
+| Leave bodies in their chunks, and sort only an index | Not built. Every stream would then read at random, and map output that has spilled could not be read at all fast |
+| Read chunks from end to end, and scatter into records with fields of fixed width | Chosen (aecde75) |
+| Touch all of a stream's spans before reading any | Chosen |
+| Read a batch's chunks and map them on one thread, while they are in its cache | Built and not kept. Two pairs of runs gave 27.8 and 21.4 CPU-seconds without it, 21.2 and 22.7 with it, on a busy machine. It would also stop slow flash from overlapping the map |
+
+Run side by side, the map went from 5.5 to 3.4 ns a row, its output from 2.84 to 2.59 bytes, and streams from 7.1 to 4.3
+ns. The bytes of streams did not change. On the quarter grid the maps then took 11.8 CPU-seconds, and reading the chunks
+from their packs 10.
+
+Fewer bytes on the air would gain more than any of this, but none are cheap. Bodies are nine tenths of a stream and are
+fixed at ingest. Of a head's 5.5 bytes, 30 bits are a meter's random number and 8 the body's length.
+
+Taking three Rice codes from each load brought decoding from 16.1 to 14.6 ns a row. Parsing a CSV number as one word of
+eight bytes, with no loop, was expected to save its mispredicted branches. It took 23% longer than the loop on cores that
+were all busy, and was not kept.
+
 ## Where it loses
 
 - Full-precision floats. OpenSTEF's file took 94.6 bytes a row, and 65.7 once the zeros at the end of widened 32-bit

@@ -83,3 +83,21 @@ One key, 128 MiB of working memory, the streams on disk and so counted too. Sing
 Combining in the map was meant to take 20 ns a row, and takes 47, against 114 on DataFusion. Decoding is about half of
 that, so the target cannot be met without a faster codec. Widening decimals for the planner's wrappers of the
 aggregates, and narrowing them again, is 6%.
+
+## The fast operator was not running
+
+A profile of a real cluster showed a sorted window and a growing hash table in the main job, which should have neither.
+To match DuckDB, `row_number()` had been given a signed type (2affa48), which wraps it in a cast, and the rule for
+`row_number() = 1` did not see through that. Every test passed, because the slow way gives the same answer, and the
+operators' own tests plan their SQL without that cast. So the first full-grid figures were all taken on the slow way.
+
+The rule now knows the cast (b66a343). `explain` names the operators that run, and the recorded plans hold those names, so
+that the next such loss fails a test.
+
+## Thousands of short frames
+
+The same profile had 5.2 of the reduce's 47 CPU-seconds in `Runs::decode` itself, outside all decoding of numbers. A task's
+streams are thousands of frames of about 30 runs, visited in the order of keys, and each frame has a layout and lanes of
+its own: a dozen cache misses for a run. The benchmarks never showed it, as their frames are long. Short frames of one
+layout are now copied together first (df3401d). That function went from 11% of the reduce to 5%, the first on four
+segments and the second on one. A task that is large beside its memory is not copied.
