@@ -47,8 +47,14 @@ impl Stretch {
 pub fn cut(cells: &[CellCensus], finished: &[TokenRange], whole_task_bytes: Option<u64>) -> Vec<Bucket> {
     let mut stretches = stretches(cells);
     if let Some(task_bytes) = whole_task_bytes {
+        // Cuts fall at multiples of the size, so errors do not add up to one more task, which would get no XOR.
+        let (total, mut passed) = (stretches.iter().map(Stretch::bytes).sum::<u64>(), stretches[0].bytes());
+        let last_task = (total + task_bytes / 2).max(task_bytes) / task_bytes - 1;
+        let mut task = passed / 2 / task_bytes;
         stretches.dedup_by(|next, joined| {
-            let joins = joined.bytes() + next.bytes() / 2 <= task_bytes;
+            let own_task = ((passed + next.bytes() / 2) / task_bytes).min(last_task);
+            let joins = std::mem::replace(&mut task, own_task) == own_task;
+            passed += next.bytes();
             if joins {
                 joined.range.last = next.range.last;
                 joined.bytes_by_cell.iter_mut().zip(&next.bytes_by_cell).for_each(|(bytes, more)| *bytes += more);
@@ -182,6 +188,14 @@ mod tests {
         let buckets = cut(&[cell(&[], 50 << 20, 6), cell(&[], 50 << 20, 2)], &[], None);
         let first_cell: u64 = buckets.iter().filter(|bucket| bucket.cell == 0).map(|bucket| bucket.bytes).sum();
         assert!(first_cell.abs_diff(75 << 20) < 1 << 20);
+    }
+
+    #[test]
+    fn whole_tasks_come_to_as_many_as_their_size_implies() {
+        for tasks in [16, 144, 240] {
+            let buckets = cut(&[cell(&[], 1_200_000_000, 16)], &[], Some(1_200_000_000 / tasks));
+            assert_eq!(buckets.len() as u64, tasks);
+        }
     }
 
     proptest! {
