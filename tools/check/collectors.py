@@ -1,6 +1,5 @@
 """Stands in for the collectors: hands a workload's files to this machine's spools, window after window."""
 
-import os
 import time
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -24,8 +23,6 @@ class Window:
     number: int
     start: int
     close: int
-    schedule: str
-    table: str
     jobs: dict[str, Json] = field(default_factory=dict)
 
     @property
@@ -51,14 +48,10 @@ def sleep_until(unix_s: float) -> None:
 class Collectors:
     """Squeezes the workload's 15 minutes into each window. Any machine can make any box's files again."""
 
-    def __init__(self, data: Path, work: Path, window_s: int) -> None:
-        self.data, self.work, self.window_s = data, work, window_s
+    def __init__(self, data: Path, window_s: int) -> None:
+        self.data, self.window_s = data, window_s
         folders = sorted((data / "input").iterdir())
         self.files = {folder.name: files for folder in folders if (files := sorted(folder.iterdir()))}
-        self.steps = WORKLOAD_FILES
-        self.load()
-
-    def load(self) -> None:
         self.steps = next((steps for steps in (15, 5, 3) if self.window_s >= steps * FILE_PERIOD_S_MIN), 1)
         share = WORKLOAD_FILES // self.steps
         self.lines: dict[tuple[str, int], list[bytes]] = {key: [] for key in product(self.files, range(self.steps))}
@@ -72,35 +65,32 @@ class Collectors:
     def plan(self, not_before: float, count: int) -> list[Window]:
         first = int(not_before) // self.window_s + 1
         starts = [(first + number) * self.window_s for number in range(count)]
-        return [Window(number, start, start + self.window_s, "load", TABLE) for number, start in enumerate(starts)]
+        return [Window(number, start, start + self.window_s) for number, start in enumerate(starts)]
 
-    def open(self, cluster: Cluster, windows: list[Window]) -> None:
+    def open(self, cluster: Cluster, first: Window) -> None:
         """Changes nothing the second time, so every machine does it."""
-        for first in {window.table: window for window in reversed(windows)}.values():
-            schema = (self.data / "schema.sql").read_text().strip().removesuffix(";").replace(TABLE, first.table, 1)
-            (self.work / "schema.sql").write_text(f"{schema} WITH (window_seconds = {first.close - first.start})")
-            cluster.run("table", "create", "--schema", self.work / "schema.sql")
-            sql = (self.data / "job.sql").read_text().replace(f"FROM {TABLE}", f"FROM {first.table}")
-            (self.work / "job.sql").write_text(sql)
-            options = ["--key", "feeder_id", "--count", "readings", "--from", stamp(first.start)]
-            cluster.run("schedule", "set", "--name", first.schedule, "--sql", self.work / "job.sql", *options)
-            for spool in self.spools(cluster, first).values():
-                spool.mkdir(exist_ok=True)
-                sync(spool.parent)
+        schema = (self.data / "schema.sql").read_text().strip().removesuffix(";")
+        (cluster.folder / "schema.sql").write_text(f"{schema} WITH (window_seconds = {self.window_s})")
+        cluster.run("table", "create", "--schema", cluster.folder / "schema.sql")
+        options = ["--key", "feeder_id", "--count", "readings", "--from", stamp(first.start)]
+        cluster.run("schedule", "set", "--name", "load", "--sql", self.data / "job.sql", *options)
+        for spool in self.spools(cluster).values():
+            spool.mkdir(exist_ok=True)
+            sync(spool.parent)
 
-    def spools(self, cluster: Cluster, window: Window) -> dict[str, Path]:
-        return {box: cluster.folder / "spool" / box / window.table for box in cluster.boxes() if box in self.files}
+    def spools(self, cluster: Cluster) -> dict[str, Path]:
+        return {box: cluster.folder / "spool" / box / TABLE for box in cluster.boxes() if box in self.files}
 
     def run(self, cluster: Cluster, windows: list[Window], diary: Diary) -> None:
         """Each file is moved in when the time that it covers is over.
 
         None is moved in twice, even after a power cut, because that would make up for a file that the grid had lost.
         """
+        spools = self.spools(cluster)
         drafted = max((note["turn"] for note in diary.of("drafted")), default=-1)
         for turn, (window, step) in enumerate(product(windows, range(self.steps))):
             if turn < drafted:
                 continue
-            spools = self.spools(cluster, window)
             if turn > drafted:
                 self.draft(window, step, spools)
                 diary.note("drafted", turn=turn)
@@ -128,8 +118,8 @@ class Collectors:
         for box, step in self.lines:
             (folder / f"{box}-{step:02}.csv").write_bytes(self.content(window, box, step, times))
 
-    def rows(self, window: Window) -> int | None:
-        """Handed over in the whole grid, if they are counted."""
+    def rows(self, window: Window) -> int:
+        """Handed over in the whole grid."""
         return sum(len(lines) - len(lines[window.number % THINNING :: THINNING]) for lines in self.lines.values())
 
     def times(self, window: Window) -> dict[bytes, bytes]:
@@ -145,28 +135,3 @@ class Collectors:
 
 def is_end(draft: Path) -> bool:
     return draft.stem.endswith(".end")
-
-
-class AsIsCollectors(Collectors):
-    """Hands over the files unchanged, as hard links, so that a large workload costs no copying and keeps its answer.
-
-    Their rows have fixed times. So each window gets a table of its own, whose first window runs from 1970 to the close.
-    """
-
-    def load(self) -> None:
-        pass
-
-    def plan(self, not_before: float, count: int) -> list[Window]:
-        closes = [int(not_before) + count + (number + 1) * self.window_s for number in range(count)]
-        return [Window(i, 0, close, f"load-{i}", f"{TABLE}_{i}") for i, close in enumerate(closes)]
-
-    def draft(self, window: Window, step: int, spools: dict[str, Path]) -> None:
-        for box, spool in spools.items():
-            for path in self.files[box][step : step + 1]:
-                (spool / f".{path.name}.draft").unlink(missing_ok=True)
-                os.link(path, spool / f".{path.name}.draft")
-            if step == self.steps - 1:
-                (spool / f".{window.name}.end.draft").touch()
-
-    def rows(self, window: Window) -> int | None:
-        return None

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from collectors import AsIsCollectors, Collectors, Window
+from collectors import TABLE, Collectors, Window
 from diary import Diary
 from product import Cluster, Command, Json, Violation, require, sha256
 
@@ -24,7 +24,6 @@ class Results:
     ) -> None:
         self.cluster, self.collectors, self.windows, self.diary = cluster, collectors, windows, diary
         self.checkers = ThreadPoolExecutor(checkers)
-        self.is_as_is = isinstance(collectors, AsIsCollectors)
         self.begun = {note["job_id"] for note in diary.of("checked")}
         self.is_behind = True
         self.is_calm = threading.Event()
@@ -36,9 +35,9 @@ class Results:
         limit = JOBS_LISTED_MAX if self.is_behind else JOBS_LISTED_MIN
         listing = self.cluster.start("job", "list", "--json", "--limit", limit).wait()
         self.is_behind = listing.code != 0
-        by_name = {(window.schedule, window.name): window for window in self.windows}
+        by_name = {window.name: window for window in self.windows}
         for job in reversed([] if self.is_behind else json.loads(listing.stdout)):
-            window, job_id = by_name[job["schedule"], job["windows"][0]], job["job_id"]
+            window, job_id = by_name[job["windows"][0]], job["job_id"]
             window.jobs[job_id] = job
             if job["state"] == "committed" and job_id not in self.begun and is_ours(window):
                 self.begun.add(job_id)
@@ -73,19 +72,9 @@ class Results:
         self.checkers.submit(run)
 
     def check(self, window: Window, job: Json) -> None:
-        job_id, rows, handed_over = job["job_id"], job["input"][window.table]["rows"], self.collectors.rows(window)
-        require(
-            job["provisional"] or handed_over in (None, rows), f"{job_id} is final with {rows} of {handed_over} rows"
-        )
-        if self.is_as_is:
-            # A large reference run would slow the boxes down.
-            self.is_calm.wait()
-        if self.is_as_is and not job["provisional"]:
-            digest = self.expected(window)
-            self.require_output(job_id, digest, "expected.csv")
-        else:
-            digest = self.verify(job_id)
-        self.diary.note("checked", job_id=job_id, sha256=digest)
+        job_id, rows, all_rows = job["job_id"], job["input"][TABLE]["rows"], self.collectors.rows(window)
+        require(job["provisional"] or rows == all_rows, f"{job_id} is final with {rows} of {all_rows} rows")
+        self.diary.note("checked", job_id=job_id, sha256=self.verify(job_id))
 
     def verify(self, job_id: str) -> str:
         # Exit code 4 also comes while the input is out of reach.
@@ -98,7 +87,7 @@ class Results:
             time.sleep(1)
 
     def check_last(self, window: Window) -> None:
-        require(window.is_settled(), f"window {window.name} of {window.schedule} has no final result")
+        require(window.is_settled(), f"window {window.name} has no final result")
         self.require_output(window.results()[-1]["job_id"], self.expected(window), "the files that were handed over")
         self.diary.note("whole", window=window.number)
 
@@ -109,8 +98,6 @@ class Results:
 
     def expected(self, window: Window) -> str:
         data = self.collectors.data
-        if self.is_as_is:
-            return sha256((data / "expected.csv").read_bytes())
         with tempfile.TemporaryDirectory() as files, tempfile.NamedTemporaryFile() as output:
             self.collectors.write_all(window, Path(files))
             task = ["--input", files, "--schema", data / "schema.sql", "--sql", data / "job.sql"]

@@ -17,7 +17,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from collectors import TABLE, AsIsCollectors, Collectors, Window, sleep_until
+from collectors import TABLE, Collectors, Window, sleep_until
 from diary import Diary
 from levels import measure
 from product import Cluster, Json, Violation
@@ -41,7 +41,6 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("program", type=Path)
     add("--data", type=Path, required=True, help="a workload folder: input/, schema.sql and job.sql")
-    add("--as-is", action="store_true", help="keep the rows' times; needs expected.csv, on the cluster's file system")
     add("--cluster", type=Path, metavar="D", help="from `cluster init --hosts` [default: a new one under TMPDIR]")
     add("--start", type=int, metavar="UNIX_S", help="with --cluster: a time by which every machine's boxes will be up")
     add("--windows", type=int, default=12)
@@ -68,8 +67,7 @@ class Soak:
         self.arguments, self.cluster, self.diary = arguments, cluster, diary
         with ThreadPoolExecutor() as pool:
             up = pool.submit(cluster.run, *arguments.up)
-            kind = AsIsCollectors if arguments.as_is else Collectors
-            self.collectors = kind(arguments.data, cluster.folder, arguments.window_seconds)
+            self.collectors = Collectors(arguments.data, arguments.window_seconds)
             up.result()
         self.windows = self.collectors.plan(arguments.start or time.time() + OPENING_S, arguments.windows)
         self.results = Results(cluster, self.collectors, self.windows, diary, arguments.checkers)
@@ -79,8 +77,8 @@ class Soak:
         if diary.notes:
             diary.note("resumed", since=diary.notes[-1]["at"], boxes=list(cluster.boxes()))
         else:
-            self.collectors.open(cluster, self.windows)
-            if arguments.retention_windows and not arguments.as_is:
+            self.collectors.open(cluster, self.windows[0])
+            if arguments.retention_windows:
                 seconds = arguments.retention_windows * arguments.window_seconds
                 cluster.run("table", "retention", "--table", TABLE, "--seconds", seconds)
 
