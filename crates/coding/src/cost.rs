@@ -23,6 +23,8 @@ const STREAM_OVERHEAD_BYTES: f64 = 32.0;
 const FLASH_BYTES_PER_FILE: f64 = 20e3;
 /// With one copy, every box that is away costs a rebuild from shards, which doubles a job's time.
 const R_MIN: u8 = 2;
+/// The costs were not fitted beyond this.
+const R_MAX: u8 = 8;
 /// A design must save this much of a job's time, and this many seconds, to replace the one in use.
 const SAVING_MIN: (f64, f64) = (0.05, 0.1);
 /// It must also be faster if the map's speed is wrong by this factor, either way. Then noise cannot undo the change.
@@ -120,7 +122,8 @@ impl Workload {
 
     /// Of every design that codes, fastest first.
     pub fn costs(&self) -> Vec<Cost> {
-        let designs = (R_MIN..self.members as u8).flat_map(|r| [Design::Subsets { r }, Design::Resolvable { r }]);
+        let designs = (R_MIN..(self.members as u8).min(R_MAX + 1))
+            .flat_map(|r| [Design::Subsets { r }, Design::Resolvable { r }]);
         let layouts = designs.filter_map(|design| Layout::new(design, self.members));
         let layouts = layouts.filter(|layout| layout.gain() > 1 && layout.is_practical());
         let mut costs: Vec<_> = layouts.map(|layout| self.cost(&layout)).collect();
