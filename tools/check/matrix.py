@@ -15,7 +15,14 @@ from pathlib import Path
 
 from enemy import CHOICES, KINDS, MOMENTS, attack
 from product import Json, Violation
-from readings import LOAD_SQL, MINUTES_SQL, SORT_ALL_SQL, SORT_SQL, TOP_SQL, TWO_STAGE_SQL
+from readings import (
+    LOAD_SQL,
+    MINUTES_SQL,
+    SORT_ALL_SQL,
+    SORT_SQL,
+    TOP_SQL,
+    TWO_STAGE_SQL,
+)
 from scenarios import SCENARIOS
 from trial import Trial, Workload
 
