@@ -98,7 +98,8 @@ place of 1,313 from one sender, and 829 after it should have settled, so that wa
 A receiver buys credit with its own slots, and the sender then needs a slot on its side too. A pull's first frame comes
 without credit, so the request pays a deposit for it. The poll for a missing reply mattered more than expected: at 50 ms
 it fired while most replies were merely waiting for slots, and pulls of 2 kB got 77%. At 100 ms they get 82%, and losses
-take longer to mend. It now follows twice the measured wait, from 100 to 300 ms.
+take longer to mend. It now follows twice the measured wait, from 100 to 300 ms. A mean of the waits took in the
+calls that were lost, and at 10% loss pulls of 2 kB fell from 63 to 57%. An estimate that moves 5 ms a call gives 61%.
 
 When every box pulls, a reply waits long for credit, and its sender polls meanwhile. With pulls of 40 kB on 16 x 25 boxes,
 polls and statuses took 52 MB beside 1,200 MB of payload. Payload as a share of the segment, from

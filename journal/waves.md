@@ -79,4 +79,4 @@ long. Dead boxes do not depend on this, because calls to them fail. That gave 74
 
 A sort showed a similar loop. Storing its output slowed the senders, they were benched, and their batches were rebuilt:
 1,654 MB of repair for 301 MB of coded packets. A holder on the bench is now asked before any rebuild.
-That halved the repair, to 890 MB, and the sort went from 281 to 217 s.
+That halved the repair, to 890 MB, and the sort went from 281 to 217 s. [Sorting](sorting.md) has the cure.

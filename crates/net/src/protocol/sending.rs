@@ -21,6 +21,8 @@ use crate::Class;
 const POLL_AFTER: Duration = Duration::from_millis(25);
 /// Bulk between segments waits for slots on both, so it gets twice what such calls have lately taken, within these.
 const FAR_BULK_POLL_AFTER: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_millis(300);
+/// Each call moves that estimate by this at most, so that it follows the median and not the calls that were lost.
+const WAIT_STEP: Duration = Duration::from_millis(5);
 /// The first polls are quiet, since most often the handler is merely still at work.
 const QUIET_POLLS: u32 = 3;
 const UNANSWERED_POLL_INTERVAL: Duration = Duration::from_millis(80);
@@ -108,7 +110,7 @@ pub struct Sending {
     timers: BTreeSet<(Time, OutgoingKey)>,
     /// Transfers that have come to have something to send.
     ready: Vec<(Lane, OutgoingKey)>,
-    /// A moving average of the time from a bulk request for another segment to the first sign of its reply.
+    /// The usual time from a bulk request for another segment to the first sign of its reply.
     far_bulk_wait: Duration,
 }
 
@@ -192,7 +194,8 @@ impl Sending {
             let is_news = transfer.is_far_bulk() && before.is_some_and(|leg| !leg.delivered);
             if let Some(started_at) = transfer.started_at.filter(|_| is_news) {
                 let wait = (clock.real - started_at).min(*FAR_BULK_POLL_AFTER.end());
-                self.far_bulk_wait = (self.far_bulk_wait * 7 + wait) / 8;
+                let usual = self.far_bulk_wait;
+                self.far_bulk_wait = wait.clamp(usual.saturating_sub(WAIT_STEP), usual + WAIT_STEP);
             }
             self.settle(key);
         }
