@@ -1,0 +1,58 @@
+# The ordinary day
+
+On an ordinary day a dozen boxes are faulty all through ingest, not only during the job, and other jobs are running when
+a window closes. The target is 18 s from the close to a provisional result, of which 3 s are grace.
+
+## What made the worst windows slow
+
+`xorcast bench --preset ordinary-day --repeats 3`, three times at commit c5f32f4, on the quarter grid and one quiet
+machine of 32 cores. The nine windows took 11.2, 11.2, 11.8, 12.2, 13.4, 13.6, 14.4, 16.1 and 19.3 s.
+
+The first guess was the slow boxes, which never mark a window in time, so that the grace is nearly always spent. That is
+3 s of every window, the good ones too. The worst window's timeline showed something else: after a box was slowed in
+mid-job, healthy boxes were called stragglers, and the last small wave then took 4.3 s to reduce.
+
+A task that waits for a holder asks another after 0.5 s. If any batch of that holder's part had no other holder, it
+waited 4 s, since a rebuild from shards is dear. With r=5 and faults that begin after ingest, such a batch is rare. But a
+box that was away during ingest holds nothing of those files, even once it is back, and a day's faults add up in a
+cell. The wait now grows with the number of batches to rebuild. The timeline does not show pulls, so the cause was
+inferred, and then reproduced in the simulator: two dead boxes and a stalled one, at r=3, took 4.5 s before the change
+and 1.0 s after it.
+
+Slow boxes also came back from the bench just in time for the last wave, where nothing hides the wait for them. A
+second offence now lasts four times as long. That was not measured by itself.
+
+None of the nine windows had a slow leader, but with three slow boxes in a hundred, about three windows a day will.
+One segment of 25, 7 of the 15 minutes, three runs each on a heavily loaded machine:
+
+| At a tenth of its speed | Seconds |
+|---|---|
+| No box | 2.4 to 3.6 |
+| A box that does not lead | 2.8 to 6.1 |
+| The leader | 7.9 to 13.3 |
+
+Such a leader still wins its heartbeats. It now notices that its own timers fire late, and hands over if most of five
+other voters' do not. Without that question, a grid that is overloaded everywhere would change its leader all the time.
+
+## Making way for a window
+
+At commit 2546dfb every other job was stopped for a window's first result and begun again, so one that needed more than a
+window never ended. These were weighed by argument.
+
+| Option | Why not |
+|---|---|
+| Let both run | The memory is not there, and the slot would depend on the analyst's SQL |
+| Keep only finished tasks, as a new coordinator does | An aggregate over a day spends nearly all its time mapping, before any task ends. Earlier stages are lost too |
+| Keep everything in memory | The scheduled job would spill, and wear the flash in every window |
+| Give other jobs a small budget from the start | Each rerun for a final result would spill, though few are ever suspended |
+
+So the coordinator stays alive with its finished stages, and the boxes keep their finished tasks. A stage keeps its map
+output if the box then holds at most an eighth of its budget. Otherwise it loses that output once, and goes on with a
+small budget and the disk. In the simulator, with turns shorter than the map, the job ends; with the map output dropped
+at each suspension, it does not.
+
+One call of the map, on up to 4 MiB, cannot be interrupted, and its result is lost. With windows of 6 s, one thread a box
+and a regular expression on every row, that was about as long as a window: scheduled results came seconds late, and a
+job of 24 s took 400 s. Against a window of 900 s it is too little to be worth code.
+With windows of 15 s the same job took 36 s, and one of 29 s took 42 s. Both gave the same bytes as alone, and the largest
+box was resident with 419 MiB. That is one run, on seven boxes of a loaded machine.
