@@ -109,9 +109,9 @@ a fifth. That threshold is a judgement, not a measured optimum.
 ## The map, measured in a cluster
 
 With 25 boxes and 112 million rows, the maps took 3.4 CPU-seconds and cutting streams 3.5, about 180 ns for each run in
-each. The map sorted runs by token and then fetched each from its chunk, which missed the cache and guessed wrongly
-whether it was a long run or a late one. Streams waited for memory at every record, since one's length gives the next
-one's place.
+each. The map sorted runs by token and then fetched each from its chunk, and a stream walked from record
+to record, each one's length giving the next one's place. The machine has no hardware counters, so that the time went to
+cache misses is a reading of the profile.
 
 | Option | Verdict |
 |---|---|

@@ -98,6 +98,6 @@ that the next such loss fails a test.
 
 The same profile had 5.2 of the reduce's 47 CPU-seconds in `Runs::decode` itself, outside all decoding of numbers. A task's
 streams are thousands of frames of about 30 runs, visited in the order of keys, and each frame has a layout and lanes of
-its own: a dozen cache misses for a run. The benchmarks never showed it, as their frames are long. Short frames of one
+its own: a dozen cache misses for a run. Short frames of one
 layout are now copied together first (df3401d). That function went from 11% of the reduce to 5%, the first on four
 segments and the second on one. A task that is large beside its memory is not copied.

@@ -61,7 +61,7 @@ nobody thought of is guarded. A three-valued guard must write one side twice, wh
 it is always the right side. It repeats the shorter one.
 
 A hash join does not read one side if the other is empty. A division by zero in a row that joined nothing therefore
-failed the job only if its task had rows of the other side: one seed in sixteen gave an answer. When a join has given no
+failed the job only if its task had rows of the other side: one of the stand-in clusters gave an answer where others failed. When a join has given no
 rows, its sides are now run again for their errors alone, if they have an expression that can fail.
 
 The run on real processes found what the stand-in cluster could not. A table that the optimizer dropped, as under

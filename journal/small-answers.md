@@ -34,7 +34,7 @@ emulators' count.
 | Join with each user's spending | 69 | 71 | 28 | 26 | 1.6 |
 | `NOT EXISTS` | 22 | 22 | 10 | 8 | 1.0 |
 
-Nothing was done for the lower half. Its airtime varied between runs of one program, from 95 to 140 MB for the gaps. At a
+Nothing was aimed at the lower half. Its airtime varied between runs of one program, from 95 to 140 MB for the gaps. At a
 tenth of the size, the first three went from 20.2, 21.4 and 10.9 MB to 0.04, 0.07 and 6.6.
 
 ## The first rows of a partition
@@ -61,6 +61,9 @@ that much costs 0.7 s more airtime without XOR, and four more maps that decode t
 A test that reads only a run's head, or compares the time with a constant, now turns runs away undecoded. That made a
 job's failure depend on the layout: in `9 // v > 1 AND meter_id = 'M1'`, another meter's zero is met only if meters happen
 not to be in the head. So the planner puts tests that cannot fail first, and they guard all others.
+
+A test of heads that keeps a third of the rows, such as "the last five minutes", was still a poor case: the survivors were
+decoded and cut anew by every holder. Such runs are now taken out of the chunks first, and the rest pass through.
 
 A test of a measurement still decodes every run as far as that column. Bounds for each run would cost about 4 bytes of
 its 72 in every broadcast, for the sake of occasional queries, and were not built.

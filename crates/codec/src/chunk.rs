@@ -1,14 +1,15 @@
 //! The stored format: a check on the schema, and one frame.
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, BooleanArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use xorcast_model::engine::{EngineError, Result, Sink};
 
-use crate::arrays::{Rows, project};
+use crate::arrays::{Rows, batch_of, project};
 use crate::cut::cut;
 use crate::frame::{self, Header};
 use crate::lane::{Kind, Lane};
+use crate::layout::TimeGrain;
 use crate::runs::{RUN_ROWS_MAX, Runs, mask};
 use crate::{Damaged, ensure};
 
@@ -65,7 +66,7 @@ impl ChunkWriter {
             let mut rest = dealt.as_slice();
             while !rest.is_empty() {
                 let (own, later) = rest.split_at(fitting(&runs, rest)?);
-                chunks(write_chunk(&kinds, &runs, own))?;
+                chunks(write_chunk(&kinds, &runs, own, true))?;
                 rest = later;
             }
         }
@@ -104,13 +105,13 @@ fn schema_check(kinds: &[Kind]) -> [u8; 2] {
     (xxhash_rust::xxh3::xxh3_64(&codes.collect::<Vec<u8>>()) as u16).to_le_bytes()
 }
 
-fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize]) -> Bytes {
+fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize], try_zstd: bool) -> Bytes {
     let mut heads = Lane::many(kinds.len());
     for (index, column) in runs.layout.heads() {
         heads[index].gather(column.stored_kind(), &runs.heads[index], own.iter().copied());
     }
     let mut chunk = schema_check(kinds).to_vec();
-    frame::write(0, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), true, &mut chunk);
+    frame::write(0, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), try_zstd, &mut chunk);
     chunk.shrink_to_fit();
     chunk.into()
 }
@@ -140,4 +141,37 @@ pub fn read_chunk(schema: &SchemaRef, chunk: &[u8], projection: &[usize]) -> Res
     let wanted = mask(kinds.len(), projection.iter().copied());
     read_runs(&kinds, &Bytes::copy_from_slice(chunk), &wanted)?.decode_all(&wanted, &mut rows)?;
     rows.to_batch(schema, projection)
+}
+
+/// The columns that a test or a key depends on.
+pub struct HeadColumns {
+    pub columns: Vec<usize>,
+    pub time_grain: Option<TimeGrain>,
+}
+
+/// The chunk without the runs that fail any of the tests that their heads can settle, if it has others. `passes` is
+/// given a test's number, and a batch of its columns with a row for each run. Flat rows are left as they are.
+pub fn retain_runs(
+    schema: &SchemaRef,
+    chunk: &Bytes,
+    tests: &[&HeadColumns],
+    passes: &dyn Fn(usize, &RecordBatch) -> Result<BooleanArray>,
+) -> Result<Option<Bytes>> {
+    let kinds = Kind::all(schema);
+    let runs = read_heads(&kinds, chunk, &vec![false; kinds.len()])?;
+    let mut kept = Vec::from_iter(0..runs.len());
+    for (number, HeadColumns { columns, time_grain }) in tests.iter().enumerate() {
+        if runs.layout.is_flat || !runs.layout.settles(columns, *time_grain) {
+            continue;
+        }
+        let mut lanes = Lane::many(columns.len());
+        lanes.iter_mut().zip(columns).try_for_each(|(lane, &column)| runs.decode_heads(column, 0..runs.len(), lane))?;
+        let verdicts = passes(number, &batch_of(project(schema, columns)?, lanes.iter(), runs.len())?)?;
+        kept.retain(|&run| verdicts.is_valid(run) && verdicts.value(run));
+    }
+    Ok(match kept.len() {
+        0 => None,
+        all if all == runs.len() => Some(chunk.clone()),
+        _ => Some(write_chunk(&kinds, &runs, &kept, false)),
+    })
 }

@@ -27,6 +27,14 @@ pub struct Clock {
     pub tick: i64,
 }
 
+/// A promise that something depends on this timestamp column only through its Unix time, divided by `seconds` and
+/// rounded down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeGrain {
+    pub column: usize,
+    pub seconds: i64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     pub kind: Kind,
@@ -62,6 +70,17 @@ impl Layout {
 
     pub fn bodies(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| column.in_body())
+    }
+
+    /// Whether a run's head is enough to work out what depends on these columns.
+    pub fn settles(&self, columns: &[usize], time_grain: Option<TimeGrain>) -> bool {
+        columns.iter().all(|&column| match self.columns[column].role {
+            Role::Head => true,
+            Role::Body => false,
+            Role::Clock(clock) => {
+                time_grain.is_some_and(|grain| grain.column == column && grain.seconds % clock.period_seconds == 0)
+            }
+        })
     }
 
     pub fn has_text(&self) -> bool {

@@ -33,9 +33,10 @@ mod smooth;
 mod stream;
 mod templates;
 
-pub use chunk::{ChunkWriter, read_chunk};
+pub use chunk::{ChunkWriter, HeadColumns, read_chunk, retain_runs};
 pub use lane::Lane;
-pub use map::{Key, MapOutput, TimeGrain};
+pub use layout::TimeGrain;
+pub use map::{Key, MapOutput};
 pub use reader::StreamReader;
 pub use run_set::RunSet;
 pub use stream::write_stream;

@@ -12,7 +12,7 @@ use crate::cut::cut;
 use crate::frame;
 use crate::index::{Index, Page};
 use crate::lane::Kind;
-use crate::layout::{Layout, Role};
+use crate::layout::TimeGrain;
 use crate::record::{Field, Format, Formats, PADDING_BYTES, Pile};
 use crate::runs::{Runs, mask};
 
@@ -35,25 +35,7 @@ pub struct Key<'a> {
     pub tokens: &'a dyn Fn(&RecordBatch) -> Result<Vec<Token>>,
 }
 
-/// A promise that the key depends on this timestamp column only through its Unix time, divided by `seconds` and
-/// rounded down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TimeGrain {
-    pub column: usize,
-    pub seconds: i64,
-}
-
 impl Key<'_> {
-    fn is_known_from_heads(&self, layout: &Layout) -> bool {
-        self.columns.iter().all(|&column| match layout.columns[column].role {
-            Role::Head => true,
-            Role::Body => false,
-            Role::Clock(clock) => {
-                self.time_grain.is_some_and(|grain| grain.column == column && grain.seconds % clock.period_seconds == 0)
-            }
-        })
-    }
-
     fn tokens_of(&self, batch: &RecordBatch) -> Result<Vec<Token>> {
         let tokens = (self.tokens)(batch)?;
         assert_eq!(tokens.len(), batch.num_rows(), "a key gives one token for each row");
@@ -88,7 +70,7 @@ impl MapOutput {
         let mut odd = Vec::new();
         for chunk in chunks {
             let runs = read_heads(&kinds, chunk, &wanted)?;
-            if !key.is_known_from_heads(&runs.layout) {
+            if !runs.layout.settles(key.columns, key.time_grain) {
                 odd.push(chunk);
                 continue;
             }

@@ -5,12 +5,17 @@ mod common;
 use std::cell::Cell;
 use std::sync::Arc;
 
+use arrow::array::Scalar;
 use arrow::array::*;
+use arrow::compute::kernels::cmp::eq;
 use arrow::compute::{cast, filter_record_batch, take};
 use arrow::datatypes::{DataType, Int64Type, SchemaRef, TimeUnit};
+use bytes::Bytes;
 use common::*;
 use proptest::prelude::*;
-use xorcast_codec::{Key, Lane, MapOutput, RunSet, StreamReader, TimeGrain, read_chunk, write_stream};
+use xorcast_codec::{
+    HeadColumns, Key, Lane, MapOutput, RunSet, StreamReader, TimeGrain, read_chunk, retain_runs, write_stream,
+};
 use xorcast_model::engine::{Mapped, Token, TokenRange};
 use xorcast_model::{Blob, MemoryBudget, Scratch};
 use xxhash_rust::xxh3::xxh3_64;
@@ -232,6 +237,23 @@ fn a_key_of_series_and_minute_is_worked_out_once_a_run_and_costs_no_bytes() {
 
     let (narrow, _) = map(&rows, &[0, 2, 5], &[0, 2], Some(60), &Scratch::unlimited());
     assert!(stream(&[&narrow], &[TokenRange::ALL]).len() < sent / 2);
+}
+
+#[test]
+fn a_chunk_loses_the_runs_that_fail_a_test_of_their_heads() {
+    let rows = readings(400, 120, SECOND, 1);
+    let first_minute = floor_times(rows.column(0), 60).slice(0, 1);
+    let is_early = |times: &ArrayRef| eq(&floor_times(times, 60), &Scalar::new(&first_minute)).unwrap();
+    let retained = |time_grain| {
+        let test = HeadColumns { columns: vec![0], time_grain };
+        let retain = |chunk| retain_runs(&rows.schema(), chunk, &[&test], &|_, heads| Ok(is_early(heads.column(0))));
+        let read = |chunk: Bytes| read_chunk(&rows.schema(), &chunk, &[0, 1, 2, 3, 4, 5]).unwrap();
+        Vec::from_iter(chunks_of(&rows).iter().filter_map(|chunk| retain(chunk).unwrap()).map(read))
+    };
+    let early = filter_record_batch(&rows, &is_early(rows.column(0))).unwrap();
+    assert!((1..rows.num_rows()).contains(&early.num_rows()));
+    assert_same_rows(&retained(Some(TimeGrain { column: 0, seconds: 60 })), &early);
+    assert_same_rows(&retained(None), &rows);
 }
 
 #[test]

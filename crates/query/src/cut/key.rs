@@ -2,7 +2,7 @@
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
 use crate::rewrite::named;
 
@@ -54,15 +54,25 @@ impl Lineage {
 
     /// The lineage of `node`, given that of its input.
     pub fn through(&self, node: &LogicalPlan) -> Self {
-        let exprs = match node {
+        let exprs: Vec<Option<Expr>> = match node {
             LogicalPlan::Filter(_) | LogicalPlan::Window(_) | LogicalPlan::Sort(_) => return self.clone(),
-            LogicalPlan::Projection(projection) => &projection.expr,
-            LogicalPlan::Aggregate(aggregate) => &aggregate.group_expr,
+            LogicalPlan::Projection(projection) => projection.expr.iter().cloned().map(Some).collect(),
+            LogicalPlan::Aggregate(Aggregate { group_expr, aggr_expr, .. }) => {
+                let results =
+                    aggr_expr.iter().map(|call| picked_value(call).filter(|value| group_expr.contains(value)));
+                group_expr.iter().cloned().map(Some).chain(results).collect()
+            }
             _ => return Self::default(),
         };
         let columns = node.schema().columns().into_iter().zip(exprs);
-        columns.filter_map(|(column, expr)| Some((column, self.trace(expr)?))).collect()
+        columns.filter_map(|(column, expr)| Some((column, self.trace(&expr?)?))).collect()
     }
+}
+
+/// The argument of `first_value`, which is how DataFusion writes each column of DISTINCT ON, even those of its key.
+fn picked_value(expr: &Expr) -> Option<Expr> {
+    let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { return None };
+    call.params.args.pop().filter(|_| call.func.name() == "first_value" && call.params.filter.is_none())
 }
 
 pub fn varies(expr: &Expr) -> bool {

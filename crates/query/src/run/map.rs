@@ -4,25 +4,24 @@ use std::any::Any;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
+use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
-use xorcast_codec::{Key, MapOutput, TimeGrain, read_chunk};
+use xorcast_codec::{MapOutput, read_chunk};
 use xorcast_model::Scratch;
 use xorcast_model::engine::{Mapped, Result, Token};
 
 use super::fast::FastMap;
 use super::feed::{self, Feed};
+use super::pass::PassThrough;
 use super::rank::{SAMPLES, Sampler, Splitters};
+use super::sieve::Sieve;
 use super::token::{KeyBytes, Tokenizer};
 use super::{Limits, Sides, decoded_bytes, execute, relabel};
-use crate::cut::{InputSpec, Tokens, is_whole_minutes};
+use crate::cut::{InputSpec, Tokens};
 use crate::error::failed;
 use crate::leaf::{self, Leaf};
-use crate::rewrite;
 
 /// A map holds no more decoded rows than this before it encodes them.
 const PART_BYTES_MAX: usize = 16 << 20;
@@ -133,8 +132,8 @@ pub struct Input {
     pub schema: SchemaRef,
     pub tokenizer: Tokenizer,
     way: Way,
-    /// What to do in place of a filter that keeps most rows.
-    unfiltered: Option<PassThrough>,
+    /// What to do in place of a filter that keeps most rows of the runs that the sieve leaves.
+    unfiltered: Option<(Sieve, PassThrough)>,
     /// The same map, but for the rows that are too far down their partition to matter.
     thinned: Option<FastMap>,
 }
@@ -173,7 +172,12 @@ impl Input {
                 });
             }
         };
-        let unfiltered = if spec.may_skip_map { PassThrough::new(plan.inputs()[0], &key, None)? } else { None };
+        let unfiltered = match &plan {
+            LogicalPlan::Filter(filter) if spec.may_skip_map => {
+                Some(Sieve::new(filter)?).zip(PassThrough::new(&filter.input, &key, None)?)
+            }
+            _ => None,
+        };
         let thinned = spec.cutoff.and_then(|cutoff| FastMap::new(&plan, Some(cutoff)));
         let way = match (PassThrough::new(&plan, &key, splitters.clone())?, FastMap::new(&plan, None)) {
             (Some(pass), _) => Way::PassThrough(Box::new(pass)),
@@ -187,13 +191,15 @@ impl Input {
     /// The last rows are not encoded yet, so a caller that finds them too many has wasted little.
     pub fn map<'a>(&'a self, chunks: &[Bytes], limits: Limits, scratch: &'a Scratch) -> Result<PartsWriter<'a>> {
         let mut parts = PartsWriter::new(self, scratch);
+        let sieved = self.unfiltered.as_ref().map(|(sieve, pass)| sieve.apply(&pass.stored, chunks)).transpose()?;
+        let chunks = sieved.as_deref().unwrap_or(chunks);
         if let Some(thinned) = &self.thinned
             && percent_kept(thinned, chunks)? <= THINNED_PERCENT_MAX
         {
             thinned.map(chunks, &mut |batch| parts.push(&batch))?;
             return Ok(parts);
         }
-        if let (Some(pass), Way::Fast(filter)) = (&self.unfiltered, &self.way)
+        if let (Some((_, pass)), Way::Fast(filter)) = (&self.unfiltered, &self.way)
             && percent_kept(filter, chunks)? >= PASS_THROUGH_PERCENT_MIN
         {
             parts.parts.outputs.push(pass.map(self.index, chunks, scratch)?);
@@ -235,63 +241,4 @@ fn over_chunks(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<LogicalPlan> {
         })))
     };
     feed::bind(plan.clone(), &rows).map_err(failed)
-}
-
-/// Moves stored runs without decoding more of them than their key.
-struct PassThrough {
-    stored: SchemaRef,
-    projection: Vec<usize>,
-    key_columns: Vec<usize>,
-    time_grain: Option<TimeGrain>,
-    /// Over the key's columns alone.
-    tokenizer: Tokenizer,
-}
-
-impl PassThrough {
-    fn new(
-        plan: &LogicalPlan,
-        key: &[SortExpr],
-        splitters: Option<Arc<Splitters>>,
-    ) -> datafusion::common::Result<Option<Self>> {
-        let Some((leaf, scan)) = Leaf::of(plan) else { return Ok(None) };
-        let (projection, columns) = (leaf::projection(leaf, scan), &scan.projected_schema);
-        let used = key.iter().flat_map(|part| part.expr.column_refs()).map(|column| columns.index_of_column(column));
-        let used = used.process_results(|used| used.sorted().dedup().collect_vec())?;
-        let is_by_minute = |&&index: &&usize| {
-            let column = Expr::from(columns.qualified_field(index));
-            matches!(columns.field(index).data_type(), DataType::Timestamp(_, None))
-                && key.iter().all(|part| sees_only_minutes(&part.expr, &column))
-        };
-        Ok(Some(Self {
-            stored: leaf.schema.clone(),
-            key_columns: used.iter().map(|&index| projection[index]).collect(),
-            time_grain: used
-                .iter()
-                .find(is_by_minute)
-                .map(|&index| TimeGrain { column: projection[index], seconds: 60 }),
-            tokenizer: Tokenizer::new(key, splitters, &rewrite::only_columns(columns, &used)?)?,
-            projection,
-        }))
-    }
-
-    fn map(&self, input: usize, chunks: &[Bytes], scratch: &Scratch) -> Result<MapOutput> {
-        let key = Key {
-            columns: &self.key_columns,
-            time_grain: self.time_grain,
-            tokens: &|batch| self.tokenizer.tokens(batch),
-        };
-        MapOutput::from_chunks(input, &self.stored, chunks, &self.projection, &key, scratch)
-    }
-}
-
-/// Whether `expr` has one value for all instants of `time` in a minute.
-fn sees_only_minutes(expr: &Expr, time: &Expr) -> bool {
-    let walk = expr.apply(|part| {
-        Ok(match part {
-            Expr::ScalarFunction(call) if is_whole_minutes(part) && call.args[1] == *time => TreeNodeRecursion::Jump,
-            _ if part == time => TreeNodeRecursion::Stop,
-            _ => TreeNodeRecursion::Continue,
-        })
-    });
-    walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
 }

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Union, Window, cast};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Operator, Union, Window, cast,
+};
 use itertools::Itertools;
 
 use crate::rewrite::{aliased, columns, named, project};
@@ -22,7 +24,7 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
         let node = node.map_expressions(|expr| {
             let name = names.save(&expr);
-            let expr = expr.transform_up(|expr| floats_win(expr, &schema).map(Transformed::yes))?;
+            let expr = expr.transform_up(|expr| floats_win(times_win(expr, &schema), &schema).map(Transformed::yes))?;
             Ok(expr.update_data(|expr| name.restore(expr)))
         })?;
         Ok(Transformed::yes(match node.data {
@@ -35,6 +37,23 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         }))
     })?;
     Ok(repaired.data)
+}
+
+/// DataFusion would compare a time with text in nanoseconds, which cannot hold a bound such as '9999-12-31'.
+fn times_win(mut expr: Expr, schema: &DFSchema) -> Expr {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    const TIME: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+    let sides: Vec<&mut Expr> = match &mut expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => vec![left, right],
+        Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
+        Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
+        _ => Vec::new(),
+    };
+    if sides.iter().any(|side| side.get_type(schema).is_ok_and(|data_type| data_type == TIME)) {
+        let texts = sides.into_iter().filter(|side| side.as_literal().is_some_and(|it| it.data_type().is_string()));
+        texts.for_each(|text| *text = cast(std::mem::take(text), TIME));
+    }
+    expr
 }
 
 /// Where a float meets a decimal, DataFusion would cut the float to 15 places and fail on a large one.

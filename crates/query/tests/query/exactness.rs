@@ -129,6 +129,22 @@ fn a_row_that_joins_nothing_fails_on_any_cluster() {
 }
 
 #[test]
+fn times_at_the_ends_of_the_calendar_can_be_filtered() {
+    let minutes = ["0001-01-01T00:00", "1969-12-31T23:59", "9999-12-31T23:59"];
+    let times =
+        Vec::from_iter(minutes.iter().flat_map(|minute| (0..60).map(move |second| format!("{minute}:{second:02}"))));
+    let times = Vec::from_iter(times.iter().map(String::as_str));
+    for (test, first) in [
+        ("> '0001-01-01'", "0001-01-01T00:00:01"),
+        (">= '9999-12-31 23:59:30'", "9999-12-31T23:59:30"),
+        ("= '1969-12-31 23:59:30'", "1969-12-31T23:59:30"),
+    ] {
+        let sql = format!("SELECT quantile_disc(v, 0) AS v FROM t WHERE v {test} GROUP BY k");
+        assert_eq!(answer("TIMESTAMP", &times, &sql).unwrap(), format!("v\n{first}Z\n"));
+    }
+}
+
+#[test]
 fn guards_that_nest_do_not_multiply() {
     let nested =
         (0..20).fold("abs(v) = 1".to_owned(), |inner, at| format!("v <> {} AND (v = -{at} OR {inner})", at + 5));

@@ -24,6 +24,7 @@ fn plans_are_as_recorded() {
         "a CTE used twice",
         "top five",
         "a filter alone",
+        "DISTINCT ON keeps the key",
         "the first three of each feeder",
         "shares of the total",
         "percentiles of two columns",
