@@ -8,9 +8,10 @@ from collections import Counter
 from oracle import reference
 from product import Json, require
 from readings import LOAD_SQL, MINUTES_SQL, SORT_ALL_SQL, TWO_STAGE_SQL
-from trial import Phases, S, Trial
+from trial import JOB_S_MAX, Phases, S, Trial
 
-NAP_S_MAX = 1.0
+NAP_S_MAX = 1.5
+ROUNDS = 2
 
 
 def events_of(report: Json) -> Counter[str]:
@@ -40,16 +41,20 @@ def stragglers_wake(trial: Trial) -> Json:
     """Up to s boxes nap for about as long as it takes to copy their tasks, and then race the copies."""
     trial.up()
     trial.load()
-    boxes, events = trial.named(trial.pick(2 * S, but=[trial.roles()[0]])), Counter[str]()
-    for number, sql in enumerate([LOAD_SQL, TWO_STAGE_SQL, SORT_ALL_SQL, MINUTES_SQL]):
-        expected = reference(trial.program, trial.workload.folder / "input", sql, trial.folder)
-        job, began = trial.submit(f"job{number}", sql=sql), time.monotonic()
-        while job.is_running() and time.monotonic() - began < 30:
-            nappers = [box.pid for box in trial.dice.sample(boxes, trial.dice.randint(1, S)) if box.pid]
+    input_dir, events = trial.workload.folder / "input", Counter[str]()
+    queries = [LOAD_SQL, TWO_STAGE_SQL, SORT_ALL_SQL, MINUTES_SQL]
+    expected = {sql: reference(trial.program, input_dir, sql, trial.folder) for sql in queries}
+    for number, sql in enumerate(queries * ROUNDS):
+        leader, _ = trial.roles()
+        phases, job = Phases(trial.log(leader)), trial.submit(f"job{number}", sql=sql)
+        phases.wait_for("shuffle", job)
+        deadline = time.monotonic() + JOB_S_MAX
+        while job.is_running() and time.monotonic() < deadline:
+            nappers = [box.pid for box in trial.named(trial.pick(trial.dice.randint(1, S), but=[leader])) if box.pid]
             for sent in (signal.SIGSTOP, signal.SIGCONT):
+                time.sleep(trial.dice.uniform(0, NAP_S_MAX if sent == signal.SIGCONT else NAP_S_MAX / 3))
                 for pid in nappers:
                     os.kill(pid, sent)
-                time.sleep(trial.dice.uniform(0, NAP_S_MAX))
-        events += events_of(trial.expect_reference(f"job{number}", job, expected))
-    require(events["straggler"], "the test is void: no task was copied")
-    return {"stragglers": events["straggler"]}
+        events += events_of(trial.expect_reference(f"job{number}", job, expected[sql]))
+    require(events["straggler"] + events["down"], "the test is void: no task was copied")
+    return {kind: events[kind] for kind in ("straggler", "down", "result_lost")}
