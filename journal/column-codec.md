@@ -138,4 +138,6 @@ were all busy, and was not kept.
   floats were dropped. pco takes 25.3. Many of its columns look interpolated, and we have no second differences.
 - Values that switch among a few levels: REFIT takes 2.35 bytes a row against zstd's 2.00.
 - One slow series, shuffled by minute, has runs of 7 rows. REFIT's streams take 4.5 bytes a row.
-- Flat rows are wide in map output, before a stream packs them: 37.7 bytes a row for the UCI file, sent as 4.3.
+- Flat rows are wide in map output, before a stream packs them: 37.7 bytes a row for the UCI file before aecde75, sent as 4.3.
+- Dropping a column takes the map from 3 ns a row to between 10 and 18, on every holder, even where that column is a flag
+  that costs next to nothing to send.

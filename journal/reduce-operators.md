@@ -92,7 +92,7 @@ To match DuckDB, `row_number()` had been given a signed type (2affa48), which wr
 operators' own tests plan their SQL without that cast. So the first full-grid figures were all taken on the slow way.
 
 The rule now knows the cast (b66a343). `explain` names the operators that run, and the recorded plans hold those names, so
-that the next such loss fails a test.
+that the next such loss fails a test. On one core, with the change below, the reduce went from 92 to 54 ns a row.
 
 ## Thousands of short frames
 

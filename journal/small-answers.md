@@ -63,7 +63,8 @@ job's failure depend on the layout: in `9 // v > 1 AND meter_id = 'M1'`, another
 not to be in the head. So the planner puts tests that cannot fail first, and they guard all others.
 
 A test of heads that keeps a third of the rows, such as "the last five minutes", was still a poor case: the survivors were
-decoded and cut anew by every holder. Such runs are now taken out of the chunks first, and the rest pass through.
+decoded and cut anew by every holder. Such runs are now taken out of the chunks first, and the rest pass through. For a
+third of the feeders, the map went from 64 to 11 ns a row.
 
 A test of a measurement still decodes every run as far as that column. Bounds for each run would cost about 4 bytes of
 its 72 in every broadcast, for the sake of occasional queries, and were not built.

@@ -25,7 +25,8 @@ The machine was busy, so the seconds are rough.
 The second shuffle costs nine times the first. Its rows are stored as an intermediate result, and then sent without XOR.
 
 DataFusion writes `DISTINCT ON` as `first_value` of every column, those of its key included. The planner lost track of the
-key there, so the main job spelled that way took the second shuffle. It now knows that such a column is the key.
+key there, so the main job spelled that way took the second shuffle. It now knows that such a column is the key, and the
+reduces of such a query went from 144 to 25 ns a row.
 
 We do not coarsen to what two keys merely have in common. (meter, ts) and (feeder, minute) share only the minute, which
 would give 15 tasks for 400 boxes, and the planner has no statistics to tell that case from a good one.
