@@ -1,7 +1,6 @@
 //! The reads of [`State`] that any box may make through the leader.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,5 +61,5 @@ reads! {
     fn feed(table: String, node: NodeId) -> Option<Feed> = |state| state.feeds(&table).remove(&node);
     fn results(schedule: String, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> =
         |state| state.results(&schedule, through, only_final, limit);
-    fn feed_gaps(table: String) -> BTreeMap<NodeId, Vec<Range<i64>>> = |state| state.feed_gaps(&table);
+    fn feed_gaps(table: String) -> BTreeMap<NodeId, Vec<FeedGap>> = |state| state.feed_gaps(&table);
 }

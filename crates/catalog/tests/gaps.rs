@@ -72,7 +72,7 @@ impl Spool {
     }
 
     fn gaps(&self) -> Vec<(i64, i64)> {
-        self.0.feed_gaps("t").into_values().flatten().map(|gap| (gap.start, gap.end)).collect()
+        self.0.feed_gaps("t").into_values().flatten().map(|gap| (gap.seconds.start, gap.seconds.end)).collect()
     }
 }
 
@@ -100,6 +100,7 @@ fn a_first_window_that_is_begun_half_way_is_provisional_and_earlier_ones_are_not
     spool.read(400..900, STEADY);
     spool.mark(0);
     assert_eq!((spool.provisional(), spool.gaps()), (vec![0], vec![(0, 400)]));
+    assert!(spool.0.feed_gaps("t")[&NODE][0].is_initial);
     spool.read(-1500..-1400, STEADY);
     assert_eq!((spool.provisional(), spool.gaps()), (vec![-2, 0], vec![(-1800, -1500), (-1400, -900), (0, 400)]));
     assert_eq!((spool.declare_lost(None), spool.provisional()), (Applied::Changed, vec![]));
@@ -134,7 +135,7 @@ fn a_spool_that_is_lost_before_its_first_file_leaves_a_gap() {
     spool.open(2, Window::EARLIEST, 500);
     spool.read(540..541, SPARSE);
     spool.end(0);
-    assert_eq!(spool.provisional(), [0]);
+    assert_eq!((spool.provisional(), spool.0.feed_gaps("t")[&NODE][0].is_initial), (vec![0], false));
 }
 
 #[test]

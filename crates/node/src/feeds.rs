@@ -1,8 +1,6 @@
 //! The boxes that feed a table, and an operator's word on readings that will never come.
 
-use std::ops::Range;
-
-use xorcast_catalog::Command;
+use xorcast_catalog::{Command, FeedGap};
 use xorcast_model::{NodeId, Window};
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -13,7 +11,8 @@ impl Node {
         let feeds = self.catalog.feeds(table.clone(), self.deadline()).await?;
         let mut gaps = self.catalog.feed_gaps(table, self.deadline()).await?;
         let time = |start_unix_s| Window { start_unix_s }.to_string();
-        let gap = |seconds: Range<i64>| api::Gap { from: time(seconds.start), to: time(seconds.end) };
+        let gap =
+            |FeedGap { seconds, is_initial }| api::Gap { from: time(seconds.start), to: time(seconds.end), is_initial };
         let view = |(node, feed): (_, xorcast_catalog::Feed)| api::Feed {
             node: grid.name(node),
             marked_through: feed.last_mark().map(|window| window.to_string()),

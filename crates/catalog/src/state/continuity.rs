@@ -140,6 +140,10 @@ impl Continuity {
         gaps
     }
 
+    pub fn first_unix_s(&self) -> Option<i64> {
+        self.spans.first().map(|span| span.seconds.start)
+    }
+
     /// Fills the gaps, or their parts in one window. Returns whether there were any.
     pub fn write_off(&mut self, marked: Option<Window>, only: Option<Window>) -> bool {
         let within = only.map_or(i64::MIN..i64::MAX, |window| self.seconds(window));

@@ -25,6 +25,14 @@ impl Feed {
     }
 }
 
+/// Seconds for which a box has delivered no readings, though it has gone on to later ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedGap {
+    pub seconds: Range<i64>,
+    /// It is before the box's first reading. Nearly every new box has such a gap, and there is nothing to mend.
+    pub is_initial: bool,
+}
+
 /// By table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Continuities {
@@ -38,10 +46,13 @@ impl State {
         self.tables.get(table).map(|data| data.feeds.clone()).unwrap_or_default()
     }
 
-    /// The seconds for which a box has delivered no readings, though it has gone on to later ones.
-    pub fn feed_gaps(&self, table: &str) -> BTreeMap<NodeId, Vec<Range<i64>>> {
+    pub fn feed_gaps(&self, table: &str) -> BTreeMap<NodeId, Vec<FeedGap>> {
         let all = self.continuities.of_feeds.get(table).into_iter().flatten();
-        let gaps = all.map(|(&node, continuity)| (node, continuity.gaps(self.last_mark(table, node))));
+        let gaps = all.map(|(&node, continuity)| {
+            let gap =
+                |seconds: Range<i64>| FeedGap { is_initial: Some(seconds.end) <= continuity.first_unix_s(), seconds };
+            (node, Vec::from_iter(continuity.gaps(self.last_mark(table, node)).into_iter().map(gap)))
+        });
         gaps.filter(|(_, gaps)| !gaps.is_empty()).collect()
     }
 

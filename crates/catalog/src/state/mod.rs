@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use continuity::{Span, SpoolLife};
-pub use feeds::{Continuities, Feed};
+pub use feeds::{Continuities, Feed, FeedGap};
 pub use files::{File, RefusedFile, Totals};
 pub use job::{
     Cancelled, Committed, Failed, Gaps, Job, JobFilter, JobOptions, JobState, Pin, PinnedInput, Running, Submission,

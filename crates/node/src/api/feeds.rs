@@ -32,6 +32,8 @@ pub struct Feed {
 pub struct Gap {
     pub from: String,
     pub to: String,
+    /// It is before the box's first reading, so there is nothing to mend.
+    pub is_initial: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

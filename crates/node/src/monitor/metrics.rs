@@ -42,7 +42,10 @@ impl Node {
             lead.state(|state| {
                 self.write_grid(&mut page);
                 write_jobs(&mut page, state);
-                let gaps = state.tables().into_iter().map(|it| (state.feed_gaps(&it.name).len() as f64, it.name));
+                let count = |table: &str| {
+                    state.feed_gaps(table).values().filter(|gaps| gaps.iter().any(|it| !it.is_initial)).count()
+                };
+                let gaps = state.tables().into_iter().map(|it| (count(&it.name) as f64, it.name));
                 let help = "Boxes that have left a gap in their readings, which keeps its windows provisional.";
                 page.family("boxes_with_gaps", help, "table", gaps.map(|(boxes, table)| (table, boxes)));
                 write_slots(&mut page, &slots::recent(state, (self.clock)()));

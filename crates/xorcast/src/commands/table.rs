@@ -49,8 +49,11 @@ pub enum Command {
     DeclareLost {
         #[command(flatten)]
         table: TableArg,
-        #[arg(long)]
-        node: String,
+        #[arg(long, required_unless_present = "all_nodes")]
+        node: Option<String>,
+        /// Every box that has a gap, as after a power cut that stopped the collectors
+        #[arg(long, conflicts_with = "node")]
+        all_nodes: bool,
         /// Only the gaps in this window
         #[arg(long, value_name = "W")]
         window: Option<Window>,
@@ -112,9 +115,17 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::StopFeeding { table: TableArg { cluster, table }, node } => {
             Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node }).await?)
         }
-        Command::DeclareLost { table: TableArg { cluster, table }, node, window } => {
-            let request = DeclareLost { table, node, window: window.map(|window| window.to_string()) };
-            Ok(cluster.client()?.post("/v1/table/declare-lost", &request).await?)
+        Command::DeclareLost { table: TableArg { cluster, table }, node, all_nodes, window } => {
+            let (client, mut nodes) = (cluster.client()?, Vec::from_iter(node));
+            if all_nodes {
+                let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
+                nodes.extend(feeds.into_iter().filter(|feed| !feed.gaps.is_empty()).map(|feed| feed.node));
+            }
+            for node in nodes {
+                let request = DeclareLost { table: table.clone(), node, window: window.map(|it| it.to_string()) };
+                client.post::<()>("/v1/table/declare-lost", &request).await?;
+            }
+            Ok(())
         }
         Command::Dismiss { table: TableArg { cluster, table }, window } => {
             let request = DismissRefusals { table, window: window.to_string() };

@@ -83,7 +83,14 @@ async fn boxes_with_gaps(client: &Client) -> Result<BTreeMap<String, Vec<String>
     let mut boxes = BTreeMap::new();
     for Table { name, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
         let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &name)]).await?;
-        boxes.insert(name, feeds.into_iter().filter(|feed| !feed.gaps.is_empty()).map(|feed| feed.node).collect());
+        boxes.insert(
+            name,
+            feeds
+                .into_iter()
+                .filter(|feed| feed.gaps.iter().any(|gap| !gap.is_initial))
+                .map(|feed| feed.node)
+                .collect(),
+        );
     }
     Ok(boxes)
 }

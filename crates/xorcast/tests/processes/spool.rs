@@ -234,7 +234,7 @@ fn readings_lost_with_a_disk_keep_their_windows_provisional_until_resent_or_decl
     site.ok(&format!("{declare} --window {}", spools.time(120)));
     spools.result(2, "b,120,120\n", is_final);
     site.fails(&submit("j", 3), 4, "n000");
-    site.ok(declare);
+    site.ok("table declare-lost --cluster c --table t --all-nodes");
     spools.result(3, "a,40,40\nb,120,120\n", is_final);
     let log = site.ok("audit log --cluster c");
     assert!(
