@@ -160,7 +160,7 @@ def verify(client: Client, operations: list[Operation]) -> Json:
                     break
                 time.sleep(0.5)
 
-    def send_again(sent: Json) -> Json:
+    def send(sent: Json) -> Json:
         drop(cluster.boxes()[sent["box"]].spool_dir / TABLE, sent["name"], file_of(sent["pieces"]))
         return OK
 
@@ -168,11 +168,16 @@ def verify(client: Client, operations: list[Operation]) -> Json:
         end = cluster.start("table", "declare-lost", "--table", TABLE, "--node", box).wait()
         return {"outcome": "ok" if end.code == 0 else "unknown", "message": end.stderr}
 
+    # A loss becomes a gap only once its box delivers again, so the collectors go on for one more file.
+    for box in cluster.boxes().values():
+        piece = {"name": f"{box.name}-{span['end']}", "meters": METERS, "segment": box.segment}
+        sent = {"box": box.name, "name": "next.csv", "pieces": [piece | {"span": [span["end"], span["end"] + FILE_S]}]}
+        client.record.perform("spool", sent, partial(send, sent))
     read_all(pieces_lost(operations, losers))
     resent, gone = pieces_lost(operations, losers[::2]), pieces_lost(operations, losers[1::2])
     for op in (op for op in reversed(operations) if op.kind == "spool" and op.sent["box"] not in losers[1::2]):
         if op.sent["pieces"][0]["name"] in resent or random.random() < 0.05:
-            client.record.perform("spool", op.sent, partial(send_again, op.sent))
+            client.record.perform("spool", op.sent, partial(send, op.sent))
     read_all(gone)
     client.record.perform("settled", {"but": losers[1::2]}, lambda: OK)
     for box in losers[1::2]:
