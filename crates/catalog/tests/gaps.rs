@@ -183,3 +183,20 @@ fn an_expired_window_is_not_taken_for_an_empty_one_and_its_gaps_are_forgotten() 
     spool.apply(Command::Expire { now_unix_ms: 2_000_000, default_retention_s: 10 });
     assert_eq!((spool.provisional(), spool.gaps()), (vec![0, 1], vec![]));
 }
+
+#[test]
+fn a_box_that_has_not_answered_the_roll_owes_only_windows_that_none_had_marked() {
+    let mut spool = Spool::new();
+    let roll = |presumed: &[u16], without: &[u16]| {
+        let [presumed, without] = [presumed, without].map(|nodes| nodes.iter().copied().map(NodeId).collect());
+        Command::RollCall { table: "t".into(), presumed, without }
+    };
+    spool.end(0);
+    spool.apply(roll(&[1], &[]));
+    spool.end(1);
+    assert_eq!(spool.provisional(), [1]);
+    // An answer that is out of date excuses no box that has opened its spool.
+    spool.apply(roll(&[], &[0, 1]));
+    spool.apply(roll(&[1], &[]));
+    assert_eq!((spool.provisional(), spool.0.feeds("t").len()), (vec![], 1));
+}

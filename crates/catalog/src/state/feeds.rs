@@ -66,10 +66,13 @@ impl State {
     }
 
     pub(super) fn roll_call(&mut self, table: &str, presumed: BTreeSet<NodeId>, without: BTreeSet<NodeId>) -> Verdict {
+        // A box that joins the grid, or a table that was fed before rolls were called, leaves the past as it is.
+        let last_mark = self.feeds(table).values().filter_map(Feed::last_mark).max();
+        let from = last_mark.map_or(Window::EARLIEST, |it| Window { start_unix_s: it.start_unix_s.saturating_add(1) });
         for node in self.unheard(table, presumed.union(&without).copied()) {
             match without.contains(&node) {
                 true => self.stop_feeding(table, node)?,
-                false => self.start_feeding(table, node, Window::EARLIEST)?,
+                false => self.start_feeding(table, node, from)?,
             };
         }
         Ok(Applied::Changed)

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::api::{
@@ -116,12 +116,15 @@ pub async fn execute(command: Command) -> Result<()> {
             Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node }).await?)
         }
         Command::DeclareLost { table: TableArg { cluster, table }, node, all_nodes, window } => {
-            let (client, mut nodes) = (cluster.client()?, Vec::from_iter(node));
-            if all_nodes {
-                let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
-                nodes.extend(feeds.into_iter().filter(|feed| !feed.gaps.is_empty()).map(|feed| feed.node));
-            }
-            for node in nodes {
+            let client = cluster.client()?;
+            let mut feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
+            feeds.retain(|feed| !feed.gaps.is_empty() && (all_nodes || node.as_ref() == Some(&feed.node)));
+            ensure!(
+                !feeds.is_empty(),
+                "no such box has a gap. One shows only once its box delivers later readings, or a WINDOW.end file. \
+                 For a box that never will, use `table stop-feeding`"
+            );
+            for Feed { node, .. } in feeds {
                 let request = DeclareLost { table: table.clone(), node, window: window.map(|it| it.to_string()) };
                 client.post::<()>("/v1/table/declare-lost", &request).await?;
             }

@@ -235,6 +235,7 @@ fn readings_lost_with_a_disk_keep_their_windows_provisional_until_resent_or_decl
     spools.result(2, "b,120,120\n", is_final);
     site.fails(&submit("j", 3), 4, "n000");
     site.ok("table declare-lost --cluster c --table t --all-nodes");
+    site.fails(declare, 4, "no such box has a gap");
     spools.result(3, "a,40,40\nb,120,120\n", is_final);
     let log = site.ok("audit log --cluster c");
     assert!(
