@@ -15,8 +15,7 @@ wave's tasks pull from those 25 counters while the rest is mapped. Later waves p
 Pulling all waves' rows that way at once was dropped on paper. It would need no more calls, but the first reduce would
 start 3 s later, and the busiest segment's processors were already three quarters full.
 
-The last waves shrink to 45% of what is left, down to 2.3 kB a stream. A reduce takes about half as long as its airtime,
-so a steeper taper would only queue reduces.
+To shorten the last reduce, the last waves were made to shrink, each to 45% of what was left.
 
 A profile showed 8% of all CPU in cutting streams, half of it cache misses in the index: every range of every task is
 looked up in every batch of every cell, and each (feeder, minute) was a range. The minutes of a half hour now get
@@ -24,7 +23,19 @@ neighbouring tokens, and small buckets are dealt in token order, so a feeder is 
 values. Going by its expression would have sent the two sides of a join to different boxes. Giving the time more bits
 of the token was rejected: keys too light to be counted are assumed to be spread evenly, and would then lie in clumps.
 
-ABLATION
+Commit 309ea09 can turn each part off. This is the quarter grid without faults, three runs each, on 32 shared cores.
+
+| | Median, s | Worst, s | Airtime after submission, s | Last reduce, s | CPU, µs a row |
+|---|---|---|---|---|---|
+| All three | 7.80 | 7.95 | 5.27 | 0.13 | 0.23 |
+| Without early pulls | 7.97 | 8.58 | 5.18 | 0.10 | 0.21 |
+| Without neighbouring tokens | 7.83 | 8.03 | 5.32 | 0.13 | 0.25 |
+| **Without shrinking waves** | **7.65** | 7.68 | 5.16 | 0.19 | 0.25 |
+
+**Shrinking waves lost, and were removed.** They were expected to gain 0.4 s. But the reduce had meanwhile become twice as
+fast, so they hid 0.06 s and cost 0.11 s in shorter streams and another round of pulls. The other two gained less than
+expected too, for a like reason: the map had become 1.7 times as fast. Early pulls gain what the map takes, so they matter
+more on slower boxes. Neighbouring tokens save index lookups, of which the full grid has 2.5 times as many for each box.
 
 ## False stragglers
 

@@ -12,6 +12,9 @@
 //!   TaskEnded <-------------------
 //! ```
 //!
+//! The first wave's tasks pull from other cells while the map still runs. A large result stays on its reducer until the
+//! shuffle is over (`coordinator::copies`), and a job can make way for a more urgent one (`worker::suspension`).
+//!
 //! Two rules make every chunk count exactly once, whatever fails. A task takes each batch from one source only, whole
 //! (`worker::gather`). The coordinator takes each bucket from one task only (`coordinator::ledger`). Everything else,
 //! from health to timeouts, decides only how long the job takes.

@@ -20,7 +20,6 @@ const STREAM_BYTES_MIN: u64 = 3 << 10;
 const SIDE_INFORMATION_BYTES_MAX: u64 = 32 << 20;
 /// A design with very many batches gets more than the first, so that its streams are not far too short.
 const QUOTA_BYTES_MAX: [u64; 2] = [5 << 20, 10 << 20];
-const TAPER_PERCENT: u64 = 45;
 /// A bucket of more than this share of a task is dealt by its size, and others by their tokens.
 const LARGE_ONE_IN: u64 = 8;
 /// Less is not worth a box's round of pulls.
@@ -51,43 +50,18 @@ pub struct Waiting {
     pub rival: Option<TaskId>,
 }
 
-/// The sizes of a cell's tasks.
-#[derive(Clone, Copy)]
-pub struct Sizes {
-    least: u64,
-    quota: u64,
-}
-
-impl Sizes {
-    pub fn new(batches: &Batches, bytes_per_reducer: u64) -> Self {
-        let quota = quota(batches, bytes_per_reducer);
-        Self { least: (useful_bytes(batches) * 3 / 4).max(quota / 3).min(quota), quota }
-    }
-
-    /// For the next wave, when each reducer has this much left. The last waves shrink, because nothing hides the last
-    /// reduce, but only so fast that each wave's airtime hides the reduce of the one before.
-    fn next(self, share: u64) -> u64 {
-        let tapered = (share * TAPER_PERCENT / 100).max(self.least);
-        if tapered + self.least <= share {
-            tapered.min(self.quota)
-        } else {
-            share / ((share + self.quota / 2) / self.quota).max(1)
-        }
-    }
-}
-
 /// `waiting` is in order of size, largest first. Returns the bucket numbers of at most `reducers` tasks.
 ///
 /// A task that was overtaken can win only if no copy has mixed its buckets with others. So these come last, which gives
 /// it time, and apart. Calling a healthy box slow then costs at most the airtime of a wave that nothing waits for.
-pub fn deal(waiting: &[Waiting], reducers: usize, sizes: Sizes) -> Vec<Vec<u32>> {
+pub fn deal(waiting: &[Waiting], reducers: usize, quota: u64) -> Vec<Vec<u32>> {
     let mut by_rival = BTreeMap::<_, Vec<_>>::new();
     waiting.iter().for_each(|&bucket| by_rival.entry(bucket.rival).or_default().push(bucket));
     if let Some(unrivalled) = by_rival.get(&None) {
-        return deal_evenly(unrivalled, reducers, sizes);
+        return deal_evenly(unrivalled, reducers, quota);
     }
     let (bytes, spare) = (bytes_of(waiting).max(1), reducers.saturating_sub(by_rival.len()) as u64);
-    let copy = |buckets: &Vec<_>| deal_evenly(buckets, 1 + (spare * bytes_of(buckets) / bytes) as usize, sizes);
+    let copy = |buckets: &Vec<_>| deal_evenly(buckets, 1 + (spare * bytes_of(buckets) / bytes) as usize, quota);
     by_rival.values().take(reducers).flat_map(copy).collect()
 }
 
@@ -95,12 +69,13 @@ fn bytes_of(buckets: &[Waiting]) -> u64 {
     buckets.iter().map(|bucket| bucket.bytes).sum()
 }
 
-fn deal_evenly(waiting: &[Waiting], reducers: usize, sizes: Sizes) -> Vec<Vec<u32>> {
+fn deal_evenly(waiting: &[Waiting], reducers: usize, quota: u64) -> Vec<Vec<u32>> {
     let bytes = bytes_of(waiting);
     let tasks = reducers.min(bytes.div_ceil(TASK_BYTES_MIN).max(1) as usize).min(waiting.len());
     let share = bytes / tasks.max(1) as u64;
     let largest = waiting.iter().map(|bucket| bucket.bytes).find(|&bytes| bytes <= SCHEDULED_TASK_BYTES_MAX);
-    let size = sizes.next(share).max(largest.unwrap_or(0));
+    let waves = ((share + quota / 2) / quota).max(1);
+    let size = (share / waves).max(largest.unwrap_or(0));
     let room = if share <= size + size / 8 { u64::MAX } else { size };
     let (large, small) = waiting.split_at(waiting.partition_point(|bucket| bucket.bytes > size / LARGE_ONE_IN));
 
@@ -147,7 +122,7 @@ mod tests {
 
     use super::*;
 
-    const SIZES: Sizes = Sizes { least: 400_000, quota: 1_000_000 };
+    const QUOTA: u64 = 1_000_000;
 
     fn waiting(bytes: impl IntoIterator<Item = u64>) -> Vec<Waiting> {
         let mut waiting: Vec<_> =
@@ -158,13 +133,13 @@ mod tests {
 
     #[test]
     fn a_wave_with_a_large_bucket_fills_the_other_tasks_to_match_with_neighbours() {
-        let dealt = deal(&waiting([3_000_000].into_iter().chain([100_000; 200])), 4, SIZES);
+        let dealt = deal(&waiting([3_000_000].into_iter().chain([100_000; 200])), 4, QUOTA);
         assert_eq!(dealt, [0..1, 1..31, 31..61, 61..91].map(Vec::from_iter));
     }
 
     #[test]
     fn a_small_remainder_is_one_task() {
-        assert_eq!(deal(&waiting([100, 0, 0]), 25, SIZES), [[0, 1, 2]]);
+        assert_eq!(deal(&waiting([100, 0, 0]), 25, QUOTA), [[0, 1, 2]]);
     }
 
     #[test]
@@ -173,15 +148,9 @@ mod tests {
         for (bucket, wave) in waiting.iter_mut().zip([0, 1, 0, 1, 0, 0]) {
             bucket.rival = Some(TaskId { wave, node: xorcast_model::NodeId(3) });
         }
-        assert_eq!(deal(&waiting, 4, SIZES), [[6]]);
-        assert_eq!(deal(&waiting[..6], 4, SIZES), [[0, 4], [2, 5], [1, 3]]);
-        assert_eq!(deal(&waiting[..6], 1, SIZES), [[0, 2, 4, 5]]);
-    }
-
-    #[test]
-    fn the_last_waves_shrink() {
-        let waves = (0..5).scan(4_000_000, |left, _| Some(SIZES.next(*left)).inspect(|size| *left -= size));
-        assert_eq!(Vec::from_iter(waves), [1_000_000, 1_000_000, 900_000, 495_000, 605_000]);
+        assert_eq!(deal(&waiting, 4, QUOTA), [[6]]);
+        assert_eq!(deal(&waiting[..6], 4, QUOTA), [[0, 4], [2, 5], [1, 3]]);
+        assert_eq!(deal(&waiting[..6], 1, QUOTA), [[0, 2, 4, 5]]);
     }
 
     proptest! {
@@ -192,7 +161,7 @@ mod tests {
         ) {
             let mut waiting = waiting(bytes);
             while !waiting.is_empty() {
-                let (dealt, before) = (deal(&waiting, reducers, SIZES), waiting.len());
+                let (dealt, before) = (deal(&waiting, reducers, QUOTA), waiting.len());
                 prop_assert!((1..=reducers).contains(&dealt.len()));
                 let dealt = dealt.concat();
                 waiting.retain(|bucket| !dealt.contains(&bucket.number));

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bench::{Bench, Offence};
 use super::copies;
-use super::deal::{self, Sizes};
+use super::deal;
 use super::desk::Phase;
 use super::journal::Journal;
 use super::ledger::{Kept, Ledger, TaskId};
@@ -41,7 +41,7 @@ const BLAME_FOR_MISSING_DATA: u32 = 14;
 struct CellRun {
     outline: CellOutline,
     batches: Batches,
-    sizes: Sizes,
+    quota: u64,
     waves: u32,
     waves_under_way: usize,
     /// Waves begin one after another, so that every member sends them in the same order.
@@ -122,8 +122,8 @@ pub async fn run(
     }
     let cell_run = |((cell, outline), batches): ((u16, CellOutline), Batches)| {
         let bytes: u64 = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
-        let sizes = Sizes::new(&batches, bytes / u64::from(reducers[usize::from(cell)].max(1)));
-        CellRun { outline, batches, sizes, waves: 0, waves_under_way: 0, is_beginning: false, has_fallen_back: false }
+        let quota = deal::quota(&batches, bytes / u64::from(reducers[usize::from(cell)].max(1)));
+        CellRun { outline, batches, quota, waves: 0, waves_under_way: 0, is_beginning: false, has_fallen_back: false }
     };
     let cells = (0..).zip(outlined.cells).zip(batches).map(cell_run).collect();
     let attempt = (stage.key, link.id(), link.incarnation(link.id()), worker.desk.next_attempt());
@@ -400,7 +400,7 @@ impl StageRun<'_, '_> {
         let waiting = self.ledger.waiting(cell);
         let dealt = match self.info.writes_output {
             true => waiting.iter().take(free.len()).map(|bucket| vec![bucket.number]).collect(),
-            false => deal::deal(&waiting, free.len(), run.sizes),
+            false => deal::deal(&waiting, free.len(), run.quota),
         };
         let start = |(&member, buckets)| {
             let (ranges, bytes) = self.ledger.start(TaskId { wave, node: run.outline.node(member) }, buckets);
