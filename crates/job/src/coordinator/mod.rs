@@ -5,11 +5,11 @@ mod buckets;
 mod copies;
 mod deal;
 mod desk;
-mod journal;
 mod ledger;
 mod outline;
 mod prepare;
 mod stage;
+mod timeline;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -23,7 +23,7 @@ use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart
 use xorcast_vault::Purpose;
 
 pub use self::desk::{Desk, Phase};
-use self::journal::Journal;
+use self::timeline::Timeline;
 use crate::protocol::*;
 use crate::results::Results;
 use crate::worker::Shared;
@@ -47,21 +47,21 @@ struct Run<'a> {
     job: JobSpec,
     scratch: Scratch,
     datasets: BTreeMap<Source, Dataset>,
-    journal: Journal<'a>,
+    timeline: Timeline<'a>,
 }
 
 pub async fn run(worker: &Arc<Shared>, mut job: JobSpec) -> Outcome<(Output, JobStats)> {
     let env = &worker.env;
     let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
     let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
-    let journal = Journal::begin(&worker.desk, job.key);
-    let mut run = Run { worker, env, job, scratch: env.resources.scratch.for_job(), datasets, journal };
+    let timeline = Timeline::begin(&worker.desk, job.key);
+    let mut run = Run { worker, env, job, scratch: env.resources.scratch.for_job(), datasets, timeline };
     let announcing = announce_suspensions(worker, run.job.key, run.job.is_suspended.clone());
     let parts = tokio::select! { biased;
         parts = run.all_steps() => parts?,
         never = announcing => match never {},
     };
-    Ok((Output { parts }, run.journal.end()))
+    Ok((Output { parts }, run.timeline.end()))
 }
 
 /// Apart from the stages, because the boxes hold a stage's memory after its end too.
@@ -83,7 +83,7 @@ impl Run<'_> {
         let plan = self.env.cpu.brief(move || engine.plan(&query)).await?;
         let mut finished: Vec<(StageId, u64)> = Vec::new();
         loop {
-            self.journal.enter(Phase::Plan);
+            self.timeline.enter(Phase::Plan);
             let (planner, so_far) = (plan.clone(), finished.clone());
             let info = match self.env.cpu.brief(move || planner.next_step(&so_far)).await? {
                 Step::Run(info) => info,
@@ -129,13 +129,13 @@ impl Run<'_> {
         let outlined = outline::outline(&self.env.link, &self.job, info, sides, inputs);
         let mut is_suspended = self.job.is_suspended.clone();
         loop {
-            let run = stage::run(self.worker, &self.job, info, outlined.clone(), &self.scratch, &mut self.journal);
+            let run = stage::run(self.worker, &self.job, info, outlined.clone(), &self.scratch, &mut self.timeline);
             tokio::select! { biased;
                 Ok(()) = is_suspended.wait_for(|&it| it).map_ok(drop) => {}
                 outputs = run => return outputs,
             }
-            self.journal.enter(Phase::Suspended);
-            self.journal.count("suspensions", 1);
+            self.timeline.enter(Phase::Suspended);
+            self.timeline.count("suspensions", 1);
             _ = is_suspended.wait_for(|&it| !it).await;
         }
     }
@@ -166,7 +166,7 @@ impl Run<'_> {
     }
 
     async fn finish(&mut self, plan: Arc<dyn Plan>, sources: Vec<Source>) -> Outcome<Vec<OutputPart>> {
-        self.journal.enter(Phase::Output);
+        self.timeline.enter(Phase::Output);
         let mut inputs = Vec::new();
         for source in &sources {
             inputs.push(self.collect(source).await?);
@@ -178,7 +178,7 @@ impl Run<'_> {
     }
 
     async fn join_parts(&mut self, plan: &dyn Plan, outputs: Vec<ledger::Kept>) -> Outcome<Vec<OutputPart>> {
-        self.journal.enter(Phase::Output);
+        self.timeline.enter(Phase::Output);
         let mut header = Results::new(self.scratch.clone());
         header.push_output(&plan.output_header())?;
         let mut parts = header.store(self.env, Purpose::Output).await?;

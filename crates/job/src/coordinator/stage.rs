@@ -18,10 +18,10 @@ use super::bench::{Bench, Offence};
 use super::copies;
 use super::deal;
 use super::desk::Phase;
-use super::journal::Journal;
 use super::ledger::{Kept, Ledger, TaskId};
 use super::outline::Outlined;
 use super::prepare::{keep, no_reducers, open_ledger, prepare};
+use super::timeline::Timeline;
 use crate::JobSpec;
 use crate::batches::{Batches, CellOutline};
 use crate::census::is_sparse;
@@ -70,7 +70,7 @@ struct StageRun<'a, 'j> {
     maps_once: bool,
     shuffle: Shuffle,
     scratch: &'a Scratch,
-    journal: &'a mut Journal<'j>,
+    timeline: &'a mut Timeline<'j>,
     stage: StageRef,
     attempt: u32,
     cells: Vec<CellRun>,
@@ -92,16 +92,16 @@ pub async fn run(
     info: &StageInfo,
     outlined: Outlined,
     scratch: &Scratch,
-    journal: &mut Journal<'_>,
+    timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
     let link = &worker.env.link;
     let stage = StageRef { key: Digest::of(&outlined.spec), coordinator: link.id() };
     let mut inbox = worker.desk.open(stage.key, outlined.spec.clone(), outlined.manifests.clone());
-    journal.enter(Phase::Map);
+    timeline.enter(Phase::Map);
     let began = Instant::now();
     let prepared = prepare(link, &outlined).await?;
 
-    journal.enter(Phase::Plan);
+    timeline.enter(Phase::Plan);
     let (mut bench, mut left_out) = (Bench::default(), Vec::new());
     for (outline, prepared) in outlined.cells.iter().zip(&prepared) {
         left_out.extend(outline.nodes(outline.members_where(|_| true) & !prepared.ready));
@@ -116,9 +116,9 @@ pub async fn run(
     let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
     let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes.iter().sum());
     let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, info.writes_output, scratch)?;
-    journal.count("tasks_adopted", adopted as u64);
+    timeline.count("tasks_adopted", adopted as u64);
     if !left_out.is_empty() {
-        journal.note("left_out", left_out, "not ready when the shuffle began".to_owned());
+        timeline.note("left_out", left_out, "not ready when the shuffle began".to_owned());
     }
     let cell_run = |((cell, outline), batches): ((u16, CellOutline), Batches)| {
         let bytes: u64 = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
@@ -134,7 +134,7 @@ pub async fn run(
         maps_once,
         shuffle: job.shuffle,
         scratch,
-        journal,
+        timeline,
         stage,
         attempt: xxh3_64(&wire::encode(&attempt)) as u32,
         cells,
@@ -172,7 +172,7 @@ fn reducers(batches: &Batches, usable: Mask) -> Mask {
 impl StageRun<'_, '_> {
     /// A result that is lost before it is stored goes back to be reduced again.
     async fn store_held(&mut self) -> Outcome<()> {
-        self.journal.enter(if self.info.writes_output { Phase::Output } else { Phase::Reduce });
+        self.timeline.enter(if self.info.writes_output { Phase::Output } else { Phase::Reduce });
         let (mut nodes, mut lost, mut worst) = (BTreeSet::new(), 0, None::<(u32, JobError)>);
         for (part, outcome) in copies::make(self.link, self.stage, self.ledger.take_held(), self.storing_blame).await {
             let node = part.held.node;
@@ -214,8 +214,8 @@ impl StageRun<'_, '_> {
 
     fn note_moved(&mut self, kind: &str, nodes: BTreeSet<NodeId>, tasks: usize) {
         if tasks > 0 {
-            self.journal.count("tasks_moved", tasks as u64);
-            self.journal.note(kind, nodes.into_iter().collect(), format!("{tasks} task(s) regrouped"));
+            self.timeline.count("tasks_moved", tasks as u64);
+            self.timeline.note(kind, nodes.into_iter().collect(), format!("{tasks} task(s) regrouped"));
         }
     }
 
@@ -244,7 +244,7 @@ impl StageRun<'_, '_> {
                 self.bench.add_late(&lagging, Instant::now());
                 self.cells[usize::from(end.cell)].waves_under_way -= 1;
                 self.ledger.close_wave(end.wave.number, Instant::now());
-                self.journal.note("wave_end", lagging, format!("cell {}, wave {}", end.cell, end.wave.number));
+                self.timeline.note("wave_end", lagging, format!("cell {}, wave {}", end.cell, end.wave.number));
                 self.fail_absent(&end, absent, None)?;
                 self.start_waves()
             }
@@ -256,7 +256,7 @@ impl StageRun<'_, '_> {
         let run = &mut self.cells[usize::from(end.cell)];
         run.is_beginning = false;
         if run.waves == 1 {
-            self.journal
+            self.timeline
                 .count("map_ms", std::mem::replace(&mut self.mapped_at, Instant::now()).elapsed().as_millis() as u64);
         }
         let mut leads: Vec<_> =
@@ -266,17 +266,17 @@ impl StageRun<'_, '_> {
             Ok(WaveSummary { ready, sent_bytes, delivered_bytes, multicast_is_failing, excuse }) => {
                 cause = excuse;
                 if multicast_is_failing && !std::mem::replace(&mut run.has_fallen_back, true) {
-                    self.journal.count("multicast_fallbacks", 1);
+                    self.timeline.count("multicast_fallbacks", 1);
                     let detail = "multicast does not arrive, so packets go by unicast and XOR saves nothing";
-                    self.journal.note("fallback", vec![run.outline.node(lead)], detail.to_owned());
+                    self.timeline.note("fallback", vec![run.outline.node(lead)], detail.to_owned());
                 }
                 end.senders = ready;
                 let late = run.outline.nodes(end.invited & !ready);
                 self.bench.add_late(&late, Instant::now());
-                self.journal.add_bytes("shuffle_sent", sent_bytes);
-                self.journal.add_bytes("shuffle_delivered", delivered_bytes);
+                self.timeline.add_bytes("shuffle_sent", sent_bytes);
+                self.timeline.add_bytes("shuffle_delivered", delivered_bytes);
                 let (cell, wave) = (end.cell, end.wave.number);
-                self.journal.note(
+                self.timeline.note(
                     "wave",
                     late,
                     format!("cell {cell}, wave {wave}: {sent_bytes} bytes deliver {delivered_bytes}"),
@@ -310,7 +310,7 @@ impl StageRun<'_, '_> {
         let TaskResult { ranges, output, traffic } = match ended.outcome {
             Ok(result) => result,
             Err(failure) => {
-                self.journal.note("task_failed", vec![node], failure.clone().into_job_error(node).to_string());
+                self.timeline.note("task_failed", vec![node], failure.clone().into_job_error(node).to_string());
                 if matches!(failure, Failure::Box(_)) {
                     self.bench.add(node, Offence::Slow, Instant::now());
                 }
@@ -321,13 +321,13 @@ impl StageRun<'_, '_> {
             return Ok(());
         };
         losers.into_iter().for_each(|loser| self.cancel(loser));
-        self.journal.count("tasks", 1);
-        self.journal.count("streams_rejected", traffic.streams_rejected);
-        self.journal.add_bytes("held", traffic.held);
-        self.journal.add_bytes("decoded", traffic.decoded);
-        self.journal.add_bytes("repaired", traffic.repaired);
-        self.journal.add_bytes("pulled_in_cell", traffic.pulled_in_cell);
-        self.journal.add_bytes("cross_segment", traffic.pulled_across);
+        self.timeline.count("tasks", 1);
+        self.timeline.count("streams_rejected", traffic.streams_rejected);
+        self.timeline.add_bytes("held", traffic.held);
+        self.timeline.add_bytes("decoded", traffic.decoded);
+        self.timeline.add_bytes("repaired", traffic.repaired);
+        self.timeline.add_bytes("pulled_in_cell", traffic.pulled_in_cell);
+        self.timeline.add_bytes("cross_segment", traffic.pulled_across);
         Ok(())
     }
 
@@ -377,7 +377,7 @@ impl StageRun<'_, '_> {
         }
         let is_shuffling = able.iter().any(|&cell| self.ledger.has_waiting(cell))
             || self.cells.iter().any(|cell| cell.waves_under_way > 0);
-        self.journal.enter(if is_shuffling { Phase::Shuffle } else { Phase::Reduce });
+        self.timeline.enter(if is_shuffling { Phase::Shuffle } else { Phase::Reduce });
         Ok(())
     }
 
@@ -425,7 +425,7 @@ impl StageRun<'_, '_> {
         self.waves += 1;
         let run = &mut self.cells[usize::from(cell)];
         (run.waves, run.waves_under_way, run.is_beginning) = (run.waves + 1, run.waves_under_way + 1, true);
-        self.journal.count("waves", 1);
+        self.timeline.count("waves", 1);
     }
 }
 

@@ -10,7 +10,7 @@ const EVENTS_MAX: usize = 280;
 /// The rest is kept for what went wrong.
 const ROUTINE_EVENTS_MAX: usize = 200;
 
-pub struct Journal<'a> {
+pub struct Timeline<'a> {
     desk: &'a Desk,
     job: Digest,
     began: Instant,
@@ -18,7 +18,7 @@ pub struct Journal<'a> {
     stats: JobStats,
 }
 
-impl<'a> Journal<'a> {
+impl<'a> Timeline<'a> {
     pub fn begin(desk: &'a Desk, job: Digest) -> Self {
         let began = Instant::now();
         desk.set_phase(job, Some(Phase::Plan));
@@ -61,7 +61,7 @@ impl<'a> Journal<'a> {
     }
 }
 
-impl Drop for Journal<'_> {
+impl Drop for Timeline<'_> {
     fn drop(&mut self) {
         self.desk.set_phase(self.job, None);
     }
