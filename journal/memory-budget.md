@@ -37,3 +37,6 @@ At 112 MiB the main job did spill. On the quarter grid with faults, the busiest 
 341 MB at worst, against 105 and 163 MB at 200 MiB. So the largest task was cut from 8 to 5 MiB, which shrinks what the
 shuffle holds outside the budget, and **a job keeps 144 MiB**. The same figures are then 139 and 201 MB.
 The sort above, run again with these settings, peaked at 432 MiB.
+
+Those spills turned out to come from [the job before](idle-air.md#flash-that-was-written-for-nothing), and map output has
+since shrunk by 9%. A web log's queries then peaked at 516 MiB on boxes with four threads, so **a job keeps 128 MiB**.

@@ -124,7 +124,7 @@ fn lock(data_dir: &Path) -> Result<File> {
     Ok(lock)
 }
 
-/// Of 512 MiB, 144 go to what a job keeps and 128 to a reduce. The rest is for the program, waves under way, the log and
+/// Of 512 MiB, 128 go to what a job keeps and 128 to a reduce. The rest is for the program, waves under way, the log and
 /// the link.
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join("scratch");
@@ -132,7 +132,7 @@ fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
         fs::remove_dir_all(&dir).map_err(bad_file(&dir))?;
     }
     fs::create_dir(&dir).map_err(bad_file(&dir))?;
-    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 32 * 9), dir);
+    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 4), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }
 
