@@ -5,8 +5,8 @@ mod common;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanArray, Decimal128Array, DurationSecondArray, Float64Array, Int64Array, RecordBatch, StringArray,
-    TimestampMillisecondArray, TimestampNanosecondArray,
+    ArrayRef, BooleanArray, Date32Array, Decimal128Array, DurationSecondArray, Float64Array, Int64Array, RecordBatch,
+    StringArray, Time64MicrosecondArray, TimestampMillisecondArray, TimestampNanosecondArray,
 };
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
@@ -90,6 +90,17 @@ fn only_timestamps_that_are_not_marked_as_instants_are_local() {
     assert_eq!(read(table, one_column(noon.clone())).as_deref(), Ok("1970-01-01T11:00:00Z\n"));
     assert_eq!(read(table, one_column(noon.with_timezone("+09:00"))).as_deref(), Ok("1970-01-01T12:00:00Z\n"));
     assert_refused(table, one_column(TimestampNanosecondArray::from(vec![1000, 1001])), "row 2");
+}
+
+#[test]
+fn dates_and_times_that_csv_would_refuse_are_refused() {
+    assert_eq!(read("(v DATE)", one_column(Date32Array::from(vec![2_932_896]))).as_deref(), Ok("9999-12-31\n"));
+    for day in [2_932_897, -800_000, i32::MAX] {
+        assert_refused("(v DATE)", one_column(Date32Array::from(vec![0, day])), "row 2");
+    }
+    for time_us in [-1, 90_000_000_000] {
+        assert_refused("(v TIME)", one_column(Time64MicrosecondArray::from(vec![0, time_us])), "row 2");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::compute::{cast, cast_with_options};
-use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Field, Int64Type, Time64MicrosecondType, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions, array_value_to_string};
 use itertools::Itertools;
@@ -18,7 +18,7 @@ use super::rows::Span;
 use super::{Fault, check_size, header, time};
 use crate::definition::{match_key, type_name};
 use crate::options::Options;
-use crate::{CHECKED_CAST, Table};
+use crate::{CHECKED_CAST, DAY_US, Table};
 
 const BATCH_ROWS_MAX: u64 = 8192;
 const BATCH_BYTES: u64 = 1 << 20;
@@ -91,6 +91,7 @@ fn convert(array: &ArrayRef, field: &Field, options: &Options) -> Result<ArrayRe
         {
             through_text(array, field, options)?
         }
+        _ if has_impossible_date_or_time(array) => through_text(array, field, options)?,
         (from, to) if is_lossless(from, to) && !(from.is_numeric() && options.has_numeric_null()) => {
             // The slow way finds the row that is out of range.
             cast_with_options(array, to, &CHECKED_CAST).or_else(|_| through_text(array, field, options))?
@@ -103,6 +104,13 @@ fn convert(array: &ArrayRef, field: &Field, options: &Options) -> Result<ArrayRe
         }
         None => Ok(converted),
     }
+}
+
+fn has_impossible_date_or_time(array: &ArrayRef) -> bool {
+    let is_impossible = |day: i32| time::in_range(i64::from(day).saturating_mul(DAY_US)).is_err();
+    let (days, times) = (array.as_primitive_opt::<Date32Type>(), array.as_primitive_opt::<Time64MicrosecondType>());
+    days.into_iter().flatten().flatten().any(is_impossible)
+        || times.into_iter().flatten().flatten().any(|time_us| !(0..DAY_US).contains(&time_us))
 }
 
 /// Whether Arrow's cast keeps every value that it does not refuse.
