@@ -40,3 +40,14 @@ The sort above, run again with these settings, peaked at 432 MiB.
 
 Those spills turned out to come from [the job before](idle-air.md#flash-that-was-written-for-nothing), and map output has
 since shrunk by 9%. A web log's queries then peaked at 516 MiB on boxes with four threads, so **a job keeps 128 MiB**.
+
+## Large files
+
+With ten times a segment's data, one box of two threads peaked at 637 MiB, and no later job raised that. Each thread sorted
+a file of its own, and the chunks of four files waited for the air, on top of what arrived from other boxes. Now **a box parses
+one file at a time**, and starts the next when the last object of this one is on its way. With five minutes of that data
+handed to 25 boxes at once, the largest peak fell from 496 to 245 MiB, and the ingest took 70 s against 72 (one run each).
+The price is that a spooled file waits for a large one that is being ingested by hand on the same box.
+
+Such files also compress worse: 3.8 bytes a row against 2.4. A minute of several million rows does not fit one sort of
+64 MiB, so each meter's minute is cut into several runs. Merging the sorts' runs would mend that, and has not been built.

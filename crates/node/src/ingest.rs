@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Refusal, Table};
 use xorcast_model::engine::EngineError;
@@ -102,8 +102,7 @@ impl Node {
     }
 
     async fn store(&self, table: &Table, window: Window, delivery: Delivery, content: Digest) -> Result<File> {
-        // The parser must not block, because the simulator runs it on the only thread. Scratch bounds this queue.
-        let (sender, filled) = mpsc::unbounded();
+        let (sender, filled) = self.turn_to_parse().await;
         let mut packer = Packer::new(self.scratch.for_job(), window, sender);
         let (engine, definition, name) = (self.engine.clone(), table.definition.clone(), delivery.name.clone());
         let parse = self.cpu.heavy(move || {
@@ -116,6 +115,18 @@ impl Node {
         let (node, grid) = (self.link.id(), self.link.grid());
         let segment = grid.segment_of(node).ok_or_else(|| Error::unavailable("this box has left the grid"))?;
         Ok(File { node, segment, name, content, rows, objects })
+    }
+
+    /// The queue from a file's parser to its puts. The next file waits until it has been emptied: a large file takes over
+    /// 100 MiB to sort, and is parsed faster than a busy segment carries it.
+    pub(crate) async fn turn_to_parse(&self) -> (mpsc::UnboundedSender<Filled>, impl Stream<Item = Filled> + use<>) {
+        let turn = self.parsing.clone().lock_owned().await;
+        // The parser must not block, because the simulator runs it on the only thread. Scratch bounds this queue.
+        let (sender, filled) = mpsc::unbounded();
+        (
+            sender,
+            stream::unfold((filled, turn), async |(mut filled, turn)| Some((filled.next().await?, (filled, turn)))),
+        )
     }
 
     pub(crate) async fn put(&self, blobs: Vec<Blob>, window: Window) -> Result<Object> {
@@ -132,17 +143,20 @@ impl Node {
     }
 }
 
+/// The chunks of one object.
+pub(crate) type Filled = (Window, Vec<Blob>);
+
 /// Gathers chunks until they fill an object.
 pub(crate) struct Packer {
     scratch: Scratch,
     window: Window,
     chunks: Vec<Blob>,
     bytes: usize,
-    sender: mpsc::UnboundedSender<(Window, Vec<Blob>)>,
+    sender: mpsc::UnboundedSender<Filled>,
 }
 
 impl Packer {
-    pub fn new(scratch: Scratch, window: Window, sender: mpsc::UnboundedSender<(Window, Vec<Blob>)>) -> Self {
+    pub fn new(scratch: Scratch, window: Window, sender: mpsc::UnboundedSender<Filled>) -> Self {
         Self { scratch, window, chunks: Vec::new(), bytes: 0, sender }
     }
 

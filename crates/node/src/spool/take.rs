@@ -13,7 +13,7 @@ use xorcast_model::{Blob, Digest, Window};
 
 use super::folder::Folder;
 use super::{label, spans};
-use crate::ingest::{PUTS_AT_ONCE_MAX, Packer, hash};
+use crate::ingest::{Filled, PUTS_AT_ONCE_MAX, Packer, hash};
 use crate::{Error, Node, Result};
 
 const DAY_S: i64 = 86_400;
@@ -69,7 +69,7 @@ impl Taker<'_> {
             return refusal(Digest::default(), format!("{name}: not a regular file"), BTreeSet::new());
         };
         let _turn = self.node.ingesting.acquire().await;
-        let (sender, filled) = mpsc::unbounded();
+        let (sender, filled) = self.node.turn_to_parse().await;
         let put = async |(window, chunks)| Ok::<_, Error>((window, self.node.put(chunks, window).await?));
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
         let read = async { Ok(self.read(path.clone(), name.clone(), sender).await) };
@@ -108,7 +108,7 @@ impl Taker<'_> {
         &self,
         path: PathBuf,
         name: String,
-        sender: mpsc::UnboundedSender<(Window, Vec<Blob>)>,
+        sender: mpsc::UnboundedSender<Filled>,
     ) -> (Digest, Tally, std::result::Result<(), EngineError>) {
         let (engine, definition, plausible) =
             (self.node.engine.clone(), self.table.definition.clone(), self.plausible());
