@@ -49,6 +49,10 @@ Voters keep the statistics of the latest 1,000 jobs, and a day has only about 33
 
 The log is a sawtooth from there on. What remains is the record of each kept result.
 
+On the last day the mean heap still rose, from 9.5 to 13.3 MiB between windows 41 and 95. But the median went only from 8.5
+to 10.2, and most of that by window 65. The rest is boxes that step up once by about 6 MiB and stay there, probably when they serve
+one of the checks' exports.
+
 ## Tried and dropped
 
 - **Auditing only the box that came back.** Each restart makes all 25 keepers of its objects read their packs' headers. Asking
