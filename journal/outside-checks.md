@@ -27,3 +27,25 @@ No wrong or lost byte. Three faults cost availability:
 The first guess about the last was that reducers were benched for input that they could not get. That was so, but mending
 it did not help. Nor did ending an attempt after 2 s of such failures, because the next attempt queued behind the old
 pulls.
+
+## The service, from outside
+
+Gaps, suspended jobs and the automatic r each had tests of their own, but none in which they met under faults.
+`record_service.py` makes them meet, with DuckDB as the judge of every output. As a test of the test, the program of
+commit 2546dfb, which had no gaps, broke `whatever_is_missing_is_named` 14 times in 8 windows.
+
+| Found | How | Cause |
+|---|---|---|
+| A final result lacked 5 s of a box's readings | One record in eight, when a job was pinned between two files that were being sent again | After a lost spool, readings must meet to the second. That demand was kept only on the span before the gap. A file that was sent again brought its own ordinary silence, which closed the rest of the gap. `gap-partly-resent` tries every order |
+| `table declare-lost` succeeded and did nothing | A box lost the last file of a record | A loss is no gap until its box delivers again. The command now refuses, and the recorded collectors go on for one more file |
+| A provisional result of no files replaced a fuller one | Far beyond s, the scheduler left out every segment | It is exact for its input and names every box, so no promise is broken |
+
+The checks had faults too:
+
+- **Hardly any job was judged as being within s.** The nemesis struck new boxes as soon as it had mended others, which count
+  as faulty for a further second. So nearly every stretch of 5 s seemed to have more than s faults. It showed when the new
+  check of slots had 0 of 12 windows to judge, and missed its forgery. The nemesis now waits, about 80% of jobs are judged,
+  and a record without any is void.
+- **A result may name a box whose readings it has.** The first check of gaps called that a fault. But the box had not
+  marked the window in time, and a window that stays incomplete gets no new job until its input changes.
+- **A killed box holds its lock after `/proc/PID/exe` has gone,** so `wires.py` waits for its last thread.

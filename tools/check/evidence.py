@@ -10,7 +10,7 @@ from history import Operation
 from nemesis import SETTLE_S
 from oracle import reference
 from product import Json
-from readings import make
+from readings import HEADER, TABLE, make
 
 REFERENCES_AT_ONCE = 4
 
@@ -29,6 +29,8 @@ class References:
         def answer(question: tuple[str, tuple[str, ...]]) -> bytes:
             with tempfile.TemporaryDirectory(dir=self.folder) as work:
                 (input_dir := Path(work) / "input").mkdir()
+                if not question[1]:
+                    (input_dir / "empty").write_text(f"{HEADER}\n")
                 for name in question[1]:
                     (input_dir / name).hardlink_to(self.folder / name)
                 return reference(self.program, input_dir, question[0], Path(work))
@@ -88,7 +90,12 @@ class Evidence:
         """What an output claims to answer. None if it names files that nobody made, or its job was never seen."""
         views, files = self.views(op.sent["job"]), op.got["output"]["files"]
         sql = op.sent.get("sql") or (views and views[0].got["job"]["sql"])
-        return (sql, tuple(files)) if sql and files and all(name in self.contents for name in files) else None
+        has_no_input = views and not views[0].got["job"]["input"][TABLE]["files"]
+        return (
+            (sql, tuple(files))
+            if sql and (files or has_no_input) and all(name in self.contents for name in files)
+            else None
+        )
 
     def count_faults(self) -> Iterator[tuple[float, int]]:
         """From each time on, at most this many boxes are faulty."""

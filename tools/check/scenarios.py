@@ -16,7 +16,7 @@ from packs import holders_by_chunk, pack_names, packs_of
 from product import MENDS, Box, Json, eventually, require
 from readings import TWO_STAGE_SQL
 from rivals import held_results_lost, stragglers_wake
-from spool import boxes_fail_while_spooling
+from spool import boxes_fail_while_spooling, gap_partly_resent
 from trial import NAMES, SEGMENT_BOXES, WINDOW, Phases, S, Trial, spin_until
 
 OTHER_SQL = "SELECT count(*) AS readings FROM readings"
@@ -349,6 +349,7 @@ SCENARIOS: dict[str, Callable[[Trial], Json]] = {
     "every-box-killed": every_box_killed,
     "ingest-does-not-wait": ingest_does_not_wait,
     "spool": boxes_fail_while_spooling,
+    "gap-partly-resent": gap_partly_resent,
     "scratch-is-freed": scratch_is_freed,
     **{f"held-results-lost/{kind}": partial(held_results_lost, kind) for kind in MENDS},
     "stragglers-wake": stragglers_wake,

@@ -1,12 +1,14 @@
 """Collectors fill spool folders while boxes fail. Only a result with every reading, once, may be called final."""
 
 import json
+import shutil
 import time
+from itertools import permutations, product
 from pathlib import Path
 
 from oracle import reference
 from product import Json, eventually, require
-from readings import TABLE
+from readings import TABLE, make_piece
 from trial import NAMES, S, Trial
 
 STEP_S_MAX = 90
@@ -78,3 +80,39 @@ def boxes_fail_while_spooling(trial: Trial) -> Json:
     seconds = time.monotonic() - began
     trial.expect_reference("job", trial.submit("job", window=window), expected)
     return {"files_interrupted": interrupted, "seconds_to_final": round(seconds, 1)}
+
+
+def gap_partly_resent(trial: Trial) -> Json:
+    """Each box loses three short files with its spool. In whatever order they come again, only the last closes the gap."""
+    plans = dict(zip(NAMES, product((5, 20), permutations(range(3)))))
+    trial.run("cluster", "up", "--nodes-per-segment", len(plans))
+    trial.create_table()
+    start = int(time.time()) // 900 * 900 - 3600
+    window = time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(start))
+    spools = {box.name: box.spool_dir / TABLE for box in trial.named(plans)}
+
+    def deliver(spans: dict[str, tuple[int, int]]) -> set[str]:
+        """Returns the boxes that the window then waits for."""
+        for box, (first, end) in spans.items():
+            spools[box].mkdir(exist_ok=True)
+            (spools[box] / ".new").write_bytes(make_piece(f"{box}-{first}", 1, 0, (start + first, start + end)))
+            (spools[box] / ".new").rename(spools[box] / f"{first}.csv")
+        eventually(lambda: not any(map(has_files, spools.values())), STEP_S_MAX, "files are not taken")
+        time.sleep(1)
+        lines = trial.run("table", "windows", "--table", TABLE).splitlines()
+        return set(next(line for line in lines if line.startswith(window)).partition("waiting for")[2].split())
+
+    deliver(dict.fromkeys(plans, (-60, 100)))
+    trial.fault("kill", plans)
+    for spool in spools.values():
+        shutil.rmtree(spool)
+        spool.mkdir()
+    trial.fault("restart", plans)
+    waiting = deliver({box: (100 + 3 * file_s, 960) for box, (file_s, _) in plans.items()})
+    for turn in range(3):
+        excused = {box: plan for box, plan in plans.items() if box not in waiting}
+        require(not excused, f"with {turn} of 3 files sent again, the window is WHOLE for {excused}")
+        firsts = {box: (100 + order[turn] * file_s, file_s) for box, (file_s, order) in plans.items()}
+        waiting = deliver({box: (first, first + file_s) for box, (first, file_s) in firsts.items()})
+    require(not waiting, f"everything was sent again, but the window waits for {sorted(waiting)}")
+    return {"orders": len(plans)}
