@@ -31,7 +31,8 @@ class Grid:
 
     def xorcast(self, *words: str | Path, check: bool = True) -> str:
         command = [self.program, *words, "--cluster", self.work / "grid"]
-        return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=check).stdout
+        complaints = None if check else subprocess.DEVNULL
+        return subprocess.run(command, stdout=subprocess.PIPE, stderr=complaints, text=True, check=check).stdout
 
     def start(self, mbps: int, s: int, cleanup: ExitStack) -> None:
         segments, cores = self.segments, sorted(os.sched_getaffinity(0))

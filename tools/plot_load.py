@@ -29,7 +29,7 @@ def main() -> None:
     (members,) = {bench["boxes"] // len(bench["input"]) for bench in benches}
     all_r = range(1, max(bench["policy"]["r"] for bench in benches) + 1)
 
-    figure, axes = pyplot.subplots(figsize=(7.2, 4), layout="constrained")
+    figure, axes = pyplot.subplots(figsize=(7.2, 4.6), layout="constrained")
     axes.plot(all_r, [1 - r / members for r in all_r], ":", color="grey", label="theory, no XOR: 1 − r/K")
     for design, (name, shortfall, colour, marker) in DESIGNS.items():
         fitting, gain = all_r[shortfall:], f"(r − {shortfall})" if shortfall else "r"
@@ -41,7 +41,7 @@ def main() -> None:
     axes.set(xlabel=f"r, with K = {members} boxes in a cell", ylabel="bytes sent / bytes reduced, in the cell")
     axes.set_ylim(bottom=0)
     axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(frameon=False, fontsize="small", loc="center right")
+    figure.legend(frameon=False, fontsize="small", loc="outside lower center", ncols=2)
     figure.savefig(args.picture, dpi=100)
 
 
