@@ -70,6 +70,6 @@ which is what the argument for counting each chunk once rests on.
 
 ## The choice
 
-Without `-r`, a cell takes the design that gains most with r of at most 5 and at most 700 batches. For 25 boxes that is
-resolvable r=5. The cap on r is for flash and CPU: each copy is written and mapped. With `-r`, it takes all subsets if
-that needs at most 5,000 batches. [Performance](../docs/performance.md#replication) has the measured cost of each r.
+Without `-r`, a cell starts with the design that gains most with r of at most 5 and at most 700 batches. For 25 boxes that
+is resolvable r=5. From there it follows what it measures: [Choosing r](choosing-r.md) has the cost of each r, and the
+model. With `-r`, a cell takes all subsets if that needs at most 5,000 batches.
