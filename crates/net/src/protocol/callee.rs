@@ -8,15 +8,16 @@ use xorcast_model::{NodeId, wire};
 
 use super::clock::Time;
 use super::context::{Context, Event};
-use super::courier::Arrival;
+use super::courier::{Arrival, Change};
 use super::frame::{CallId, Fragment, Frame, MessageId, ReplyHead, RequestHead};
 use super::outgoing::Message;
-use crate::{CallError, Class, Service};
+use crate::{CallError, Class, Incarnation, Service};
 
 /// Beyond this many running handlers, new requests are ignored, and their callers send them again.
 const HANDLERS_MAX: usize = 16_384;
 /// Beyond this many kept replies, the same. A short one takes up to 2 kB.
 const REPLIES_MAX: usize = 32_768;
+const FORMER_INCARNATIONS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestId {
@@ -46,6 +47,9 @@ struct Spent {
 pub struct Callee {
     served: BTreeMap<(NodeId, CallId), Served>,
     spent: FxHashMap<NodeId, Spent>,
+    /// After a box's clock is set back, gossip of an earlier incarnation displaces the live one until that answers a
+    /// greeting. Its calls must not run again then.
+    spent_formerly: FxHashMap<NodeId, Vec<(Incarnation, Spent)>>,
     running: usize,
     next_serial: u64,
 }
@@ -176,10 +180,15 @@ impl Callee {
     }
 
     /// The box has restarted or left.
-    pub fn forget(&mut self, node: NodeId, context: &mut Context) {
+    pub fn forget(&mut self, &Change { node, incarnations, .. }: &Change, context: &mut Context) {
         while let Some((&(_, call), _)) = self.served.range((node, 0)..=(node, CallId::MAX)).next() {
             self.close(node, call, context);
         }
-        self.spent.remove(&node);
+        let spent = self.spent.remove(&node);
+        let Some([before, now]) = incarnations else { return };
+        let former = self.spent_formerly.entry(node).or_default();
+        self.spent.extend(former.extract_if(.., |(of, _)| *of == now).map(|(_, spent)| (node, spent)));
+        former.extend(spent.map(|spent| (before, spent)));
+        former.drain(..former.len().saturating_sub(FORMER_INCARNATIONS_MAX));
     }
 }

@@ -188,7 +188,7 @@ impl Caller {
     }
 
     /// A call goes to the new incarnation only if the old one cannot have run it.
-    pub fn handle_change(&mut self, Change { node, since }: &Change, context: &mut Context) {
+    pub fn handle_change(&mut self, Change { node, since, .. }: &Change, context: &mut Context) {
         let affected = self.calls.iter().filter(|(_, call)| call.callees.contains_key(node));
         for (id, ticket, service, class) in
             affected.map(|(&id, call)| (id, call.ticket, call.service, call.class)).collect::<Vec<_>>()

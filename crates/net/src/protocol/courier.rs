@@ -57,6 +57,8 @@ pub struct Change {
     pub node: NodeId,
     /// From this real time on, no earlier incarnation that we knew of can have received anything.
     pub since: Time,
+    /// What we believed before, and what we believe now.
+    pub incarnations: Option<[Incarnation; 2]>,
 }
 
 #[derive(Default)]
@@ -121,7 +123,7 @@ impl Courier {
         self.cluster_keys = keys.keys.iter().map(extract).collect();
         for node in self.topology.grid.nodes() {
             if !topology.grid.members.contains_key(&node) {
-                self.changes.push(Change { node, since: Time::MAX });
+                self.changes.push(Change { node, since: Time::MAX, incarnations: None });
             }
             if let Some(Peer { incarnation: Some(incarnation), session: Some(session), .. }) = self.peers.get_mut(&node)
             {
@@ -166,7 +168,12 @@ impl Courier {
 
     fn believe(&mut self, node: NodeId, incarnation: Incarnation, born_by: Time) {
         let peer = self.peers.entry(node).or_default();
-        self.changes.push(Change { node, since: if peer.incarnation.is_some() { born_by } else { Time::ZERO } });
+        let incarnations = peer.incarnation.map(|before| [before, incarnation]);
+        self.changes.push(Change {
+            node,
+            since: if incarnations.is_some() { born_by } else { Time::ZERO },
+            incarnations,
+        });
         let highest = peer.highest.max(incarnation.0);
         *peer = Peer { incarnation: Some(incarnation), highest, believed_from: self.counter, ..Peer::default() };
     }

@@ -197,7 +197,7 @@ impl Endpoint {
         }
         for change in std::mem::take(&mut context.courier.changes) {
             self.calendar.forget(change.node);
-            self.callee.forget(change.node, context);
+            self.callee.forget(&change, context);
             context.receiving.discard(|from, _| from == change.node);
             context.health.note_change(change.node, &context.courier);
             self.caller.handle_change(&change, context);
