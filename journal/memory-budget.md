@@ -47,7 +47,7 @@ With ten times a segment's data, one box of two threads peaked at 637 MiB, and n
 a file of its own, and the chunks of four files waited for the air, on top of what arrived from other boxes. Now **a box parses
 one file at a time**, and starts the next when the last object of this one is on its way. With five minutes of that data
 handed to 25 boxes at once, the largest peak fell from 496 to 245 MiB, and the ingest took 70 s against 72 (one run each).
-The price is that a spooled file waits for a large one that is being ingested by hand on the same box.
+The whole benchmark then peaked at 458 MiB. The price is that a spooled file waits for a large one that is being ingested by hand on the same box.
 
 Such files also compress worse: 3.8 bytes a row against 2.4. A minute of several million rows does not fit one sort of
 64 MiB, so each meter's minute is cut into several runs. Merging the sorts' runs would mend that, and has not been built.
