@@ -1,0 +1,39 @@
+# Fuzzing the decoders
+
+The tests already flipped random bits. Those seldom get past a length or a checksum, so nobody knew how much of each
+decoder had met bad bytes. [The targets](../docs/simulation.md#fuzzing) give an input the right checksum, or the cluster's
+key, and check answers as well as panics. Each counts its allocations, since libFuzzer does so only under a sanitizer.
+
+| Target | Millions of inputs | Of those, at e83e444 or later | Lines covered | Of |
+|---|---|---|---|---|
+| `link` | 0.8 | 0.09 | 98% | `net/src/protocol` |
+| `emulator` | 3.7 | 1.8 | 91% | Records, the segment and its ports |
+| `pack` | 4.6 | 1.2 | 97% | Packs and shards |
+| `log` | 8.3 | 1.2 | 84% | Records and the state machine. Its reads and the packing of old windows are mostly missed |
+| `chunk`, `stream`, `rows` | 6.8, 19.3, 1.7 | 2.1, 7.6, 0.4 | 95% | `codec` |
+| `file` | 3.0 | 0.5 | 92% | `table/src/read` |
+| `xor` | 0.9 | 0.4 | 93% | The schedule and the decoder |
+
+That took five cores for under two hours, with overflow checks on. Coverage is `llvm-cov`'s, over the corpus. 2.7 million of
+the codec's and the reader's inputs ran under AddressSanitizer, because Arrow and Parquet have unsafe code. The messages
+of `job` and of Raft have no target: they are derived, and come only from boxes that have the key.
+
+## What it found
+
+| Target | Finding | Harm |
+|---|---|---|
+| `link` | **A request ran twice.** A box restarted with its clock set back. Gossip of its dead run, which has the higher incarnation, displaced the live one at a box that had never known the dead one. That box forgot what it had served | The link's promise was broken. No handler is known to give a wrong answer for it |
+| `file` | A Parquet date in the year 24994 was taken, though CSV refuses it | Output that does not read back |
+| `xor` | A packet's number was multiplied before it was checked | None without overflow checks |
+| `log` | The same for the highest possible index | The same |
+
+The link's case shrank to 22 bytes, but took about 700,000 inputs to find. At 50 to 500 inputs a second that target is the slowest,
+and it was still finding new paths when the runs ended. It is the one to run for longer.
+
+No input hung or took too much memory, and the column codec gave no wrong row.
+
+## A false alarm
+
+The first two crashes came within seconds, from Arrow's row format. The codec catches those panics and calls the bytes damaged, but
+libFuzzer's panic hook stops before anything can catch. The fuzzer now sets a hook of its own, and a panic that is not
+caught still stops it.
