@@ -200,3 +200,20 @@ fn a_box_that_has_not_answered_the_roll_owes_only_windows_that_none_had_marked()
     spool.apply(roll(&[1], &[]));
     assert_eq!((spool.provisional(), spool.0.feeds("t").len()), (vec![], 1));
 }
+
+#[test]
+fn resending_part_of_a_loss_leaves_the_rest_missing_however_short() {
+    let (first, second, third, live) = (300..320, 320..340, 340..360, 360..900);
+    for resent in [[&live, &second, &first], [&live, &first, &second], [&first, &second, &live]] {
+        let mut spool = Spool::new();
+        spool.read(0..300, STEADY);
+        spool.open(2, Window::EARLIEST, 360);
+        resent.into_iter().for_each(|seconds| spool.read(seconds.clone(), STEADY));
+        spool.mark(0);
+        assert_eq!(spool.gaps(), [(340, 360)]);
+        spool.read(third.clone(), STEADY);
+        spool.read(920..1800, STEADY);
+        spool.mark(1);
+        assert_eq!(spool.provisional(), [], "once it is filled, silences are ordinary again");
+    }
+}

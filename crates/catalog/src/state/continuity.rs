@@ -70,7 +70,7 @@ impl Continuity {
         let first_unix_s = first_unmarked_unix_s.or(self.spans.last().map(|span| span.seconds.end));
         let first_unix_s = first_unix_s.unwrap_or(self.since_unix_s);
         self.since_unix_s = self.since_unix_s.min(first_unix_s);
-        self.doubted = first_unix_s..now_unix_s.saturating_add(i64::from(self.window_s) / MARKER_DELAY_DIVISOR);
+        self.doubted = first_unix_s..now_unix_s.saturating_add(self.marker_delay_s());
         if self.spans.is_empty() {
             self.cover(first_unix_s..first_unix_s);
         }
@@ -94,8 +94,15 @@ impl Continuity {
         }
     }
 
-    pub fn add(&mut self, span: Span) {
+    pub fn add(&mut self, mut span: Span) {
         let place = self.spans.partition_point(|it| it.seconds.start <= span.seconds.start);
+        // What fills only part of a loss must not pass the rest off as an ordinary silence.
+        let follows_loss = self.spans[..place].last().is_some_and(|before| before.silence_s_max[1] == 0);
+        let replaced_unix_s = self.doubted.end.saturating_sub(self.marker_delay_s());
+        let loss_end = self.spans.get(place).map_or(replaced_unix_s, |after| after.seconds.start);
+        if follows_loss && span.seconds.end < loss_end {
+            span.silence_s_max[1] = 0;
+        }
         self.spans.insert(place, span);
         self.spans.dedup_by(|next, span| {
             let allowed_s = span.silence_s_max[1].min(next.silence_s_max[0]);
@@ -158,6 +165,10 @@ impl Continuity {
         if self.spans.first().is_some_and(|span| span.seconds.start < unix_s) {
             self.add(Span { seconds: i64::MIN..unix_s, silence_s_max: [0; 2] });
         }
+    }
+
+    fn marker_delay_s(&self) -> i64 {
+        i64::from(self.window_s) / MARKER_DELAY_DIVISOR
     }
 
     fn cover(&mut self, seconds: Range<i64>) {
