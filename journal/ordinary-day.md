@@ -34,6 +34,11 @@ One segment of 25, 7 of the 15 minutes, three runs each on a heavily loaded mach
 Such a leader still wins its heartbeats. It now notices that its own timers fire late, and hands over if most of five
 other voters' do not. Without that question, a grid that is overloaded everywhere would change its leader all the time.
 
+At commit e83e444, on the same kind of machine and a seed that had not been used, three runs of four windows took 9.5,
+9.8, 9.8, 10.4, 10.5, 11.0, 11.2, 11.4, 11.5, 12.0, 13.4 and 13.6 s. The job itself and the link had become faster in
+between, so the gain is not all from these changes. No leader handed over in those runs, so that change has a test but
+no timing. Windows lasted 60 s, and each run's last window, which no further ingest follows, was its quickest.
+
 ## Making way for a window
 
 At commit 2546dfb every other job was stopped for a window's first result and begun again, so one that needed more than a
