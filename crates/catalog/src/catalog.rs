@@ -126,6 +126,17 @@ impl Catalog {
         leadership.expect("`self` holds the sender")
     }
 
+    /// Runs `duty` whenever this box leads, and drops it when the lead is lost. It never returns.
+    pub async fn while_leading<F: Future<Output = ()>>(&self, duty: impl Fn(Leadership) -> F) {
+        loop {
+            let lead = self.lead().await;
+            tokio::select! { biased;
+                () = lead.lost() => {}
+                () = duty(lead.clone()) => {}
+            }
+        }
+    }
+
     pub fn status(&self) -> Status {
         let shared = &self.shared;
         let (voter, reign, leader) = (shared.voter(), shared.reign.lock().clone(), *shared.leader.borrow());

@@ -25,19 +25,13 @@ const HAND_OVER_INTERVAL_MIN: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(node: Node) {
     node.link.serve(IS_STALLING, |_, _| async { wire::encode(&is_stalling().await) });
-    loop {
-        let lead = node.catalog.lead().await;
-        tokio::select! { biased;
-            () = lead.lost() => {}
-            () = watch(&node, &lead) => {}
-        }
-    }
+    node.catalog.while_leading(|lead| watch(&node, lead)).await;
 }
 
-async fn watch(node: &Node, lead: &Leadership) {
+async fn watch(node: &Node, lead: Leadership) {
     loop {
         sleep(CHECK_INTERVAL).await;
-        if is_stalling().await && others_keep_pace(node, lead).await {
+        if is_stalling().await && others_keep_pace(node, &lead).await {
             tracing::warn!("this box hardly gets to run, so it hands over the lead");
             lead.step_down().await;
             sleep(HAND_OVER_INTERVAL_MIN).await;

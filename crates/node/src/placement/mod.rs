@@ -34,17 +34,11 @@ pub(crate) async fn run(node: Node) {
     if node.policy.r.is_some() {
         return;
     }
-    loop {
-        let lead = node.catalog.lead().await;
-        tokio::select! { biased;
-            () = lead.lost() => {}
-            () = review_after_jobs(&node, &lead) => {}
-        }
-    }
+    node.catalog.while_leading(|lead| review_after_jobs(&node, lead)).await;
 }
 
 /// Just after a job the grid is idle, and there is something new to go by.
-async fn review_after_jobs(node: &Node, lead: &Leadership) {
+async fn review_after_jobs(node: &Node, lead: Leadership) {
     let mut reviewed = None;
     loop {
         sleep(REVIEW_POLL).await;

@@ -22,13 +22,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 const EXPIRY_DELAY_MAX: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn run(node: Node) {
-    loop {
-        let lead = node.catalog.lead().await;
-        tokio::select! { biased;
-            () = lead.lost() => {}
-            () = serve(&node, lead.clone()) => {}
-        }
-    }
+    node.catalog.while_leading(|lead| serve(&node, lead)).await;
 }
 
 async fn serve(node: &Node, mut lead: Leadership) {

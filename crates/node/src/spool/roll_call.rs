@@ -24,20 +24,14 @@ pub(super) async fn run(node: Node, root: PathBuf) {
         let table = wire::decode::<String>(&request);
         std::future::ready(wire::encode(&table.is_ok_and(|table| root.join(table).try_exists().unwrap_or(true))))
     });
-    loop {
-        let lead = node.catalog.lead().await;
-        tokio::select! { biased;
-            () = lead.lost() => {}
-            () = keep_calling(&node, &lead) => {}
-        }
-    }
+    node.catalog.while_leading(|lead| keep_calling(&node, lead)).await;
 }
 
-async fn keep_calling(node: &Node, lead: &Leadership) {
+async fn keep_calling(node: &Node, lead: Leadership) {
     loop {
         sleep(INTERVAL).await;
         for table in lead.state(|state| state.tables()) {
-            if let Err(error) = call(node, lead, table.name).await {
+            if let Err(error) = call(node, &lead, table.name).await {
                 tracing::debug!(%error, "the roll will be called again");
             }
         }

@@ -30,14 +30,14 @@ const JOB_WAIT_MAX: Duration = Duration::from_secs(30);
 const JOB_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn run(node: Node) {
-    loop {
-        let lead = node.catalog.lead().await;
-        let repair = Repair { node: &node, lead: &lead, watch: Mutex::default() };
-        tokio::select! { biased;
-            () = lead.lost() => {}
-            () = repair.watch_boxes() => {}
-            () = repair.make_passes() => {}
-        }
+    node.catalog.while_leading(|lead| watch_and_repair(&node, lead)).await;
+}
+
+async fn watch_and_repair(node: &Node, lead: Leadership) {
+    let repair = Repair { node, lead: &lead, watch: Mutex::default() };
+    tokio::select! { biased;
+        () = repair.watch_boxes() => {}
+        () = repair.make_passes() => {}
     }
 }
 
