@@ -111,6 +111,12 @@ pub async fn call<R: Request>(link: &Link, peer: NodeId, class: Class, request: 
     wire::decode(&link.call(peer, R::SERVICE, class, wire::encode(request)).await?)?
 }
 
+/// Fails unless the stage's coordinator answers that it still runs it.
+pub async fn check_running(link: &Link, stage: StageRef) -> Outcome<()> {
+    let request = Describe { stage: stage.key, part: StagePart::Nothing };
+    call(link, stage.coordinator, Class::Control, &request).await.map(drop)
+}
+
 pub fn multicall<R: Request>(
     link: &Link,
     peers: &[NodeId],
@@ -230,6 +236,12 @@ pub struct TaskOrder {
     pub bytes: u64,
     /// Its cell's streams come by the wave's schedule. If not, it pulls them.
     pub is_scheduled: bool,
+}
+
+impl TaskOrder {
+    pub fn is_large(&self) -> bool {
+        self.bytes > SCHEDULED_TASK_BYTES_MAX
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -30,7 +30,10 @@ async fn prepare_cell(link: &Link, outlined: &Outlined, cell: usize) -> Outcome<
         let (spec, manifest) = (outlined.spec.clone(), outlined.manifests[cell].clone());
         let request = Prepare { coordinator: link.id(), spec, cell: cell as u16, manifest, usable };
         match call(link, outline.node(lead), request.class(), &PrepareCell(request)).await {
-            Ok(prepared) if prepared.ready == 0 => (failed, excuse) = (Mask::MAX, prepared.excuse),
+            Ok(prepared) if prepared.ready == 0 => {
+                excuse = prepared.excuse;
+                break;
+            }
             Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << lead, Some(reason)),
             outcome => return outcome,
         }

@@ -49,7 +49,7 @@ pub struct Gatherer<'a> {
 
 impl<'a> Gatherer<'a> {
     pub fn new(stage: &'a StageState, order: &'a WaveOrder, task: &'a TaskOrder) -> Self {
-        let permits_max = if task.bytes > SCHEDULED_TASK_BYTES_MAX { PULLS_MIN } else { PULLS_MAX };
+        let permits_max = if task.is_large() { PULLS_MIN } else { PULLS_MAX };
         Self {
             stage,
             order,
@@ -78,8 +78,7 @@ impl<'a> Gatherer<'a> {
             let parts = self.split(cell, batches, &tried)?;
             if parts.iter().any(|(&server, (part, _))| self.is_unforeseen_rebuild(cell, server, part)) {
                 // A box that is cut off, or wakes after the job, finds every holder gone. It must not rebuild them all.
-                let request = Describe { stage: self.stage.key, part: StagePart::Nothing };
-                call(&self.stage.env.link, self.order.stage.coordinator, Class::Control, &request).await?;
+                check_running(&self.stage.env.link, self.order.stage).await?;
             }
             let gathering =
                 parts.into_iter().map(|(server, (part, selection))| self.part(cell, server, part, selection, &tried));
@@ -163,13 +162,9 @@ impl<'a> Gatherer<'a> {
         let shares = irreplaceable as f64 * self.stage.outline(cell).cell.members.len() as f64 / batches.len() as f64;
         let expected_bytes =
             self.task.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
-        let carrying = if cell == self.order.cell || self.is_large() { expected_bytes } else { 0.0 };
+        let carrying = if cell == self.order.cell || self.task.is_large() { expected_bytes } else { 0.0 };
         let base = PATIENCE.max(PATIENCE_BEFORE_REBUILDING.mul_f64(shares.min(1.0)));
         (base + Duration::from_secs_f64(carrying / SLOWEST_BYTES_PER_S)) * (1 << tried.len().min(6))
-    }
-
-    fn is_large(&self) -> bool {
-        self.task.bytes > SCHEDULED_TASK_BYTES_MAX
     }
 
     fn note_page(&self) {
@@ -182,7 +177,8 @@ impl<'a> Gatherer<'a> {
             let patience = least_patience.max(self.stage.pulls.usual_time() * USUAL_TIMES_WAITED);
             let ((moved_at, pages), under_way) =
                 (*self.progress.lock(), self.permits_max - self.permits.available_permits());
-            let lagging_max = if self.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
+            let lagging_max =
+                if self.task.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
             let (is_crowded, quiet_for) = (under_way > lagging_max, since.max(moved_at).elapsed());
             if quiet_for >= patience * if is_crowded { CROWDED_PATIENCE_FACTOR } else { 1 } {
                 return;
@@ -192,7 +188,7 @@ impl<'a> Gatherer<'a> {
     }
 
     async fn pull(&self, server: NodeId, cell: u16, selection: Selection, insists: bool) -> Outcome<Vec<Blob>> {
-        let (ranges, is_large) = (self.task.ranges.clone(), self.is_large());
+        let (ranges, is_large) = (self.task.ranges.clone(), self.task.is_large());
         let mut request = Pull { stage: self.order.stage, cell, selection, ranges, is_large, insists, first_unit: 0 };
         let mut blobs = Vec::new();
         loop {

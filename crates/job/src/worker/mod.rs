@@ -223,19 +223,16 @@ impl Shared {
     /// A box that was away when a job ended still has its map output, and the next job would spill beside it.
     async fn drop_finished(self: Arc<Self>, stages: Vec<Digest>, coordinator: NodeId) {
         for stage in stages {
-            let request = Describe { stage, part: StagePart::Nothing };
-            if call(&self.env.link, coordinator, Class::Control, &request).await.is_err() {
+            if check_running(&self.env.link, StageRef { key: stage, coordinator }).await.is_err() {
                 self.drop_stages(|other| other.key == stage && other.lease().1.elapsed() > SILENCE_BEFORE_EVICTION);
             }
         }
     }
 
     async fn hold_lease(self: Arc<Self>, stage: Arc<StageState>) {
-        let request = Describe { stage: stage.key, part: StagePart::Nothing };
+        let check = |coordinator| check_running(&self.env.link, StageRef { key: stage.key, coordinator });
         // What woke a suspended stage may have been sent before its suspension.
-        if self.suspensions.jobs().contains(&stage.spec.job)
-            && call(&self.env.link, stage.lease().0, Class::Control, &request).await.is_err()
-        {
+        if self.suspensions.jobs().contains(&stage.spec.job) && check(stage.lease().0).await.is_err() {
             return self.suspend(|woken| woken.key == stage.key);
         }
         loop {
@@ -243,7 +240,7 @@ impl Shared {
             let (coordinator, renewed_at) = stage.lease();
             if renewed_at.elapsed() < LEASE_RENEWAL {
                 continue;
-            } else if call(&self.env.link, coordinator, Class::Control, &request).await.is_ok() {
+            } else if check(coordinator).await.is_ok() {
                 stage.renew_lease(coordinator);
             } else if stage.lease().1 + LEASE < Instant::now() {
                 self.drop_stages(|expired| expired.key == stage.key);
