@@ -100,7 +100,7 @@ fn bench_strikes_boxes_and_notices_a_wrong_answer() {
 }
 
 #[test]
-fn bench_runs_an_ordinary_day_through_spools_and_checks_every_result() {
+fn the_ordinary_day_benchmark_goes_through_spools_and_checks_every_result() {
     let site = Site::new();
     let grid = "--segments 1 --nodes-per-segment 5 --rows 1e5 --faults 1 --fault-kinds kill,pause";
     site.ok(&format!("bench --preset ordinary-day {grid} --repeats 2 --window-seconds 4 --json day.json"));
