@@ -6,15 +6,20 @@ use bytes::Bytes;
 use xorcast_model::engine::{EngineError, Result, Sink};
 
 use crate::arrays::{Rows, batch_of, project};
-use crate::cut::cut;
+use crate::cut::{Cut, cut};
 use crate::frame::{self, Header};
 use crate::lane::{Kind, Lane};
 use crate::layout::TimeGrain;
+use crate::pile::Pile;
 use crate::runs::{RUN_ROWS_MAX, Runs, mask};
 use crate::{Damaged, ensure};
 
-/// Rows are sorted this many bytes at a time. A series that spans two sorts pays for its run twice.
+/// Rows are sorted this many bytes at a time.
 pub(crate) const SORT_BYTES_MAX: usize = 64 << 20;
+/// Several results are written at once, and their rows come mostly key by key.
+const RESULT_SORT_BYTES_MAX: usize = 8 << 20;
+/// A series that spans two piles pays for its run twice.
+const PILE_BYTES_MAX: usize = 64 << 20;
 /// What a chunk has on average, unless its rows are wide.
 const CHUNK_ROWS: usize = 4_000;
 const CHUNK_BYTES: usize = 32 << 10;
@@ -27,51 +32,84 @@ pub(crate) const SLICE_ROWS: usize = 8_192;
 /// Turns batches into chunks, each a fair sample of the series near it. The same batches give the same bytes.
 pub struct ChunkWriter {
     schema: SchemaRef,
+    kinds: Vec<Kind>,
     rows: Rows,
+    sort_bytes_max: usize,
+    pile: Option<Pile>,
 }
 
 impl ChunkWriter {
+    /// For a file. It may hold 128 MiB.
     pub fn new(schema: SchemaRef) -> Self {
-        Self { rows: Rows::new(schema.fields().len()), schema }
+        Self { sort_bytes_max: SORT_BYTES_MAX, pile: Some(Pile::default()), ..Self::for_result(schema) }
+    }
+
+    /// For a query's rows. It holds 8 MiB.
+    pub fn for_result(schema: SchemaRef) -> Self {
+        let (kinds, rows) = (Kind::all(&schema), Rows::new(schema.fields().len()));
+        Self { schema, kinds, rows, sort_bytes_max: RESULT_SORT_BYTES_MAX, pile: None }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.rows.memory_bytes() + self.pile.as_ref().map_or(0, Pile::bytes)
     }
 
     pub fn push(&mut self, batch: &RecordBatch, chunks: Sink<'_>) -> Result<()> {
         for slice in slices(batch) {
             self.rows.append(&self.schema, &slice)?;
-            if self.rows.memory_bytes() >= SORT_BYTES_MAX {
-                self.flush(chunks)?;
+            if self.rows.memory_bytes() >= self.sort_bytes_max {
+                self.sort(false, chunks)?;
             }
         }
         Ok(())
     }
 
     pub fn finish(mut self, chunks: Sink<'_>) -> Result<()> {
-        self.flush(chunks)
+        if self.rows.len > 0 {
+            self.sort(true, chunks)?;
+        }
+        self.merge(chunks)
     }
 
-    fn flush(&mut self, chunks: Sink<'_>) -> Result<()> {
-        let (rows, kinds) = (self.rows.len, Kind::all(&self.schema));
-        if rows == 0 {
-            return Ok(());
-        }
-        let runs = cut(self.rows.take(), &kinds, None).runs;
-        let bytes = runs.bodies.len() + runs.heads.iter().map(|head| head.bytes.len() + 2 * head.len()).sum::<usize>();
-        let hands = rows.div_ceil(CHUNK_ROWS).max(bytes.div_ceil(CHUNK_BYTES)).min(runs.len());
-        for hand in 0..hands {
-            // Flat rows keep their order, which is all that they have to compress by.
-            let dealt: Vec<usize> = match runs.layout.is_flat {
-                true => (hand * rows / hands..(hand + 1) * rows / hands).collect(),
-                false => (hand..runs.len()).step_by(hands).collect(),
-            };
-            let mut rest = dealt.as_slice();
-            while !rest.is_empty() {
-                let (own, later) = rest.split_at(fitting(&runs, rest)?);
-                chunks(write_chunk(&kinds, &runs, own, true))?;
-                rest = later;
+    fn sort(&mut self, is_last: bool, chunks: Sink<'_>) -> Result<()> {
+        let (rows, kinds) = (self.rows.take(), &self.kinds);
+        let Some(pile) = &mut self.pile else { return deal(kinds, &cut(rows, kinds, None).runs, chunks) };
+        if pile.bytes() > 0 {
+            pile.add_rows(kinds, rows)?;
+        } else {
+            let Cut { runs, is_crowded, .. } = cut(rows, kinds, None);
+            if is_last || !is_crowded {
+                return deal(kinds, &runs, chunks);
             }
+            pile.add(kinds, &runs)?;
         }
-        Ok(())
+        if pile.bytes() >= PILE_BYTES_MAX { self.merge(chunks) } else { Ok(()) }
     }
+
+    fn merge(&mut self, chunks: Sink<'_>) -> Result<()> {
+        let Self { kinds, pile: Some(pile), .. } = self else { return Ok(()) };
+        pile.drain(kinds, |rows| deal(kinds, &cut(rows, kinds, None).runs, chunks))
+    }
+}
+
+fn deal(kinds: &[Kind], runs: &Runs, chunks: Sink<'_>) -> Result<()> {
+    let rows = runs.row_count()?;
+    let bytes = runs.bodies.len() + runs.heads.iter().map(|head| head.bytes.len() + 2 * head.len()).sum::<usize>();
+    let hands = rows.div_ceil(CHUNK_ROWS).max(bytes.div_ceil(CHUNK_BYTES)).min(runs.len());
+    for hand in 0..hands {
+        // Flat rows keep their order, which is all that they have to compress by.
+        let dealt: Vec<usize> = match runs.layout.is_flat {
+            true => (hand * rows / hands..(hand + 1) * rows / hands).collect(),
+            false => (hand..runs.len()).step_by(hands).collect(),
+        };
+        let mut rest = dealt.as_slice();
+        while !rest.is_empty() {
+            let (own, later) = rest.split_at(fitting(runs, rest)?);
+            chunks(write_chunk(kinds, runs, own, true))?;
+            rest = later;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
@@ -105,7 +143,7 @@ fn schema_check(kinds: &[Kind]) -> [u8; 2] {
     (xxhash_rust::xxh3::xxh3_64(&codes.collect::<Vec<u8>>()) as u16).to_le_bytes()
 }
 
-fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize], try_zstd: bool) -> Bytes {
+pub(crate) fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize], try_zstd: bool) -> Bytes {
     let mut heads = Lane::many(kinds.len());
     for (index, column) in runs.layout.heads() {
         heads[index].gather(column.stored_kind(), &runs.heads[index], own.iter().copied());

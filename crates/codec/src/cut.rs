@@ -24,6 +24,8 @@ pub struct Cut {
     pub runs: Runs,
     /// For each run, one of the given rows that has the same head and token.
     pub members: Vec<u32>,
+    /// Its series take turns and have few rows each, so later rows would lengthen their runs.
+    pub is_crowded: bool,
 }
 
 /// Cuts rows, of which there must be some, in the way that suits them. Rows with different tokens never share a run.
@@ -46,10 +48,11 @@ pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
     if cutter.groups.len() * RUN_ROWS_MEAN_MIN > cutter.len {
         return cutter.flat();
     }
+    let is_crowded = cutter.is_crowded();
     if let Some(time) = time {
         cutter.split_by_time(time, &PERIODS_SECONDS);
     }
-    cutter.into_runs(&series)
+    Cut { is_crowded, ..cutter.into_runs(&series) }
 }
 
 /// Cuts rows so that `constant` is in the head, and each run is in one minute of `time`.
@@ -89,7 +92,13 @@ impl Cutter {
         self.columns.iter_mut().for_each(|column| column.role = Role::Head);
         let layout = Layout { columns: self.columns, is_flat: true };
         let runs = Runs { layout, heads: self.lanes, bodies: Bytes::new(), ends: vec![0; self.len] };
-        Cut { runs, members: (0..self.len as u32).collect() }
+        Cut { runs, members: (0..self.len as u32).collect(), is_crowded: false }
+    }
+
+    /// In rows that are sorted by series, only half of the series start in the first half.
+    fn is_crowded(&self) -> bool {
+        let early = self.groups.firsts.iter().filter(|&&row| (row as usize) < self.len / 2).count();
+        self.groups.len() * RUN_ROWS_MAX > self.len && 3 * early > 2 * self.groups.len()
     }
 
     fn split_by_columns(&mut self, columns: &[usize]) {
@@ -174,7 +183,7 @@ impl Cutter {
             let source = periods.as_ref().filter(|(time, _)| *time == index).map_or(&lanes[index], |(_, lane)| lane);
             heads[index].gather(column.stored_kind(), source, members.iter().map(|&row| row as usize));
         }
-        Cut { runs: Runs { layout, heads, bodies: writer.out.finish().into(), ends }, members }
+        Cut { runs: Runs { layout, heads, bodies: writer.out.finish().into(), ends }, members, is_crowded: false }
     }
 }
 

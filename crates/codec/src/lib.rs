@@ -24,6 +24,7 @@ mod lane;
 mod layout;
 mod map;
 mod merge;
+mod pile;
 mod reader;
 mod record;
 mod run_set;

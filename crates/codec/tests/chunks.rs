@@ -65,6 +65,16 @@ fn series_are_found_in_arrival_order_and_in_series_order() {
 }
 
 #[test]
+fn a_minute_that_spans_several_sorts_takes_no_more() {
+    let rows = readings(30_000, 60, SECOND, 11);
+    assert_bytes_per_row(&rows, READING_BYTES_MAX);
+    // A name of another pattern, which comes late, makes the last sort number all the others anew.
+    let names = rows.column(1).as_string::<i32>().iter().enumerate();
+    let names = names.map(|(row, name)| if row == 1_700_000 { Some("A7") } else { name });
+    assert_bytes_per_row(&replace(&rows, 1, vec![Arc::new(StringArray::from_iter(names))]), READING_BYTES_MAX);
+}
+
+#[test]
 fn series_are_found_at_any_step() {
     for step in [8 * SECOND, MINUTE, 15 * MINUTE] {
         assert_bytes_per_row(&readings(200, 300, step, 2), READING_BYTES_MAX);

@@ -19,8 +19,8 @@ use xorcast_table::{ParquetWriter, Table, csv_header, write_csv_rows};
 use crate::{error, sql};
 
 const SECOND_US: i64 = 1_000_000;
-/// What the windows of one file hold together before they are all written out. One window minds its own memory.
-const HELD_BYTES_MAX: usize = 64 << 20;
+/// What a file's windows hold together before they are written out, but for the largest, which minds its own memory.
+const HELD_BYTES_MAX: usize = 32 << 20;
 const HELD_WINDOWS_MAX: usize = 1_000;
 /// Past this, the earlier half of the seconds is given out.
 const SECONDS_COUNTED_MAX: usize = 100_000;
@@ -52,7 +52,7 @@ pub fn read_by_window(
     let window_of = |time_us: Option<i64>| {
         Some(Window::containing(time_us?.div_euclid(SECOND_US), table.window_s())).filter(|it| plausible.contains(it))
     };
-    let (mut writers, mut held_bytes) = (BTreeMap::new(), 0);
+    let mut writers = BTreeMap::new();
     let (mut seconds, mut stray_header) = (Seconds::default(), csv_header(&table.schema()));
     for batch in table.read(path, name)? {
         for (window, rows) in split(canonical(batch?)?, column, window_of)? {
@@ -68,13 +68,14 @@ pub fn read_by_window(
             if seconds.0.len() > SECONDS_COUNTED_MAX {
                 sink(seconds.take_earliest(SECONDS_COUNTED_MAX / 2))?;
             }
-            held_bytes += rows.get_array_memory_size();
             let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(table.schema()));
             writer.push(&rows, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
         }
-        if (writers.len() > 1 && held_bytes > HELD_BYTES_MAX) || writers.len() > HELD_WINDOWS_MAX {
-            finish(std::mem::take(&mut writers), sink)?;
-            held_bytes = 0;
+        let largest = writers.iter().max_by_key(|(_, writer)| writer.held_bytes()).map(|(&window, _)| window);
+        let is_other = |window: &Window| Some(*window) != largest;
+        let others = writers.iter().filter(|(window, _)| is_other(window)).map(|(_, writer)| writer.held_bytes());
+        if others.sum::<usize>() > HELD_BYTES_MAX || writers.len() > HELD_WINDOWS_MAX {
+            finish(writers.extract_if(.., |window, _| is_other(window)).collect(), sink)?;
         }
     }
     finish(writers, sink)?;

@@ -69,7 +69,7 @@ impl<'a> Sides<'a> {
         let sorted = sort(plan.clone(), total_order(Vec::new(), rewrite::columns(plan.schema())), None);
         let (mut held, mut bytes, mut chunks) = (Vec::new(), 0, Vec::new());
         let mut keep = keep_in(&self.resources.scratch, &mut chunks);
-        let mut writer = ChunkWriter::new(leaf.schema.clone());
+        let mut writer = ChunkWriter::for_result(leaf.schema.clone());
         let mut emit = |batch: RecordBatch| {
             bytes += decoded_bytes(&batch);
             held.push(relabel(&batch, &leaf.schema)?);

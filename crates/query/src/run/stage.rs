@@ -123,7 +123,7 @@ impl Stage for SqlStage {
             }
             Role::Rows | Role::Combines(_) => {
                 let schema = stored_schema(self.reducer.columns());
-                let mut writer = ChunkWriter::new(schema.clone());
+                let mut writer = ChunkWriter::for_result(schema.clone());
                 let mut emit = |batch| writer.push(&relabel(&batch, &schema)?, out);
                 self.reducer.run(&self.inputs, &streams, &self.resources, cancelled, &mut emit)?;
                 writer.finish(out)
