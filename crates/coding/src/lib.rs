@@ -2,6 +2,7 @@
 
 mod cost;
 mod layout;
+mod overhang;
 mod schedule;
 mod xor;
 

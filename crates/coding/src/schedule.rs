@@ -1,11 +1,12 @@
 //! Who sends the XOR of which slices. The scheduler knows only who wants what, and who holds it.
 //!
 //! In a group of g members, each wants bytes that all the others hold. If member u sends x(u) bytes, a receiver k
-//! hears the total less x(k). So the group costs `max(largest want, sum of wants / (g - 1))`, with no padding.
+//! hears the total less x(k). So the group costs `max(largest want, sum of wants / (g - 1))`, with no padding. What the
+//! largest want has beyond the rest is taken out first, and sent with the like from other groups (`overhang`).
 
 use std::ops::Range;
 
-use crate::{CELL_MEMBERS_MAX, Mask, members_of};
+use crate::{CELL_MEMBERS_MAX, Mask, members_of, overhang};
 
 /// A stream that `receiver` lacks and that every one of `holders` has. Streams are numbered by their place in the list.
 #[derive(Clone, Copy, Debug)]
@@ -13,6 +14,24 @@ pub struct Want {
     pub receiver: u8,
     pub holders: Mask,
     pub bytes: u32,
+}
+
+/// A part of a want that is yet to be scheduled.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Piece {
+    stream: u32,
+    offset: u32,
+    pub bytes: u32,
+    pub receiver: u8,
+    pub holders: Mask,
+}
+
+impl Piece {
+    pub fn split_off_front(&mut self, bytes_max: u32) -> Self {
+        let front = Self { bytes: self.bytes.min(bytes_max), ..*self };
+        (self.offset, self.bytes) = (self.offset + front.bytes, self.bytes - front.bytes);
+        front
+    }
 }
 
 /// `bytes` of a stream from `offset`, XORed into a sender's transmission at `at`.
@@ -25,7 +44,7 @@ pub(crate) struct Slice {
     pub at: usize,
 }
 
-/// One group's stretch of a transmission.
+/// A stretch of a transmission for one group, or for one set of overhangs.
 #[derive(Clone, Debug)]
 pub(crate) struct Block {
     pub span: Range<usize>,
@@ -43,62 +62,68 @@ pub struct Schedule {
 impl Schedule {
     /// Wants without holders are left out.
     pub fn coded(wants: &[Want]) -> Self {
-        Self::grouped(wants, |_| 0)
+        let (mut schedule, mut overhangs) = (Self::empty(), Vec::new());
+        for pieces in by_group(wants).chunk_by_mut(|a, b| group_of(a) == group_of(b)) {
+            if let Some((receiver, mut bytes)) = overhang::find(group_of(&pieces[0]), &wanted(pieces)) {
+                for piece in pieces.iter_mut().filter(|piece| piece.receiver == receiver) {
+                    let taken = piece.split_off_front(bytes.try_into().unwrap_or(u32::MAX));
+                    bytes -= taken.bytes as usize;
+                    overhangs.extend(Some(taken).filter(|taken| taken.bytes > 0));
+                }
+            }
+            schedule.add_group(pieces);
+        }
+        overhang::combine(overhangs, |holders, pieces| {
+            let idlest = members_of(holders).min_by_key(|&holder| schedule.transmission_bytes(holder));
+            schedule.add_block(idlest.expect("some member holds them all"), pieces[0].bytes as usize, pieces);
+        });
+        schedule
     }
 
     /// Every want travels alone.
     pub fn plain(wants: &[Want]) -> Self {
-        Self::grouped(wants, |want| want.receiver)
-    }
-
-    fn grouped(wants: &[Want], kept_apart_by: impl Fn(&Want) -> u8) -> Self {
-        let mut order: Vec<_> = (0..)
-            .zip(wants)
-            .filter(|(_, want)| want.bytes > 0 && want.holders != 0)
-            .map(|(stream, want)| ((want.holders | 1 << want.receiver, kept_apart_by(want)), want.receiver, stream))
-            .collect();
-        order.sort_unstable();
-        let mut schedule = Self { blocks_by_sender: vec![Vec::new(); CELL_MEMBERS_MAX], slices: Vec::new() };
-        let mut streams = Vec::new();
-        for group in order.chunk_by(|a, b| a.0 == b.0) {
-            streams.clear();
-            streams.extend(group.iter().map(|&(_, _, stream)| (stream, wants[stream as usize], 0)));
-            schedule.add_group(group[0].0.0, &mut streams);
-        }
+        let mut schedule = Self::empty();
+        let mut pieces = by_group(wants);
+        let alike = pieces.chunk_by_mut(|a, b| (a.holders, a.receiver) == (b.holders, b.receiver));
+        alike.for_each(|pieces| schedule.add_group(pieces));
         schedule
     }
 
-    /// `streams` are ordered by receiver, each with the bytes of it that are scheduled so far.
-    fn add_group(&mut self, group: Mask, streams: &mut [(u32, Want, u32)]) {
-        let mut wanted = [0; CELL_MEMBERS_MAX];
-        for (_, want, _) in &*streams {
-            wanted[usize::from(want.receiver)] += want.bytes as usize;
-        }
-        for (sender, share) in shares(group, &wanted).filter(|&(_, share)| share > 0) {
-            let (start, first_slice) = (self.transmission_bytes(sender), self.slices.len());
-            let mut receivers = 0;
-            for bundle in streams.chunk_by_mut(|a, b| a.1.receiver == b.1.receiver) {
-                let mut at = start;
-                for (stream, want, scheduled) in bundle.iter_mut().filter(|(_, want, _)| want.receiver != sender) {
-                    let bytes = ((want.bytes - *scheduled) as usize).min(start + share - at) as u32;
-                    if bytes > 0 {
-                        self.slices.push(Slice {
-                            stream: *stream,
-                            receiver: want.receiver,
-                            offset: *scheduled,
-                            bytes,
-                            at,
-                        });
-                        receivers |= 1 << want.receiver;
-                        *scheduled += bytes;
-                        at += bytes as usize;
-                    }
+    fn empty() -> Self {
+        Self { blocks_by_sender: vec![Vec::new(); CELL_MEMBERS_MAX], slices: Vec::new() }
+    }
+
+    /// `pieces` are ordered by receiver, and are used up.
+    fn add_group(&mut self, pieces: &mut [Piece]) {
+        let mut sent = Vec::with_capacity(pieces.len());
+        for (sender, share) in shares(group_of(&pieces[0]), &wanted(pieces)).filter(|&(_, share)| share > 0) {
+            sent.clear();
+            for bundle in pieces.chunk_by_mut(|a, b| a.receiver == b.receiver).filter(|it| it[0].receiver != sender) {
+                let mut room = share;
+                for piece in bundle {
+                    let front = piece.split_off_front(room.try_into().unwrap_or(u32::MAX));
+                    room -= front.bytes as usize;
+                    sent.extend(Some(front).filter(|front| front.bytes > 0));
                 }
             }
-            let block = Block { span: start..start + share, receivers, slices: first_slice..self.slices.len() };
-            self.blocks_by_sender[usize::from(sender)].push(block);
+            self.add_block(sender, share, &sent);
         }
-        debug_assert!(streams.iter().all(|(_, want, scheduled)| want.bytes == *scheduled));
+        debug_assert!(pieces.iter().all(|piece| piece.bytes == 0));
+    }
+
+    /// Each receiver's `pieces` are neighbours, and go end to end.
+    fn add_block(&mut self, sender: u8, bytes: usize, pieces: &[Piece]) {
+        let (start, first_slice) = (self.transmission_bytes(sender), self.slices.len());
+        let (mut receivers, mut at) = (0, start);
+        for &Piece { stream, offset, bytes, receiver, .. } in pieces {
+            if receivers & 1 << receiver == 0 {
+                (receivers, at) = (receivers | 1 << receiver, start);
+            }
+            self.slices.push(Slice { stream, receiver, offset, bytes, at });
+            at += bytes as usize;
+        }
+        let block = Block { span: start..start + bytes, receivers, slices: first_slice..self.slices.len() };
+        self.blocks_by_sender[usize::from(sender)].push(block);
     }
 
     pub fn transmission_bytes(&self, sender: u8) -> usize {
@@ -132,6 +157,23 @@ impl Schedule {
     pub(crate) fn slices(&self, block: &Block) -> &[Slice] {
         &self.slices[block.slices.clone()]
     }
+}
+
+fn group_of(piece: &Piece) -> Mask {
+    piece.holders | 1 << piece.receiver
+}
+
+fn by_group(wants: &[Want]) -> Vec<Piece> {
+    let piece = |(stream, &Want { receiver, holders, bytes })| Piece { stream, offset: 0, bytes, receiver, holders };
+    let mut pieces: Vec<_> = (0..).zip(wants).map(piece).filter(|it| it.bytes > 0 && it.holders != 0).collect();
+    pieces.sort_unstable_by_key(|piece| (group_of(piece), piece.receiver, piece.stream));
+    pieces
+}
+
+fn wanted(pieces: &[Piece]) -> [usize; CELL_MEMBERS_MAX] {
+    let mut wanted = [0; CELL_MEMBERS_MAX];
+    pieces.iter().for_each(|piece| wanted[usize::from(piece.receiver)] += piece.bytes as usize);
+    wanted
 }
 
 /// How much each member sends: the least total that serves everyone, spread in proportion to what each may send.
@@ -171,5 +213,21 @@ mod tests {
     fn a_member_that_wants_nothing_serves_all_the_others_at_once() {
         let schedule = Schedule::coded(&one_group([500, 500, 500, 0]));
         assert_eq!((schedule.total_bytes(), schedule.transmission_bytes(3)), (500, 500));
+    }
+
+    #[test]
+    fn the_long_ends_of_two_groups_share_a_packet_if_each_receiver_holds_the_other() {
+        // The second group has member 4 in place of 3.
+        let moved = |want: Want| Want {
+            receiver: want.receiver + want.receiver / 3,
+            holders: want.holders & 7 | (want.holders & 8) << 1,
+            ..want
+        };
+        let total = |second| {
+            let wants = one_group([1300, 200, 200, 200]).into_iter().chain(one_group(second).into_iter().map(moved));
+            Schedule::coded(&Vec::from_iter(wants)).total_bytes()
+        };
+        assert_eq!(total([200, 1300, 200, 200]), 300 + 300 + 1000);
+        assert_eq!(total([200, 200, 200, 1300]), 1300 + 1300);
     }
 }

@@ -21,9 +21,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Scratch, Window};
 
-/// Raise this with any change to plans, tokens, placement designs or the choice of a batch's server. Boxes that differ in
-/// it take no part in each other's stages, because rows would be lost or doubled without any digest failing.
-pub const STAGE_SEMANTICS: u32 = 2;
+/// Raise this with any change to plans, tokens, placement designs, the XOR schedule or the choice of a batch's server. Boxes
+/// that differ in it take no part in each other's stages, because rows could be lost or doubled without any digest
+/// failing.
+pub const STAGE_SEMANTICS: u32 = 3;
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;
