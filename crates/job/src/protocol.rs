@@ -36,7 +36,7 @@ requests! {
     49: Prepare => Prepared;
     50: BeginWave => WaveSummary;
     51: WaveOrder => Vec<u32>;
-    52: Go => ();
+    52: Go => Load;
     53: Close => bool;
     54: Pull => Page;
     55: Repair => Bytes;
@@ -193,7 +193,8 @@ pub struct WaveId {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginWave(pub WaveOrder);
 
-/// Asks a member to lead [`Drain`] and [`Close`], which can be done any number of times.
+/// Asks a member to lead [`Drain`] and [`Close`], which can be done any number of times. The member that
+/// began the wave is doing so already, and only reports how it went.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndWave {
     pub stage: StageRef,
@@ -248,14 +249,20 @@ impl TaskOrder {
 pub struct WaveSummary {
     /// The members that took part. Others' tasks never began.
     pub ready: Mask,
-    pub sent_bytes: u64,
-    pub delivered_bytes: u64,
+    pub load: Load,
     pub multicast_is_failing: bool,
     /// What most of those said that could not take part.
     pub excuse: Option<String>,
 }
 
-/// Starts the transmissions.
+/// The totals of a wave's schedule.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub sent_bytes: u64,
+    pub delivered_bytes: u64,
+}
+
+/// Starts the transmissions. Answered once the member has worked out the schedule.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Go {
     pub wave: WaveId,

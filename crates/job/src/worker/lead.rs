@@ -1,17 +1,18 @@
-//! A member that speaks to its cell for the coordinator. It keeps no state, so any member can lead at any time.
+//! A member that speaks to its cell for the coordinator. Any member can lead at any time, or take over from another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use xorcast_coding::{CELL_MEMBERS_MAX, Mask};
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::Class;
 
 use super::Shared;
-use super::wave::schedule;
+use super::stage::StageState;
 use crate::batches::{Batches, CellOutline};
 use crate::census::Tally;
 use crate::protocol::*;
@@ -61,27 +62,40 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
     let (answers, excuse) = answers_in_time(outline, invited, opening, ANSWERING).await?;
     let lengths = agree(batches, &order.tasks, answers);
-    let (ready, wants) = (lengths.ready, batches.wants(&order.tasks, &lengths));
+    let ready = lengths.ready;
 
     // From here the wave ends by itself, so that its work is not lost with the coordinator.
-    let going = multicall(link, &outline.nodes(ready), Class::Control, &Go { wave: order.id, lengths });
-    stage.spawn(timeout(DELIVERY_TIME_MAX, going.count()));
+    let mut going = multicall(link, &outline.nodes(ready), Class::Control, &Go { wave: order.id, lengths });
+    let (tell_load, load) = oneshot::channel();
+    stage.spawn(timeout(DELIVERY_TIME_MAX, async move {
+        while let Some((_, reply)) = going.next().await {
+            if let Ok(load) = reply {
+                _ = tell_load.send(load);
+                break;
+            }
+        }
+        going.count().await
+    }));
     let end = EndWave { stage: order.stage, wave: order.id, cell: order.cell, invited, senders: ready };
-    stage.spawn(end_wave(worker.clone(), end));
+    let (ending, (tell_end, ended)) = (stage.clone(), oneshot::channel());
+    stage.endings.lock().insert(order.id, ended);
+    stage.spawn(async move { tell_end.send(drain_and_close(&ending, end).await) });
 
-    let schedule = schedule(order.shuffle, &wants);
-    Ok(WaveSummary {
-        ready,
-        sent_bytes: schedule.total_bytes() as u64,
-        delivered_bytes: schedule.delivered_bytes() as u64,
-        multicast_is_failing: link.multicast_is_failing(),
-        excuse,
-    })
+    let load = load.await.unwrap_or_default();
+    Ok(WaveSummary { ready, load, multicast_is_failing: link.multicast_is_failing(), excuse })
 }
 
 pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained> {
-    let (link, stage) = (&worker.env.link, worker.stage(request.stage).await?);
-    let outline = stage.outline(request.cell);
+    let stage = worker.stage(request.stage).await?;
+    let under_way = stage.endings.lock().remove(&request.wave);
+    match under_way {
+        Some(ended) => ended.await.map_err(|_| Failure::of_box("the stage is over"))?,
+        None => drain_and_close(&stage, request).await,
+    }
+}
+
+async fn drain_and_close(stage: &StageState, request: EndWave) -> Outcome<Drained> {
+    let (link, outline) = (&stage.env.link, stage.outline(request.cell));
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
     let (has_part, _) = answers_in_time(outline, request.senders, draining, SENDING).await?;
     let members =

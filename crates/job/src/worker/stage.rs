@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, RwLock, Semaphore};
+use tokio::sync::{OnceCell, RwLock, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Stage, TokenRange};
@@ -42,6 +42,8 @@ pub struct StageState {
     /// Each task holds this for reading until it has its result.
     pub working: RwLock<()>,
     pub pulls: PullWindow,
+    /// The waves that this box began as their lead, until the coordinator asks how they ended.
+    pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
     sides: Vec<Vec<Blob>>,
     lease: Mutex<(NodeId, Instant)>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
@@ -125,6 +127,7 @@ impl StageState {
             held,
             working: RwLock::default(),
             pulls: PullWindow::new(),
+            endings: Mutex::default(),
             lease: Mutex::new((named.coordinator, Instant::now())),
             engine,
             cells,

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, try_join};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, Want, encode};
+use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, encode};
 use xorcast_model::engine::EngineError;
 use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
@@ -41,13 +41,6 @@ fn tag(wave: WaveId) -> Tag {
     (xxh3_64(&wire::encode(&wave)) as u32).to_le_bytes()
 }
 
-pub fn schedule(shuffle: Shuffle, wants: &[Want]) -> Schedule {
-    match shuffle {
-        Shuffle::Coded => Schedule::coded(wants),
-        Shuffle::Plain => Schedule::plain(wants),
-    }
-}
-
 /// The waves that this box is in, from their order until its task is reported.
 #[derive(Default)]
 pub struct Waves(Mutex<BTreeMap<Tag, Arc<Wave>>>);
@@ -56,6 +49,7 @@ struct Wave {
     order: WaveOrder,
     lengths: Mutex<Option<oneshot::Sender<Lengths>>>,
     begun: CancellationToken,
+    load: SetOnce<Load>,
     packets: mpsc::Sender<Packet>,
     on_air: CancellationToken,
     sent: CancellationToken,
@@ -80,12 +74,13 @@ impl Waves {
         self.0.lock().get(&tag(id)).filter(|wave| wave.order.id == id).cloned()
     }
 
-    pub fn go(&self, go: Go) -> Outcome<()> {
+    pub async fn go(&self, go: Go) -> Outcome<Load> {
         let wave = self.get(go.wave).ok_or_else(|| Failure::of_box("the wave is not open here"))?;
         if wave.lengths.lock().take().is_some_and(|waiting| waiting.send(go.lengths).is_ok()) {
             wave.begun.cancel();
         }
-        Ok(())
+        wave.sent.run_until_cancelled(wave.load.wait()).await;
+        wave.load.get().copied().ok_or_else(|| Failure::of_box("the wave was abandoned"))
     }
 
     pub async fn drain(&self, id: WaveId) -> bool {
@@ -192,6 +187,7 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
         order,
         lengths: Mutex::new(Some(give_lengths)),
         begun: CancellationToken::new(),
+        load: SetOnce::new(),
         packets,
         on_air: CancellationToken::new(),
         sent: CancellationToken::new(),
@@ -280,7 +276,12 @@ impl Exchange {
         let plan = move || {
             let (order, batches) = (&wave.order, shared.batches(wave.order.cell));
             let wants = batches.wants(&order.tasks, &lengths);
-            let schedule = schedule(order.shuffle, &wants);
+            let schedule = match order.shuffle {
+                Shuffle::Coded => Schedule::coded(&wants),
+                Shuffle::Plain => Schedule::plain(&wants),
+            };
+            let (sent_bytes, delivered_bytes) = (schedule.total_bytes() as u64, schedule.delivered_bytes() as u64);
+            _ = wave.load.set(Load { sent_bytes, delivered_bytes });
             let (transmission, tag) = (encode(&schedule, member, &streams), tag(order.id));
             let packet = |(number, xor): (usize, &[u8])| {
                 let audience = schedule.audience(member, number * PACKET_BYTES..number * PACKET_BYTES + xor.len());
