@@ -37,7 +37,7 @@ Encoding and decoding are one function, Lagrange interpolation, with no matrix t
 ## Choosing k
 
 The worst s losses take a chunk's holders first and its shards next, so a holder is worth no more than a shard, and the
-margin is keepers − k. On a full segment k = 10 leaves three boxes spare. The question is what to do with fewer.
+margin is keepers − k. On a full segment k = 10 leaves three boxes spare ([or 11, two](#the-third-spare)). The question is what to do with fewer.
 
 - **Lower k and stay on the segment.** Free in airtime, down to 19 live boxes (k = 6, one spare). Below that it
   breaks the bound on storage or has no spare.
@@ -56,6 +56,23 @@ margin is keepers − k. On a full segment k = 10 leaves three boxes spare. The 
   own segment. Segments of more than s boxes gain nothing from it, so it is left out.
 
 No one rule of thumb covers these, so `choose_code` tries every k up to 16 and ranks the results.
+
+## The third spare
+
+On the full grid's busiest segment, r = 5 wrote 12.2 GB of flash a day against a budget of 12. The first guess was the
+file system's own blocks for 375 packs a window. Four ways of writing a pack (staged, renamed within its folder,
+`O_TMPFILE`, in place) all cost 2.0 to 2.5 kB a pack, which is only the last page. The rest was shards: 2 of 7.08 times
+the input, at k = 10.
+
+| 25 boxes, three of which fail unnoticed | k | Stored, r = 5 | A put takes: killed or paused | Disks stalled |
+|---|---|---|---|---|
+| Three spares | 10 | 7.08 | 0.57 s | 0.32 s |
+| Two, and another segment to top up from | 11 | 6.89 | 0.69 s | 0.43 s |
+| Two, on a grid of one segment | 11 | 6.89 | | over the test's limit of 1 s |
+
+A put waits its grace for late members anyway, so a top-up adds little. Without further boxes the whole object is sent
+again, and `boxes_that_fail_unnoticed_are_not_waited_for` refused the first version, which had two spares everywhere. So
+the third spare is kept only on grids that have too few boxes for a top-up.
 
 ## Rebuilding many chunks at once
 

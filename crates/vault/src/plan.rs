@@ -15,6 +15,8 @@ const ROTATING_CELL_MEMBERS: usize = 25;
 const K_MAX: usize = 16;
 /// Shards may store this many hundredths of the object. With 3 copies and the packs' headers, that is within 6 times.
 const SHARDS_PERCENT_MAX: usize = 285;
+/// Where further boxes can stand in for late ones, a third spare would save a rare 0.1 s and cost 3% of all flash.
+const SPARES_BESIDE_TOP_UPS_MAX: usize = 2;
 
 pub fn hash(value: &impl Serialize) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&wire::encode(value))
@@ -103,7 +105,8 @@ pub fn choose_code(supply: Supply, s: usize, r: usize) -> Option<Code> {
         let spares = keepers - k - s;
         let unicast_percent = keepers.saturating_sub(supply.near) * 100 / k;
         let outsiders = keepers > supply.members;
-        let spares_lacking = spares_wanted(keepers).saturating_sub(spares);
+        let spares_max = if supply.all > keepers + s { SPARES_BESIDE_TOP_UPS_MAX } else { usize::MAX };
+        let spares_lacking = spares_wanted(keepers).min(spares_max).saturating_sub(spares);
         (shards_percent.max(SHARDS_PERCENT_MAX), spares == 0, unicast_percent, spares_lacking, outsiders, Reverse(k))
     };
     let (k, keepers) = codes.filter(|&(_, keepers)| keepers <= supply.all.min(u8::MAX.into())).min_by_key(cost)?;
@@ -121,7 +124,8 @@ mod tests {
 
     #[test]
     fn k_falls_before_shards_leave_the_segment() {
-        assert_eq!(code(25, 400, 12), Some((10, 25)));
+        assert_eq!(code(25, 25, 12), Some((10, 25)));
+        assert_eq!(code(25, 400, 12), Some((11, 25)));
         assert_eq!(code(22, 400, 12), Some((8, 22)));
         assert_eq!(code(19, 400, 12), Some((6, 19)));
         assert_eq!(code(18, 400, 12), Some((6, 19)));

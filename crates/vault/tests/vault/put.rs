@@ -17,7 +17,7 @@ async fn one_multicast_gives_r_holders_and_a_shard_on_every_other_box() {
     let cluster = Cluster::start(2, 25, 12, 3).await;
     let chunks = chunks(1, 100);
     let object = cluster.vaults[30].put(chunks.clone(), INPUT).await.unwrap();
-    assert_eq!((object.placement.k, keepers(&object)), (10, (25..50).collect()));
+    assert_eq!((object.placement.k, keepers(&object)), (11, (25..50).collect()));
     let layout = Layout::of(&object.placement.cell).unwrap();
     for (index, chunk) in (0..).zip(&chunks) {
         let holders = layout.holders(layout.batch_of_slot(object.placement.first_slot + index));
@@ -81,7 +81,7 @@ async fn boxes_that_fail_unnoticed_are_not_waited_for() {
         |cluster, node| cluster.disks[node].set_capacity(Some(0)),
     ];
     for (kind, fault) in faults.into_iter().enumerate() {
-        for (segments, faulty, seconds_max) in [(1, 3, 1.0), (2, 12, 1.5), (1, 12, 3.5)] {
+        for (segments, faulty, seconds_max) in [(1, 3, 1.0), (2, 3, 1.0), (2, 12, 1.5), (1, 12, 3.5)] {
             let cluster = Cluster::start(segments, 25, 12, 3).await;
             (0..faulty).for_each(|node| fault(&cluster, node));
             let started = Instant::now();
