@@ -64,6 +64,14 @@ enum Step {
     },
 }
 
+#[derive(Default)]
+pub struct Activity {
+    /// From honest boxes.
+    pub replies: usize,
+    /// Nonsense that got as far as a handler.
+    pub liars_requests: usize,
+}
+
 struct World {
     topology: Arc<Topology>,
     now: Time,
@@ -76,12 +84,12 @@ struct World {
     carried: usize,
     requests: BTreeMap<Ticket, Bytes>,
     served: BTreeSet<(Incarnation, NodeId, Bytes)>,
-    replies: usize,
+    activity: Activity,
     starts: u32,
 }
 
-/// Panics if a box does, if a message changes on its way, or if a request runs twice. Returns the number of replies.
-pub fn run(mut script: &[u8]) -> usize {
+/// Panics if a box does, if a message changes on its way, or if a request runs twice.
+pub fn run(mut script: &[u8]) -> Activity {
     let mut world = World::new();
     while !script.is_empty() {
         match postcard::take_from_bytes(script) {
@@ -92,7 +100,7 @@ pub fn run(mut script: &[u8]) -> usize {
             Err(_) => script = &script[1..],
         }
     }
-    world.replies
+    world.activity
 }
 
 /// Scripts that reach the main paths.
@@ -138,7 +146,7 @@ impl World {
             carried: 0,
             requests,
             served,
-            replies: 0,
+            activity: Activity::default(),
             starts: 0,
         }
     }
@@ -246,19 +254,67 @@ impl World {
                     let me = endpoint.incarnation_of(HONEST[index]).unwrap();
                     let is_first = self.served.insert((me, HONEST[index], request.clone()));
                     assert!(is_first || self.has_lied, "a request ran twice");
+                } else {
+                    self.activity.liars_requests += 1;
                 }
                 endpoint.reply(id, Ok(request));
             }
             Event::Reply { ticket, from, reply: Ok(reply) } if HONEST.contains(&from) => {
                 assert!(reply == self.requests[&ticket], "a reply changed on its way");
-                self.replies += 1;
+                self.activity.replies += 1;
             }
             _ => {}
         }
     }
 }
 
-#[test]
-fn the_seeds_get_their_replies() {
-    assert!(seeds().iter().all(|seed| run(seed) > 0));
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Any frame that decodes, with a liking for small numbers, which name real calls and boxes.
+    fn any_frame(random: &mut SmallRng) -> Frame {
+        loop {
+            let bytes: Vec<u8> = (0..60).map(|_| random.random::<u8>() >> random.random_range(0..8)).collect();
+            if let Ok((frame, _)) = postcard::take_from_bytes(&bytes) {
+                return frame;
+            }
+        }
+    }
+
+    fn plausible_fragment(random: &mut SmallRng) -> Frame {
+        let message = [MessageId::request, MessageId::reply][random.random_range(0..2)](random.random_range(0..6));
+        let fragment = Fragment { message, len: 6 * FRAGMENT_BYTES as u32, index: random.random_range(0..7) };
+        if random.random() { Frame::Data(fragment) } else { Frame::Parity(fragment) }
+    }
+
+    #[test]
+    fn the_seeds_get_their_replies() {
+        assert!(seeds().iter().all(|seed| run(seed).replies > 0));
+    }
+
+    #[test]
+    fn authentic_nonsense_causes_no_panic() {
+        let mut requests = 0;
+        for seed in 0..200 {
+            let (mut random, mut world) = (SmallRng::seed_from_u64(seed), World::new());
+            for step in 0..1000 {
+                if step % 200 == 20 {
+                    world.take(Step::Call { from: 0, to: 0b101010, class: Class::Plain, len: 20_000 });
+                }
+                let (frame, padded_len) = match random.random_ratio(1, 4) {
+                    true => (plausible_fragment(&mut random), FRAGMENT_BYTES as u16),
+                    false => (any_frame(&mut random), random.random_range(0..4)),
+                };
+                let (from, to) = (random.random(), random.random_ratio(3, 4).then_some(0));
+                world.take(Step::Lie { from, to, class: Class::Plain, frame, payload: Vec::new(), padded_len });
+                world.take(Step::Run { rounds: 0, ms: 1, loss: 0 });
+            }
+            requests += world.activity.liars_requests;
+        }
+        assert!(requests > 100, "the nonsense got no further than the door: {requests}");
+    }
 }
