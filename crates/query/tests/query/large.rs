@@ -54,12 +54,19 @@ fn joins_and_groups_spill() {
 
 #[test]
 fn a_join_holds_whichever_side_has_less_of_a_heavy_key() {
-    let few = "(SELECT k, min(id) AS id FROM t GROUP BY k)";
-    for from in [format!("t l JOIN {few} r"), format!("{few} l JOIN t r")] {
-        let mut cluster = Cluster::new(1);
-        cluster.resources.working_bytes_max = 8 << 20;
-        let output = cluster.run(&TABLES, &format!("SELECT count(l.id + r.id) AS n FROM {from} ON l.k = r.k")).unwrap();
-        assert_eq!(output, format!("n\n{ROWS}\n").as_bytes());
+    // The first and the last join many rows to many. A filter marks only the last as small.
+    let sides = [
+        ("(SELECT k, min(id) AS id FROM t GROUP BY k, floor(v / 600000))", 3 * HEAVY_ROWS + 2 * 600_000),
+        ("(SELECT k, min(id) AS id FROM t GROUP BY k)", ROWS),
+        ("(SELECT k, id FROM t WHERE id % 600000 = 0)", 3 * HEAVY_ROWS + 2 * 600_000),
+    ];
+    for (few, rows) in sides {
+        for from in [format!("t l JOIN {few} r"), format!("{few} l JOIN t r")] {
+            let mut cluster = Cluster::new(1);
+            cluster.resources.working_bytes_max = 8 << 20;
+            let sql = format!("SELECT count(l.id + r.id) AS n FROM {from} ON l.k = r.k");
+            assert_eq!(cluster.run(&TABLES, &sql).unwrap(), format!("n\n{rows}\n").as_bytes(), "{from}");
+        }
     }
 }
 
