@@ -1,4 +1,4 @@
-//! A fuzz target: the log's file, the commands in it, and the snapshot that they make.
+//! A fuzz target: the log's file, the commands in it, the snapshot that they make, and reads of that.
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -6,7 +6,9 @@ use xorcast_model::{Output, wire};
 use xorcast_store::MemoryDisk;
 
 use super::log::{self, Log};
+use super::machine::Replica;
 use super::record;
+use crate::reads::Read;
 use crate::{Command, JobFilter, PAGE_ITEMS_MAX, State};
 
 pub fn run(bytes: &[u8]) {
@@ -14,7 +16,8 @@ pub fn run(bytes: &[u8]) {
     // A fuzzer cannot guess a digest, so each part of the input also gets the right one.
     let parts = || bytes.split(|&byte| byte == SEPARATOR);
     load_log(parts().flat_map(|part| record::frame(Bytes::copy_from_slice(part))).collect());
-    apply(parts().filter_map(|part| wire::decode(part).ok()));
+    let state = apply(parts().filter_map(|part| wire::decode(part).ok()));
+    parts().filter_map(|part| wire::decode::<Read>(part).ok()).for_each(|read| drop(read.answer(&state)));
 }
 
 pub const SEPARATOR: u8 = 0xfe;
@@ -31,24 +34,27 @@ fn load_log(file: Bytes) {
 }
 
 /// No command may undo a commit or change a pinned input, and a snapshot must hold the whole state.
-fn apply(commands: impl Iterator<Item = Command>) {
-    let mut state = State::default();
+fn apply(commands: impl Iterator<Item = Command>) -> State {
+    let mut replica = Replica::default();
     let digests = |output: &Output| Vec::from_iter(output.parts.iter().map(|part| part.object.digest));
     let contents = |state: &State, id: &str| {
         let files = state.pinned_input(id).ok()?.files;
         Some(Vec::from_iter(files.values().flatten().map(|file| file.content)))
     };
     for command in commands {
-        let before = state.clone();
-        _ = state.apply(command);
+        let before = replica.state.clone();
+        _ = replica.apply_once(before.position(), command);
+        let state = &replica.state;
         for job in before.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX) {
             let now = state.job(&job.id).expect("a job is never forgotten");
             assert!(job.output().is_none() || job.output().map(digests) == now.output().map(digests));
-            let input = contents(&state, &job.id);
+            let input = contents(state, &job.id);
             assert!(input == contents(&before, &job.id) || input.is_none() && !now.is_running());
         }
         assert!(state.unlisted(&Vec::from_iter(state.objects().map(|(_, object)| object.id))).is_empty());
     }
-    let snapshot = wire::encode(&state);
-    assert!(wire::encode(&wire::decode::<State>(&snapshot).unwrap()) == snapshot);
+    let snapshot = replica.to_snapshot();
+    let restored = Replica::from_snapshot(&snapshot).unwrap();
+    assert!(restored.to_snapshot() == snapshot && restored.state.continuities == replica.state.continuities);
+    restored.state
 }

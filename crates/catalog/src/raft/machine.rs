@@ -35,11 +35,11 @@ pub struct Replica {
 }
 
 impl Replica {
-    fn to_snapshot(&self) -> Bytes {
+    pub(super) fn to_snapshot(&self) -> Bytes {
         wire::encode(&(self, &self.state.continuities))
     }
 
-    fn from_snapshot(content: &[u8]) -> io::Result<Self> {
+    pub(super) fn from_snapshot(content: &[u8]) -> io::Result<Self> {
         let (mut replica, rest) =
             wire::decode_front::<Self>(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         if !rest.is_empty() {
