@@ -8,7 +8,6 @@ use xorcast_model::Window;
 use xorcast_node::api::{Explain, Explanation, Job, JobState};
 use xorcast_node::{Error, ErrorKind};
 
-use super::submit::announce;
 use super::{ClusterArg, ReportArg};
 use crate::exit::print;
 use crate::files::read_text;
@@ -79,8 +78,7 @@ pub async fn execute(command: Command) -> Result<()> {
                 return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with --provisional").into());
             }
             let fetched = client.fetch(client.wait(job).await?, &output).await?;
-            report.write(&fetched)?;
-            announce(&fetched)
+            report.give(&fetched)
         }
         Command::Cancel(JobArg { cluster, job_id }) => match cluster.client()?.cancel(&job_id).await? {
             Job { state: JobState::Committed, .. } => {

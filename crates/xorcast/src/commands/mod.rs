@@ -5,21 +5,22 @@ pub mod cluster;
 pub mod demo;
 pub mod job;
 pub mod reference;
+mod report;
 pub mod run;
 pub mod schedule;
 pub mod serve;
 pub mod submit;
 pub mod table;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 
-use crate::client::{Client, Report};
-use crate::files::{WholeFile, write_json};
+use self::report::ReportArg;
+use crate::client::Client;
 
 #[derive(Args)]
 pub struct ClusterArg {
@@ -53,24 +54,6 @@ impl OutputArgs {
             }
             None => OutputFormat::Csv,
         }
-    }
-}
-
-#[derive(Args)]
-pub struct ReportArg {
-    /// Where to write a report, as JSON
-    #[arg(long, value_name = "FILE")]
-    report: Option<PathBuf>,
-}
-
-impl ReportArg {
-    /// Fails before any work is done if the output or the report could not be written.
-    pub fn check_with(&self, output: &Path) -> Result<()> {
-        self.report.as_deref().into_iter().chain([output]).try_for_each(WholeFile::check)
-    }
-
-    pub fn write(&self, report: &Report) -> Result<()> {
-        self.report.iter().try_for_each(|path| write_json(path, report))
     }
 }
 

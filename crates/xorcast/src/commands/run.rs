@@ -3,7 +3,6 @@
 use anyhow::Result;
 use xorcast_net::{Airtime, Class};
 
-use super::submit::announce;
 use super::{OutputArgs, ReportArg, ShuffleArg};
 use crate::cluster::{GridArgs, TemporaryCluster};
 use crate::input::{boxes_needed, deal};
@@ -53,8 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (before, after): (Airtime, Airtime) = (sum(before), sum(after));
     report.job.bytes.extend(Class::ALL.map(|class| (format!("airtime_{}", class.name()), after[class])));
     report.job.bytes.insert("airtime_after_submit".to_owned(), after.since(&before).total());
-    args.report.write(&report)?;
-    announce(&report)
+    args.report.give(&report)
 }
 
 pub fn sum(airtimes: impl IntoIterator<Item = Airtime>) -> Airtime {

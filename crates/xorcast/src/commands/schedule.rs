@@ -5,16 +5,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::api::{Missing, RemoveSchedule, Schedule, ScheduleResult, SetSchedule};
+use xorcast_node::api::{RemoveSchedule, Schedule, ScheduleResult, SetSchedule};
 
-use super::submit::announce;
 use super::{ClusterArg, FormatArg, ReportArg};
 use crate::exit::{bad_input, print};
 use crate::files::read_text;
-
-const KEYS_NAMED_MAX: usize = 10;
-/// Counts differ by about this much from one complete window to the next.
-const SHARE_NAMED_MIN: f64 = 0.01;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -102,23 +97,7 @@ pub async fn execute(command: Command) -> Result<()> {
             query.extend(window.map(|window| ("window", window.to_string())));
             let ScheduleResult { job, .. } = client.get("/v1/result", &query).await?;
             let fetched = client.fetch(job, &output).await?;
-            report.write(&fetched)?;
-            announce(&fetched)
+            report.give(&fetched)
         }
-    }
-}
-
-pub fn print_shares(Missing { missing_share, key_column, keys }: &Missing) -> Result<()> {
-    let percent = |share: Option<f64>| share.map_or("an unknown share".into(), |it| format!("{:.1}%", it * 100.0));
-    print(format_args!("Probably missing: {} of all rows", percent(*missing_share)))?;
-    let mut short: Vec<_> = keys.iter().filter(|it| it.missing_share.is_none_or(|it| it >= SHARE_NAMED_MIN)).collect();
-    short.sort_by(|a, b| b.missing_share.unwrap_or(1.0).total_cmp(&a.missing_share.unwrap_or(1.0)));
-    let column = key_column.as_deref().unwrap_or_default();
-    for key in short.iter().take(KEYS_NAMED_MAX) {
-        print(format_args!("  {} of {column} {:?}", percent(key.missing_share), key.key))?;
-    }
-    match short.len().saturating_sub(KEYS_NAMED_MAX) {
-        0 => Ok(()),
-        more => print(format_args!("  and some of {more} more, which --report lists")),
     }
 }

@@ -8,10 +8,8 @@ use xorcast_model::Window;
 use xorcast_node::api::Submit;
 
 use super::{ClusterArg, OutputArgs, ReportArg, ShuffleArg};
-use crate::client::Report;
-use crate::exit::{TimedOut, print};
+use crate::exit::TimedOut;
 use crate::files::read_text;
-use crate::progress::bytes;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,18 +65,5 @@ pub async fn submit(args: Args) -> Result<()> {
     let report = tokio::time::timeout(timeout, work).await.map_err(|_| {
         TimedOut(format!("job {:?} has no result after {timeout:?}, and may still commit", request.job_id))
     })??;
-    args.report.write(&report)?;
-    announce(&report)
-}
-
-pub fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
-    let (size, copies) = (bytes(job.output_bytes.unwrap_or(0)), job.output_copies.len());
-    print(format_args!("job {:?} is committed: {size} on {copies} boxes, SHA-256 {output_sha256}", job.job_id))?;
-    if job.provisional {
-        print(format_args!("The result is PROVISIONAL. Missing boxes: {}", job.missing_boxes.join(" ")))?;
-    }
-    for file in &job.refused_files {
-        print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;
-    }
-    missing.iter().try_for_each(super::schedule::print_shares)
+    args.report.give(&report)
 }

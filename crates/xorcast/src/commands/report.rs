@@ -1,0 +1,63 @@
+//! What every command that fetches a result says about it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use xorcast_node::api::Missing;
+
+use crate::client::Report;
+use crate::exit::print;
+use crate::files::{WholeFile, write_json};
+use crate::progress::bytes;
+
+const KEYS_NAMED_MAX: usize = 10;
+/// Counts differ by about this much from one complete window to the next.
+const SHARE_NAMED_MIN: f64 = 0.01;
+
+#[derive(Args)]
+pub struct ReportArg {
+    /// Where to write a report, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+}
+
+impl ReportArg {
+    /// Fails before any work is done if the output or the report could not be written.
+    pub fn check_with(&self, output: &Path) -> Result<()> {
+        self.report.as_deref().into_iter().chain([output]).try_for_each(WholeFile::check)
+    }
+
+    /// Writes the report, if one was asked for, and prints its gist.
+    pub fn give(&self, report: &Report) -> Result<()> {
+        self.report.iter().try_for_each(|path| write_json(path, report))?;
+        announce(report)
+    }
+}
+
+fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
+    let (size, copies) = (bytes(job.output_bytes.unwrap_or(0)), job.output_copies.len());
+    print(format_args!("job {:?} is committed: {size} on {copies} boxes, SHA-256 {output_sha256}", job.job_id))?;
+    if job.provisional {
+        print(format_args!("The result is PROVISIONAL. Missing boxes: {}", job.missing_boxes.join(" ")))?;
+    }
+    for file in &job.refused_files {
+        print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;
+    }
+    missing.iter().try_for_each(print_shares)
+}
+
+fn print_shares(Missing { missing_share, key_column, keys }: &Missing) -> Result<()> {
+    let percent = |share: Option<f64>| share.map_or("an unknown share".into(), |it| format!("{:.1}%", it * 100.0));
+    print(format_args!("Probably missing: {} of all rows", percent(*missing_share)))?;
+    let mut short: Vec<_> = keys.iter().filter(|it| it.missing_share.is_none_or(|it| it >= SHARE_NAMED_MIN)).collect();
+    short.sort_by(|a, b| b.missing_share.unwrap_or(1.0).total_cmp(&a.missing_share.unwrap_or(1.0)));
+    let column = key_column.as_deref().unwrap_or_default();
+    for key in short.iter().take(KEYS_NAMED_MAX) {
+        print(format_args!("  {} of {column} {:?}", percent(key.missing_share), key.key))?;
+    }
+    match short.len().saturating_sub(KEYS_NAMED_MAX) {
+        0 => Ok(()),
+        more => print(format_args!("  and some of {more} more, which --report lists")),
+    }
+}
