@@ -1,6 +1,7 @@
 //! The words of the link's interface.
 
 use std::collections::BTreeSet;
+use std::iter::Sum;
 use std::ops::{AddAssign, Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,14 @@ impl IndexMut<Class> for Airtime {
             Class::Repair => &mut self.repair,
             Class::Output => &mut self.output,
         }
+    }
+}
+
+impl Sum for Airtime {
+    fn sum<I: Iterator<Item = Self>>(airtimes: I) -> Self {
+        let mut sum = Self::default();
+        airtimes.for_each(|airtime| sum += airtime);
+        sum
     }
 }
 

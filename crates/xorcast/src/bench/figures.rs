@@ -8,7 +8,6 @@ use xorcast_net::{Airtime, Class};
 use xorcast_node::api::Job;
 
 use super::faults::Strike;
-use crate::commands::run::sum;
 
 /// One segment in one run, as the machine that has it saw it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -91,7 +90,7 @@ impl Run {
         add("busiest_segment.airtime_after_submission_s", max(&|it| on_air_s(&it.airtime_after_submission)));
         let busiest = self.segments.iter().map(|it| it.airtime).max_by_key(Airtime::total).unwrap_or_default();
         for (place, airtime) in
-            [("busiest_segment", busiest), ("all_segments", sum(self.segments.iter().map(|it| it.airtime)))]
+            [("busiest_segment", busiest), ("all_segments", self.segments.iter().map(|it| it.airtime).sum())]
         {
             Class::ALL
                 .iter()

@@ -118,6 +118,10 @@ impl Cluster {
         Ok(self.traffic().await?.into_iter().map(|(_, traffic)| traffic.by_class).collect())
     }
 
+    pub async fn total_airtime(&self) -> Result<Airtime> {
+        Ok(self.airtime().await?.into_iter().sum())
+    }
+
     async fn start(&mut self, only_segments: &[u16]) -> Result<()> {
         let is_here = |segment: SegmentId| only_segments.is_empty() || only_segments.contains(&segment.0);
         let earlier = std::mem::take(&mut self.state.nodes);

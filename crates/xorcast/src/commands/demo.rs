@@ -9,7 +9,6 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_net::Airtime;
 use xorcast_node::api::{Job, JobState, Phase};
 
-use super::run::sum;
 use crate::client::Client;
 use crate::cluster::{Cluster, Fault, GridArgs, TemporaryCluster};
 use crate::exit::print;
@@ -80,7 +79,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     let step = Step::begin(format_args!("Ingesting {} files", task.files().count()));
     let rows = task.ingest(&client, boxes, &step).await?;
     step.end();
-    let ingest_bytes = sum(cluster.airtime().await?).ingest;
+    let ingest_bytes = cluster.total_airtime().await?.ingest;
 
     let expected_sha256 = sha256_of(&output)?;
     let mut stage = Stage { cluster: &mut cluster, client, task: &task, output: &output, expected_sha256 };
@@ -115,7 +114,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
 
 impl Stage<'_> {
     async fn run(&mut self, label: &str, shuffle: Shuffle, kills: bool) -> Result<Outcome> {
-        let before = sum(self.cluster.airtime().await?);
+        let before = self.cluster.total_airtime().await?;
         let step = Step::begin(format_args!("Running the job with a {label}"));
         let mut job: Job = self.client.post("/v1/jobs", &self.task.submission(label, WINDOW, shuffle)).await?;
         let mut label = label.to_owned();
@@ -133,7 +132,7 @@ impl Stage<'_> {
         }
         let job = step.during(self.client.wait(job)).await?;
         let seconds = step.end();
-        let airtime = sum(self.cluster.airtime().await?).since(&before);
+        let airtime = self.cluster.total_airtime().await?.since(&before);
         let report = self.client.fetch(job, self.output).await?;
         ensure!(report.output_sha256 == self.expected_sha256, "the result ({label}) differs from the reference run");
         Ok(Outcome { label, seconds, airtime })

@@ -1,7 +1,7 @@
 //! `xorcast run`.
 
 use anyhow::Result;
-use xorcast_net::{Airtime, Class};
+use xorcast_net::Class;
 
 use super::{OutputArgs, ReportArg, ShuffleArg};
 use crate::cluster::{GridArgs, TemporaryCluster};
@@ -40,23 +40,16 @@ pub async fn run(args: Args) -> Result<()> {
     task.ingest(&client, boxes, &step).await?;
     let ingest_s = step.end();
 
-    let before = cluster.airtime().await?;
+    let before = cluster.total_airtime().await?;
     let step = Step::begin("Running the job");
     let job = step.during(client.run_job(&task.submission("run", WINDOW, args.shuffle.into()))).await?;
     let job_s = step.end();
-    let after = cluster.airtime().await?;
+    let after = cluster.total_airtime().await?;
 
     let mut report = client.fetch(job, &args.output.output).await?;
     let seconds = [("cluster_start", start_s), ("ingest", ingest_s), ("submit_to_commit", job_s)];
     report.job.seconds.extend(seconds.map(|(phase, seconds)| (phase.to_owned(), seconds)));
-    let (before, after): (Airtime, Airtime) = (sum(before), sum(after));
     report.job.bytes.extend(Class::ALL.map(|class| (format!("airtime_{}", class.name()), after[class])));
     report.job.bytes.insert("airtime_after_submit".to_owned(), after.since(&before).total());
     args.report.give(&report)
-}
-
-pub fn sum(airtimes: impl IntoIterator<Item = Airtime>) -> Airtime {
-    let mut sum = Airtime::default();
-    airtimes.into_iter().for_each(|airtime| sum += airtime);
-    sum
 }
