@@ -10,9 +10,9 @@ use xorcast_node::api::{CreateTable, Submit, Table};
 use xorcast_query::{Reference, TableFiles};
 
 use crate::client::Client;
-use crate::commands::now_unix_ms;
 use crate::exit::{bad_file, bad_input};
 use crate::files::{WholeFile, read_text, temporary_folder};
+use crate::host::now_unix_ms;
 use crate::input::{self, InputFile};
 use crate::progress::Step;
 

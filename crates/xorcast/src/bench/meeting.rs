@@ -14,8 +14,8 @@ use xorcast_node::api::{CreateTable, Submit, Table, WindowTotals};
 
 use crate::client::Client;
 use crate::cluster::Cluster;
-use crate::commands::now_unix_ms;
 use crate::files::temporary_folder;
+use crate::host::now_unix_ms;
 use crate::input::InputFile;
 
 const TABLE: &str = "bench_notes";

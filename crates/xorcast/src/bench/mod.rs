@@ -18,11 +18,11 @@ pub use self::args::Args;
 use self::args::Clock;
 use self::figures::{Run, Summary, airtime_table};
 use self::session::Session;
-use crate::commands::now_unix_ms;
 use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_input, print};
 use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
 use crate::generate::Recipe;
+use crate::host::now_unix_ms;
 use crate::input::boxes_needed;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
 
@@ -78,7 +78,7 @@ pub async fn bench(args: Args) -> Result<()> {
     let figures = json!({
         "version": 1,
         "command": std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect::<Vec<_>>(),
-        "cores": std::thread::available_parallelism()?.get(),
+        "cores": crate::host::cores(),
         "boxes": config.network.boxes.len(),
         "bits_per_second": bits_per_second,
         "policy": config.policy,

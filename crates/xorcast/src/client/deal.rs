@@ -40,8 +40,7 @@ impl Client {
     ) -> Result<u64> {
         let bytes_of = |files: &[InputFile]| files.iter().map(|file| file.bytes).sum::<u64>();
         let bytes_total = dealt.iter().map(|files| bytes_of(files)).sum();
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let machine = Semaphore::new(FILES_PER_SEGMENT_MAX.max(cores * FILES_PER_CORE_MAX));
+        let machine = Semaphore::new(FILES_PER_SEGMENT_MAX.max(crate::host::cores() * FILES_PER_CORE_MAX));
         let segments: BTreeMap<_, _> =
             self.nodes.lock().iter().map(|node| (node.segment, Semaphore::new(FILES_PER_SEGMENT_MAX))).collect();
         let progressed = Cell::new(Instant::now());

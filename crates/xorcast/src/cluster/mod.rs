@@ -215,5 +215,5 @@ fn emulator_name(segment: SegmentId) -> String {
 
 /// Boxes are uneven, so each may use more than its share of the machine.
 fn threads_for_each_of(boxes: usize) -> usize {
-    (4 * std::thread::available_parallelism().map_or(1, usize::from)).div_ceil(boxes).clamp(1, 4)
+    (4 * crate::host::cores()).div_ceil(boxes).clamp(1, 4)
 }

@@ -88,7 +88,3 @@ impl From<ShuffleArg> for Shuffle {
         }
     }
 }
-
-pub fn now_unix_ms() -> i64 {
-    chrono::Utc::now().timestamp_millis()
-}

@@ -17,10 +17,10 @@ use xorcast_node::http::Tokens;
 use xorcast_node::{LogConfig, Node, Parts};
 use xorcast_store::RealDisk;
 
-use super::now_unix_ms;
 use crate::config::Config;
 use crate::deploy::{BoxFile, Member};
 use crate::exit::{bad_file, bad_input};
+use crate::host::{self, now_unix_ms};
 
 const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
@@ -87,7 +87,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?
     };
     listener.set_nonblocking(true)?;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     let node = Node::start(Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,

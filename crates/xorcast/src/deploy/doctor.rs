@@ -11,8 +11,9 @@ use super::Authority;
 use super::authority::{BOXES_AT_ONCE_MAX, NAMED_MAX};
 use crate::client::Client;
 use crate::cluster::{NodeState, State};
-use crate::commands::{ClusterArg, now_unix_ms};
+use crate::commands::ClusterArg;
 use crate::exit::print;
+use crate::host::now_unix_ms;
 
 /// A window is closed by the clock, and its job waits 3 s for the boxes.
 const CLOCK_OFFSET_MS_MAX: i64 = 1000;

@@ -15,8 +15,8 @@ use xorcast_node::api::{CreateTable, Feed, Schedule, SetSchedule, Table};
 use crate::bench::Args;
 use crate::client::Client;
 use crate::cluster::Cluster;
-use crate::commands::now_unix_ms;
 use crate::files::name_of;
+use crate::host::now_unix_ms;
 use crate::input::{InputFile, deal};
 use crate::task::Task;
 

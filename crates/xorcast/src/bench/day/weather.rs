@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::bench::{Args, faults};
 use crate::cluster::{Cluster, Fault};
-use crate::commands::now_unix_ms;
+use crate::host::now_unix_ms;
 
 #[derive(Clone, Serialize)]
 pub struct Strike {
