@@ -72,6 +72,11 @@ impl Issuer {
     }
 }
 
+/// It trusts nobody yet, and talks only to the address that it is given.
+pub fn client() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).tls_built_in_root_certs(false)
+}
+
 pub fn trusted_certificate(dir: &Path) -> Result<reqwest::Certificate> {
     let path = dir.join(CERTIFICATE_FILE);
     reqwest::Certificate::from_pem(&fs::read(&path).map_err(bad_file(&path))?).map_err(bad_file(&path))

@@ -12,7 +12,7 @@ use xorcast_node::http::INBOX_FOLDER;
 
 use super::{Client, json};
 use crate::cluster::NodeState;
-use crate::exit::{bad_file, bad_input};
+use crate::exit::bad_file;
 use crate::input::InputFile;
 
 const LIVENESS_PERIOD: Duration = Duration::from_secs(2);
@@ -40,8 +40,8 @@ impl Client {
     }
 
     pub(super) fn named(&self, name: &str) -> Result<NodeState> {
-        let node = self.nodes.lock().iter().find(|node| node.name == name).cloned();
-        node.ok_or_else(|| bad_input(format!("there is no box {name:?} here")))
+        let nodes = self.nodes.lock();
+        Ok(nodes[NodeState::position(&nodes, name)?].clone())
     }
 
     /// A box that this machine started reads the file where it is. Any other is sent a copy.

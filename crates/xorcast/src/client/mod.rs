@@ -25,6 +25,7 @@ pub use self::jobs::Report;
 use crate::cluster::{NodeState, State};
 use crate::config::token_path;
 use crate::exit::bad_file;
+use crate::tls;
 
 /// Names a token file to use in place of those in the cluster's folder.
 const TOKEN_FILE_VARIABLE: &str = "XORCAST_TOKEN_FILE";
@@ -63,10 +64,9 @@ impl Client {
         let path = std::env::var_os(TOKEN_FILE_VARIABLE).map(Into::into).or(admin);
         let path = path.unwrap_or_else(|| token_path(dir, Role::Read));
         let token = fs::read_to_string(&path).map_err(bad_file(&path))?.trim().to_owned();
-        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-        let mut http = http.tls_built_in_root_certs(false);
+        let mut http = tls::client();
         if nodes.iter().any(|node| node.api.starts_with("https:")) {
-            http = http.add_root_certificate(crate::tls::trusted_certificate(dir)?);
+            http = http.add_root_certificate(tls::trusted_certificate(dir)?);
         }
         Ok(Self { http: http.build()?, token, nodes: Mutex::new(nodes) })
     }

@@ -43,6 +43,11 @@ pub struct EmulatorState {
 }
 
 impl NodeState {
+    pub fn position(nodes: &[Self], name: &str) -> Result<usize> {
+        let position = nodes.iter().position(|node| node.name == name);
+        position.ok_or_else(|| bad_input(format!("there is no box {name:?} here")))
+    }
+
     pub fn new(name: String, segment: SegmentId, api: String, config: &Config) -> Self {
         let (data_dir, spool_dir) = (config.data_dir(&name), config.spool_dir(&name));
         Self { name, segment, pid: None, api, data_dir, spool_dir, process: None, throttle: None }
@@ -90,8 +95,7 @@ impl State {
     }
 
     pub fn position(&self, name: &str) -> Result<usize> {
-        let position = self.nodes.iter().position(|node| node.name == name);
-        position.ok_or_else(|| bad_input(format!("there is no box {name:?} here")))
+        NodeState::position(&self.nodes, name)
     }
 
     pub fn processes(&self) -> impl Iterator<Item = &Process> {

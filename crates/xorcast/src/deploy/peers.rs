@@ -25,8 +25,7 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(public_key: Vec<u8>) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
-        let http = http.tls_built_in_root_certs(false).danger_accept_invalid_certs(true).pool_max_idle_per_host(0);
+        let http = crate::tls::client().danger_accept_invalid_certs(true).pool_max_idle_per_host(0);
         Ok(Self { http: http.connect_timeout(CONNECT_WAIT_MAX).timeout(ANSWER_WAIT_MAX).build()?, public_key })
     }
 
