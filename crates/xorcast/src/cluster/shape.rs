@@ -1,6 +1,6 @@
 //! The GRID options, and the configuration that they make.
 
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::Result;
@@ -97,6 +97,12 @@ impl GridArgs {
     /// A grid of emulated segments, dealt over `hosts`, or all on this machine if there are none.
     pub fn create_emulated(&self, dir: &Path, hosts: &[String]) -> Result<Config> {
         let mut hosts = hosts.iter().map(|host| resolve(host)).collect::<Result<Vec<_>>>()?;
+        // Debian gives a machine's own name the address 127.0.1.1.
+        if let Some(own) = hosts.iter().map(SocketAddr::ip).find(IpAddr::is_loopback)
+            && hosts.iter().any(|host| !host.ip().is_loopback())
+        {
+            return Err(bad_input(format!("one host is {own} here, which the others cannot reach. Give its address")));
+        }
         if hosts.is_empty() {
             // An address of its own keeps a cluster's ports apart from those of any other.
             let [a, b, c]: [u8; 3] = std::array::from_fn(|_| rand::random_range(1..255));

@@ -30,6 +30,11 @@ fn segments_that_start_apart_make_one_cluster() {
 }
 
 #[test]
+fn a_host_that_the_others_could_not_reach_is_refused() {
+    Site::new().fails("cluster init --cluster c --hosts 127.0.1.1,192.0.2.1", 2, "127.0.1.1 here");
+}
+
+#[test]
 fn bench_keeps_two_machines_in_step() {
     let site = two_machines();
     let bench = |(folder, segment)| {
