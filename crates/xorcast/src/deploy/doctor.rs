@@ -19,6 +19,8 @@ use crate::host::now_unix_ms;
 const CLOCK_OFFSET_MS_MAX: i64 = 1000;
 const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
 const DISK_FREE_PERCENT_MIN: u64 = 5;
+const NO_LEADER: &str = "no leader. Most voters must be up and in reach, and three quarters after a power cut. \
+    If they are gone for good, run `xorcast cluster recover`";
 
 struct Answer {
     segment: u16,
@@ -115,10 +117,7 @@ impl Survey {
             ("multicast", self.multicast()),
             ("clocks", self.clocks()),
             ("disks", self.disks()),
-            (
-                "leader",
-                Vec::from_iter(self.those(|it| it.leader.is_none(), "no leader. Most voters must be up and in reach")),
-            ),
+            ("leader", Vec::from_iter(self.those(|it| it.leader.is_none(), NO_LEADER))),
             ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
             ("versions", self.versions()),
             ("spools", self.spools()),
