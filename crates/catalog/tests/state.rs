@@ -263,3 +263,43 @@ fn an_old_job_keeps_its_result_in_little_room_and_can_still_be_repaired() {
     state.apply(Command::ReplaceObject { owner, old: object(1), new: new.clone() }).unwrap();
     assert_eq!(state.job("1").unwrap().output().unwrap().parts[0].object, new);
 }
+
+#[test]
+fn a_windows_result_is_never_empty_nor_emptier_than_one_that_has_committed() {
+    let submit = |id: &str, leave_out: &[u16]| {
+        let (schedule, leave_out) = (Some("s".into()), leave_out.iter().copied().map(SegmentId).collect());
+        Command::Submit(Submission { schedule, leave_out, provisional: true, ..submission(id) })
+    };
+    let mut state = after([add(file(0, 1)), add(file(10, 2))]);
+    let mut result_after = |id: &str, leave_out: &[u16]| {
+        state.apply(submit(id, leave_out)).unwrap();
+        let (job, output, stats) = (id.into(), Output { parts: Vec::new() }, JobStats::default());
+        state.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0 }).unwrap();
+        state.results("s", None, false, 10).pop().map(|job| job.id)
+    };
+    assert_eq!(result_after("nothing", &[0, 1]), None);
+    assert_eq!(result_after("half", &[1]).unwrap(), "half");
+    assert_eq!(result_after("nothing again", &[0, 1]).unwrap(), "half");
+    assert_eq!(result_after("all", &[]).unwrap(), "all");
+    assert_eq!(result_after("half again", &[0]).unwrap(), "all");
+}
+
+#[test]
+fn a_recent_job_of_sixteen_cells_keeps_its_timeline_in_under_two_kilobytes() {
+    let event = |i: u16| {
+        let (cell, wave) = (i / 2 % 16, i / 2);
+        let (kind, detail) = match i % 2 {
+            0 => ("wave", format!("cell {cell}, wave {wave}: {} bytes deliver {}", 9_001 + i * 97, 20_011 + i * 211)),
+            _ => ("wave_end", format!("cell {cell}, wave {wave}")),
+        };
+        TimelineEvent { at_s: f64::from(i).sqrt(), kind: kind.into(), nodes: Vec::new(), detail }
+    };
+    let stats = JobStats { timeline: (0..64).map(event).collect(), ..JobStats::default() };
+    let mut state = after([add(file(0, 1)), Command::Submit(submission("j"))]);
+    let (before, output) = (wire::encode(&state).len(), Output { parts: Vec::new() });
+    state.apply(Command::Commit { job: "j".into(), attempt: 1, output, stats: stats.clone(), unix_ms: 0 }).unwrap();
+    assert!(wire::encode(&state).len() - before < 2_000);
+    for job in [state.job("j").unwrap(), state.jobs(&JobFilter::default(), None, 1).remove(0)] {
+        assert!(matches!(job.state, JobState::Committed(it) if it.stats == stats));
+    }
+}

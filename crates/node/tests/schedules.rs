@@ -272,6 +272,22 @@ async fn a_segment_that_is_cut_off_is_left_out_until_it_is_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_window_of_which_nothing_can_be_read_has_no_result_until_it_can() {
+    let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+    site.deliver(0..15, -1).await;
+    site.schedule(-1).await;
+    let earlier = site.job(-1, "", 30).await;
+    site.deliver(10..15, 0).await;
+    (10..15).for_each(|node| site.network.cut(NodeId(node)));
+    site.until_after_close(30_000).await;
+    assert_eq!(site.nodes[0].result("s", None, true).await.unwrap().job.job_id, earlier.job_id);
+    assert_eq!(site.nodes[0].jobs(None, 10).await.unwrap().len(), 1);
+    assert!(!site.nodes[0].slots().await.unwrap()[0].has_result(), "the alerts must see a missed slot");
+    (10..15).for_each(|node| site.network.heal(NodeId(node)));
+    site.assert_output(&site.job(0, "", 10).await, 10..15).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn analysts_jobs_stop_for_a_new_window_and_then_finish() {
     let site = Site::small().await;
     site.schedule(0).await;

@@ -101,6 +101,14 @@ pub struct Pin {
     pub gaps: Gaps,
 }
 
+impl Pin {
+    /// Lookup tables aside.
+    pub(super) fn window_rows(&self) -> u64 {
+        let windowed = self.tables.iter().filter(|(table, _)| !self.versions.contains_key(*table));
+        windowed.fold(0, |rows, (_, totals)| rows.saturating_add(totals.rows))
+    }
+}
+
 /// What is known to be missing from a job's input.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gaps {

@@ -12,11 +12,13 @@ use super::{Job, JobState, Position};
 
 const RECENT_JOBS_MAX: usize = 1_000;
 
-/// Results are kept for ever, and a schedule adds 70,000 a year. So an old job loses its statistics and shares its SQL.
+/// Results are kept for ever, and a schedule adds 70,000 a year. So a job is packed when it ends, and shares its SQL.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Page {
-    Recent(Arc<Job>),
-    Old { sql: Digest, rest: Bytes },
+    /// Snapshots of 0.2.0 also have their recent jobs so.
+    Open(Arc<Job>),
+    /// While the job is recent, its statistics follow it in `rest`, compressed.
+    Packed { sql: Digest, rest: Bytes },
 }
 
 /// Jobs go by the positions of their pins.
@@ -35,6 +37,18 @@ impl JobBook {
         self.positions.get(id).map(|position| self.read(&self.pages[position]))
     }
 
+    /// The other ways to read a job may leave its statistics out.
+    pub fn with_stats(&self, position: Position) -> Job {
+        let (mut job, stats) = match &self.pages[&position] {
+            Page::Open(job) => return Job::clone(job),
+            Page::Packed { sql, rest } => self.unpack(sql, rest),
+        };
+        if let (JobState::Committed(committed), false) = (&mut job.state, stats.is_empty()) {
+            committed.stats = wire::decode_compressed(stats).expect("`pack` wrote it");
+        }
+        job
+    }
+
     pub fn is_running(&self, id: &str) -> bool {
         self.positions.get(id).is_some_and(|position| self.running.contains(position))
     }
@@ -46,8 +60,8 @@ impl JobBook {
     /// Oldest first.
     pub fn running(&self) -> impl DoubleEndedIterator<Item = &Job> {
         self.running.iter().map(|position| match &self.pages[position] {
-            Page::Recent(job) => &**job,
-            Page::Old { .. } => unreachable!("only ended jobs grow old"),
+            Page::Open(job) => &**job,
+            Page::Packed { .. } => unreachable!("only ended jobs are packed"),
         })
     }
 
@@ -71,36 +85,42 @@ impl JobBook {
         if job.is_running() {
             self.running.insert(position);
             self.ended.retain(|&ended| ended != position);
-        } else if self.running.remove(&position) {
-            self.ended.push_back(position);
-        }
-        let was_old = matches!(self.pages.insert(position, Page::Recent(Arc::new(job))), Some(Page::Old { .. }));
-        if was_old && !self.running.contains(&position) {
-            self.age(position);
+            self.pages.insert(position, Page::Open(Arc::new(job)));
+        } else {
+            self.ended.extend(self.running.take(&position));
+            self.pack(job);
         }
         if self.ended.len() > RECENT_JOBS_MAX
             && let Some(oldest) = self.ended.pop_front()
         {
-            self.age(oldest);
+            let mut job = self.read(&self.pages[&oldest]).into_owned();
+            take_stats(&mut job);
+            self.pack(job);
         }
     }
 
-    fn age(&mut self, position: Position) {
-        let mut job = self.read(&self.pages[&position]).into_owned();
-        if let JobState::Committed(committed) = &mut job.state {
-            committed.stats = JobStats::default();
-        }
-        let sql = Digest::of(job.sql.as_bytes());
-        self.sql.insert(sql, std::mem::take(&mut job.sql).into());
-        self.pages.insert(position, Page::Old { sql, rest: Bytes::copy_from_slice(&wire::encode(&job)) });
+    fn pack(&mut self, mut job: Job) {
+        let stats = take_stats(&mut job).map(|stats| wire::encode_compressed(&stats)).unwrap_or_default();
+        let (sql, text) = (Digest::of(job.sql.as_bytes()), std::mem::take(&mut job.sql));
+        self.sql.entry(sql).or_insert_with(|| text.into());
+        self.pages.insert(job.pin.position, Page::Packed { sql, rest: [wire::encode(&job), stats].concat().into() });
     }
 
+    /// It may lack its statistics, which take far longer to unpack than the rest.
     fn read<'a>(&self, page: &'a Page) -> Cow<'a, Job> {
         match page {
-            Page::Recent(job) => Cow::Borrowed(job),
-            Page::Old { sql, rest } => {
-                Cow::Owned(Job { sql: self.sql[sql].to_string(), ..wire::decode(rest).expect("`age` wrote it") })
-            }
+            Page::Open(job) => Cow::Borrowed(job),
+            Page::Packed { sql, rest } => Cow::Owned(self.unpack(sql, rest).0),
         }
     }
+
+    fn unpack<'a>(&self, sql: &Digest, rest: &'a [u8]) -> (Job, &'a [u8]) {
+        let (job, stats) = wire::decode_front(rest).expect("`pack` wrote it");
+        (Job { sql: self.sql[sql].to_string(), ..job }, stats)
+    }
+}
+
+fn take_stats(job: &mut Job) -> Option<JobStats> {
+    let JobState::Committed(committed) = &mut job.state else { return None };
+    Some(std::mem::take(&mut committed.stats)).filter(|stats| *stats != JobStats::default())
 }

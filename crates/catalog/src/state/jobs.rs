@@ -16,7 +16,7 @@ const RUNNING_JOBS_MAX: usize = 10_000;
 
 impl State {
     pub fn job(&self, id: &str) -> Option<Job> {
-        self.jobs.get(id).map(Cow::into_owned)
+        self.jobs.get(id).map(|job| self.jobs.with_stats(job.pin.position))
     }
 
     pub fn is_running(&self, id: &str) -> bool {
@@ -31,7 +31,8 @@ impl State {
         } else {
             &mut self.jobs.before(before)
         };
-        older.filter(|job| filter.takes(job)).take(limit.min(PAGE_ITEMS_MAX)).map(Cow::into_owned).collect()
+        let page = older.filter(|job| filter.takes(job)).take(limit.min(PAGE_ITEMS_MAX));
+        page.map(|job| self.jobs.with_stats(job.pin.position)).collect()
     }
 
     /// In the order of their first submission.

@@ -120,6 +120,15 @@ impl Outlook<'_> {
         if !cut_off.is_empty() {
             slot.input.keys().for_each(|table| leave_out.extend(self.unreadable(self.files(table, window), cut_off)));
         }
+        // An answer from no rows would pass for the window's, and hide the last window that has a real one.
+        let has_rows = |(table, summary): (&&str, &WindowSummary)| match leave_out.is_empty() {
+            true => summary.totals.rows > 0,
+            false => self.files(table, window).iter().any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
+        };
+        let is_final = gaps.is_empty() && leave_out.is_empty();
+        if !(is_final || slot.input.iter().any(has_rows)) {
+            return None;
+        }
         // A new result must have all that the last one had.
         if let Some(result) = revisions.iter().find(|job| job.output().is_some())
             && (!leave_out.is_subset(&result.pin.gaps.left_out) || self.state.pinned_input(&result.id).is_err())
