@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use memory::{DiskImage, MemoryDisk};
-pub use real::RealDisk;
+pub use real::{RealDisk, make_empty_folder};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileInfo {

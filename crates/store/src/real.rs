@@ -48,8 +48,7 @@ impl RealDisk {
             fs::TryLockError::WouldBlock => io::Error::other(format!("another process is using {}", root.display())),
             fs::TryLockError::Error(error) => error,
         })?;
-        unless_missing(fs::remove_dir_all(root.join(STAGING)))?;
-        fs::create_dir(root.join(STAGING))?;
+        make_empty_folder(&root.join(STAGING))?;
         let files = Files {
             root,
             folders: Mutex::default(),
@@ -150,6 +149,15 @@ impl Files {
         files.sort();
         Ok(files)
     }
+}
+
+/// A folder that is there stays, because on a full disk it could not be made again.
+pub fn make_empty_folder(path: &Path) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    fs::read_dir(path)?.try_for_each(|entry| match entry? {
+        folder if folder.file_type()?.is_dir() => fs::remove_dir_all(folder.path()),
+        file => fs::remove_file(file.path()),
+    })
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {

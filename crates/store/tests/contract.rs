@@ -43,6 +43,18 @@ async fn the_real_disk_keeps_the_contract_and_has_one_user() {
     assert_eq!(RealDisk::open(&root).unwrap().read("log/b").await.unwrap(), "newer");
 }
 
+#[test]
+fn a_folder_is_emptied_without_being_made_anew() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("scratch");
+    std::fs::create_dir_all(path.join("inner")).unwrap();
+    ["file", "inner/file"].iter().for_each(|name| std::fs::write(path.join(name), "left over").unwrap());
+    let held = std::fs::File::open(&path).unwrap();
+    xorcast_store::make_empty_folder(&path).unwrap();
+    assert_eq!(std::fs::read_dir(&path).unwrap().count(), 0);
+    assert_ne!(std::os::unix::fs::MetadataExt::nlink(&held.metadata().unwrap()), 0, "a full disk would not allow it");
+}
+
 #[tokio::test]
 async fn the_memory_disk_keeps_the_contract() {
     keeps_the_contract(&*MemoryDisk::new(0).mount()).await;

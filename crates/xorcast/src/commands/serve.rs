@@ -15,7 +15,7 @@ use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId};
 use xorcast_net::Link;
 use xorcast_node::http::Tokens;
 use xorcast_node::{LogConfig, Node, Parts};
-use xorcast_store::RealDisk;
+use xorcast_store::{RealDisk, make_empty_folder};
 
 use crate::config::Config;
 use crate::deploy::{BoxFile, Member};
@@ -128,10 +128,7 @@ fn lock(data_dir: &Path) -> Result<File> {
 /// the link.
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join("scratch");
-    if dir.exists() {
-        fs::remove_dir_all(&dir).map_err(bad_file(&dir))?;
-    }
-    fs::create_dir(&dir).map_err(bad_file(&dir))?;
+    make_empty_folder(&dir).map_err(bad_file(&dir))?;
     let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 4), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }
