@@ -81,6 +81,7 @@ impl Node {
         page.single("disk_free_bytes", "Its free space.", own.disk_free_bytes);
         let stored = self.vault.packs().iter().map(|pack| pack.bytes).sum();
         page.single("stored_bytes", "Input and results that this box keeps.", stored);
+        page.family("heap_bytes", "Memory that is allocated now.", "", heap_bytes().map(|bytes| ("", bytes.into())));
         page.single("job_memory_bytes", "Memory that jobs hold.", memory.used_bytes() as u64);
         page.single("job_memory_limit_bytes", "What they may hold before they spill.", memory.limit_bytes() as u64);
         Ok(())
@@ -97,6 +98,19 @@ impl Node {
         page.family("boxes_down", "Boxes that the leader does not hear from.", "segment", down);
         page.single("faults_max", "The faulty boxes that the cluster survives.", status.faults_max.into());
     }
+}
+
+/// Unlike resident memory, it leaves out what the allocator keeps for later. It wraps at 4 GiB.
+#[allow(unsafe_code)]
+fn heap_bytes() -> Option<u32> {
+    #[cfg(target_env = "gnu")]
+    {
+        // SAFETY: this takes no pointers, and glibc locks its own heaps.
+        let heap = unsafe { nix::libc::mallinfo() };
+        Some(heap.uordblks.wrapping_add(heap.hblkhd).cast_unsigned())
+    }
+    #[cfg(not(target_env = "gnu"))]
+    None
 }
 
 fn write_jobs(page: &mut Page, state: &State) {
