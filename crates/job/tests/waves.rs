@@ -24,6 +24,7 @@ struct Setup {
     odd_box: Option<u16>,
     budget_bytes: usize,
     can_spill: bool,
+    design: Option<Design>,
 }
 
 const SMALL: Setup = Setup {
@@ -34,6 +35,7 @@ const SMALL: Setup = Setup {
     odd_box: None,
     budget_bytes: usize::MAX,
     can_spill: true,
+    design: None,
 };
 
 struct Member {
@@ -60,7 +62,7 @@ impl Cluster {
         let mut cluster = Self { network, boxes, rows, objects, is_suspended };
         for node in cluster.network.grid().nodes() {
             let (link, cpu) = (cluster.network.attach(node), Cpu::simulated());
-            let config = VaultConfig { s: setup.s, r: Some(3), design: None, seed: 1 };
+            let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1 };
             let vault = Vault::open(config, link.clone(), MemoryDisk::new(1).mount(), cpu.clone()).await.unwrap();
             let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
             let budget = MemoryBudget::new(setup.budget_bytes);
@@ -144,6 +146,16 @@ async fn coding_gains_about_r_and_rows_stay_on_their_segment() {
     assert!(gain(&coded) > 2.9, "{coded:#?}");
     assert_eq!((coded.bytes["repaired"], coded.bytes["pulled_in_cell"]), (0, 0));
     assert!(coded.bytes["cross_segment"] < cluster.rows.len() as u64 * 12 * 6 / 100, "{coded:#?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_task_asks_only_a_few_boxes_of_each_other_cell() {
+    let design = Some(Design::Resolvable { r: 4 });
+    let cluster = Cluster::start(Setup { segments: 4, per_segment: 16, rows_per_box: 1500, design, ..SMALL }).await;
+    let stats = cluster.run("group").await;
+    let airtime: u64 = (0..4).map(|segment| cluster.network.traffic(SegmentId(segment)).by_class.plain).sum();
+    let per_task_and_box = airtime / stats.counts["tasks"] / (3 * 16);
+    assert!(per_task_and_box < 500, "{per_task_and_box} bytes, and asking all takes 1,000");
 }
 
 #[tokio::test(start_paused = true)]

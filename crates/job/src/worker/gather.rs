@@ -34,6 +34,8 @@ const CROWDED_PATIENCE_FACTOR: u32 = 16;
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// A page takes at least its bytes at this speed before it counts as stuck.
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
+/// A smaller task has so little map to wait for that asking every box of every cell would cost more than it saves.
+const SMALL_TASK_BYTES_MAX: u64 = 128 << 10;
 const SERVERS_TRIED_MAX: usize = 40;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
 
@@ -100,7 +102,8 @@ impl<'a> Gatherer<'a> {
         let candidates = outline.members_where(is_candidate);
         let usable =
             Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
-        let is_as_counted = self.order.maps_once || (self.order.is_first && cell != self.order.cell);
+        let overlaps_map = self.order.is_first && cell != self.order.cell && self.task.bytes > SMALL_TASK_BYTES_MAX;
+        let is_as_counted = self.order.maps_once || overlaps_map;
         let turn = (!is_as_counted).then_some(link.id().0.into());
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
