@@ -32,10 +32,11 @@ macro_rules! requests {
 }
 
 requests! {
+    47: AllLengths => Vec<u32>;
     48: PrepareCell => Prepared;
     49: Prepare => Prepared;
     50: BeginWave => WaveSummary;
-    51: WaveOrder => Vec<u32>;
+    51: WaveOrder => Offer;
     52: Go => Load;
     53: Close => bool;
     54: Pull => Page;
@@ -212,7 +213,20 @@ pub struct Drained {
     pub lagging: Mask,
 }
 
-/// Opens a wave. The reply has the length of each stream that the member holds, by batch and then by task.
+/// The lengths of a member's streams, by batch and then by task.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// For the batches of which it is the first usable holder.
+    pub first_held: Vec<u32>,
+    /// Of the lengths of all that it holds.
+    pub digest: u64,
+}
+
+/// Asks for the lengths behind an [`Offer`]'s digest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AllLengths(pub WaveId);
+
+/// Opens a wave.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WaveOrder {
     pub stage: StageRef,

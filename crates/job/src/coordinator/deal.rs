@@ -34,7 +34,7 @@ fn useful_bytes(batches: &Batches) -> u64 {
 pub fn quota(batches: &Batches, bytes_per_reducer: u64) -> u64 {
     let (r, members) = (u64::from(batches.layout.r()), u64::from(batches.layout.holding().count_ones()));
     let fitting = SIDE_INFORMATION_BYTES_MAX * members / (r * (members - r)).max(1);
-    let most = (useful_bytes(batches) * 2 / 3).clamp(QUOTA_BYTES_MAX[0], QUOTA_BYTES_MAX[1]).min(fitting);
+    let most = (useful_bytes(batches) * 3 / 4).clamp(QUOTA_BYTES_MAX[0], QUOTA_BYTES_MAX[1]).min(fitting);
     let quota = (bytes_per_reducer / WAVES_WANTED).max(useful_bytes(batches));
     let waves = (bytes_per_reducer / quota).max(bytes_per_reducer.div_ceil(most)).max(1);
     (bytes_per_reducer / waves).max(TASK_BYTES_MIN)

@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
-use xorcast_coding::{CELL_MEMBERS_MAX, Mask};
+use xorcast_coding::Mask;
 use xorcast_model::{JobError, NodeId};
 use xorcast_net::Class;
 
 use super::Shared;
+use super::lengths::{self, mask_of};
 use super::stage::StageState;
-use crate::batches::{Batches, CellOutline};
+use crate::batches::CellOutline;
 use crate::census::Tally;
 use crate::protocol::*;
 
@@ -60,8 +61,15 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let (outline, batches) = (stage.outline(order.cell), stage.batches(order.cell));
     let invited = order.usable[usize::from(order.cell)];
     let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
-    let (answers, excuse) = answers_in_time(outline, invited, opening, ANSWERING).await?;
-    let lengths = agree(batches, &order.tasks, answers);
+    let (offers, excuse) = answers_in_time(outline, invited, opening, ANSWERING).await?;
+    let lengths = match lengths::assemble(batches, &order, &offers) {
+        Some(lengths) => lengths,
+        None => {
+            let offering = mask_of(&offers);
+            let asked = multicall(link, &outline.nodes(offering), Class::Control, &AllLengths(order.id));
+            lengths::agree(batches, &order.tasks, answers_in_time(outline, offering, asked, ANSWERING).await?.0)
+        }
+    };
     let ready = lengths.ready;
 
     // From here the wave ends by itself, so that its work is not lost with the coordinator.
@@ -136,31 +144,5 @@ async fn answers_in_time<T>(
         let applies = |rule: &&Patience| awaited * 100 <= (answers.len() + awaited) * rule.awaited_percent;
         let due = |rule: &Patience| Instant::now() + began.elapsed() * rule.time_percent / 100 + rule.grace;
         deadline = patience.iter().filter(applies).map(due).chain(deadline).min();
-    }
-}
-
-/// Puts the members' stream lengths together. A member whose lengths differ from its fellow holders' has other map
-/// output, say from another release, and would spoil their packets: it is left out.
-fn agree(batches: &Batches, tasks: &[TaskOrder], mut answers: BTreeMap<u8, Vec<u32>>) -> Lengths {
-    loop {
-        let mut first_word: Vec<Option<(u8, u32)>> = vec![None; tasks.len() * batches.len()];
-        let mut disputes = [0; CELL_MEMBERS_MAX];
-        for (&member, lengths) in &answers {
-            for ((task, batch), &length) in batches.held_streams(tasks, member).zip(lengths) {
-                let &mut (other, its_length) =
-                    first_word[batches.stream_number(task, batch)].get_or_insert((member, length));
-                if its_length != length {
-                    disputes[usize::from(member)] += 1;
-                    disputes[usize::from(other)] += 1;
-                }
-            }
-        }
-        match (0..).zip(disputes).filter(|&(_, count)| count > 0).max_by_key(|&(_, count)| count) {
-            Some((odd_one, _)) => drop(answers.remove(&odd_one)),
-            None => {
-                let streams = first_word.iter().map(|word| word.map_or(0, |(_, length)| length)).collect();
-                return Lengths { ready: answers.keys().fold(0, |ready, member| ready | 1 << member), streams };
-            }
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod gather;
 mod lead;
+mod lengths;
 mod seal;
 mod serve;
 mod stage;
@@ -89,6 +90,7 @@ impl Worker {
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, request| task::store(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));
+        shared.serve(async |worker: Arc<Shared>, _, AllLengths(wave)| worker.waves.held_lengths(wave));
         shared.serve(async |worker: Arc<Shared>, _, go: Go| worker.waves.go(go).await);
         shared.serve(async |worker: Arc<Shared>, _, Drain(wave)| Ok(worker.waves.drain(wave).await));
         shared.serve(async |worker: Arc<Shared>, _, close: Close| Ok(worker.waves.close(close)));

@@ -17,6 +17,7 @@ use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::lengths::offer;
 use super::seal::Seal;
 use super::stage::StageState;
 use super::{Shared, spawn_until, task};
@@ -47,6 +48,7 @@ pub struct Waves(Mutex<BTreeMap<Tag, Arc<Wave>>>);
 
 struct Wave {
     order: WaveOrder,
+    held_lengths: OnceLock<Vec<u32>>,
     lengths: Mutex<Option<oneshot::Sender<Lengths>>>,
     begun: CancellationToken,
     load: SetOnce<Load>,
@@ -69,13 +71,21 @@ pub struct Received {
     pub first_stream: u32,
 }
 
+fn not_open() -> Failure {
+    Failure::of_box("the wave is not open here")
+}
+
 impl Waves {
     fn get(&self, id: WaveId) -> Option<Arc<Wave>> {
         self.0.lock().get(&tag(id)).filter(|wave| wave.order.id == id).cloned()
     }
 
+    pub fn held_lengths(&self, id: WaveId) -> Outcome<Vec<u32>> {
+        self.get(id).and_then(|wave| wave.held_lengths.get().cloned()).ok_or_else(not_open)
+    }
+
     pub async fn go(&self, go: Go) -> Outcome<Load> {
-        let wave = self.get(go.wave).ok_or_else(|| Failure::of_box("the wave is not open here"))?;
+        let wave = self.get(go.wave).ok_or_else(not_open)?;
         if wave.lengths.lock().take().is_some_and(|waiting| waiting.send(go.lengths).is_ok()) {
             wave.begun.cancel();
         }
@@ -177,7 +187,7 @@ impl SideInformation for Streams {
     }
 }
 
-pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
+pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
     let stage = worker.stage(order.stage).await?;
     let member = stage.own_member(order.cell)?;
     stage.input(order.cell, None).await?.check_fit()?;
@@ -185,6 +195,7 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
     let ((give_lengths, agreed), (packets, queue)) = (oneshot::channel(), mpsc::channel(PACKETS_QUEUED_MAX));
     let wave = Arc::new(Wave {
         order,
+        held_lengths: OnceLock::new(),
         lengths: Mutex::new(Some(give_lengths)),
         begun: CancellationToken::new(),
         load: SetOnce::new(),
@@ -204,9 +215,9 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
         let exchanging = async {
             let built = tokio::select! { biased;
                 () = answer.closed() => return Err(LeftOut),
-                built = build_streams(&stage, &wave.order, member) => built,
+                built = build_streams(&stage, &wave, member) => built,
             };
-            drop(answer.send(built.as_ref().map(|(_, lengths)| lengths.clone()).map_err(Failure::clone)));
+            drop(answer.send(built.as_ref().map(|(_, offer)| offer.clone()).map_err(Failure::clone)));
             let (streams, _) = built.map_err(|_| LeftOut)?;
             let lengths = agreed.await.map_err(|_| LeftOut)?;
             let brought =
@@ -231,13 +242,14 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Vec<u32>> {
 /// The wave goes on without this box, and so does not expect its task.
 struct LeftOut;
 
-async fn build_streams(stage: &Arc<StageState>, order: &WaveOrder, member: u8) -> Outcome<(Streams, Vec<u32>)> {
-    let batches = stage.batches(order.cell);
+async fn build_streams(stage: &Arc<StageState>, wave: &Arc<Wave>, member: u8) -> Outcome<(Streams, Offer)> {
+    let (order, batches) = (&wave.order, stage.batches(wave.order.cell));
     let is_scheduled = order.tasks.iter().any(|task| task.is_scheduled);
     let held: Vec<_> = batches.all().filter(|&batch| is_scheduled && batches.is_held_by(batch, member)).collect();
     let outputs = stage.map_each(order.cell, &held).await?;
-    let (shared, cell, tasks) = (stage.clone(), order.cell, order.tasks.clone());
+    let (shared, wave) = (stage.clone(), wave.clone());
     let build = move || {
+        let (cell, tasks) = (wave.order.cell, &wave.order.tasks);
         let batches = shared.batches(cell);
         let seals: Vec<_> = tasks.iter().map(|task| Seal::new(shared.key, cell, &task.ranges)).collect();
         let expected_bytes =
@@ -247,7 +259,7 @@ async fn build_streams(stage: &Arc<StageState>, order: &WaveOrder, member: u8) -
         let mut streams =
             Streams { bytes: Vec::with_capacity(expected_bytes), spans: vec![(0, 0); tasks.len() * batches.len()] };
         let mut lengths = Vec::new();
-        for (task, batch) in batches.held_streams(&tasks, member) {
+        for (task, batch) in batches.held_streams(tasks, member) {
             let start = streams.bytes.len();
             outputs[&batch].stream(&tasks[task].ranges, &mut streams.bytes)?;
             seals[task].close(batch, &mut streams.bytes, start);
@@ -256,7 +268,7 @@ async fn build_streams(stage: &Arc<StageState>, order: &WaveOrder, member: u8) -
             streams.spans[batches.stream_number(task, batch)] = (start as u32, end);
             lengths.push(end - start as u32);
         }
-        Ok((streams, lengths))
+        Ok((streams, offer(batches, &wave.order, member, wave.held_lengths.get_or_init(|| lengths))))
     };
     stage.env.cpu.brief(build).await
 }
