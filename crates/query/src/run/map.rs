@@ -142,7 +142,7 @@ enum Way {
     PassThrough(Box<PassThrough>),
     Fast(Box<FastMap>),
     Compute(LogicalPlan),
-    Sample(LogicalPlan, Vec<KeyBytes>),
+    Sample(LogicalPlan, Option<Box<FastMap>>, Vec<KeyBytes>),
 }
 
 impl Input {
@@ -166,7 +166,7 @@ impl Input {
                     port,
                     schema: SAMPLES.clone(),
                     tokenizer: Tokenizer::Zero,
-                    way: Way::Sample(plan, key),
+                    way: Way::Sample(plan.clone(), FastMap::new(&plan, None).map(Box::new), key),
                     unfiltered: None,
                     thinned: None,
                 });
@@ -209,9 +209,13 @@ impl Input {
             Way::PassThrough(pass) => parts.parts.outputs.push(pass.map(self.index, chunks, scratch)?),
             Way::Fast(fast) => parts.rows_read = Some(fast.map(chunks, &mut |batch| parts.push(&batch))?),
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
-            Way::Sample(plan, key) => {
+            Way::Sample(plan, fast, key) => {
                 let (mut sampler, chunks) = Sampler::new(key, chunks);
-                execute(over_chunks(plan, &chunks)?, limits, &mut |batch| parts.push(&sampler.sample(&batch)?))?;
+                let mut sample = |batch| parts.push(&sampler.sample(&batch)?);
+                match fast {
+                    Some(fast) => drop(fast.map(&chunks, &mut sample)?),
+                    None => execute(over_chunks(plan, &chunks)?, limits, &mut sample)?,
+                }
             }
         }
         Ok(parts)

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use arrow::row::Rows;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::read_chunk;
@@ -26,6 +27,7 @@ const SAMPLES_HELD_MAX: usize = 1 << 18;
 const SPLITTERS_MAX: usize = 1 << 14;
 /// A further column of the key is read only if more splitters in a row than this need it.
 const TIED_SPLITTERS_MAX: usize = 8;
+const SEARCHES_AT_ONCE: usize = 16;
 
 /// A key, and a byte for each of its columns that says where that ends.
 pub static SAMPLES: LazyLock<SchemaRef> = LazyLock::new(|| schema(DataType::Binary));
@@ -106,7 +108,7 @@ pub fn choose(samples: Batches) -> Result<RecordBatch> {
 
 pub struct Splitters {
     keys: Vec<Box<[u8]>>,
-    /// The start of each key, which decides most comparisons.
+    /// The start of each key, which decides most comparisons. Then the greatest value, at least once, up to a power of two.
     prefixes: Vec<u128>,
     /// How many of the sort's first columns a token depends on.
     pub columns: usize,
@@ -120,17 +122,65 @@ impl Splitters {
             keys.extend(batch.column(0).as_binary::<i32>().iter().flatten().map(Box::from));
             columns = batch.column(1).as_primitive::<UInt32Type>().iter().flatten().fold(columns, u32::max);
         }
-        keys.sort_unstable();
-        Ok(Self { prefixes: keys.iter().map(|key| prefix(key)).collect(), keys, columns: columns as usize })
+        Ok(Self::new(keys, columns as usize))
     }
 
-    pub fn token(&self, key: &[u8]) -> Token {
-        let start = prefix(key);
-        let mut rank = self.prefixes.partition_point(|&splitter| splitter < start);
-        if self.prefixes.get(rank) == Some(&start) {
-            let tied = self.prefixes[rank..].partition_point(|&splitter| splitter == start);
-            rank += self.keys[rank..rank + tied].partition_point(|splitter| **splitter <= *key);
+    fn new(mut keys: Vec<Box<[u8]>>, columns: usize) -> Self {
+        keys.sort_unstable();
+        let mut prefixes = keys.iter().map(|key| prefix(key)).collect_vec();
+        prefixes.resize((keys.len() + 1).next_power_of_two(), u128::MAX);
+        Self { keys, prefixes, columns }
+    }
+
+    pub fn tokens(&self, keys: &Rows) -> Vec<Token> {
+        let mut tokens = Vec::with_capacity(keys.num_rows());
+        for first in (0..keys.num_rows()).step_by(SEARCHES_AT_ONCE) {
+            let key = |lane: usize| keys.row((first + lane).min(keys.num_rows() - 1)).data();
+            let starts = std::array::from_fn(|lane| prefix(key(lane)));
+            let ranks = self.ranks(&starts).into_iter().enumerate().take(keys.num_rows() - first);
+            tokens.extend(ranks.map(|(lane, mut rank)| {
+                if self.prefixes[rank] == starts[lane] {
+                    let tied =
+                        self.prefixes[rank..self.keys.len()].partition_point(|&splitter| splitter == starts[lane]);
+                    rank += self.keys[rank..rank + tied].partition_point(|splitter| **splitter <= *key(lane));
+                }
+                (((rank as u64) << Token::BITS) / (self.keys.len() as u64 + 1)) as Token
+            }));
         }
-        (((rank as u64) << Token::BITS) / (self.keys.len() as u64 + 1)) as Token
+        tokens
+    }
+
+    /// How many prefixes are below each of `starts`. Each step of a binary search waits for the one before, so several
+    /// searches go in step. Any other wording of the step compiles to a branch, and takes five times as long.
+    fn ranks(&self, starts: &[u128; SEARCHES_AT_ONCE]) -> [usize; SEARCHES_AT_ONCE] {
+        let mut ranks = [0; SEARCHES_AT_ONCE];
+        for bit in (0..self.prefixes.len().ilog2()).rev() {
+            for (rank, start) in ranks.iter_mut().zip(starts) {
+                *rank |= usize::from(self.prefixes[*rank + (1 << bit) - 1] < *start) << bit;
+            }
+        }
+        ranks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::row::{RowConverter, SortField};
+
+    use super::*;
+
+    #[test]
+    fn a_token_counts_the_splitters_that_are_not_above_its_key() {
+        // Some keys differ only after the bytes of their prefix.
+        let texts = (0..101).map(|it| format!("{}{}{it}", it % 7, "-".repeat(it % 2 * 20))).collect_vec();
+        let converter = RowConverter::new(vec![SortField::new(DataType::Binary)]).unwrap();
+        let rows = converter.convert_columns(&[binary(texts)]).unwrap();
+        for count in 0..40 {
+            let keys = rows.iter().take(count).map(|row| Box::from(row.data())).collect_vec();
+            let below = |key: &[u8]| keys.iter().filter(|splitter: &&Box<[u8]>| ***splitter <= *key).count() as u64;
+            let expected =
+                rows.iter().map(|row| ((below(row.data()) << 32) / (count as u64 + 1)) as Token).collect_vec();
+            assert_eq!(Splitters::new(keys, 1).tokens(&rows), expected);
+        }
     }
 }

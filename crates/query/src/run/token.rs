@@ -99,6 +99,7 @@ fn split_time(ticks: i64, unit: TimeUnit) -> (i64, Option<Token>) {
 }
 
 /// Orders keys as their first 16 bytes do.
+#[inline]
 pub fn prefix(key: &[u8]) -> u128 {
     let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
     u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
@@ -124,7 +125,7 @@ impl Tokenizer {
         Ok(match self {
             Self::Zero => vec![0; batch.num_rows()],
             Self::Hash(key) => key.hashes(batch)?,
-            Self::Rank(key, splitters) => key.of(batch)?.iter().map(|row| splitters.token(row.data())).collect(),
+            Self::Rank(key, splitters) => splitters.tokens(&key.of(batch)?),
         })
     }
 }
