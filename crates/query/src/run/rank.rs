@@ -176,8 +176,8 @@ mod tests {
         let converter = RowConverter::new(vec![SortField::new(DataType::Binary)]).unwrap();
         let rows = converter.convert_columns(&[binary(texts)]).unwrap();
         for count in 0..40 {
-            let keys = rows.iter().take(count).map(|row| Box::from(row.data())).collect_vec();
-            let below = |key: &[u8]| keys.iter().filter(|splitter: &&Box<[u8]>| ***splitter <= *key).count() as u64;
+            let keys = rows.iter().take(count).map(|row| Box::<[u8]>::from(row.data())).collect_vec();
+            let below = |key: &[u8]| keys.iter().filter(|splitter| splitter[..] <= *key).count() as u64;
             let expected =
                 rows.iter().map(|row| ((below(row.data()) << 32) / (count as u64 + 1)) as Token).collect_vec();
             assert_eq!(Splitters::new(keys, 1).tokens(&rows), expected);
