@@ -5,7 +5,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -98,6 +98,12 @@ impl Link {
 
     pub fn share_bits_per_second(&self, segment: SegmentId) -> Option<u64> {
         Some(self.shared().topology.read().segments.get(&segment)?.share_bits_per_second)
+    }
+
+    /// How long `bytes` would take with our share of `segment` to themselves. Zero for a segment that is not known.
+    pub fn airtime(&self, segment: Option<SegmentId>, bytes: u64) -> Duration {
+        let share = segment.and_then(|segment| self.share_bits_per_second(segment));
+        Duration::from_micros(bytes.saturating_mul(8_000_000).checked_div(share.unwrap_or(0)).unwrap_or(0))
     }
 
     /// Runs the peer's handler at most once, and waits for as long as the peer shows signs of life.

@@ -152,8 +152,7 @@ impl Vault {
     /// How long `bytes` would take with this box's segment to themselves.
     fn airtime(&self, bytes: u64) -> Duration {
         let link = &self.0.link;
-        let rate = link.grid().segment_of(link.id()).and_then(|segment| link.share_bits_per_second(segment));
-        Duration::from_micros((bytes * 8_000_000).checked_div(rate.unwrap_or(0)).unwrap_or(0))
+        link.airtime(link.grid().segment_of(link.id()), bytes)
     }
 
     fn unavailable(&self, what: String, boxes: impl IntoIterator<Item = (NodeId, keeper::Refusal)>) -> VaultError {

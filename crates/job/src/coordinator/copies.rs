@@ -72,6 +72,5 @@ pub async fn make(
 }
 
 fn airtime(link: &Link, held: Held) -> Duration {
-    let share = link.grid().segment_of(held.node).and_then(|segment| link.share_bits_per_second(segment));
-    share.map_or(Duration::ZERO, |share| Duration::from_secs_f64(held.bytes as f64 * 8.0 / share as f64))
+    link.airtime(link.grid().segment_of(held.node), held.bytes)
 }

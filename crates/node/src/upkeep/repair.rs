@@ -139,8 +139,7 @@ impl Repair<'_> {
             if !self.lead.state(|state| state.unlisted(&[old.id]).is_empty()) {
                 continue;
             }
-            let rate = segment.and_then(|segment| self.node.link.share_bits_per_second(segment));
-            let airtime = Duration::from_micros(rate.map_or(0, |rate| old.bytes * 8_000_000 / rate));
+            let airtime = self.node.link.airtime(segment, old.bytes);
             match self.node.vault.restore_by_keeper(&old, protection, &lost).await {
                 Ok(new) if new == old => tracing::debug!(?owner, "refilled lost copies"),
                 Ok(new) => {
