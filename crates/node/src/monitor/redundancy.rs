@@ -1,11 +1,11 @@
 //! Whether what is stored would still survive s more faults, without the boxes that are down or gone.
 
 use serde::{Deserialize, Serialize};
-use xorcast_catalog::{Owner, State};
+use xorcast_catalog::State;
 use xorcast_model::NodeId;
-use xorcast_vault::Protection;
 
 use crate::Node;
+use crate::upkeep::protection_of;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redundancy {
@@ -20,10 +20,9 @@ pub(super) fn count(node: &Node, state: &State, voters: &[NodeId]) -> Redundancy
     let voters_away = voters.iter().filter(|&&voter| !node.link.is_up(voter)).count() as u64;
     let mut redundancy = Redundancy { voters_away, ..Redundancy::default() };
     for (owner, mut object) in state.objects() {
-        let protection = if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards };
         object.placement.keepers.retain(|keeper| node.link.is_up(keeper.node));
         redundancy.objects += 1;
-        redundancy.exposed += u64::from(!node.vault.is_protected(&object, protection, |_| false));
+        redundancy.exposed += u64::from(!node.vault.is_protected(&object, protection_of(&owner), |_| false));
     }
     redundancy
 }

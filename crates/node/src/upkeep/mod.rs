@@ -6,6 +6,8 @@ mod sweep;
 use std::time::Duration;
 
 use tokio::time::sleep;
+use xorcast_catalog::Owner;
+use xorcast_vault::Protection;
 
 use crate::Node;
 
@@ -34,4 +36,8 @@ async fn scrub(node: Node) {
         }
         next_round.await;
     }
+}
+
+pub(crate) fn protection_of(owner: &Owner) -> Protection {
+    if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards }
 }

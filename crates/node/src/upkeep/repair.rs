@@ -131,8 +131,7 @@ impl Repair<'_> {
     async fn restore_all(&self, segment: Option<SegmentId>, objects: Vec<(Owner, Object)>, audit: &Audit) -> bool {
         let mut is_done = true;
         for (owner, old) in objects {
-            let protection =
-                if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards };
+            let protection = super::protection_of(&owner);
             let Some(lost) = self.losses_to_restore(&old, protection, audit) else { continue };
             self.wait_for_jobs().await;
             // The pass walks an old state, in which the object may since have expired.
