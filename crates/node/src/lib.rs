@@ -16,6 +16,7 @@ mod policy;
 mod retention;
 mod runner;
 mod schedule;
+mod services;
 mod spool;
 mod stalls;
 mod status;

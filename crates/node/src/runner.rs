@@ -15,9 +15,10 @@ use tokio_util::task::AbortOnDropHandle;
 use xorcast_catalog::{Command, Job, Leadership, Schedule, State};
 use xorcast_job::{JobSpec, Phase};
 use xorcast_model::{Digest, JobError, JobStats, Output, Window, wire};
-use xorcast_net::{Class, Service};
+use xorcast_net::Class;
 
 use crate::Node;
+use crate::services::PHASE;
 
 /// Jobs share the boxes' memory and the segments' airtime, so more at once would only make each slower. Scheduled jobs
 /// have this many places of their own.
@@ -27,7 +28,6 @@ const CLOSING_DIVISOR: i64 = 15;
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
-const PHASE: Service = Service(64);
 const PHASE_WAIT_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(node: Node) {

@@ -9,11 +9,11 @@ use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::Leadership;
 use xorcast_model::wire;
-use xorcast_net::{Class, Service};
+use xorcast_net::Class;
 
 use crate::Node;
+use crate::services::IS_STALLING;
 
-const IS_STALLING: Service = Service(67);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A box is stalling if this many naps in a row each take three times too long.
 const NAPS: usize = 10;

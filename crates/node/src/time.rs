@@ -10,11 +10,11 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 use xorcast_model::wire;
-use xorcast_net::{Class, Service};
+use xorcast_net::Class;
 
+use crate::services::TIME;
 use crate::{Error, Node, Result};
 
-const TIME: Service = Service(65);
 const PEERS_ASKED_MAX: usize = 8;
 /// With this box's own, five clocks outvote two wild ones.
 const ANSWERS_WANTED: usize = 4;

@@ -16,10 +16,8 @@ use xorcast_net::{Class, Service};
 pub use self::diagnosis::Diagnosis;
 pub use self::redundancy::Redundancy;
 pub use self::slots::{Slot, SlotState};
+use crate::services::{REDUNDANCY, SLOTS};
 use crate::{Error, Node, Result};
-
-const SLOTS: Service = Service(80);
-const REDUNDANCY: Service = Service(81);
 
 pub(crate) fn serve(node: &Node) {
     let own = node.clone();

@@ -11,11 +11,11 @@ use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Command, Leadership};
 use xorcast_model::{NodeId, wire};
-use xorcast_net::{Class, Service};
+use xorcast_net::Class;
 
+use crate::services::HAS_FOLDER;
 use crate::{Node, Result};
 
-const HAS_FOLDER: Service = Service(66);
 const INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
 

@@ -1,0 +1,10 @@
+//! The numbers of the calls that boxes make to each other above jobs. They go on the wire, so none may be reused.
+
+use xorcast_net::Service;
+
+pub const PHASE: Service = Service(64);
+pub const TIME: Service = Service(65);
+pub const HAS_FOLDER: Service = Service(66);
+pub const IS_STALLING: Service = Service(67);
+pub const SLOTS: Service = Service(80);
+pub const REDUNDANCY: Service = Service(81);
