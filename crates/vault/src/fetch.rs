@@ -87,7 +87,7 @@ impl Vault {
     }
 
     /// `fetch`, with its airtime counted under `class`.
-    pub async fn fetch_as(&self, class: Class, object: &Object, indexes: &[u32]) -> Result<Vec<Bytes>, VaultError> {
+    async fn fetch_as(&self, class: Class, object: &Object, indexes: &[u32]) -> Result<Vec<Bytes>, VaultError> {
         if let Some(&index) = indexes.iter().find(|&&index| index >= object.chunks) {
             return Err(VaultError::NoSuchChunk { index, chunks: object.chunks });
         }

@@ -18,9 +18,9 @@ pub use readings::Meters;
 pub use terasort::TeraSort;
 
 pub const SCHEMA_SQL: &str = include_str!("../../../examples/schema.sql");
-pub const FEEDER_LOAD_SQL: &str = include_str!("../../../examples/feeder_load.sql");
-pub const TERASORT_SCHEMA_SQL: &str = include_str!("../../../examples/terasort/schema.sql");
-pub const TERASORT_SQL: &str = include_str!("../../../examples/terasort/job.sql");
+const FEEDER_LOAD_SQL: &str = include_str!("../../../examples/feeder_load.sql");
+const TERASORT_SCHEMA_SQL: &str = include_str!("../../../examples/terasort/schema.sql");
+const TERASORT_SQL: &str = include_str!("../../../examples/terasort/job.sql");
 
 /// The window that the readings fill.
 pub const WINDOW: &str = "2027-01-05T10:15Z";
