@@ -17,12 +17,25 @@ from service_doctor import SERVICE_FORGERIES
 COMPLAINTS_SHOWN_MAX = 5
 
 
+def describe_outage(evidence: Evidence, outage: history.Operation) -> str:
+    leaders = [op.got["leader"] for op in evidence.of("status") if op.got.get("leader") and op.ended < outage.began]
+    jobs = [op.got["job"] for op in evidence.operations if op.got.get("job", {}).get("state") == "committed"]
+    commits = {job["job_id"] for job in jobs if outage.began < job["ended_unix_ms"] / 1000 < outage.ended}
+    return (
+        f"{' '.join([outage.sent['action'], *outage.sent['machines']])} for {outage.ended - outage.began:.0f} s"
+        f"{', with the leader' if leaders and leaders[-1] in evidence.struck_by(outage) else ''}:"
+        f" up to {evidence.faults_between(outage.began, outage.ended)} boxes faulty, {len(commits)} commits"
+    )
+
+
 def count_operations(evidence: Evidence) -> None:
     for kind in ("ingest", "spool", "submit", "run", "result", "look", "fetch", "cancel", "windows", "disks"):
         if outcomes := Counter(op.outcome for op in evidence.of(kind)):
             print(f"{kind:8}", ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common()))
     faults = Counter(op.sent["action"] for op in evidence.of("fault") for _ in op.sent["boxes"])
     print("faults  ", ", ".join(f"{count} {action}" for action, count in faults.items()) or "none recorded")
+    for op in evidence.of("outage"):
+        print("outage  ", describe_outage(evidence, op))
     events = {
         (op.sent["job"], event) for op in evidence.operations for event in op.got.get("job", {}).get("events", [])
     }
@@ -53,11 +66,13 @@ def main() -> int:
     parser.add_argument("program", type=Path)
     parser.add_argument("records", type=Path, nargs="+")
     parser.add_argument("--skew", type=float, default=0.25, help="the most seconds by which machines' clocks differ")
+    parser.add_argument("--outages", type=Path, help="lines of FROM_UNIX_S UNTIL_UNIX_S KIND MACHINE...")
     parser.add_argument("--doctor", action="store_true", help="also forge the record, and see each forgery caught")
     args = parser.parse_args()
 
+    operations = history.read(args.records) + (history.read_outages(args.outages) if args.outages else [])
     with tempfile.TemporaryDirectory() as folder:
-        evidence = Evidence(history.read(args.records), References(args.program.resolve(), Path(folder)), args.skew)
+        evidence = Evidence(operations, References(args.program.resolve(), Path(folder)), args.skew)
         count_operations(evidence)
         is_service = bool(evidence.of("schedule"))
         promises = service_promises.PROMISES if is_service else PROMISES

@@ -7,8 +7,9 @@ import uuid
 from pathlib import Path
 
 from history import Record
+from machine import Machine
 from packs import OutputFinder
-from product import HUNG, Answer, Cluster, Exit, Json, sha256
+from product import HUNG, Answer, Exit, Json, sha256
 from readings import TABLE, files_in, make_file
 
 OUTCOME_OF_EXIT = {0: "ok", 2: "invalid", 3: "id_taken", HUNG: "hung"}
@@ -43,9 +44,9 @@ def outcome_of_command(end: Exit, output: Path, report: Path) -> Json:
 
 
 class Client:
-    def __init__(self, cluster: Cluster, record: Record) -> None:
-        self.cluster, self.record, self.finder = cluster, record, OutputFinder()
-        self.names = sorted(cluster.boxes())
+    def __init__(self, machine: Machine, record: Record) -> None:
+        self.machine, self.cluster, self.record, self.finder = machine, machine.grid, record, OutputFinder()
+        self.names = sorted(self.cluster.boxes())
 
     def any_box(self) -> str:
         return random.choice(self.names)
@@ -124,7 +125,7 @@ class Client:
                 return outcome_of_command(end, output, report)
 
             got = self.record.perform("run", {"job": job, "sql": sql, "window": window}, act)
-            if got["outcome"] == "ok" and "output" in got:
+            if got["outcome"] == "ok" and "output" in got and self.machine.boxes:
                 self.search_disks(job, got["job"]["output_copies"], output.read_bytes())
             return got
 
@@ -143,10 +144,17 @@ class Client:
 
     def search_disks(self, job: str, listed: list[str], output: bytes) -> None:
         def act() -> Json:
-            boxes = [box for box in self.cluster.boxes().values() if box.name in listed]
+            boxes = [box for box in self.machine.boxes.values() if box.name in listed]
             return {"outcome": "ok", "spans": {box.name: self.finder.spans(box, output) for box in boxes}}
 
         self.record.perform("disks", {"job": job, "listed": listed, "bytes": len(output)}, act)
+
+    def ask_for_leader(self) -> Json:
+        def act() -> Json:
+            answer = self.cluster.ask(self.any_box(), "GET", "/v1/status", wait_s=1)
+            return outcome_of(answer) | {"leader": answer.json().get("leader")}
+
+        return self.record.perform("status", {}, act)
 
     def count_files(self) -> Json:
         box = self.any_box()

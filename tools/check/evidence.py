@@ -1,5 +1,6 @@
 """A record, indexed for the checks, and the reference run on any set of its files."""
 
+import math
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -9,7 +10,7 @@ from pathlib import Path
 from history import Operation
 from nemesis import SETTLE_S
 from oracle import reference
-from product import Json
+from product import MENDS, Json
 from readings import HEADER, TABLE, make
 
 REFERENCES_AT_ONCE = 4
@@ -41,11 +42,13 @@ class References:
 
 class Evidence:
     def __init__(self, operations: list[Operation], references: References, skew_s: float) -> None:
-        self.operations, self.references, self.skew_s = operations, references, skew_s
+        self.operations, self.references = operations, references
+        self.boxes_on: dict[str, list[str]] = {op.machine: op.sent["own"] for op in self.of("grid")}
+        self.skew_s = skew_s if len(self.boxes_on) > 1 else 0
         grids = [op.sent for op in self.of("grid")]
         self.s: int = grids[0]["s"]
         self.segments: dict[str, int] = grids[0]["segments"]
-        self.are_faults_recorded = all(grid["are_faults_recorded"] for grid in grids)
+        self.are_faults_recorded = bool(self.of("outage")) or all(grid["are_faults_recorded"] for grid in grids)
         self.by_job: dict[str, list[Operation]] = defaultdict(list)
         self.offers: dict[str, list[Operation]] = defaultdict(list)
         """By window. These are all the requests that may have added a file."""
@@ -97,18 +100,34 @@ class Evidence:
             else None
         )
 
+    def faulty_spells(self) -> Iterator[tuple[str, float, float]]:
+        """Each with its box. A machine's start mends all but a wipe, and only its start ends a power cut."""
+        ups = [op for op in self.of("up") if op.got]
+        mends = [op for op in self.of("fault") if op.sent["action"] not in MENDS and op.got] + ups
+
+        def mended(box: str, since: float, by: list[Operation]) -> float:
+            return min((op.ended for op in by if box in op.sent["boxes"] and op.began > since), default=math.inf)
+
+        for op in (op for op in self.of("fault") if op.sent["action"] in MENDS):
+            for box in op.sent["boxes"]:
+                yield box, op.began, math.inf if op.sent["action"] == "wipe" else mended(box, op.began, mends)
+        for op in self.of("outage"):
+            for box in self.struck_by(op):
+                yield box, op.began, mended(box, op.began, ups) if op.sent["action"] == "power" else op.ended
+
+    def struck_by(self, outage: Operation) -> list[str]:
+        return [box for machine in outage.sent["machines"] for box in self.boxes_on[machine]]
+
+    def is_struck(self, op: Operation) -> bool:
+        """Its client's own machine was, while it ran."""
+        outages = (it for it in self.of("outage") if op.machine in it.sent["machines"])
+        return any(it.began < op.ended and op.began < it.ended for it in outages)
+
     def count_faults(self) -> Iterator[tuple[float, int]]:
         """From each time on, at most this many boxes are faulty."""
-        changes = []
-        for op in self.of("fault"):
-            is_mend = op.sent["action"] in ("restart", "resume", "heal")
-            changes.append((op.ended + SETTLE_S if is_mend else op.began, op.sent["action"], op.sent["boxes"], is_mend))
-        depths: dict[str, int] = defaultdict(int)
-        yield 0, 0
-        for at, action, boxes, is_mend in sorted(changes):
-            for box in boxes:
-                depths[box] += -1 if is_mend else 2 if action == "wipe" else 1
-            yield at, sum(depth > 0 for depth in depths.values())
+        spells = [(box, begin, end + SETTLE_S) for box, begin, end in self.faulty_spells()]
+        for at in sorted({0, *(at for _, *span in spells for at in span)}):
+            yield at, len({box for box, begin, end in spells if begin <= at < end})
 
     def faults_between(self, start: float, end: float) -> int:
         earlier = [count for at, count in self.fault_counts if at <= start][-1]

@@ -42,6 +42,7 @@ class Record:
         # Synchronous, so that after a power cut the record has every request that may have been sent.
         self.file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_DSYNC, 0o644)
         self.machine, self.prefix, self.numbers = machine, uuid.uuid4().hex[:8], itertools.count()
+        self.earlier = read([path])
 
     def write(self, line: Json) -> None:
         # The leading line end parts this line from one that a power cut tore.
@@ -54,6 +55,15 @@ class Record:
         got = act()
         self.write({"operation": number, "ended": time.time(), "got": got})
         return got
+
+
+def read_outages(path: Path) -> list[Operation]:
+    """What was done to whole machines from outside. Each line is `FROM_UNIX_S UNTIL_UNIX_S KIND MACHINE...`."""
+    lines = [words for line in path.read_text().splitlines() if (words := line.split())]
+    return [
+        Operation("outage", "outside", float(began), {"action": kind, "machines": machines}, float(ended), {})
+        for began, ended, kind, *machines in lines
+    ]
 
 
 def read(paths: Iterable[Path]) -> list[Operation]:

@@ -1,11 +1,14 @@
-"""Breaks and mends boxes while the clients work: mostly up to s at once, now and then more, and now and then all."""
+"""Breaks and mends boxes while the clients work: mostly up to s at once, now and then more, and now and then all.
+
+On one of several machines it keeps to its own boxes and its share of s. Greater faults then come from outside.
+"""
 
 import itertools
 import random
 import threading
 
-from history import Record
-from product import MENDS, Cluster, Json
+from client import Client
+from product import MENDS, Json
 
 ROUNDS_WITHIN_S = 10
 # A mended box takes a moment to be heard from again. Until then it counts among the faults.
@@ -13,12 +16,14 @@ SETTLE_S = 1.0
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, record: Record, s: int, seed: int, stop: threading.Event) -> None:
-        self.cluster, self.record, self.s, self.stop = cluster, record, s, stop
-        self.dice, self.names = random.Random(seed), sorted(cluster.boxes())
+    def __init__(self, client: Client, s: int, seed: int, stop: threading.Event) -> None:
+        self.cluster, self.record, self.s, self.stop = client.machine.own, client.record, s, stop
+        self.is_alone, self.names = client.machine.is_alone, sorted(client.machine.boxes)
+        self.dice = random.Random(seed + sum(op.kind == "up" for op in self.record.earlier) * 1000)
         self.broken: dict[str, str] = {}
         # Nobody can see when a wiped box has been refilled, so it counts among the faults for good.
-        self.wiped: set[str] = set()
+        wipes = (op for op in self.record.earlier if op.kind == "fault" and op.sent["action"] == "wipe")
+        self.wiped: set[str] = {box for op in wipes for box in op.sent["boxes"]}
 
     def apply(self, action: str, names: list[str]) -> None:
         def act() -> Json:
@@ -77,7 +82,8 @@ class Nemesis:
 
     def run(self) -> None:
         self.stop.wait(1)
-        for step in itertools.cycle([self.stay_within_s, self.go_beyond_s, self.stay_within_s, self.kill_all]):
+        steps = [self.stay_within_s, self.go_beyond_s, self.stay_within_s, self.kill_all]
+        for step in itertools.cycle(steps if self.is_alone else steps[:1]):
             if self.stop.is_set():
                 break
             step()

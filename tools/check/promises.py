@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from evidence import Evidence, content_of, place_of
 from history import Operation
-from product import sha256
+from product import Json, sha256
 
 # Within s faults a job takes a second or two. This allows for a queue of them on a busy machine.
 PATIENCE_S = 15
@@ -121,13 +121,20 @@ def nothing_partial(evidence: Evidence) -> Iterator[str]:
 
 
 def output_is_on_disks(evidence: Evidence) -> Iterator[str]:
-    """A listed box counts without proof only if it is on another machine, whose recorder looks, or was wiped."""
+    """A listed box counts without proof only if it was wiped, or if its own machine never searched for that output."""
     needed = min(max(2, evidence.s + 1), len(evidence.segments))
     wipes = [op for op in evidence.of("fault") if op.sent["action"] == "wipe"]
-    for op in (op for op in evidence.of("disks") if op.outcome == "ok"):
+
+    def found_by(op: Operation) -> Json:
         first = evidence.by_job[op.sent["job"]][0]
         wiped = {box for it in wipes if it.began < op.ended and first.began < it.ended for box in it.sent["boxes"]}
-        spans = {box: spans for box, spans in op.got["spans"].items() if box not in wiped}
+        return {box: spans for box, spans in op.got["spans"].items() if box not in wiped}
+
+    for op in (op for op in evidence.of("disks") if op.outcome == "ok"):
+        spans = found_by(op)
+        for other in evidence.by_job[op.sent["job"]]:
+            if other.kind == "disks" and other.got and other.machine != op.machine and other.sent == op.sent:
+                spans = found_by(other) | spans
         if empty := [box for box, held in spans.items() if not held]:
             yield f"{empty} are listed but have none of the output: {op}"
         edges = {0, *(end for held in spans.values() for _, end in held)} - {op.sent["bytes"]}
@@ -173,7 +180,7 @@ def completes_within_s(evidence: Evidence) -> Iterator[str]:
                     break
     for op in (op for op in evidence.of("run") if op.got):
         is_within_s = evidence.faults_between(op.began - PATIENCE_S / 3, op.ended) <= evidence.s
-        if op.outcome == "unknown" and is_within_s and op.ended - op.began > PATIENCE_S:
+        if op.outcome == "unknown" and is_within_s and op.ended - op.began > PATIENCE_S and not evidence.is_struck(op):
             yield f"a client was left without a result, with at most s faults: {op}"
 
 
@@ -190,7 +197,7 @@ def refusals_are_clean(evidence: Evidence) -> Iterator[str]:
 
 def everything_survives(evidence: Evidence) -> Iterator[str]:
     """After the faults, each machine's `verify` reads every file and runs every job that it had been told of."""
-    for machine in sorted({op.machine for op in evidence.operations}):
+    for machine in sorted(evidence.boxes_on):
         ours = [op for op in evidence.operations if op.machine == machine]
         if not (steps := [op for op in ours if op.kind == "verify"]):
             yield f"{machine} has not run `record.py verify`"

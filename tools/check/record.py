@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs concurrent clients on a cluster that is up, and records all that they send and get. check.py judges it."""
+"""Runs concurrent clients on a cluster that is up, and records all that they send and get. check.py judges it.
+
+On several machines, run it on each with --only-segment and the same --start. After a power cut, run the same again.
+"""
 
 import argparse
 import itertools
@@ -8,17 +11,20 @@ import socket
 import sys
 import threading
 import time
+import tomllib
 import uuid
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 import history
 from client import Client
+from machine import Machine
 from nemesis import Nemesis
-from product import Cluster, Json
+from product import Json, eventually
 from readings import TELLING_SQL
 
 # Windows and job IDs follow the clock, so that recorders on different machines meet without speaking.
@@ -26,11 +32,21 @@ WINDOW_S = 6
 JOB_PERIOD_S = 1.5
 RACES_AT_ONCE_MAX = 4
 FILES_PER_S = 15
+START_S_MAX = 120
 VERIFY_S_MAX = 120
 
 
 def window_at(unix_s: float) -> str:
     return time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(unix_s // WINDOW_S % 1_000_000 * 900))
+
+
+@dataclass(frozen=True)
+class Plan:
+    start: float
+    seconds: float
+    seed: int | None
+    """Without one, no box is struck from here."""
+    faulty: int
 
 
 class Crowd:
@@ -54,11 +70,15 @@ class Crowd:
         if not self.stop.is_set():
             self.pool.submit(guarded)
 
-    def run(self, seconds: float, loops: list[Callable[[], object]]) -> None:
-        for loop in loops:
+    def follow_the_lead(self) -> None:
+        while not self.stop.wait(1):
+            self.client.ask_for_leader()
+
+    def run(self, until: float, loops: list[Callable[[], object]]) -> None:
+        for loop in [*loops, self.follow_the_lead]:
             self.spawn(loop)
         try:
-            self.stop.wait(seconds)
+            self.stop.wait(until - time.time())
         finally:
             self.stop.set()
             self.pool.shutdown()
@@ -77,7 +97,8 @@ class Load(Crowd):
         return {"name": f"f{uuid.uuid4().hex[:12]}", "meters": random.randint(1, 40), "segment": self.segments[box]}
 
     def offer_files(self) -> None:
-        while not self.stop.wait(random.expovariate(FILES_PER_S)):
+        machine = self.client.machine
+        while not self.stop.wait(random.expovariate(FILES_PER_S / (1 if machine.is_alone else 2))):
             box, roll = self.client.any_box(), random.random()
             content = self.content_for(box)
             offers = [(box, window_at(time.time()), f"{content['name']}.csv", content)]
@@ -156,16 +177,18 @@ def verify(client: Client, operations: list[history.Operation]) -> Json:
     return {"outcome": "ok"}
 
 
-def load(client: Client, s: int, seconds: float, seed: int | None) -> None:
-    client.cluster.create_table()
+def load(client: Client, plan: Plan) -> None:
+    if not any(op.kind == "ingest" for op in client.record.earlier):
+        client.cluster.create_table()
     crowd = Load(client, threading.Event())
-    faults = [] if seed is None else [Nemesis(client.cluster, client.record, s, seed, crowd.stop).run]
-    crowd.run(seconds, [crowd.offer_files, crowd.start_races, crowd.revisit_jobs, *faults])
+    faults = [] if plan.seed is None else [Nemesis(client, plan.faulty, plan.seed, crowd.stop).run]
+    crowd.stop.wait(plan.start - time.time())
+    crowd.run(plan.start + plan.seconds, [crowd.offer_files, crowd.start_races, crowd.revisit_jobs, *faults])
 
 
 def main(
     description: str | None,
-    load: Callable[[Client, int, float, int | None], None],
+    load: Callable[[Client, Plan], None],
     verify: Callable[[Client, list[history.Operation]], Json],
 ) -> int:
     parser = argparse.ArgumentParser(description=description)
@@ -175,19 +198,27 @@ def main(
     parser.add_argument("--record", type=Path, required=True, help="one for each machine; both steps append to it")
     parser.add_argument("--machine", default=socket.gethostname(), help="names this machine's clock")
     parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--faults", type=int, metavar="SEED", help="break boxes too; all must run on this machine")
+    parser.add_argument("--faults", type=int, metavar="SEED", help="break this machine's boxes too")
+    several = parser.add_argument_group("on several machines, each with a copy of a folder from `cluster init --hosts`")
+    several.add_argument("--only-segment", type=int, nargs="*", help="`load` starts these here; none for mere clients")
+    several.add_argument("--start", type=float, metavar="UNIX_S", help="a time by which all boxes will be up")
+    several.add_argument("--faulty", type=int, help="this machine's share of s")
     args = parser.parse_args()
 
-    cluster, record = Cluster(args.program.resolve(), args.cluster), history.Record(args.record, args.machine)
-    client = Client(cluster, record)
+    machine = Machine(args.program.resolve(), args.cluster.resolve(), args.only_segment)
+    record = history.Record(args.record, args.machine)
+    client = Client(machine, record)
     if args.step == "verify":
-        operations = history.read([args.record])
-        record.perform("verify", {}, lambda: verify(client, operations))
+        record.perform("verify", {}, lambda: verify(client, record.earlier))
         return 0
-    status = cluster.status()
-    grid = {"s": status["faults_max"], "segments": {box["name"]: box["segment"] for box in status["boxes"]}}
-    record.perform("grid", grid | {"are_faults_recorded": args.faults is not None}, lambda: {"outcome": "ok"})
-    load(client, grid["s"], args.seconds, args.faults)
+    s = tomllib.loads((args.cluster / "grid.toml").read_text())["policy"]["faults_max"]
+    grid = {"s": s, "segments": {box.name: box.segment for box in machine.grid.boxes().values()}}
+    grid |= {"own": sorted(machine.boxes), "are_faults_recorded": machine.is_alone and args.faults is not None}
+    record.perform("grid", grid, lambda: {"outcome": "ok"})
+    if args.only_segment:
+        record.perform("up", {"boxes": sorted(machine.boxes)}, machine.start_boxes)
+    eventually(lambda: client.ask_for_leader()["leader"], START_S_MAX, "the grid has no leader")
+    load(client, Plan(args.start or time.time(), args.seconds, args.faults, args.faulty or s))
     return 0
 
 

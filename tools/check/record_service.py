@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Records a grid in service: collectors fill the spools, a schedule runs, and a forecaster and analysts ask for results.
 
-With --faults, boxes also come back with a new spool, or with an old copy of theirs. All boxes must be on this machine.
+With --faults, boxes also come back with a new spool, or with an old copy of theirs. On several machines, use it
+as record.py, and give every machine's `verify` time to meet the others'.
 """
 
 import itertools
@@ -18,9 +19,10 @@ from pathlib import Path
 
 import record
 from client import Client
+from diary import sync
 from history import Operation
 from nemesis import Nemesis
-from product import Json, eventually
+from product import Cluster, Json, eventually
 from readings import ANALYST_SQL, HEADER, TABLE, TELLING_SQL, make
 from service_promises import SCHEDULE, WINDOW_S, pieces_lost, window_name
 
@@ -29,12 +31,21 @@ METERS = 400
 ANALYSTS = 2
 ANALYST_WINDOWS_MAX = 6
 SETTLE_S_MAX = 90
+IDLE_S = 3
 OK = {"outcome": "ok"}
 
 
 def drop(spool: Path, name: str, content: bytes) -> None:
     (spool / f".{name}").write_bytes(content)
+    sync(spool / f".{name}")
     (spool / f".{name}").rename(spool / name)
+    sync(spool)
+
+
+def copy_synced(source: Path, target: Path) -> None:
+    shutil.copytree(source, target, dirs_exist_ok=True)
+    for path in [*target.rglob("*"), target, target.parent]:
+        sync(path)
 
 
 def file_of(pieces: list[Json]) -> bytes:
@@ -42,16 +53,18 @@ def file_of(pieces: list[Json]) -> bytes:
 
 
 class Service(record.Crowd):
-    def __init__(self, client: Client, seconds: float) -> None:
+    def __init__(self, client: Client, plan: record.Plan) -> None:
         super().__init__(client, threading.Event())
-        self.first = int(time.time()) // WINDOW_S * WINDOW_S
-        self.end = self.first + int(seconds) // WINDOW_S * WINDOW_S
-        self.spools = {name: box.spool_dir / TABLE for name, box in client.cluster.boxes().items()}
+        self.first = int(plan.start) // WINDOW_S * WINDOW_S
+        self.end = self.first + int(plan.seconds) // WINDOW_S * WINDOW_S
+        self.spools = {name: box.spool_dir / TABLE for name, box in client.machine.boxes.items()}
         self.locks = {name: threading.Lock() for name in self.spools}
 
     def collect(self, box: str) -> None:
         """Some boxes' files cross the windows' ends. Some collectors mark each end, whatever their box has lost."""
         turn = self.client.names.index(box)
+        # After a power cut it catches up. To send a file again would make up for one that the grid had lost.
+        done = [op.sent for op in self.client.record.earlier if op.kind == "spool" and op.outcome == "ok"]
         for start, end in pairwise([*range(self.first - FILE_S + turn % 4 // 2, self.end, FILE_S), self.end]):
             time.sleep(max(0, end - time.time()))
             cuts = [start, *(at for at in range(start + 1, end) if at % WINDOW_S == 0), end]
@@ -59,14 +72,15 @@ class Service(record.Crowd):
             pieces = [shape | {"name": f"{box}-{span[0]}", "span": span} for span in pairwise(cuts)]
             ended = [at - WINDOW_S for at in cuts[1:] if at % WINDOW_S == 0 and at > self.first and turn % 3 == 0]
             sent = {"box": box, "name": f"{start}.csv", "pieces": pieces}
-            self.client.record.perform("spool", sent, partial(self.hand_over, sent, ended))
+            if not any((it["box"], it["name"]) == (box, sent["name"]) for it in done):
+                self.client.record.perform("spool", sent, partial(self.hand_over, sent, ended))
 
     def hand_over(self, sent: Json, ended_windows: list[int]) -> Json:
         content = file_of(sent["pieces"])
         with self.locks[sent["box"]]:
             drop(self.spools[sent["box"]], sent["name"], content)
             for start in ended_windows:
-                (self.spools[sent["box"]] / f"{window_name(start)}.end").touch()
+                drop(self.spools[sent["box"]], f"{window_name(start)}.end", b"")
         return OK
 
     def closed_windows(self) -> list[str]:
@@ -81,7 +95,7 @@ class Service(record.Crowd):
         for number in itertools.count(analyst):
             if self.stop.wait(0.5):
                 return
-            job, sql = f"analyst{analyst}-{number}", ANALYST_SQL[number % len(ANALYST_SQL)]
+            job, sql = f"analyst{analyst}-{self.client.record.prefix}-{number}", ANALYST_SQL[number % len(ANALYST_SQL)]
             windows = self.closed_windows()[-ANALYST_WINDOWS_MAX:]
             request = {"job_id": job, "sql": sql, "windows": windows, "provisional": random.random() < 0.8}
             if windows and "job" in self.client.ask_for_job(
@@ -99,7 +113,7 @@ class SpoolLoser(Nemesis):
     """A box that is down may come back with an empty spool, or with the one that it had when it was last down."""
 
     def __init__(self, service: Service, s: int, seed: int) -> None:
-        super().__init__(service.client.cluster, service.client.record, s, seed, service.stop)
+        super().__init__(service.client, s, seed, service.stop)
         self.service = service
 
     def mend(self, names: list[str]) -> None:
@@ -111,44 +125,69 @@ class SpoolLoser(Nemesis):
                     sent["is_restored"] = backup.exists() and self.dice.random() < 0.5
                     self.record.perform("lose", sent, partial(self.replace, spool, backup, sent))
                 elif not backup.exists():
-                    shutil.copytree(spool, backup)
+                    copy_synced(spool, backup)
         super().mend(names)
 
     @staticmethod
     def replace(spool: Path, backup: Path, sent: Json) -> Json:
         shutil.rmtree(spool)
         spool.mkdir()
+        sync(spool.parent)
         if sent["is_restored"]:
-            shutil.copytree(backup, spool, dirs_exist_ok=True)
+            copy_synced(backup, spool)
         return OK
 
 
-def load(client: Client, s: int, seconds: float, seed: int | None) -> None:
-    cluster, service = client.cluster, Service(client, seconds)
+def open_service(service: Service) -> None:
+    client, cluster = service.client, service.client.cluster
     cluster.create_table(f"WITH (window_seconds = {WINDOW_S})")
-    for spool in service.spools.values():
-        spool.mkdir()
     feeds = partial(cluster.run, "table", "feeds", "--table", TABLE)
     eventually(lambda: len(feeds().splitlines()) == len(client.names), SETTLE_S_MAX, "not every box feeds the table")
     (sql := cluster.folder / "schedule.sql").write_text(TELLING_SQL[0])
     cluster.run("schedule", "set", "--name", SCHEDULE, "--sql", sql, "--from", window_name(service.first))
     client.record.perform("schedule", {"first": service.first, "end": service.end}, lambda: OK)
-    loops: list[Callable[[], object]] = [partial(service.collect, box) for box in client.names]
-    loops += [service.forecast, *(partial(service.analyse, analyst) for analyst in range(ANALYSTS))]
+
+
+def load(client: Client, plan: record.Plan) -> None:
+    service = Service(client, plan)
+    for spool in service.spools.values():
+        spool.mkdir(parents=True, exist_ok=True)
+        sync(spool.parent)
+    if not any(op.kind == "schedule" for op in client.record.earlier):
+        open_service(service)
+    service.stop.wait(service.first - FILE_S - time.time())
+    analysts = range(ANALYSTS) if client.machine.is_alone else client.machine.segments[:1]
+    loops: list[Callable[[], object]] = [partial(service.collect, box) for box in service.spools]
+    loops += [service.forecast, *(partial(service.analyse, analyst) for analyst in analysts)]
+    loops += [] if plan.seed is None else [SpoolLoser(service, plan.faulty, plan.seed).run]
     # The last window's first result is due before the cluster is restarted.
-    service.run(
-        service.end + WINDOW_S - time.time(), loops + ([] if seed is None else [SpoolLoser(service, s, seed).run])
-    )
+    service.run(service.end + WINDOW_S, loops)
+
+
+def list_jobs(cluster: Cluster) -> list[Json]:
+    return list(json.loads(cluster.run("job", "list", "--json", "--limit", 1000)))
+
+
+def wait_until_idle(cluster: Cluster) -> None:
+    """No machine knows what the others have lost, and so which windows are about to become final."""
+
+    def is_idle() -> bool:
+        before = list_jobs(cluster)
+        time.sleep(IDLE_S)
+        return len(list_jobs(cluster)) == len(before) and all(job["state"] != "running" for job in before)
+
+    eventually(is_idle, SETTLE_S_MAX, "jobs are still being run")
 
 
 def verify(client: Client, operations: list[Operation]) -> Json:
     """Sends half of the lost files again, gives up the others, and reads every result. The checker judges them."""
-    cluster, span = client.cluster, next(op.sent for op in operations if op.kind == "schedule")
+    cluster, machine = client.cluster, client.machine
+    span = next(op.sent for op in operations if op.kind == "schedule")
     pieces = [piece for op in operations if op.kind == "spool" for piece in op.sent["pieces"]]
     losers = sorted({op.sent["box"] for op in operations if op.kind == "lose"})
 
     def read_all(lost: set[str], are_given_up: bool = False) -> None:
-        """Waits for each window to have a result with all that is not lost, and a final one if it can."""
+        """Waits for each window to have a result with all of ours that is not lost, and a final one if it can."""
         deadline = time.monotonic() + SETTLE_S_MAX
         for start in reversed(range(span["first"], span["end"], WINDOW_S)):
             own = {piece["name"] for piece in pieces if start <= piece["span"][0] < start + WINDOW_S}
@@ -156,12 +195,14 @@ def verify(client: Client, operations: list[Operation]) -> Json:
                 got = client.result(SCHEDULE, window_name(start), True)
                 lacking = own - set(got.get("output", {}).get("files", []))
                 is_final = "job" in got and not got["job"]["provisional"]
-                if is_final or (lacking and lacking <= lost and not are_given_up) or time.monotonic() > deadline:
+                lacks_others = set(got.get("job", {}).get("missing_boxes", [])) - machine.boxes.keys()
+                is_at_best = lacking <= lost and (lacking or lacks_others)
+                if is_final or (is_at_best and not are_given_up) or time.monotonic() > deadline:
                     break
                 time.sleep(0.5)
 
     def send(sent: Json) -> Json:
-        drop(cluster.boxes()[sent["box"]].spool_dir / TABLE, sent["name"], file_of(sent["pieces"]))
+        drop(machine.boxes[sent["box"]].spool_dir / TABLE, sent["name"], file_of(sent["pieces"]))
         return OK
 
     def declare_lost(box: str) -> Json:
@@ -169,7 +210,7 @@ def verify(client: Client, operations: list[Operation]) -> Json:
         return {"outcome": "ok" if end.code == 0 else "unknown", "message": end.stderr}
 
     # A loss becomes a gap only once its box delivers again, so the collectors go on for one more file.
-    for box in cluster.boxes().values():
+    for box in machine.boxes.values():
         piece = {"name": f"{box.name}-{span['end']}", "meters": METERS, "segment": box.segment}
         sent = {"box": box.name, "name": "next.csv", "pieces": [piece | {"span": [span["end"], span["end"] + FILE_S]}]}
         client.record.perform("spool", sent, partial(send, sent))
@@ -179,11 +220,16 @@ def verify(client: Client, operations: list[Operation]) -> Json:
         if op.sent["pieces"][0]["name"] in resent or random.random() < 0.05:
             client.record.perform("spool", op.sent, partial(send, op.sent))
     read_all(gone)
+    if not machine.is_alone:
+        machine.meet("resent")
+        wait_until_idle(cluster)
+        read_all(gone)
     client.record.perform("settled", {"but": losers[1::2]}, lambda: OK)
+    machine.meet("settled")
     for box in losers[1::2]:
         client.record.perform("declare", {"box": box}, partial(declare_lost, box))
     read_all(gone, are_given_up=True)
-    for job in json.loads(cluster.run("job", "list", "--json", "--limit", 1000)):
+    for job in list_jobs(cluster):
         if client.look(job["job_id"], wait_ms=10_000).get("job", {}).get("state") == "committed":
             client.fetch(job["job_id"], provisional="true")
     return OK | {"audit": cluster.run("audit", "log", "--limit", 1000).splitlines()}

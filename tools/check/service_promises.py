@@ -44,7 +44,8 @@ def results(evidence: Evidence) -> Iterator[tuple[Json, set[str]]]:
 def whatever_is_missing_is_named(evidence: Evidence) -> Iterator[str]:
     """So a final result has every reading, unless an operator had given some up before it was submitted."""
     for job, read in results(evidence):
-        given_up = {op.sent["box"] for op in evidence.of("declare") if op.began * 1000 < job["submitted_unix_ms"]}
+        submitted = job["submitted_unix_ms"] / 1000 + evidence.skew_s
+        given_up = {op.sent["box"] for op in evidence.of("declare") if op.began < submitted}
         lacking = pieces_of(evidence, job) - read
         if hidden := sorted(piece for piece in lacking if box_of(piece) not in {*job["missing_boxes"], *given_up}):
             yield f"{job['job_id']} lacks {hidden}, but names only {job['missing_boxes']}"
@@ -74,9 +75,9 @@ def pieces_lost(operations: list[Operation], boxes: list[str]) -> set[str]:
 
 def every_window_ends_final(evidence: Evidence) -> Iterator[str]:
     """Files that are sent again close their gap. Only a gap that stays needs an operator, and only its files are lacking."""
-    settled = evidence.of("settled")[-1]
-    excused = pieces_lost(evidence.operations, settled.sent["but"])
-    earlier, last = last_reads(evidence, settled), last_reads(evidence)
+    settled = evidence.of("settled")
+    excused = pieces_lost(evidence.operations, [box for op in settled for box in op.sent["but"]])
+    earlier, last = last_reads(evidence, settled[0]), last_reads(evidence)
     read_by = {job["job_id"]: read for job, read in results(evidence)}
     for start in all_starts(evidence):
         if start not in earlier or last[start]["provisional"]:
@@ -124,7 +125,8 @@ def summarize(evidence: Evidence) -> str | None:
     jobs = list(results(evidence))
     looks = [op for op in evidence.of("look") if op.got.get("job", {}).get("phase") == "suspended"]
     pauses = Counter(job for job, _ in {(op.sent["job"], round(op.ended / WINDOW_S)) for op in looks})
-    changes = sum("automatic placement" in line and "takes" in line for line in evidence.of("verify")[-1].got["audit"])
+    audit = evidence.of("verify")[-1].got.get("audit", [])
+    changes = sum("automatic placement" in line and "takes" in line for line in audit)
     delays = [delay for start, delay in first_delays(evidence).items() if is_within_s(evidence, start)]
     losses = evidence.of("lose")
     print(
