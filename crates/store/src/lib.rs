@@ -4,6 +4,7 @@ mod memory;
 mod real;
 
 use std::io;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,6 +18,9 @@ pub struct FileInfo {
     pub name: String,
     pub bytes: u64,
 }
+
+/// Reads one file as [`Disk::read_at_blocking`] does. Once the file has changed, it may give the old content or fail.
+pub type Reader = Arc<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>;
 
 /// One box's files. A name is `folder/file`, and folders appear as they are needed.
 ///
@@ -40,6 +44,11 @@ pub trait Disk: Send + Sync + 'static {
     /// `read_at` for threads that may block.
     fn read_at_blocking(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes>;
 
+    /// For many reads of a file. It blocks.
+    fn reader(self: Arc<Self>, name: String) -> io::Result<Reader> {
+        Ok(reader_by_name(self, name))
+    }
+
     async fn read(&self, name: &str) -> io::Result<Bytes> {
         self.read_at(name, 0, usize::MAX).await
     }
@@ -54,6 +63,10 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Since the disk was opened.
     fn bytes_written(&self) -> u64;
+}
+
+fn reader_by_name(disk: Arc<impl Disk + ?Sized>, name: String) -> Reader {
+    Arc::new(move |offset, bytes| disk.read_at_blocking(&name, offset, bytes))
 }
 
 fn folder_of(name: &str) -> io::Result<&str> {

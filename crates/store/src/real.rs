@@ -11,18 +11,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::Semaphore;
 
-use crate::{Disk, FileInfo, folder_of};
+use crate::{Disk, FileInfo, Reader, folder_of, reader_by_name};
 
 /// Bounds threads and open files. Each folder has its own share, so that packs never hold up the log.
 const OPERATIONS_PER_FOLDER_MAX: usize = 8;
+/// Readers keep this many files open, or a quarter of what the process may have. Further ones open theirs for each read.
+const OPEN_READERS_MAX: u64 = 4096;
 /// Where `put` prepares files. No caller's name can begin with a dot.
 const STAGING: &str = ".staging";
 
 pub struct RealDisk {
     files: Arc<Files>,
     turns: Mutex<BTreeMap<String, Arc<Semaphore>>>,
+    open_readers: Arc<Semaphore>,
 }
 
 struct Files {
@@ -57,7 +61,12 @@ impl RealDisk {
             written: AtomicU64::new(0),
             _lock: lock,
         };
-        Ok(Self { files: Arc::new(files), turns: Mutex::default() })
+        let readers = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4).min(OPEN_READERS_MAX);
+        Ok(Self {
+            files: Arc::new(files),
+            turns: Mutex::default(),
+            open_readers: Arc::new(Semaphore::new(readers as usize)),
+        })
     }
 
     async fn in_folder<T: Send + 'static>(
@@ -128,9 +137,7 @@ impl Files {
 
     fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
         let file = File::open(self.root.join(name))?;
-        let mut content = vec![0; file.metadata()?.len().saturating_sub(offset).min(bytes as u64) as usize];
-        file.read_exact_at(&mut content, offset)?;
-        Ok(content.into())
+        read_within(&file, file.metadata()?.len(), offset, bytes)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
@@ -158,6 +165,12 @@ pub fn make_empty_folder(path: &Path) -> io::Result<()> {
         folder if folder.file_type()?.is_dir() => fs::remove_dir_all(folder.path()),
         file => fs::remove_file(file.path()),
     })
+}
+
+fn read_within(file: &File, file_bytes: u64, offset: u64, bytes: usize) -> io::Result<Bytes> {
+    let mut content = vec![0; file_bytes.saturating_sub(offset).min(bytes as u64) as usize];
+    file.read_exact_at(&mut content, offset)?;
+    Ok(content.into())
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {
@@ -196,6 +209,17 @@ impl Disk for RealDisk {
     fn read_at_blocking(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
         folder_of(name)?;
         self.files.read_at(name, offset, bytes)
+    }
+
+    fn reader(self: Arc<Self>, name: String) -> io::Result<Reader> {
+        folder_of(&name)?;
+        let Ok(place) = self.open_readers.clone().try_acquire_owned() else { return Ok(reader_by_name(self, name)) };
+        let file = File::open(self.files.root.join(name))?;
+        let file_bytes = file.metadata()?.len();
+        Ok(Arc::new(move |offset, bytes| {
+            let _place = &place;
+            read_within(&file, file_bytes, offset, bytes)
+        }))
     }
 
     async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {

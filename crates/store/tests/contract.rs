@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use xorcast_store::{Disk, FileInfo, MemoryDisk, RealDisk};
 
@@ -58,6 +59,18 @@ fn a_folder_is_emptied_without_being_made_anew() {
 #[tokio::test]
 async fn the_memory_disk_keeps_the_contract() {
     keeps_the_contract(&*MemoryDisk::new(0).mount()).await;
+}
+
+#[tokio::test]
+async fn readers_read_alike_however_many_are_open() {
+    let directory = tempfile::tempdir().unwrap();
+    for disk in [Arc::new(RealDisk::open(directory.path()).unwrap()), MemoryDisk::new(0).mount()] {
+        disk.put("packs/a", "onetwo".into()).await.unwrap();
+        // More than a process may have open, as a rule.
+        for read in Vec::from_iter((0..30_000).map(|_| disk.clone().reader("packs/a".into()).unwrap())) {
+            assert_eq!([(2, 3), (4, 100), (40, 1)].map(|(at, bytes)| read(at, bytes).unwrap()), ["etw", "wo", ""]);
+        }
+    }
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ mod pack;
 mod peers;
 mod plan;
 mod put;
+mod reader;
 mod shard;
 mod shelf;
 mod slots;
@@ -34,6 +35,7 @@ use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
 pub use plan::margin;
+pub use reader::HeldReader;
 pub use shelf::PackInfo;
 pub use upkeep::{Audit, Protection};
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_model::{Cpu, Digest, ObjectId};
-use xorcast_store::Disk;
+use xorcast_store::{Disk, Reader};
 
 use crate::keeper::Refusal;
 use crate::pack::{Index, PREFIX_BYTES};
@@ -205,6 +205,11 @@ impl Shelf {
             state.entries.entry(oldest).and_modify(|entry| entry.index = None);
         }
         Some(index)
+    }
+
+    /// It blocks.
+    pub fn reader(&self, id: ObjectId) -> Option<Reader> {
+        self.disk.clone().reader(self.with_entry(id, |entry| entry.info)?.name()).ok()
     }
 
     /// The whole chunk or this box's shard of it, checked. It blocks.

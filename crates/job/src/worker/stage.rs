@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use xorcast_model::engine::{EngineError, Mapped, Resources, STAGE_SEMANTICS, Stage, TokenRange};
 use xorcast_model::{Blob, Digest, NodeId, Object, Scratch, wire};
 use xorcast_net::Class;
+use xorcast_vault::HeldReader;
 
 use super::window::PullWindow;
 use crate::Env;
@@ -49,6 +50,7 @@ pub struct StageState {
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
     cells: Arc<[CellState]>,
     mapping: Semaphore,
+    reader: Arc<HeldReader>,
 }
 
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
@@ -132,6 +134,7 @@ impl StageState {
             engine,
             cells,
             mapping: Semaphore::new(UNITS_MAPPED_AT_ONCE),
+            reader: Arc::new(HeldReader::new(env.vault.clone())),
             spec,
         })
     }
@@ -230,14 +233,22 @@ impl StageState {
             return Err(Failure::of_box("the stage has stopped"));
         }
         let Env { vault, cpu, .. } = &self.env;
-        let (reader, objects, wanted) = (vault.clone(), input.objects.clone(), unit.chunks.clone());
-        let read = move |&(object, chunk): &(u32, u32)| reader.read_held(&objects[object as usize].1, chunk);
-        let mut chunks: Vec<_> = cpu.brief(move || wanted.iter().map(read).collect()).await;
+        let (reader, objects, wanted) = (self.reader.clone(), input.objects.clone(), unit.chunks.clone());
+        let (stage, number) = (stage.clone(), unit.input.into());
+        let map = move |chunks: Vec<Option<Bytes>>| stage.map(number, &Vec::from_iter(chunks.into_iter().flatten()));
+        // One piece of work, as each hand-over between threads wakes two, and the chunks leave the cache.
+        let read_and_map = move || {
+            let read = |&(object, chunk): &(u32, u32)| reader.read(&objects[object as usize].1, chunk);
+            let chunks: Vec<_> = wanted.iter().map(read).collect();
+            if chunks.iter().all(Option::is_some) { Ok(map(chunks)) } else { Err((chunks, map)) }
+        };
+        let (mut chunks, map) = match cpu.heavy(read_and_map).await {
+            Ok(mapped) => return Ok(mapped?),
+            Err(unfinished) => unfinished,
+        };
 
         let lacking: Vec<_> = (0..chunks.len()).filter(|&i| chunks[i].is_none()).collect();
-        if !lacking.is_empty() {
-            tracing::debug!(chunks = lacking.len(), "fetching");
-        }
+        tracing::debug!(chunks = lacking.len(), "fetching");
         let fetches = lacking.chunk_by(|&a, &b| unit.chunks[a].0 == unit.chunks[b].0).map(async |of_one_object| {
             let numbers: Vec<_> = of_one_object.iter().map(|&i| unit.chunks[i].1).collect();
             vault.fetch(&input.objects[unit.chunks[of_one_object[0]].0 as usize].1, &numbers).await
@@ -248,10 +259,8 @@ impl StageState {
         for (&i, chunk) in lacking.iter().zip(fetched.into_iter().flatten()) {
             chunks[i] = Some(chunk);
         }
-
-        let chunks: Vec<_> = chunks.into_iter().map(|chunk| chunk.expect("read or fetched")).collect();
-        let (stage, input) = (stage.clone(), unit.input.into());
-        Ok(cpu.heavy(move || stage.map(input, &chunks)).await?)
+        assert!(chunks.iter().all(Option::is_some), "each chunk is read or fetched");
+        Ok(cpu.heavy(move || map(chunks)).await?)
     }
 }
 

@@ -83,6 +83,22 @@ async fn damage_is_never_returned() {
     assert!(cluster.vaults[0].fetch(&other, &[0]).await.is_err());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_reader_gives_what_single_reads_give_and_notices_damage_to_an_open_pack() {
+    let cluster = Cluster::start(1, 8, 3, 2).await;
+    let object = cluster.vaults[0].put(chunks(1, 40), INPUT).await.unwrap();
+    let node = holders(&cluster, &object, 0)[0];
+    let (vault, disk) = (&cluster.vaults[node], &cluster.disks[node]);
+    let reader = xorcast_vault::HeldReader::new(vault.clone());
+    assert!((0..41).all(|chunk| reader.read(&object, chunk) == vault.read_held(&object, chunk)));
+    assert_eq!(reader.read(&Object { digest: Digest::of(b"other"), ..object.clone() }, 0), None);
+    let (pack, chunk) = (disk.files().remove(0), reader.read(&object, 0).unwrap());
+    let content = disk.mount().read(&pack.name).await.unwrap();
+    assert!(disk.corrupt(&pack.name, content.windows(chunk.len()).position(|bytes| bytes == chunk)));
+    assert_eq!(reader.read(&object, 0), None);
+    assert!(!vault.has(object.id));
+}
+
 /// As if a box's memory had failed while it worked out its pack, so that its own checksums hold.
 #[tokio::test(start_paused = true)]
 async fn a_wrong_pack_with_good_checksums_is_left_out() {

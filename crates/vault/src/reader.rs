@@ -1,0 +1,39 @@
+//! Reads many of this box's whole chunks. A map takes a chunk or two from each pack in turn, and opening the pack every
+//! time costs as much as the read.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use xorcast_model::{Object, ObjectId};
+use xorcast_store::Reader;
+
+use crate::Vault;
+
+/// Keeps packs open, and so their space taken, until it is dropped.
+pub struct HeldReader {
+    vault: Vault,
+    packs: Mutex<BTreeMap<ObjectId, Reader>>,
+}
+
+impl HeldReader {
+    pub fn new(vault: Vault) -> Self {
+        Self { vault, packs: Mutex::default() }
+    }
+
+    /// As [`Vault::read_held`].
+    pub fn read(&self, object: &Object, chunk: u32) -> Option<Bytes> {
+        // The pack may have been replaced since it was opened, so only a fresh read can tell that it is damaged.
+        self.read_open(object, chunk).or_else(|| self.vault.read_held(object, chunk))
+    }
+
+    fn read_open(&self, object: &Object, chunk: u32) -> Option<Bytes> {
+        let shelf = &self.vault.0.shelf;
+        let index = shelf.index(object.id).filter(|index| index.digest == object.digest)?;
+        let (piece, range) = index.piece(chunk).filter(|(piece, _)| piece.is_whole)?;
+        let open = self.packs.lock().get(&object.id).cloned();
+        let read = open
+            .or_else(|| shelf.reader(object.id).inspect(|it| drop(self.packs.lock().insert(object.id, it.clone()))))?;
+        read(range.start as u64, range.len()).ok().filter(|content| piece.matches(content))
+    }
+}
