@@ -165,8 +165,21 @@ fn low_bits(count: u32) -> Mask {
     ((1u64 << count) - 1) as Mask
 }
 
+/// From Pascal's triangle, as finding a chunk's holders takes dozens.
 fn binomial(n: u32, k: u32) -> u64 {
-    if k > n { 0 } else { (0..u64::from(k)).fold(1, |product, i| product * (u64::from(n) - i) / (i + 1)) }
+    static TRIANGLE: [[u32; CELL_MEMBERS_MAX + 1]; CELL_MEMBERS_MAX + 1] = {
+        let (mut triangle, mut n) = ([[0; CELL_MEMBERS_MAX + 1]; CELL_MEMBERS_MAX + 1], 0);
+        while n <= CELL_MEMBERS_MAX {
+            let mut k = 0;
+            while k <= n {
+                triangle[n][k] = if k == 0 { 1 } else { triangle[n - 1][k - 1] + triangle[n - 1][k] };
+                k += 1;
+            }
+            n += 1;
+        }
+        triangle
+    };
+    TRIANGLE[n as usize][k as usize].into()
 }
 
 fn gcd(a: u32, b: u32) -> u32 {

@@ -6,6 +6,7 @@ mod lengths;
 mod seal;
 mod serve;
 mod stage;
+mod streams;
 mod suspension;
 mod task;
 mod wave;

@@ -12,14 +12,13 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, encode};
-use xorcast_model::engine::EngineError;
 use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::lengths::offer;
-use super::seal::Seal;
 use super::stage::StageState;
+use super::streams::Streams;
 use super::{Shared, spawn_until, task};
 use crate::protocol::*;
 
@@ -174,19 +173,6 @@ impl Drop for Listing {
     }
 }
 
-/// The sealed streams that this box holds, end to end, and where each stream number lies.
-struct Streams {
-    bytes: Vec<u8>,
-    spans: Vec<(u32, u32)>,
-}
-
-impl SideInformation for Streams {
-    fn stream(&self, stream: u32) -> &[u8] {
-        let (start, end) = self.spans[stream as usize];
-        &self.bytes[start as usize..end as usize]
-    }
-}
-
 pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
     let stage = worker.stage(order.stage).await?;
     let member = stage.own_member(order.cell)?;
@@ -242,35 +228,12 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
 /// The wave goes on without this box, and so does not expect its task.
 struct LeftOut;
 
-async fn build_streams(stage: &Arc<StageState>, wave: &Arc<Wave>, member: u8) -> Outcome<(Streams, Offer)> {
-    let (order, batches) = (&wave.order, stage.batches(wave.order.cell));
-    let is_scheduled = order.tasks.iter().any(|task| task.is_scheduled);
-    let held: Vec<_> = batches.all().filter(|&batch| is_scheduled && batches.is_held_by(batch, member)).collect();
-    let outputs = stage.map_each(order.cell, &held).await?;
-    let (shared, wave) = (stage.clone(), wave.clone());
-    let build = move || {
-        let (cell, tasks) = (wave.order.cell, &wave.order.tasks);
-        let batches = shared.batches(cell);
-        let seals: Vec<_> = tasks.iter().map(|task| Seal::new(shared.key, cell, &task.ranges)).collect();
-        let expected_bytes =
-            tasks.iter().filter(|task| task.is_scheduled).map(|task| task.bytes as usize).sum::<usize>()
-                * outputs.len()
-                / batches.len().max(1);
-        let mut streams =
-            Streams { bytes: Vec::with_capacity(expected_bytes), spans: vec![(0, 0); tasks.len() * batches.len()] };
-        let mut lengths = Vec::new();
-        for (task, batch) in batches.held_streams(tasks, member) {
-            let start = streams.bytes.len();
-            outputs[&batch].stream(&tasks[task].ranges, &mut streams.bytes)?;
-            seals[task].close(batch, &mut streams.bytes, start);
-            let end =
-                u32::try_from(streams.bytes.len()).map_err(|_| EngineError::Local("the wave is too large".into()))?;
-            streams.spans[batches.stream_number(task, batch)] = (start as u32, end);
-            lengths.push(end - start as u32);
-        }
-        Ok((streams, offer(batches, &wave.order, member, wave.held_lengths.get_or_init(|| lengths))))
-    };
-    stage.env.cpu.brief(build).await
+async fn build_streams(stage: &Arc<StageState>, wave: &Wave, member: u8) -> Outcome<(Streams, Offer)> {
+    let (streams, order) = (Streams::cut(stage, &wave.order, member).await?, &wave.order);
+    let batches = stage.batches(order.cell);
+    let length = |(task, batch)| streams.stream(batches.stream_number(task, batch) as u32).len() as u32;
+    let lengths = wave.held_lengths.get_or_init(|| batches.held_streams(&order.tasks, member).map(length).collect());
+    Ok((streams, offer(batches, order, member, lengths)))
 }
 
 struct Exchange {
