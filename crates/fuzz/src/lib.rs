@@ -10,6 +10,7 @@ mod tables;
 mod xor;
 
 use xorcast_net::{fuzz_emulator, fuzz_protocol};
+use xorcast_sim::fuzz::{self as cluster, Subject};
 
 pub struct Target {
     pub name: &'static str,
@@ -22,12 +23,15 @@ pub struct Target {
 
 pub const INPUT_BYTES_MAX: usize = 4096;
 
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 11] = [
     // Each of four boxes may set 112 MiB aside for the messages that are announced to it.
     Target { name: "link", run: |it| _ = fuzz_protocol::run(it), seeds: fuzz_protocol::seeds, memory_mib_max: 512 },
     Target { name: "emulator", run: fuzz_emulator::run, seeds: fuzz_emulator::seeds, memory_mib_max: 1 },
     Target { name: "pack", run: xorcast_vault::fuzz::run, seeds: xorcast_vault::fuzz::seeds, memory_mib_max: 4 },
     Target { name: "log", run: xorcast_catalog::fuzz::run, seeds: log::seeds, memory_mib_max: 4 },
+    Target { name: "raft", run: |it| _ = cluster::run(Subject::Log, it), seeds: cluster::seeds, memory_mib_max: 64 },
+    // A garbled count can make each of six boxes set 12 MiB aside for every task of its waves.
+    Target { name: "job", run: |it| _ = cluster::run(Subject::Jobs, it), seeds: cluster::seeds, memory_mib_max: 512 },
     Target { name: "chunk", run: codec::chunk, seeds: codec::chunk_seeds, memory_mib_max: 64 },
     Target { name: "stream", run: codec::stream, seeds: codec::stream_seeds, memory_mib_max: 64 },
     Target { name: "rows", run: codec::rows, seeds: codec::rows_seeds, memory_mib_max: 64 },

@@ -8,17 +8,18 @@ use xorcast_fuzz::{TARGETS, Target};
 
 #[test]
 fn seeds_and_damaged_seeds_pass() {
-    let mut random = SmallRng::seed_from_u64(1);
-    for target in TARGETS {
-        let seeds = (target.seeds)();
-        seeds.iter().for_each(|seed| target.check(seed));
-        for mut input in seeds.iter().cycle().take(1_000).cloned() {
-            for _ in 0..3 {
-                let at = random.random_range(0..input.len());
-                input[at] = random.random::<u8>() >> random.random_range(0..8);
-            }
-            target.check(&input);
+    std::thread::scope(|scope| TARGETS.iter().for_each(|target| _ = scope.spawn(|| check_around_seeds(target))));
+}
+
+fn check_around_seeds(target: &Target) {
+    let (seeds, mut random) = ((target.seeds)(), SmallRng::seed_from_u64(1));
+    seeds.iter().for_each(|seed| target.check(seed));
+    for mut input in seeds.iter().cycle().take(1_000).cloned() {
+        for _ in 0..3 {
+            let at = random.random_range(0..input.len());
+            input[at] = random.random::<u8>() >> random.random_range(0..8);
         }
+        target.check(&input);
     }
 }
 

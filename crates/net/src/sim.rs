@@ -16,8 +16,9 @@ use xorcast_model::{Grid, NodeId, SegmentId};
 use crate::channel::Channel;
 use crate::driver::{Addresses, Driver};
 use crate::protocol::{Audience, Datagram, Header, Identity, Time, Topology};
+pub use crate::pump::Handler;
 use crate::pump::Shared;
-use crate::{ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic};
+use crate::{ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic, Service};
 
 /// What waits for a paused box, like its socket's buffer.
 const INBOX_FRAMES_MAX: usize = 1400;
@@ -200,6 +201,14 @@ impl Network {
     /// Hands a box any bytes, as if they had come off the wire.
     pub fn inject(&self, node: NodeId, datagram: Bytes) {
         self.0.lock().arrive(node, datagram);
+    }
+
+    /// Replaces each handler that the box has now by what `wrap` makes of it.
+    pub fn intercept(&self, node: NodeId, wrap: impl Fn(Service, Handler) -> Handler) {
+        let Some(link) = self.0.lock().ports.get(&node).and_then(|port| port.link.upgrade()) else { return };
+        for (&service, handler) in &mut link.handlers.write().calls {
+            *handler = wrap(service, handler.clone());
+        }
     }
 }
 

@@ -70,17 +70,30 @@ pub enum Ending {
     GaveUp(String),
 }
 
-/// Submits once, waits for the end, and reads the output.
-pub async fn run_job(world: &World<'_>, request: &Request, until: Instant) -> Ending {
-    let Request { id, sql, window } = request;
-    let submit = api::Submit {
+fn submission(world: &World<'_>, Request { id, sql, window }: &Request) -> api::Submit {
+    api::Submit {
         job_id: id.clone(),
         sql: sql.clone(),
         windows: vec![window.to_string()],
         shuffle: world.pick(&[Shuffle::Coded, Shuffle::Coded, Shuffle::Coded, Shuffle::Plain]),
         deadline_s: Some(JOB_DEADLINE.as_secs_f64()),
         ..Default::default()
+    }
+}
+
+/// For a job of which nothing is promised.
+pub async fn submit_and_wait(world: &World<'_>, request: &Request) {
+    let run = async |it: &Node| {
+        it.submit(WHO, submission(world, request)).await?;
+        it.job(&request.id, JOB_DEADLINE).await
     };
+    world.ask(world.any_box(), patience(2), run).await;
+}
+
+/// Submits once, waits for the end, and reads the output.
+pub async fn run_job(world: &World<'_>, request: &Request, until: Instant) -> Ending {
+    let Request { id, sql, window } = request;
+    let submit = submission(world, request);
     world.history.sending_job(id);
     let (mut is_accepted, mut last_heard) = (false, "nothing".to_owned());
     let mut failures = 0;

@@ -5,6 +5,7 @@
 
 mod clients;
 mod engine;
+pub mod fuzz;
 mod history;
 mod nemesis;
 mod scenario;
@@ -20,6 +21,7 @@ use std::time::Duration;
 pub use history::{Promise, Violation};
 pub use scenario::{Regime, Scenario};
 use tokio::runtime::{Builder, RngSeed};
+use world::World;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Outcome {
@@ -38,17 +40,21 @@ thread_local! {
 }
 
 pub fn run(scenario: &Scenario) -> Outcome {
+    let (mut outcome, panic) = simulate(scenario, script::windows_and_aftermath);
+    outcome.violation = panic.or(outcome.violation);
+    outcome
+}
+
+/// Starts the scenario's cluster, and plays `story` on it. Also gives the first panic.
+fn simulate(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> (Outcome, Option<Violation>) {
     collect_panics();
     let mut builder = Builder::new_current_thread();
     builder.enable_time().start_paused(true).rng_seed(RngSeed::from_bytes(&scenario.seed.to_le_bytes()));
     let runtime = builder.build().expect("a runtime without threads or sockets needs nothing from the system");
-    let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(script::play(scenario))));
+    let outcome = catch_unwind(AssertUnwindSafe(|| runtime.block_on(script::play(scenario, story))));
     drop(runtime);
-    let mut outcome = outcome.unwrap_or_default();
-    if let Some(what) = PANICS.take().into_iter().flatten().next() {
-        outcome.violation = Some(Violation { promise: Promise::NoPanic, what });
-    }
-    outcome
+    let panic = PANICS.take().into_iter().flatten().next().map(|what| Violation { promise: Promise::NoPanic, what });
+    (outcome.unwrap_or_default(), panic)
 }
 
 fn collect_panics() {

@@ -14,18 +14,18 @@ use crate::world::World;
 use crate::{Outcome, Promise, Regime, Scenario};
 
 /// A wait for a box that stays down never ends, so this tells the two apart.
-const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
+pub const PROGRESS_LIMIT: Duration = Duration::from_secs(60);
 /// How long clients keep trying while the cluster owes them nothing.
 const STORM_LIMIT: Duration = Duration::from_secs(8);
-const VERBS: [&str; 6] = ["group", "group", "rekey", "rekey", "sort", "combine"];
+pub const VERBS: [&str; 6] = ["group", "group", "rekey", "rekey", "sort", "combine"];
 
-pub async fn play(scenario: &Scenario) -> Outcome {
+pub async fn play(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> Outcome {
     let world = World::new(scenario);
     let history = &world.history;
     history.note(scenario);
     tokio::select! { biased;
         () = history.broken.cancelled() => {}
-        () = acts(&world) => {}
+        () = acts(&world, story) => {}
     }
     let airtime: Vec<_> = scenario.grid.segments().into_iter().map(|it| world.network.traffic(it).bytes).collect();
     history.note(format_args!("airtime {airtime:?}"));
@@ -41,7 +41,7 @@ pub async fn play(scenario: &Scenario) -> Outcome {
     outcome
 }
 
-async fn acts(world: &World<'_>) {
+async fn acts(world: &World<'_>, story: impl AsyncFnOnce(&World<'_>)) {
     join_all(world.scenario.grid.nodes().map(|node| world.start(node))).await;
     let create = async |node: &xorcast_node::Node| node.create_table("simulator", TABLE.into()).await;
     if let failure @ (None | Some(Err(_))) = world.ask(world.any_box(), PROGRESS_LIMIT, create).await {
@@ -50,11 +50,11 @@ async fn acts(world: &World<'_>) {
     await_recovery(world).await;
     tokio::select! { biased;
         never = clients::count_for_ever(world) => never,
-        () = windows_and_aftermath(world) => {}
+        () = story(world) => {}
     }
 }
 
-async fn windows_and_aftermath(world: &World<'_>) {
+pub async fn windows_and_aftermath(world: &World<'_>) {
     let mut images = Images::new();
     let windows: Vec<_> = (0..world.scenario.windows).map(|i| Window { start_unix_s: 900 * i64::from(i) }).collect();
     for &window in &windows {
@@ -205,7 +205,7 @@ async fn await_recovery(world: &World<'_>) {
 
 /// The cluster must recover by itself if no box is lost. Otherwise it may need an operator, whose word is true here,
 /// since at most s are.
-async fn recover_from_outage(world: &World<'_>) {
+pub async fn recover_from_outage(world: &World<'_>) {
     let may_need_operator = !world.faults.borrow().lost().is_empty();
     let recovers = async || {
         if until(Duration::from_secs(5), async || log_answers(world).await).await {
@@ -248,7 +248,7 @@ async fn check_every_job(world: &World<'_>) {
     }
 }
 
-async fn must_end_well(world: &World<'_>, request: &Request) {
+pub async fn must_end_well(world: &World<'_>, request: &Request) {
     let deadline = Instant::now() + PROGRESS_LIMIT;
     let mut ending = clients::run_job(world, request, deadline).await;
     // It may have joined an attempt that was already doomed.
