@@ -1,39 +1,25 @@
-//! The automatic choice of r, on whole boxes and a simulated network.
+//! The automatic choice of r.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_model::engine::Resources;
-use xorcast_model::{Cpu, Design, Grid, NodeId, Scratch, Window};
+use xorcast_model::{Design, Grid, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Explain, Submit};
-use xorcast_node::{Delivery, LogConfig, Node, Parts, Policy};
-use xorcast_store::MemoryDisk;
-use xorcast_toy::{Row, Toy};
+use xorcast_node::{Node, Parts, Policy};
+use xorcast_toy::Row;
+
+use crate::{ingest, output, parts, start_all};
 
 const BOXES: u16 = 6;
 const WAIT: Duration = Duration::from_secs(600);
 
 async fn start(policy: Policy) -> (Network, Vec<Node>) {
     let network = Network::new(Grid::uniform(1, BOXES), 0);
-    let boot = |id: u16| {
-        Node::start(Parts {
-            link: network.attach(NodeId(id)),
-            disk: MemoryDisk::new(id.into()).mount(),
-            cpu: Cpu::simulated(),
-            engine: Arc::new(Toy::default()),
-            resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
-            policy: Policy { faults_max: 2, ..policy },
-            clock: Arc::new(|| 1_800_000_000_000),
-            log: LogConfig::new(2, id.into()),
-        })
-    };
-    let nodes: Vec<_> = join_all((0..BOXES).map(boot)).await.into_iter().map(Result::unwrap).collect();
-    nodes[0].create_table("test", "t".into()).await.unwrap();
+    let (policy, clock) = (Policy { faults_max: 2, ..policy }, Arc::new(|| 1_800_000_000_000));
+    let nodes = start_all(&network, |id| Parts { policy, clock: clock.clone(), ..parts(&network, id, 2) }).await;
     (network, nodes)
 }
 
@@ -41,19 +27,15 @@ async fn start(policy: Policy) -> (Network, Vec<Node>) {
 async fn pass_window(nodes: &[Node], index: i64, name: &str) -> Vec<Design> {
     let window = Window { start_unix_s: index * 900 };
     let rows: Vec<Row> = (0..300_000u32).map(|i| (i % 1000, u64::from(i))).collect();
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, xorcast_toy::file(&rows)).unwrap();
     for node in nodes {
-        let delivery = Delivery { name: name.into(), path: file.path().into(), content: None };
-        node.ingest("test", "t", Some(window), vec![delivery]).await.unwrap();
+        ingest(node, window, name, &rows).await.unwrap();
     }
     let files = nodes[0].catalog.files("t".into(), window, None, 100, Instant::now() + WAIT).await.unwrap();
     let (job_id, windows) = (format!("{index}{name}"), vec![window.to_string()]);
     let request = Submit { job_id: job_id.clone(), sql: "group t".into(), windows, ..Submit::default() };
     nodes[0].submit("test", request).await.unwrap();
     nodes[0].job(&job_id, WAIT).await.unwrap();
-    let output = nodes[0].output(&job_id, 0).await.unwrap().pieces.try_collect::<Vec<_>>().await.unwrap().concat();
-    assert!(output == xorcast_toy::reference("group", &rows.repeat(files.len())));
+    assert!(output(&nodes[0], &job_id, 0).await == xorcast_toy::reference("group", &rows.repeat(files.len())));
     sleep(Duration::from_secs(5)).await;
     let designs = files.iter().flat_map(|file| &file.objects).map(|object| object.placement.cell.design);
     designs.collect::<BTreeSet<_>>().into_iter().collect()

@@ -1,38 +1,27 @@
-//! Ingest and jobs on whole boxes, without HTTP. Times are simulated.
+//! Ingest and jobs under load and faults.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::join_all;
-use xorcast_model::engine::Resources;
-use xorcast_model::{Cpu, Grid, MemoryBudget, NodeId, Scratch, Window};
+use xorcast_model::{Grid, MemoryBudget, NodeId, Scratch, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Acknowledged, Job, JobState, Submit};
-use xorcast_node::{Delivery, ErrorKind, LogConfig, Node, Parts, Policy, Result};
-use xorcast_store::MemoryDisk;
-use xorcast_toy::{Row, Toy};
+use xorcast_node::{ErrorKind, Node, Result};
+use xorcast_toy::Row;
+
+use crate::{output, parts, start_all};
 
 const WINDOW: Window = Window { start_unix_s: 0 };
 const WAIT: Duration = Duration::from_secs(600);
 
 async fn start(scratch_bytes: usize) -> (Network, Vec<Node>) {
     let network = Network::new(Grid::uniform(1, 5), 0);
-    let boot = |id: u16| {
-        let scratch = Scratch::new(MemoryBudget::new(scratch_bytes), std::env::temp_dir());
-        Node::start(Parts {
-            link: network.attach(NodeId(id)),
-            disk: MemoryDisk::new(id.into()).mount(),
-            cpu: Cpu::simulated(),
-            engine: Arc::new(Toy::default()),
-            resources: Resources { scratch, working_bytes_max: 1 << 20 },
-            policy: Policy { faults_max: 2, r: Some(2), ..Policy::default() },
-            clock: Arc::new(|| 0),
-            log: LogConfig::new(2, id.into()),
-        })
+    let with_scratch = |id| {
+        let mut parts = parts(&network, id, 2);
+        parts.resources.scratch = Scratch::new(MemoryBudget::new(scratch_bytes), std::env::temp_dir());
+        parts
     };
-    let nodes: Vec<_> = join_all((0..5).map(boot)).await.into_iter().map(Result::unwrap).collect();
-    nodes[0].create_table("test", "t".into()).await.unwrap();
+    let nodes = start_all(&network, with_scratch).await;
     (network, nodes)
 }
 
@@ -41,20 +30,13 @@ fn rows(count: u32) -> Vec<Row> {
 }
 
 async fn ingest(node: &Node, name: &str, rows: &[Row]) -> Result<Acknowledged> {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, xorcast_toy::file(rows)).unwrap();
-    let delivery = Delivery { name: name.into(), path: file.path().into(), content: None };
-    Ok(node.ingest("test", "t", Some(WINDOW), vec![delivery]).await?.remove(0))
+    crate::ingest(node, WINDOW, name, rows).await
 }
 
 async fn run(node: &Node, id: &str, sql: &str) -> Result<Job> {
     let request = Submit { job_id: id.into(), sql: sql.into(), windows: vec![WINDOW.to_string()], ..Submit::default() };
     node.submit("test", request).await?;
     node.job(id, WAIT).await
-}
-
-async fn output(node: &Node, id: &str, offset: usize) -> Vec<u8> {
-    node.output(id, offset as u64).await.unwrap().pieces.try_collect::<Vec<_>>().await.unwrap().concat()
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,19 +1,18 @@
-//! Whole boxes look after their data by themselves. Times are simulated.
+//! Boxes look after their data by themselves.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Command, Error, File, Refusal};
-use xorcast_model::engine::Resources;
-use xorcast_model::{Cpu, Digest, Grid, NodeId, Object, Scratch, SegmentId, Window};
+use xorcast_model::{Digest, Grid, NodeId, Object, SegmentId, Window};
 use xorcast_net::Class;
 use xorcast_net::sim::Network;
-use xorcast_node::{Node, Parts, Policy};
+use xorcast_node::{LogConfig, Node, Parts};
 use xorcast_store::MemoryDisk;
-use xorcast_toy::Toy;
 use xorcast_vault::{Purpose, margin};
+
+use crate::parts;
 
 const S: u8 = 2;
 const WINDOW: Window = Window { start_unix_s: 0 };
@@ -42,17 +41,8 @@ impl Cluster {
 
     async fn boot(&mut self, node: usize) -> Node {
         self.boots += 1;
-        let parts = Parts {
-            link: self.network.attach(NodeId(node as u16)),
-            disk: self.disks[node].mount(),
-            cpu: Cpu::simulated(),
-            engine: Arc::new(Toy::default()),
-            resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
-            policy: Policy { faults_max: S, r: Some(2), ..Policy::default() },
-            clock: Arc::new(|| 0),
-            log: xorcast_node::LogConfig::new(S.into(), self.boots),
-        };
-        Node::start(parts).await.unwrap()
+        let (disk, log) = (self.disks[node].mount(), LogConfig::new(S.into(), self.boots));
+        Node::start(Parts { disk, log, ..parts(&self.network, NodeId(node as u16), S) }).await.unwrap()
     }
 
     fn kill(&self, node: usize) {

@@ -1,19 +1,18 @@
-//! Schedules, provisional results and retention on whole boxes. Times are simulated, and windows last 900 s.
+//! Schedules, provisional results and retention. Windows last 900 s.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::Command;
-use xorcast_model::engine::Resources;
-use xorcast_model::{Cpu, Grid, NodeId, Scratch, SegmentId, Window};
+use xorcast_model::{Cpu, Grid, NodeId, SegmentId, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Job, JobState, Phase, SetRetention, SetSchedule, Submit};
-use xorcast_node::{Delivery, ErrorKind, LogConfig, Node, Parts, Policy, Result};
-use xorcast_store::MemoryDisk;
-use xorcast_toy::{Row, Toy};
+use xorcast_node::{ErrorKind, Node, Parts};
+use xorcast_toy::Row;
+
+use crate::{ingest, output, parts, start_all};
 
 /// The grid starts this long before the close of window 0, so that little time has to be simulated.
 const LEAD_MS: i64 = 20_000;
@@ -40,21 +39,12 @@ impl Site {
     async fn start(grid: Grid, s: u8, clock_error_ms: impl Fn(u16) -> i64) -> Self {
         let (network, started) = (Network::new(grid.clone(), 0), Instant::now());
         let cpus: Vec<_> = grid.nodes().map(|_| Cpu::simulated()).collect();
-        let boot = |(id, cpu): (NodeId, &Cpu)| {
+        let with_clock = |id: NodeId| {
             let start_unix_ms = CLOSE_UNIX_MS - LEAD_MS + clock_error_ms(id.0);
-            Node::start(Parts {
-                link: network.attach(id),
-                disk: MemoryDisk::new(id.0.into()).mount(),
-                cpu: cpu.clone(),
-                engine: Arc::new(Toy::default()),
-                resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
-                policy: Policy { faults_max: s, r: Some(2), ..Policy::default() },
-                clock: Arc::new(move || start_unix_ms + started.elapsed().as_millis() as i64),
-                log: LogConfig::new(s.into(), id.0.into()),
-            })
+            let clock = Arc::new(move || start_unix_ms + started.elapsed().as_millis() as i64);
+            Parts { cpu: cpus[usize::from(id.0)].clone(), clock, ..parts(&network, id, s) }
         };
-        let nodes: Vec<_> = join_all(grid.nodes().zip(&cpus).map(boot)).await.into_iter().map(Result::unwrap).collect();
-        nodes[0].create_table("test", "t".into()).await.unwrap();
+        let nodes = start_all(&network, with_clock).await;
         let site = Self { network, nodes, cpus, started };
         for node in grid.nodes() {
             site.propose(Command::StartFeeding { table: "t".into(), node, from: Window::EARLIEST }).await;
@@ -85,10 +75,7 @@ impl Site {
     }
 
     async fn ingest(&self, node: usize, index: i64, name: &str) {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, xorcast_toy::file(&rows(node))).unwrap();
-        let delivery = Delivery { name: name.into(), path: file.path().into(), content: None };
-        self.nodes[node].ingest("test", "t", Some(window(index)), vec![delivery]).await.unwrap();
+        ingest(&self.nodes[node], window(index), name, &rows(node)).await.unwrap();
     }
 
     async fn deliver(&self, nodes: std::ops::Range<usize>, index: i64) {
@@ -116,8 +103,8 @@ impl Site {
     }
 
     async fn assert_output(&self, job: &Job, nodes: impl IntoIterator<Item = usize>) {
-        let pieces = self.nodes[0].output(&job.job_id, 0).await.unwrap().pieces.try_collect::<Vec<_>>().await.unwrap();
-        assert_eq!(pieces.concat(), xorcast_toy::reference("sort", &Vec::from_iter(nodes.into_iter().flat_map(rows))));
+        let output = output(&self.nodes[0], &job.job_id, 0).await;
+        assert_eq!(output, xorcast_toy::reference("sort", &Vec::from_iter(nodes.into_iter().flat_map(rows))));
     }
 
     async fn shares(&self) -> Vec<(String, Option<f64>)> {
