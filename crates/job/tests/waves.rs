@@ -16,6 +16,7 @@ use xorcast_store::MemoryDisk;
 use xorcast_toy::{Row, Toy};
 use xorcast_vault::{Purpose, Vault, VaultConfig};
 
+#[derive(Clone, Copy)]
 struct Setup {
     segments: u16,
     per_segment: u16,
@@ -44,6 +45,22 @@ struct Member {
     cpu: Cpu,
     worker: Worker,
     budget: MemoryBudget,
+    disk: MemoryDisk,
+}
+
+impl Member {
+    async fn start(network: &Network, node: NodeId, setup: &Setup, disk: MemoryDisk) -> Self {
+        let (link, cpu) = (network.attach(node), Cpu::simulated());
+        let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1 };
+        let vault = Vault::open(config, link.clone(), disk.mount(), cpu.clone()).await.unwrap();
+        let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
+        let budget = MemoryBudget::new(setup.budget_bytes);
+        let dir = if setup.can_spill { std::env::temp_dir() } else { "/dev/null".into() };
+        let resources = Resources { scratch: Scratch::new(budget.clone(), dir), working_bytes_max: 1 << 20 };
+        let worker =
+            Worker::start(Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine, resources });
+        Self { link, vault, cpu, worker, budget, disk }
+    }
 }
 
 struct Cluster {
@@ -61,17 +78,7 @@ impl Cluster {
         let (boxes, rows, objects, is_suspended) = Default::default();
         let mut cluster = Self { network, boxes, rows, objects, is_suspended };
         for node in cluster.network.grid().nodes() {
-            let (link, cpu) = (cluster.network.attach(node), Cpu::simulated());
-            let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1 };
-            let vault = Vault::open(config, link.clone(), MemoryDisk::new(1).mount(), cpu.clone()).await.unwrap();
-            let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
-            let budget = MemoryBudget::new(setup.budget_bytes);
-            let dir = if setup.can_spill { std::env::temp_dir() } else { "/dev/null".into() };
-            let scratch = Scratch::new(budget.clone(), dir);
-            let resources = Resources { scratch, working_bytes_max: 1 << 20 };
-            let worker =
-                Worker::start(Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine, resources });
-            cluster.boxes.push(Member { link, vault, cpu, worker, budget });
+            cluster.boxes.push(Member::start(&cluster.network, node, &setup, MemoryDisk::new(1)).await);
         }
         let (mut rng, segments) = (StdRng::seed_from_u64(1), u32::from(setup.segments));
         for (i, origin) in (0..).zip(&cluster.boxes) {
@@ -233,6 +240,28 @@ async fn all_holders_of_a_batch_and_the_lead_may_die_or_pause_at_any_moment() {
         };
         tokio::join!(cluster.run(verb), strike);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_a_quick_restart_has_lost_is_missed_at_once() {
+    // Each cell has one task, so there are no peers to call it late by.
+    let setup = Setup { rows_per_box: 100, ..SMALL };
+    let mut moved = 0;
+    for victim in 1..16 {
+        let cluster = Cluster::start(setup).await;
+        cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(10)));
+        let restart = async {
+            cluster.reach("group", Phase::Reduce).await;
+            cluster.kill(victim);
+            let disk = cluster.boxes[usize::from(victim)].disk.clone();
+            Member::start(&cluster.network, NodeId(victim), &setup, disk).await
+        };
+        let (stats, _) = tokio::join!(cluster.run("group"), restart);
+        // Simulated time. A task that is merely silent is asked after 2 s.
+        assert!(stats.seconds.values().sum::<f64>() < 1.0, "{stats:#?}");
+        moved += stats.counts["waves"] - 2;
+    }
+    assert!(moved > 0, "no reducer was restarted");
 }
 
 #[tokio::test(start_paused = true)]

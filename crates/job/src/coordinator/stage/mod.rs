@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use xorcast_model::engine::StageInfo;
 use xorcast_model::{Digest, JobError, NodeId, Scratch, Shuffle, wire};
-use xorcast_net::{Class, Link};
+use xorcast_net::{Class, Incarnation, Link};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::waves::{CellRun, reducers};
@@ -61,6 +61,8 @@ struct StageRun<'a, 'j> {
     /// The most blame of each round of storing, added up.
     storing_blame: u32,
     probed_at: BTreeMap<TaskId, Instant>,
+    /// Of each task's box, when the task began or was last probed.
+    incarnations: BTreeMap<TaskId, Option<Incarnation>>,
     events: FuturesUnordered<BoxFuture<'static, Event>>,
 }
 
@@ -122,6 +124,7 @@ pub async fn run(
         mapped_at: began,
         storing_blame: 0,
         probed_at: BTreeMap::new(),
+        incarnations: BTreeMap::new(),
         events: FuturesUnordered::new(),
     };
 
@@ -195,7 +198,10 @@ impl StageRun<'_, '_> {
     /// Finds tasks that were lost with a restart or whose report was. It also closes a wave that a box still has open.
     fn probe(&mut self, now: Instant) {
         for (task, closed_at) in self.ledger.closed() {
-            if self.probed_at.get(&task).unwrap_or(&closed_at).elapsed() >= PROBE_INTERVAL {
+            // A box can be back before anyone has found it down.
+            let incarnation = self.link.incarnation(task.node);
+            let has_restarted = self.incarnations.insert(task, incarnation) != Some(incarnation);
+            if has_restarted || self.probed_at.get(&task).unwrap_or(&closed_at).elapsed() >= PROBE_INTERVAL {
                 self.probed_at.insert(task, now);
                 let (link, close) = (self.link.clone(), Close { wave: self.wave_id(task.wave), lagging: 0 });
                 let probe = async move { call(&link, task.node, Class::Control, &close).await.unwrap_or(false) };

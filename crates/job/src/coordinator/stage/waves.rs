@@ -106,7 +106,9 @@ impl StageRun<'_, '_> {
             false => deal::deal(&waiting, free.len(), run.quota),
         };
         let start = |(&member, buckets)| {
-            let (ranges, bytes) = self.ledger.start(TaskId { wave, node: run.outline.node(member) }, buckets);
+            let task = TaskId { wave, node: run.outline.node(member) };
+            self.incarnations.insert(task, self.link.incarnation(task.node));
+            let (ranges, bytes) = self.ledger.start(task, buckets);
             TaskOrder { member, ranges, bytes, is_scheduled: !self.maps_once && bytes <= SCHEDULED_TASK_BYTES_MAX }
         };
         let tasks = free.iter().zip(dealt).map(start).collect();
