@@ -25,6 +25,7 @@ struct Setup {
     odd_box: Option<u16>,
     budget_bytes: usize,
     can_spill: bool,
+    threads: usize,
     design: Option<Design>,
 }
 
@@ -36,6 +37,7 @@ const SMALL: Setup = Setup {
     odd_box: None,
     budget_bytes: usize::MAX,
     can_spill: true,
+    threads: 1,
     design: None,
 };
 
@@ -50,7 +52,7 @@ struct Member {
 
 impl Member {
     async fn start(network: &Network, node: NodeId, setup: &Setup, disk: MemoryDisk) -> Self {
-        let (link, cpu) = (network.attach(node), Cpu::simulated());
+        let (link, cpu) = (network.attach(node), Cpu::simulated_with_threads(setup.threads));
         let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1 };
         let vault = Vault::open(config, link.clone(), disk.mount(), cpu.clone()).await.unwrap();
         let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
@@ -399,6 +401,40 @@ async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_o
         assert!(stats.counts["suspensions"] >= 2, "{verb}: {stats:?}");
         cluster.boxes[0].worker.release(Digest::of(verb.as_bytes()));
         sleep(Duration::from_secs(5)).await;
+        assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_longer_than_the_time_between_suspensions_end_and_leave_room_for_other_jobs() {
+    for budget_bytes in [usize::MAX, 1 << 18] {
+        let cluster = Cluster::start(Setup { threads: 2, budget_bytes, rows_per_box: 4_000, ..SMALL }).await;
+        let set_cost =
+            |heavy| cluster.boxes.iter().for_each(|it| it.cpu.set_simulated_costs(Duration::from_millis(1), heavy));
+        let interrupt = async {
+            for turn in 0u32.. {
+                // The map is quick, and each reduce takes over two turns.
+                let key = Digest::of(b"group");
+                while cluster.boxes[0].worker.phase(key) != Some(Phase::Shuffle) {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                set_cost(Duration::from_secs(12));
+                sleep(Duration::from_secs(5)).await;
+                cluster.is_suspended.send_replace(true);
+                set_cost(Duration::ZERO);
+                let key = Digest::of(&turn.to_le_bytes());
+                let urgent =
+                    JobSpec { key, is_suspended: watch::channel(false).1, ..cluster.job("combine", Shuffle::Coded) };
+                let running = timeout(Duration::from_secs(1), cluster.boxes[0].worker.coordinate(urgent));
+                running.await.expect("the urgent job waits for the long tasks").unwrap();
+                cluster.boxes[0].worker.release(key);
+                cluster.is_suspended.send_replace(false);
+            }
+        };
+        let stats = tokio::select! { biased; stats = cluster.run("group") => stats, () = interrupt => unreachable!() };
+        assert!(stats.counts["suspensions"] >= 3 && stats.counts["tasks_adopted"] > 0, "{stats:#?}");
+        cluster.boxes[0].worker.release(Digest::of(b"group"));
+        sleep(Duration::from_secs(1)).await;
         assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));
     }
 }

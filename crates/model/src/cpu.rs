@@ -16,8 +16,15 @@ const STACK_BYTES: usize = 16 << 20;
 pub struct Cpu(Arc<Kind>);
 
 enum Kind {
-    Threads { brief: rayon::ThreadPool, heavy: rayon::ThreadPool },
-    Simulated { cost_us: AtomicU64 },
+    Threads {
+        brief: rayon::ThreadPool,
+        heavy: rayon::ThreadPool,
+    },
+    /// The costs are of brief work and of heavy.
+    Simulated {
+        threads: usize,
+        costs_us: [AtomicU64; 2],
+    },
 }
 
 impl Cpu {
@@ -37,20 +44,31 @@ impl Cpu {
 
     /// Runs work on the caller's thread, in an order that a seed fixes.
     pub fn simulated() -> Self {
-        Self(Arc::new(Kind::Simulated { cost_us: AtomicU64::new(0) }))
+        Self::simulated_with_threads(1)
+    }
+
+    pub fn simulated_with_threads(threads: usize) -> Self {
+        Self(Arc::new(Kind::Simulated { threads, costs_us: Default::default() }))
     }
 
     /// Makes each piece of simulated work take this long.
     pub fn set_simulated_cost(&self, cost: Duration) {
-        if let Kind::Simulated { cost_us } = &*self.0 {
-            cost_us.store(cost.as_micros() as u64, Ordering::Relaxed);
+        self.set_simulated_costs(cost, cost);
+    }
+
+    pub fn set_simulated_costs(&self, brief: Duration, heavy: Duration) {
+        if let Kind::Simulated { costs_us, .. } = &*self.0 {
+            costs_us
+                .iter()
+                .zip([brief, heavy])
+                .for_each(|(us, cost)| us.store(cost.as_micros() as u64, Ordering::Relaxed));
         }
     }
 
     pub fn threads(&self) -> usize {
         match &*self.0 {
             Kind::Threads { heavy, .. } => heavy.current_num_threads(),
-            Kind::Simulated { .. } => 1,
+            Kind::Simulated { threads, .. } => *threads,
         }
     }
 
@@ -66,8 +84,8 @@ impl Cpu {
 
     async fn run<T: Send + 'static>(&self, is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.0 {
-            Kind::Simulated { cost_us } => {
-                let cost_us = cost_us.load(Ordering::Relaxed);
+            Kind::Simulated { costs_us, .. } => {
+                let cost_us = costs_us[usize::from(is_heavy)].load(Ordering::Relaxed);
                 if cost_us > 0 {
                     tokio::time::sleep(Duration::from_micros(cost_us)).await;
                 }

@@ -71,8 +71,9 @@ impl Worker {
     pub fn start(mut env: Env) -> Self {
         let reduces_at_once = env.cpu.threads().min(REDUCES_AT_ONCE_MAX);
         env.resources.working_bytes_max /= reduces_at_once;
+        let stop = CancellationToken::new();
         let shared = Arc::new(Shared {
-            suspensions: Suspensions::new(&env.resources.scratch),
+            suspensions: Suspensions::new(&env.resources.scratch, reduces_at_once, stop.clone()),
             env,
             desk: Desk::default(),
             stages: Mutex::default(),
@@ -81,7 +82,7 @@ impl Worker {
             sending: Default::default(),
             reducing: Arc::new(Semaphore::new(reduces_at_once)),
             packets_dropped: AtomicU64::new(0),
-            stop: CancellationToken::new(),
+            stop,
         });
         shared.serve(|worker, _, request| lead::prepare_cell(worker, request));
         shared.serve(|worker, _, request| lead::begin_wave(worker, request));

@@ -36,6 +36,8 @@ pub struct StageState {
     pub key: Digest,
     /// Without its side inputs, which are in `sides`.
     pub spec: StageSpec,
+    /// Or was resumed.
+    pub began: Instant,
     pub stop: CancellationToken,
     pub finished: Arc<Mutex<Vec<TaskResult>>>,
     /// The finished results that are not stored yet.
@@ -124,6 +126,7 @@ impl StageState {
             sides: std::mem::take(&mut spec.sides).into_iter().map(keep).collect::<Result<_, _>>()?,
             env: Env { resources, ..env.clone() },
             key: named.key,
+            began: Instant::now(),
             stop,
             finished,
             held,

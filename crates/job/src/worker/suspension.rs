@@ -2,14 +2,23 @@
 //!
 //! The urgent job needs the memory. So a stage keeps its map output only if that takes little memory. Otherwise it loses
 //! it, once: from then on it lives on a small budget of its own and on disk, and loses nothing more.
+//!
+//! Tasks under way are lost. One that is longer than the time between two suspensions would be lost every time, so each
+//! box lets one such task go on. The attempt after its end adopts its result.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use xorcast_model::{Digest, MemoryBudget, Scratch};
 
+use super::spawn_until;
 use super::stage::{Progress, StageState};
-use crate::protocol::{StageSpec, TaskOutput};
+use crate::protocol::{Failure, Outcome, StageSpec, TaskOutput};
 
 /// Suspended jobs hold at most this share of the box's budget, and as much again beside it.
 const BUDGET_DIVISOR: usize = 8;
@@ -18,33 +27,72 @@ pub struct Suspensions {
     ordinary: Scratch,
     frugal: Scratch,
     by_job: Mutex<BTreeMap<Digest, Suspended>>,
+    /// For the task that goes on. A box that reduces one task at a time has no room for it.
+    long_task: Arc<Semaphore>,
+    stop: CancellationToken,
 }
 
 struct Suspended {
     stage: Digest,
     progress: Progress,
     is_frugal: bool,
+    /// Ends a task that goes on, when there is no `progress` left to take its result.
+    kept: (CancellationToken, DropGuard),
 }
 
 impl Suspensions {
-    pub fn new(ordinary: &Scratch) -> Self {
+    pub fn new(ordinary: &Scratch, reduces_at_once: usize, stop: CancellationToken) -> Self {
         let budget = MemoryBudget::new(ordinary.budget().limit_bytes() / BUDGET_DIVISOR);
         let frugal = Scratch::new(budget, ordinary.dir().to_owned());
-        Self { ordinary: ordinary.clone(), frugal, by_job: Mutex::default() }
+        let long_task = Arc::new(Semaphore::new((reduces_at_once > 1).into()));
+        Self { ordinary: ordinary.clone(), frugal, by_job: Mutex::default(), long_task, stop }
     }
 
     pub fn keep(&self, stage: &StageState) {
         let mut by_job = self.by_job.lock();
-        let was_frugal = by_job.get(&stage.spec.job).is_some_and(|it| it.stage == stage.key && it.is_frugal);
-        let (progress, is_frugal) =
-            if was_frugal || self.ordinary.budget().used_bytes() <= self.frugal.budget().limit_bytes() {
-                (stage.progress(), was_frugal)
-            } else {
-                let mut finished = stage.finished.lock().clone();
-                finished.retain(|result| !matches!(result.output, TaskOutput::Held(_)));
-                (Progress::new(&stage.spec, &self.frugal, finished), true)
-            };
-        by_job.insert(stage.spec.job, Suspended { stage: stage.key, progress, is_frugal });
+        let earlier = by_job.get(&stage.spec.job).filter(|it| it.stage == stage.key);
+        let is_small = self.ordinary.budget().used_bytes() <= self.frugal.budget().limit_bytes();
+        if earlier.is_some_and(|it| it.is_frugal || is_small) {
+            // The stage was resumed with that progress, and shares it.
+            return;
+        }
+        let progress = if is_small {
+            stage.progress()
+        } else {
+            let mut finished = stage.finished.lock().clone();
+            finished.retain(|result| !matches!(result.output, TaskOutput::Held(_)));
+            Progress::new(&stage.spec, &self.frugal, finished)
+        };
+        let token = self.stop.child_token();
+        let kept = (token.clone(), token.drop_guard());
+        by_job.insert(stage.spec.job, Suspended { stage: stage.key, progress, is_frugal: !is_small, kept });
+    }
+
+    /// Runs the last step of a task. If the stage was suspended before, and the task has taken most of the time since,
+    /// the step may outlast the next suspension.
+    pub async fn see_through<T: Send + 'static>(
+        &self,
+        stage: &StageState,
+        task_began: Instant,
+        step: impl Future<Output = Outcome<T>> + Send + 'static,
+    ) -> Outcome<T> {
+        let kept =
+            self.by_job.lock().get(&stage.spec.job).filter(|it| it.stage == stage.key).map(|it| it.kept.0.clone());
+        let Some(kept) = kept else { return step.await };
+        let (stop, resumed_at, long_task) = (stage.stop.clone(), stage.began, self.long_task.clone());
+        let (mut tell, told) = oneshot::channel();
+        spawn_until(kept, async move {
+            let mut step = pin!(step);
+            tokio::select! { biased;
+                outcome = &mut step => return drop(tell.send(outcome)),
+                () = tell.closed() => {}
+            }
+            let is_long = task_began.elapsed() * 2 > resumed_at.elapsed();
+            if let (true, Ok(_room)) = (stop.is_cancelled() && is_long, long_task.try_acquire()) {
+                drop(step.await);
+            }
+        });
+        told.await.map_err(|_| Failure::of_box("the stage has ended"))?
     }
 
     /// The progress stays listed, so that it also outlives a lease that ends while the job is suspended again.

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_coding::Gap;
 use xorcast_model::{Blob, OutputPart};
 use xorcast_net::Class;
@@ -37,7 +37,7 @@ const SLOWEST_REPAIR_BYTES_PER_S: f64 = 400e3;
 const REPAIR_ROUNDS: u32 = 3;
 
 pub async fn run(
-    worker: &Shared,
+    worker: &Arc<Shared>,
     stage: &Arc<StageState>,
     order: &WaveOrder,
     member: u8,
@@ -45,12 +45,10 @@ pub async fn run(
 ) {
     let Some(task) = order.tasks.iter().find(|task| task.member == member) else { return };
     let outcome = async {
-        let _working = stage.working.read().await;
+        let (began, _working) = (Instant::now(), stage.working.read().await);
         let (streams, traffic) = collect(stage, order, task, received).await?;
-        let output = reduce(worker, stage, task, streams).await?;
-        let result = TaskResult { ranges: task.ranges.clone(), output, traffic };
-        stage.finished.lock().push(result.clone());
-        Ok(result)
+        let finishing = finish(worker.clone(), stage.clone(), task.clone(), streams, traffic);
+        worker.suspensions.see_through(stage, began, finishing).await
     };
     let report = TaskEnded { stage: stage.key, wave: order.id, outcome: outcome.await };
     for _ in 0..REPORT_TRIES {
@@ -188,6 +186,19 @@ impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         self.0.store(true, Ordering::Relaxed);
     }
+}
+
+async fn finish(
+    worker: Arc<Shared>,
+    stage: Arc<StageState>,
+    task: TaskOrder,
+    streams: Vec<Blob>,
+    traffic: TaskTraffic,
+) -> Outcome<TaskResult> {
+    let output = reduce(&worker, &stage, &task, streams).await?;
+    let result = TaskResult { ranges: task.ranges, output, traffic };
+    stage.finished.lock().push(result.clone());
+    Ok(result)
 }
 
 async fn reduce(worker: &Shared, stage: &StageState, task: &TaskOrder, streams: Vec<Blob>) -> Outcome<TaskOutput> {
