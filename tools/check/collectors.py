@@ -62,21 +62,20 @@ class Collectors:
         times = {line[: line.index(b",")] for lines in self.lines.values() for line in lines}
         self.seconds = {text: int(datetime.fromisoformat(text.decode()).timestamp()) % WORKLOAD_S for text in times}
 
-    def plan(self, not_before: float, count: int) -> list[Window]:
-        first = int(not_before) // self.window_s + 1
-        starts = [(first + number) * self.window_s for number in range(count)]
-        return [Window(number, start, start + self.window_s) for number, start in enumerate(starts)]
-
-    def open(self, cluster: Cluster, first: Window) -> None:
-        """Changes nothing the second time, so every machine does it."""
+    def set_schedule(self, cluster: Cluster, not_before: float) -> None:
         schema = (self.data / "schema.sql").read_text().strip().removesuffix(";")
         (cluster.folder / "schema.sql").write_text(f"{schema} WITH (window_seconds = {self.window_s})")
         cluster.run("table", "create", "--schema", cluster.folder / "schema.sql")
-        options = ["--key", "feeder_id", "--count", "readings", "--from", stamp(first.start)]
+        first_start = (int(not_before) // self.window_s + 1) * self.window_s
+        options = ["--key", "feeder_id", "--count", "readings", "--from", stamp(first_start)]
         cluster.run("schedule", "set", "--name", "load", "--sql", self.data / "job.sql", *options)
+
+    def open(self, cluster: Cluster, first_start: int, count: int) -> list[Window]:
         for spool in self.spools(cluster).values():
             spool.mkdir(exist_ok=True)
             sync(spool.parent)
+        starts = [first_start + number * self.window_s for number in range(count)]
+        return [Window(number, start, start + self.window_s) for number, start in enumerate(starts)]
 
     def spools(self, cluster: Cluster) -> dict[str, Path]:
         return {box: cluster.folder / "spool" / box / TABLE for box in cluster.boxes() if box in self.files}
@@ -94,21 +93,24 @@ class Collectors:
             if turn > drafted:
                 self.draft(window, step, spools)
                 diary.note("drafted", turn=turn)
-            drafts = [draft for spool in spools.values() for draft in sorted(spool.glob(".*.draft"), key=is_end)]
+            # A power cut may also have left torn drafts of the next turn.
+            drafts = [spool / f".{name}.draft" for spool in spools.values() for name in self.names(window, step)]
             sleep_until(window.close - self.window_s * (1 - (step + 1) / self.steps))
-            for draft in drafts:
+            for draft in filter(Path.exists, drafts):
                 draft.rename(draft.with_name(draft.stem.removeprefix(".")))
             for spool in spools.values():
                 sync(spool)
 
+    def names(self, window: Window, step: int) -> list[str]:
+        """The readings, and then any marker: a box with a meter or two may have no reading in the last second."""
+        return [f"{window.close}-{step:02}.csv", *([f"{window.name}.end"] if step == self.steps - 1 else [])]
+
     def draft(self, window: Window, step: int, spools: dict[str, Path]) -> None:
         times = self.times(window)
         for box, spool in spools.items():
-            drafts = {f"{window.close}-{step:02}.csv": self.content(window, box, step, times)}
-            # A box with a meter or two may have no reading in the window's last second.
-            if step == self.steps - 1:
-                drafts[f"{window.name}.end"] = b""
-            for name, content in drafts.items():
+            for name, content in zip(
+                self.names(window, step), [self.content(window, box, step, times), b""], strict=False
+            ):
                 (spool / f".{name}.draft").write_bytes(content)
                 sync(spool / f".{name}.draft")
             sync(spool)
@@ -131,7 +133,3 @@ class Collectors:
         del lines[window.number % THINNING :: THINNING]
         width = len(next(iter(times)))
         return self.header + b"".join([times[line[:width]] + line[width:] for line in lines])
-
-
-def is_end(draft: Path) -> bool:
-    return draft.stem.endswith(".end")

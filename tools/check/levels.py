@@ -1,28 +1,46 @@
 """What this machine's boxes hold: memory, open files, log and disk."""
 
+import re
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from product import Cluster, Json
+from product import Box, Cluster, Json
+
+SCRAPE_S_MAX = 0.5
+SCRAPES_AT_ONCE = 16
 
 
-def measure(cluster: Cluster, results: list[Json]) -> dict[str, list[float]]:
-    """A figure for each box that runs. Kept results are meant to grow, so the disk is counted without them."""
+def measure(cluster: Cluster, results: list[Json]) -> dict[str, Json]:
+    """By box. Kept results are meant to grow, so the disk is counted without them."""
     boxes = list(cluster.boxes().values())
-    levels: dict[str, list[float]] = {"memory MiB": [], "of it heap": [], "open files": []}
-    for box in boxes:
-        with suppress(OSError, IndexError):
-            process = Path(f"/proc/{box.pid}")
-            status = (process / "status").read_text()
-            for name, label in [("memory MiB", "VmRSS:"), ("of it heap", "RssAnon:")]:
-                levels[name].append(round(int(status.split(label)[1].split()[0]) / 1024, 1))
-            levels["open files"].append(len(list((process / "fd").iterdir())))
+    with ThreadPoolExecutor(SCRAPES_AT_ONCE) as pool:
+        levels = dict(
+            zip((box.name for box in boxes), pool.map(lambda box: of_process(cluster, box), boxes), strict=True)
+        )
+    folders = [box.data_dir.resolve() for box in boxes]
     # `du` counts nothing twice, so the second list is without the first.
-    sizes = sizes_of([box.data_dir / "catalog" for box in boxes] + [box.data_dir for box in boxes])
-    levels["log MB"] = [round(sizes.get(box.data_dir / "catalog", 0) / 1e6, 2) for box in boxes]
-    kept = [sum(job["output_bytes"] for job in results if box.name in job["output_copies"]) for box in boxes]
-    levels["disk MB"] = [round((sizes.get(box.data_dir, 0) - it) / 1e6, 2) for box, it in zip(boxes, kept, strict=True)]
+    sizes = sizes_of([folder / "catalog" for folder in folders] + folders)
+    for box, folder in zip(boxes, folders, strict=True):
+        kept = sum(job["output_bytes"] for job in results if box.name in job["output_copies"])
+        levels[box.name]["log MB"] = round(sizes.get(folder / "catalog", 0) / 1e6, 3)
+        levels[box.name]["disk MB"] = round((sizes.get(folder, 0) - kept) / 1e6, 3)
+        with suppress(OSError):
+            levels[box.name]["snapshot MB"] = round((folder / "catalog/snapshot").stat().st_size / 1e6, 3)
+    return levels
+
+
+def of_process(cluster: Cluster, box: Box) -> Json:
+    levels: Json = {"pid": box.pid}
+    with suppress(OSError, IndexError):
+        process = Path(f"/proc/{box.pid}")
+        status = (process / "status").read_text()
+        for name, label in [("resident MB", "VmRSS:"), ("heap MB", "RssAnon:")]:
+            levels[name] = round(int(status.split(label)[1].split()[0]) * 1024 / 1e6, 2)
+        levels["open files"] = len(list((process / "fd").iterdir()))
+        metrics = cluster.ask(box.name, "GET", "/metrics", wait_s=SCRAPE_S_MAX).body
+        levels["allocated MB"] = round(int(re.findall(rb"\nxorcast_heap_bytes (\d+)", metrics)[0]) / 1e6, 3)
     return levels
 
 

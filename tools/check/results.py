@@ -11,18 +11,20 @@ from pathlib import Path
 
 from collectors import TABLE, Collectors, Window
 from diary import Diary
-from product import Cluster, Command, Json, Violation, require, sha256
+from product import COMMAND_S_MAX, Cluster, Command, Json, Violation, require, sha256
 
 CHECK_S_MAX = 3600
 JOBS_LISTED_MAX = 1000
 JOBS_LISTED_MIN = 20
+SILENCE_S_MIN = 5
+"""Longer than an election: this machine is cut off, or the grid has no leader."""
 
 
 class Results:
     def __init__(
         self, cluster: Cluster, collectors: Collectors, windows: list[Window], diary: Diary, checkers: int
     ) -> None:
-        self.cluster, self.collectors, self.windows, self.diary = cluster, collectors, windows, diary
+        self.cluster, self.collectors, self.windows, self.diary = (cluster, collectors, windows, diary)
         self.checkers = ThreadPoolExecutor(checkers)
         self.begun = {note["job_id"] for note in diary.of("checked")}
         self.is_behind = True
@@ -33,10 +35,18 @@ class Results:
 
     def look(self, is_ours: Callable[[Window], bool]) -> None:
         limit = JOBS_LISTED_MAX if self.is_behind else JOBS_LISTED_MIN
+        asked_at = time.time()
         listing = self.cluster.start("job", "list", "--json", "--limit", limit).wait()
-        self.is_behind = listing.code != 0
+        if time.time() - asked_at > SILENCE_S_MIN:
+            self.diary.note("unanswered", since=asked_at)
+        jobs = json.loads(listing.stdout) if listing.code == 0 else []
+        known = [job for window in self.windows for job in window.jobs.values()]
+        # The listing must reach back to the oldest job that may have changed since the last one.
+        positions = [job["position"] for job in known if job["state"] == "running"]
+        oldest_needed = min(positions, default=max((job["position"] for job in known), default=0))
+        self.is_behind = listing.code != 0 or len(jobs) == JOBS_LISTED_MIN and jobs[-1]["position"] > oldest_needed
         by_name = {window.name: window for window in self.windows}
-        for job in reversed([] if self.is_behind else json.loads(listing.stdout)):
+        for job in reversed(jobs):
             window, job_id = by_name[job["windows"][0]], job["job_id"]
             window.jobs[job_id] = job
             if job["state"] == "committed" and job_id not in self.begun and is_ours(window):
@@ -52,7 +62,9 @@ class Results:
         for window in self.windows:
             window.jobs.clear()
         self.is_behind = True
-        self.look(is_ours)
+        deadline = time.time() + COMMAND_S_MAX
+        while self.is_behind and time.time() < deadline:
+            self.look(is_ours)
         self.is_calm.set()
         for window in filter(is_ours, self.windows):
             self.start(partial(self.check_last, window))
@@ -72,7 +84,7 @@ class Results:
         self.checkers.submit(run)
 
     def check(self, window: Window, job: Json) -> None:
-        job_id, rows, all_rows = job["job_id"], job["input"][TABLE]["rows"], self.collectors.rows(window)
+        job_id, rows, all_rows = (job["job_id"], job["input"][TABLE]["rows"], self.collectors.rows(window))
         require(job["provisional"] or rows == all_rows, f"{job_id} is final with {rows} of {all_rows} rows")
         self.diary.note("checked", job_id=job_id, sha256=self.verify(job_id))
 

@@ -4,28 +4,37 @@
 Exits with 0 if every result matches the reference run on its pinned input, no final result lacks a row, every window
 ends with a final result that matches the reference run on the files that were handed over, and nothing keeps growing.
 
-On several machines, run the same command on each with its own --only-segment, and again after a power cut. Then give
-every machine's D/soak.jsonl to soak_report.py, and stop the cluster.
+On several machines, run the same command on each with its own --only-segment, and again after a power cut. The one with
+segment 0 sets the schedule, from which the others learn when the day begins. Then give every machine's D/soak.jsonl to
+soak_report.py, and stop the cluster.
 """
 
 import argparse
+import json
+import os
 import shutil
 import sys
 import tempfile
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 from collectors import TABLE, Collectors, Window, sleep_until
 from diary import Diary
+from disks import SmallDisks
 from levels import measure
-from product import Cluster, Json, Violation
+from product import Cluster, Json, Violation, eventually
 from results import Results
 from soak_report import report
 from weather import EVENTS, Day, Weather
 
 OPENING_S = 3
+SHARED_OPENING_S = 10
+"""For the other machines to read the schedule and make their spools."""
+MEETING_S_MAX = 180
+FIRST_RESULT_FIELDS = ["job_id", "missing_boxes", "left_out_segments", "seconds", "timeline"]
 LEVEL_READINGS_MAX = 48
 LEVEL_RETENTIONS_MIN = 4
 """A day must outlast its retention this many times for the disk to be level by noon."""
@@ -42,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("program", type=Path)
     add("--data", type=Path, required=True, help="a workload folder: input/, schema.sql and job.sql")
     add("--cluster", type=Path, metavar="D", help="from `cluster init --hosts` [default: a new one under TMPDIR]")
-    add("--start", type=int, metavar="UNIX_S", help="with --cluster: a time by which every machine's boxes will be up")
+    add("--start", type=int, metavar="UNIX_S", help="the day begins after this time [default: when every box is up]")
     add("--windows", type=int, default=12)
     add("--window-seconds", type=int, default=10)
     add("--faulty", type=int, default=0, help="boxes that are killed, paused, slow or cut off at any time")
@@ -55,32 +64,44 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--diary", type=Path, help="where to keep a copy of the diary, which has every figure")
     arguments, grid = parser.parse_known_args()
-    if (arguments.cluster is None) != (arguments.start is None):
-        parser.error("--cluster and --start go together")
-    arguments.up, arguments.program = ["cluster", "up", *grid], arguments.program.resolve()
+    arguments.up, arguments.program = (["cluster", "up", *grid], arguments.program.resolve())
     arguments.events = list(EVENTS) if arguments.events == [] else arguments.events or []
     return arguments
 
 
 class Soak:
-    def __init__(self, arguments: argparse.Namespace, cluster: Cluster, diary: Diary) -> None:
-        self.arguments, self.cluster, self.diary = arguments, cluster, diary
+    def __init__(self, arguments: argparse.Namespace, cluster: Cluster, diary: Diary, disks: SmallDisks) -> None:
+        self.arguments, self.cluster, self.diary, self.disks = (arguments, cluster, diary, disks)
         with ThreadPoolExecutor() as pool:
             up = pool.submit(cluster.run, *arguments.up)
             self.collectors = Collectors(arguments.data, arguments.window_seconds)
             up.result()
-        self.windows = self.collectors.plan(arguments.start or time.time() + OPENING_S, arguments.windows)
-        self.results = Results(cluster, self.collectors, self.windows, diary, arguments.checkers)
         boxes = tomllib.loads((cluster.folder / "grid.toml").read_text())["network"]["boxes"]
         self.segments: dict[str, int] = {box["name"]: box["segment"] for box in boxes}
         self.own_segments = {box.segment for box in cluster.boxes().values()}
         if diary.notes:
             diary.note("resumed", since=diary.notes[-1]["at"], boxes=list(cluster.boxes()))
         else:
-            self.collectors.open(cluster, self.windows[0])
-            if arguments.retention_windows:
-                seconds = arguments.retention_windows * arguments.window_seconds
-                cluster.run("table", "retention", "--table", TABLE, "--seconds", seconds)
+            diary.note("began", first_start=self.agree_on_start(), segments=sorted(self.own_segments))
+        self.windows = self.collectors.open(cluster, diary.of("began")[0]["first_start"], arguments.windows)
+        self.results = Results(cluster, self.collectors, self.windows, diary, arguments.checkers)
+
+    def agree_on_start(self) -> int:
+        arguments, cluster = self.arguments, self.cluster
+
+        def schedules() -> list[Json]:
+            listing = cluster.start("schedule", "list").wait()
+            return list(json.loads(listing.stdout)) if listing.code == 0 else []
+
+        if 0 in self.own_segments and not schedules():
+            eventually(lambda: all(box["is_up"] for box in cluster.status()["boxes"]), MEETING_S_MAX, "boxes are down")
+            opening_s = OPENING_S if len(cluster.boxes()) == len(self.segments) else SHARED_OPENING_S
+            self.collectors.set_schedule(cluster, arguments.start or time.time() + opening_s)
+        first = eventually(schedules, MEETING_S_MAX, "segment 0's machine has set no schedule", every_s=0.5)[0]["from"]
+        if arguments.retention_windows:
+            seconds = arguments.retention_windows * arguments.window_seconds
+            cluster.run("table", "retention", "--table", TABLE, "--seconds", seconds)
+        return int(datetime.fromisoformat(first).timestamp())
 
     def is_ours(self, window: Window) -> bool:
         """Each window's results are checked by one machine."""
@@ -93,7 +114,7 @@ class Soak:
         with ThreadPoolExecutor() as pool:
             chores = [
                 pool.submit(self.collectors.run, self.cluster, self.windows, self.diary),
-                pool.submit(Weather(self.cluster, day, faults, self.diary, arguments.up).run),
+                pool.submit(Weather(self.cluster, day, faults, self.diary, arguments.up, self.disks).run),
                 pool.submit(self.read_levels),
             ]
             while not all(chore.done() for chore in chores):
@@ -108,6 +129,8 @@ class Soak:
             self.diary.note("failure", text=f"{path} is still in the spool")
         self.diary.note(
             "end",
+            segments=sorted(self.own_segments),
+            segments_in_grid=len(set(self.segments.values())),
             windows=[describe(window) for window in self.windows],
             late_after_s=arguments.late_after or window_s,
             must_be_level=0 < (arguments.retention_windows or 0) * LEVEL_RETENTIONS_MIN <= arguments.windows,
@@ -122,8 +145,10 @@ class Soak:
         for window in self.windows[:: -(-len(self.windows) // LEVEL_READINGS_MAX)]:
             if (due := window.close - self.arguments.window_seconds / 2) > time.time():
                 sleep_until(due)
-                levels = measure(self.cluster, self.results.committed())
-                self.diary.note("levels", window=window.number + 1, levels=levels)
+                results = self.results.committed()
+                self.diary.note(
+                    "levels", window=window.number + 1, results=len(results), of=measure(self.cluster, results)
+                )
 
 
 def describe(window: Window) -> Json:
@@ -134,16 +159,21 @@ def describe(window: Window) -> Json:
         "first_s": results[0]["ended_unix_ms"] / 1e3 - window.close if results else None,
         "final_s": results[-1]["ended_unix_ms"] / 1e3 - window.close if window.is_settled() else None,
         "results": [job["job_id"] for job in results],
-        "first": {key: results[0][key] for key in ["missing_boxes", "seconds", "timeline"]} if results else None,
+        "first": {key: results[0][key] for key in FIRST_RESULT_FIELDS} if results else None,
     }
 
 
 def main() -> int:
     arguments = parse_arguments()
     folder = arguments.cluster or Path(tempfile.mkdtemp(prefix="xorcast-soak."))
-    cluster, diary = Cluster(arguments.program, folder.resolve()), Diary(folder / "soak.jsonl")
+    cluster, diary = (Cluster(arguments.program, folder.resolve()), Diary(folder / "soak.jsonl"))
+    # What glibc's threads cache counts as allocated, and creeps up by over 1 MB a box.
+    os.environ["GLIBC_TUNABLES"] = "glibc.malloc.tcache_count=0"
+    # The folder may only just have been copied here.
+    os.sync()
+    disks = SmallDisks(cluster)
     try:
-        Soak(arguments, cluster, diary).run()
+        Soak(arguments, cluster, diary, disks).run()
     except Violation as violation:
         sys.exit(f"{violation}\nSee {folder}")
     finally:
@@ -152,6 +182,7 @@ def main() -> int:
         # Other machines may still need these boxes for their checks.
         if not arguments.cluster:
             cluster.start("cluster", "down").wait()
+            disks.remove()
     if arguments.cluster:
         print(f"This machine's part is in {diary.path}")
         return len(diary.of("failure")) > 0

@@ -8,11 +8,10 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from diary import of_kind, read
+from growth import show_levels
 from product import Json
 
-ROWS_SHOWN_MAX = 16
-GROWTH_MAX = 1.25
-"""Of a level's peak in the day's last fifth, over its peak in the fifth that begins at noon."""
+TROUBLES = {"down", "straggler", "left_out", "task_failed", "result_lost"}
 
 
 def report(notes: list[Json]) -> list[str]:
@@ -21,6 +20,8 @@ def report(notes: list[Json]) -> list[str]:
         return ["the run has not ended"]
     day = max(ends, key=lambda end: end["at"])
     failures = [note["text"] for note in of_kind(notes, "failure")]
+    if len({segment for end in ends for segment in end["segments"]}) < day["segments_in_grid"]:
+        failures.append("a machine's diary is missing, or has not ended")
     committed = {job_id for window in day["windows"] for job_id in window["results"]}
     checked = {note["job_id"] for note in of_kind(notes, "checked")}
     whole = {note["window"] for note in of_kind(notes, "whole")}
@@ -60,6 +61,7 @@ def events(notes: list[Json]) -> list[tuple[str, float, float]]:
         if note.get("event"):
             times[note["event"]].append(note["at"])
     outages = [("power cut", note["since"], note["at"]) for note in of_kind(notes, "resumed")]
+    outages += [("no answer from the log", note["since"], note["at"]) for note in of_kind(notes, "unanswered")]
     return [(event, min(ats), max(ats)) for event, ats in times.items()] + outages
 
 
@@ -71,30 +73,19 @@ def show_times(notes: list[Json], day: Json) -> None:
         close, first_s = window["close"], window["first_s"]
         if first_s is not None and first_s > day["late_after_s"]:
             causes = {event for event, begin, end in events(notes) if begin < close + first_s and close < end}
-            cause = ", ".join(sorted(causes)) or "no event"
-            print(f"late: window {number}, {first_s:.1f} s, started at {window['started_s']:.1f} s ({cause})")
+            print(
+                f"late: window {number}, {first_s:.1f} s ({', '.join(sorted(causes)) or 'no event'}): {account(window)}"
+            )
 
 
-def show_levels(notes: list[Json], day: Json) -> list[str]:
-    levels: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for note in of_kind(notes, "levels"):
-        for name, figures in note["levels"].items():
-            if figures:
-                levels[name][note["window"]] += figures
-    numbers = sorted({number for by_window in levels.values() for number in by_window})
-    print("window", *(f"{name:>15}" for name in levels), "  (the mean box, and the fullest)")
-    for number in numbers[:: -max(1, -(-len(numbers) // ROWS_SHOWN_MAX))][::-1]:
-        rows = [by_window.get(number, [0]) for by_window in levels.values()]
-        print(f"{number:6}", *(f"{statistics.mean(row):7.1f} {max(row):7.1f}" for row in rows))
-    if not day["must_be_level"]:
-        return []
-
-    def peak(by_window: dict[int, list[float]], begin: float) -> float:
-        count = len(day["windows"])
-        return max(max(row) for number, row in by_window.items() if begin <= number / count <= begin + 0.2)
-
-    peaks = {name: (peak(by_window, 0.5), peak(by_window, 0.8)) for name, by_window in levels.items()}
-    return [f"{name} grew from {noon} to {last}" for name, (noon, last) in peaks.items() if last > noon * GROWTH_MAX]
+def account(window: Json) -> str:
+    """Where the time to its first result went."""
+    job = window["first"]
+    spent = {"before the job": window["started_s"], **job["seconds"]}
+    spent["under another leader, or waiting its turn"] = window["first_s"] - sum(spent.values())
+    troubles = Counter(event["kind"] for event in job["timeline"] if event["kind"] in TROUBLES)
+    parts = [f"{seconds:.1f} s {what}" for what, seconds in spent.items() if seconds >= 0.3]
+    return ", ".join(parts + [f"{count} x {kind}" for kind, count in troubles.items()])
 
 
 if __name__ == "__main__":

@@ -3,21 +3,22 @@
 Every machine draws the same timetable from the seed, and carries out the part that falls on its own boxes.
 """
 
+import json
 import random
-import resource
 import time
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import cycle
 
 from collectors import sleep_until
 from diary import Diary
-from product import MENDS, Cluster
+from disks import SmallDisks
+from product import MENDS, Cluster, eventually
 
 EVENTS = {"rolling-restart": 0.05, "power-cut": 0.3, "wipe": 0.45, "full-disk": 0.6, "segment-cut": 0.75}
 """When each begins, as a share of the day. Those that restart every box come first, or they would hide a leak."""
 ROLLING_RESTART_SHARE = 0.2
 EVENT_WINDOWS = 2
+STATUS_S_MAX = 300
 ON_A_VOTER = {"wipe", "full-disk"}
 
 
@@ -77,8 +78,10 @@ class Day:
 
 
 class Weather:
-    def __init__(self, cluster: Cluster, day: Day, faults: list[Fault], diary: Diary, up: list[str]) -> None:
-        self.cluster, self.day, self.faults, self.diary, self.up = cluster, day, faults, diary, up
+    def __init__(
+        self, cluster: Cluster, day: Day, faults: list[Fault], diary: Diary, up: list[str], disks: SmallDisks
+    ) -> None:
+        self.cluster, self.day, self.faults, self.diary, self.up, self.disks = (cluster, day, faults, diary, up, disks)
         self.here = set(cluster.boxes())
         self.in_force: dict[Fault, list[str]] = {}
 
@@ -98,7 +101,7 @@ class Weather:
         if fault.action == "power-cut":
             self.cluster.run("cluster", "down")
         elif fault.action == "full-disk":
-            self.limit_files(boxes[0], 0)
+            self.disks.fill(boxes[0])
         elif not self.is_dark():
             self.cluster.fault(fault.action, boxes)
         self.in_force[fault] = boxes
@@ -111,7 +114,7 @@ class Weather:
             for other in list(self.in_force):
                 self.strike(other)
         elif fault.action == "full-disk":
-            self.limit_files(boxes[0], resource.RLIM_INFINITY)
+            self.disks.make_room(boxes[0])
         elif fault.action in MENDS and not self.is_dark():
             self.cluster.fault(MENDS[fault.action], boxes)
         self.diary.note("mended", action=fault.action, event=fault.event, boxes=boxes, due=fault.end)
@@ -122,11 +125,8 @@ class Weather:
     def voter(self, fault: Fault) -> str:
         """In a grid so small that every voter here has a fault coming, one of them gets both."""
         spared = self.day.spared(self.faults, fault)
-        boxes = [box for box in self.cluster.status()["boxes"] if box["name"] in self.here]
+        status = eventually(
+            lambda: self.cluster.start("status", "--json").wait().stdout, STATUS_S_MAX, "no box answers"
+        )
+        boxes = [box for box in json.loads(status)["boxes"] if box["name"] in self.here]
         return str(max(boxes, key=lambda box: (box["is_voter"], box["name"] in spared, box["is_up"]))["name"])
-
-    def limit_files(self, name: str, bytes_max: int) -> None:
-        """A box whose files may not grow finds every write refused."""
-        if pid := self.cluster.boxes()[name].pid:
-            with suppress(ProcessLookupError):
-                resource.prlimit(pid, resource.RLIMIT_FSIZE, (bytes_max, resource.RLIM_INFINITY))
