@@ -5,6 +5,7 @@ Every machine draws the same timetable from the seed, and carries out the part t
 
 import json
 import random
+import subprocess
 import time
 from dataclasses import dataclass, replace
 from itertools import cycle
@@ -12,7 +13,7 @@ from itertools import cycle
 from collectors import sleep_until
 from diary import Diary
 from disks import SmallDisks
-from product import MENDS, Cluster, eventually
+from product import MENDS, Cluster, Violation, eventually
 
 EVENTS = {"rolling-restart": 0.05, "power-cut": 0.3, "wipe": 0.45, "full-disk": 0.6, "segment-cut": 0.75}
 """When each begins, as a share of the day. Those that restart every box come first, or they would hide a leak."""
@@ -91,10 +92,13 @@ class Weather:
         changes = [(fault.begin, False, fault) for fault in own] + [(fault.end, True, fault) for fault in own]
         for at, is_end, fault in sorted(changes, key=lambda change: change[:2]):
             sleep_until(at)
-            if is_end:
-                self.mend(fault)
-            else:
-                self.strike(fault)
+            try:
+                if not is_end:
+                    self.strike(fault)
+                elif fault in self.in_force:
+                    self.mend(fault)
+            except (Violation, OSError, subprocess.CalledProcessError) as error:
+                self.diary.note("failure", text=f"{fault.action}: {error}")
 
     def strike(self, fault: Fault) -> None:
         boxes = [self.voter(fault)] if fault.action in ON_A_VOTER else sorted(self.here.intersection(fault.boxes))
