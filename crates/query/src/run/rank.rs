@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
-use arrow::row::Rows;
+use arrow::row::{Row, Rows};
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::read_chunk;
@@ -108,8 +108,11 @@ pub fn choose(samples: Batches) -> Result<RecordBatch> {
 
 pub struct Splitters {
     keys: Vec<Box<[u8]>>,
-    /// The start of each key, which decides most comparisons. Then the greatest value, at least once, up to a power of two.
+    /// The start of each key, which decides most comparisons.
     prefixes: Vec<u128>,
+    /// Their [`Self::coarse`] values as a full search tree, filled up with the greatest. Node `i` has the children `2i`
+    /// and `2i + 1`. Each map pushes it out of the cache, so it is kept small.
+    tree: Vec<u64>,
     /// How many of the sort's first columns a token depends on.
     pub columns: usize,
 }
@@ -127,39 +130,57 @@ impl Splitters {
 
     fn new(mut keys: Vec<Box<[u8]>>, columns: usize) -> Self {
         keys.sort_unstable();
-        let mut prefixes = keys.iter().map(|key| prefix(key)).collect_vec();
-        prefixes.resize((keys.len() + 1).next_power_of_two(), u128::MAX);
-        Self { keys, prefixes, columns }
+        let nodes = (keys.len() + 1).next_power_of_two();
+        let mut splitters =
+            Self { prefixes: keys.iter().map(|key| prefix(key)).collect(), keys, tree: Vec::new(), columns };
+        let place = |node: usize| (2 * node + 1) * (nodes >> (node.ilog2() + 1)) - nodes - 1;
+        let coarse = splitters.coarse();
+        let tree = (1..nodes).map(|node| splitters.prefixes.get(place(node)).map_or(u64::MAX, |&start| coarse(start)));
+        splitters.tree = [u64::MAX].into_iter().chain(tree).collect();
+        splitters
     }
 
+    /// Scales the splitters' range of prefixes to 64 bits, and keeps their order.
+    fn coarse(&self) -> impl Fn(u128) -> u64 + use<> {
+        let [least, most] = [self.prefixes.first(), self.prefixes.last()].map(|end| end.copied().unwrap_or(0));
+        let shift = u64::BITS.saturating_sub((most - least).leading_zeros());
+        move |start| u64::try_from(start.saturating_sub(least) >> shift).unwrap_or(u64::MAX)
+    }
+
+    /// Each step of a search waits for the one before, so several go in step. A search in a sorted list would compile to
+    /// branches, and take five times as long.
     pub fn tokens(&self, keys: &Rows) -> Vec<Token> {
-        let mut tokens = Vec::with_capacity(keys.num_rows());
-        for first in (0..keys.num_rows()).step_by(SEARCHES_AT_ONCE) {
-            let key = |lane: usize| keys.row((first + lane).min(keys.num_rows() - 1)).data();
-            let starts = std::array::from_fn(|lane| prefix(key(lane)));
-            let ranks = self.ranks(&starts).into_iter().enumerate().take(keys.num_rows() - first);
-            tokens.extend(ranks.map(|(lane, mut rank)| {
-                if self.prefixes[rank] == starts[lane] {
-                    let tied =
-                        self.prefixes[rank..self.keys.len()].partition_point(|&splitter| splitter == starts[lane]);
-                    rank += self.keys[rank..rank + tied].partition_point(|splitter| **splitter <= *key(lane));
+        let coarse = self.coarse();
+        let mut values = keys.iter().map(|key| coarse(prefix(key.data()))).collect_vec();
+        values.resize(values.len().next_multiple_of(SEARCHES_AT_ONCE), 0);
+        let mut leaves = vec![1; values.len()];
+        for (nodes, values) in
+            leaves.as_chunks_mut::<SEARCHES_AT_ONCE>().0.iter_mut().zip(values.chunks(SEARCHES_AT_ONCE))
+        {
+            for _ in 0..self.tree.len().ilog2() {
+                for (node, value) in nodes.iter_mut().zip(values) {
+                    *node = 2 * *node + usize::from(self.tree[*node] < *value);
                 }
-                (((rank as u64) << Token::BITS) / (self.keys.len() as u64 + 1)) as Token
-            }));
-        }
-        tokens
-    }
-
-    /// How many prefixes are below each of `starts`. Each step of a binary search waits for the one before, so several
-    /// searches go in step. Any other wording of the step compiles to a branch, and takes five times as long.
-    fn ranks(&self, starts: &[u128; SEARCHES_AT_ONCE]) -> [usize; SEARCHES_AT_ONCE] {
-        let mut ranks = [0; SEARCHES_AT_ONCE];
-        for bit in (0..self.prefixes.len().ilog2()).rev() {
-            for (rank, start) in ranks.iter_mut().zip(starts) {
-                *rank |= usize::from(self.prefixes[*rank + (1 << bit) - 1] < *start) << bit;
             }
         }
-        ranks
+        let token = |((key, value), leaf): ((Row<'_>, u64), usize)| {
+            // The search last turned left at the first splitter that is not below the value.
+            let (below, next) = (leaf - self.tree.len(), self.tree[leaf >> (leaf.trailing_ones() + 1)]);
+            let rank = if next == value { self.rank_from(below, key.data()) } else { below };
+            (((rank as u64) << Token::BITS) / (self.keys.len() as u64 + 1)) as Token
+        };
+        keys.iter().zip(values).zip(leaves).map(token).collect()
+    }
+
+    /// How many splitters are not above `key`, given that the first `below` are not.
+    fn rank_from(&self, below: usize, key: &[u8]) -> usize {
+        let start = prefix(key);
+        let mut rank = below + self.prefixes[below..].partition_point(|&splitter| splitter < start);
+        if self.prefixes.get(rank) == Some(&start) {
+            let tied = self.prefixes[rank..].partition_point(|&splitter| splitter == start);
+            rank += self.keys[rank..rank + tied].partition_point(|splitter| **splitter <= *key);
+        }
+        rank
     }
 }
 
