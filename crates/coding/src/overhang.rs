@@ -9,19 +9,16 @@ use crate::schedule::Piece;
 use crate::{CELL_MEMBERS_MAX, Mask, members_of};
 
 /// Of each receiver's pieces, so that a search takes linear time.
-const CANDIDATES_MAX: usize = 128;
+const CANDIDATES_MAX: usize = 256;
 
-/// The length to which a group's wants must be cut for every packet to serve all members but its sender. If several want
-/// nothing, no length does that, and only the longest want is cut.
-pub fn level(group: Mask, wanted: &[usize; CELL_MEMBERS_MAX]) -> usize {
-    let mut wants = *wanted;
-    let members = members_of(group).enumerate().map(|(place, member)| wants[place] = wanted[usize::from(member)]).count();
-    let wants = &mut wants[..members];
-    wants.sort_unstable();
-    // With all but the `uncut` shortest cut to the level, the wants add up to `members - 1` levels.
-    let level = |uncut: usize| wants[..uncut].iter().sum::<usize>().div_ceil(uncut - 1);
-    let even = (2..=members).map(level).min().unwrap_or(0);
-    if even > 0 { even } else { wants[members - 2] }
+/// The receiver with the longest want, and how much of that XOR does not cover. Taking it away saves the group as much.
+pub fn find(group: Mask, wanted: &[usize; CELL_MEMBERS_MAX]) -> Option<(u8, usize)> {
+    let want = |member: u8| wanted[usize::from(member)];
+    let longest = members_of(group).max_by_key(|&member| want(member))?;
+    let others = members_of(group & !(1 << longest)).map(want);
+    let senders = Some(others.clone().count() - 1).filter(|&senders| senders > 0)?;
+    let covered = others.clone().sum::<usize>().div_ceil(senders).max(others.max()?);
+    Some((longest, want(longest).checked_sub(covered)?))
 }
 
 /// Calls `send` with pieces of one length to XOR, and the members that hold them all, until every byte has gone once.

@@ -64,14 +64,12 @@ impl Schedule {
     pub fn coded(wants: &[Want]) -> Self {
         let (mut schedule, mut overhangs) = (Self::empty(), Vec::new());
         for pieces in by_group(wants).chunk_by_mut(|a, b| group_of(a) == group_of(b)) {
-            let wanted = wanted(pieces);
-            let level = overhang::level(group_of(&pieces[0]), &wanted);
-            let mut excess = wanted.map(|bytes| bytes.saturating_sub(level));
-            for piece in pieces.iter_mut() {
-                let excess = &mut excess[usize::from(piece.receiver)];
-                let taken = piece.split_off_front((*excess).try_into().unwrap_or(u32::MAX));
-                *excess -= taken.bytes as usize;
-                overhangs.extend(Some(taken).filter(|taken| taken.bytes > 0));
+            if let Some((receiver, mut bytes)) = overhang::find(group_of(&pieces[0]), &wanted(pieces)) {
+                for piece in pieces.iter_mut().filter(|piece| piece.receiver == receiver) {
+                    let taken = piece.split_off_front(bytes.try_into().unwrap_or(u32::MAX));
+                    bytes -= taken.bytes as usize;
+                    overhangs.extend(Some(taken).filter(|taken| taken.bytes > 0));
+                }
             }
             schedule.add_group(pieces);
         }
