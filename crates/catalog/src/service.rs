@@ -119,8 +119,14 @@ async fn admit(shared: &Shared, from: NodeId, run: u64) -> Answer<Admission> {
     (voter.log.vote() == Some(leader)).then_some(Admission { leader, last }).ok_or(NoAnswer::NotLeader)
 }
 
-async fn append(shared: &Shared, from: NodeId, request: AppendEntriesRequest<Types>) -> Answer<Appended> {
+async fn append(shared: &Shared, from: NodeId, mut request: AppendEntriesRequest<Types>) -> Answer<Appended> {
     let voter = follow(shared, from, &request.vote).await?;
+    // Openraft would remember a commit whose entries never arrive. If a forced recovery then gave those up, voters would
+    // count their successors as applied. So it hears only of commits that this request puts in the log.
+    let fits = request.prev_log_id.is_none_or(|prev| voter.log.has(prev));
+    let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id).filter(|_| fits);
+    request.leader_commit =
+        request.leader_commit.min(last).filter(|it| last.is_some_and(|last| it.index <= last.index));
     let result = voter.raft.append_entries(request).await.map_err(|_| NoAnswer::NotVoting)?;
     shared.standing.lock().log_reached(voter.log.last());
     Ok(result.into())

@@ -143,6 +143,13 @@ impl Log {
         self.inner.lock().content.last()
     }
 
+    /// What has been purged was committed, and so is the same in every log.
+    pub fn has(&self, id: LogId) -> bool {
+        let content = &self.inner.lock().content;
+        content.purged.is_some_and(|purged| id.index <= purged.index)
+            || content.entries.get(content.offset(id.index)).is_some_and(|entry| entry.log_id == id)
+    }
+
     /// Whether the last write failed. The log then acknowledges nothing, and keeps trying.
     pub fn is_failing(&self) -> bool {
         self.progress.borrow().is_failing

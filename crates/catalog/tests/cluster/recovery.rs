@@ -1,5 +1,8 @@
 //! Voters that come back with an old, empty or damaged disk, and power cuts.
 
+use std::sync::Arc;
+
+use futures::FutureExt;
 use xorcast_catalog::{Config, Role};
 use xorcast_model::NodeId;
 
@@ -157,4 +160,35 @@ async fn a_new_cluster_waits_for_three_quarters_of_its_boxes_or_an_operator() {
     assert!(cluster.write("first").await.is_err());
     cluster.client().force_recovery().await.unwrap();
     cluster.write("first").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_that_were_heard_of_and_then_given_up_do_not_hide_later_ones() {
+    let mut cluster = Cluster::up(1, 4, Config::new(1, 1)).await;
+    let [laggard, other] = cluster.with_role(Role::Follower)[..] else { panic!("there are three voters") };
+    let lost = [other, cluster.leader()];
+    // It gets heartbeats, which name the last commit, but no entries.
+    cluster.network.intercept(laggard, |_, handler| {
+        Arc::new(move |from, request| match request.len() {
+            ..400 => handler(from, request),
+            _ => std::future::pending().boxed(),
+        })
+    });
+    for number in 0..8 {
+        cluster.write(&format!("{number:250}")).await.unwrap();
+    }
+    wait(1).await;
+    cluster.crash(&lost);
+    cluster.disks[&other].wipe();
+    cluster.start(&[other]);
+    assert!(cluster.tables().await.is_err());
+
+    cluster.running[&laggard].force_recovery().await.unwrap();
+    for name in 0..10 {
+        cluster.write(&name.to_string()).await.unwrap();
+    }
+    cluster.running[&laggard].lead().await.step_down().await;
+    wait(1).await;
+    assert_eq!(cluster.leader(), other);
+    assert_eq!(cluster.tables().await.unwrap().concat(), "0123456789first");
 }
