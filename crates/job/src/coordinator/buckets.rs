@@ -14,6 +14,8 @@ use crate::census::Census;
 const HEAVY_BUCKETS_PER_REDUCER_MAX: usize = 256;
 const LIGHT_BUCKETS_PER_REDUCER: u64 = 32;
 const LIGHT_BUCKET_BYTES: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 20;
+/// So that the coordinator's memory does not follow the counts that it is told. Buckets grow past 64 GiB in all.
+const LIGHT_BUCKETS_MAX: u64 = 1 << 16;
 /// A cell with this share of a bucket gets it, however busy it is.
 const HOME_PERCENT_MIN: u64 = 40;
 const TOKENS: u64 = 1 << Token::BITS;
@@ -93,7 +95,7 @@ fn stretches(cells: &[CellCensus]) -> Vec<Stretch> {
 
     let bucket_bytes = (total_bytes / reducers / LIGHT_BUCKETS_PER_REDUCER)
         .clamp(*LIGHT_BUCKET_BYTES.start(), *LIGHT_BUCKET_BYTES.end());
-    let width_max = (TOKENS / light.iter().sum::<u64>().div_ceil(bucket_bytes).max(1)).max(1);
+    let width_max = TOKENS / light.iter().sum::<u64>().div_ceil(bucket_bytes).clamp(1, LIGHT_BUCKETS_MAX);
     let mut stretches = Vec::new();
     let mut first = 0;
     let end = heavy.last().is_none_or(|&(token, _)| token < Token::MAX).then(|| (Token::MAX, Vec::new()));
