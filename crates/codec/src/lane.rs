@@ -85,6 +85,15 @@ impl Lane {
         vec![Self::default(); count]
     }
 
+    /// Makes room for `times` what it has, and a little more, as far as that is a modest guess.
+    pub(crate) fn reserve_times(&mut self, times: usize) {
+        const BYTES_MAX: usize = 4 << 20;
+        let more = |len: usize, width: usize| (len + len / 8).saturating_mul(times).min(BYTES_MAX / width);
+        self.values.reserve(more(self.values.len(), 8));
+        self.high.reserve(more(self.high.len(), 8));
+        self.bytes.reserve(more(self.bytes.len(), 1));
+    }
+
     pub(crate) fn memory_bytes(&self) -> usize {
         8 * (self.values.len() + self.high.len()) + 4 * self.nulls.len() + self.bytes.len()
     }

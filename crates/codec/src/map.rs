@@ -79,6 +79,11 @@ impl MapOutput {
             }
             keys.len += runs.len();
             whole.push((runs.len(), builder.pile(runs.project(projection)?)));
+            // Chunks are alike as a rule, and a lane that grows is copied under the heap's lock.
+            if whole.len() == 1 {
+                let lanes = keys.lanes.iter_mut().chain(&mut builder.piles[0].heads);
+                lanes.for_each(|lane| lane.reserve_times(chunks.len() - 1));
+            }
         }
         if keys.len > 0 {
             let mut tokens = &key.tokens_of(&batch_of(key_schema, keys.lanes.iter(), keys.len)?)?[..];

@@ -1,6 +1,7 @@
 //! The wire format: the runs of some token ranges, as frames.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -19,6 +20,15 @@ const FRAME_BYTES_MAX: usize = 128 << 10;
 const READ_GAP_BYTES_MAX: usize = 4 << 10;
 /// The processor foresees the rest of a longer span.
 const PREFETCHED_BYTES_MAX: usize = 512;
+
+const FIRST_RECORDS: usize = 64;
+/// A thread keeps the lanes of its last frame's heads, unless they are larger.
+const HEADS_KEPT_BYTES_MAX: usize = 256 << 10;
+
+thread_local! {
+    /// A wave cuts thousands of short streams. Growing lanes for each would make threads queue for the heap's lock.
+    static HEADS: RefCell<Vec<Lane>> = RefCell::default();
+}
 
 /// Where one range's records lie: in the map output if that is in memory, and otherwise in one of the reads.
 struct Span<'a> {
@@ -75,7 +85,7 @@ pub fn write_stream<'a>(mapped: &[&'a dyn Mapped], ranges: &[TokenRange], out: &
             let family = match last {
                 Some((known, family)) if std::ptr::eq(known, record.format) => family,
                 _ => families.iter().position(|it| it.input == input && it.layout == layout).unwrap_or_else(|| {
-                    let records = Vec::with_capacity(4 * spans.len());
+                    let records = Vec::with_capacity(FIRST_RECORDS.max(4 * spans.len()));
                     families.push(Family { input, layout, try_zstd: false, records });
                     families.len() - 1
                 }),
@@ -93,7 +103,8 @@ impl Family<'_> {
     fn write(mut self, out: &mut Vec<u8>) {
         // Side by side, the runs of one key write what they share once.
         self.records.sort_by_key(|record| record.token);
-        let mut heads = Lane::many(self.layout.columns.len());
+        let mut heads = HEADS.take();
+        heads.resize_with(self.layout.columns.len(), Lane::default);
         let mut rest = &mut self.records[..];
         while !rest.is_empty() {
             let mut bytes = 0;
@@ -107,6 +118,11 @@ impl Family<'_> {
             heads.iter_mut().for_each(Lane::clear);
             take_heads(own, self.layout, &mut heads);
             frame::write(self.input, self.layout, &heads, own.iter().map(|record| record.tail), self.try_zstd, out);
+        }
+        if heads.iter().map(|lane| lane.bytes.capacity() + 8 * lane.values.capacity()).sum::<usize>()
+            <= HEADS_KEPT_BYTES_MAX
+        {
+            HEADS.set(heads);
         }
     }
 }
