@@ -1,7 +1,6 @@
 //! The `xorcast` program: a box, a segment's emulator, and the commands that drive them.
 
 mod bench;
-mod blocks;
 mod client;
 mod cluster;
 mod commands;
