@@ -109,3 +109,15 @@ loaded, so only the ratios hold.
 | No windows, as `ingest` does | 287 | nothing |
 | Parquet parts, then ingest | 565 | 3.05 MB, for 0.94 MB of chunks |
 | One pass | 307 | nothing |
+
+## A result from no rows
+
+Far beyond s, the scheduler left out every segment, and a header with no rows became the newest result. It named every box
+as missing, but it hid the last window that had an answer, and it told the alerts that the slot had been met.
+
+| Option, weighed by argument | Verdict |
+|---|---|
+| Refuse such a job in the log | No. A log of 0.2.0 that has one would replay to another state |
+| Demand some share of the rows | No. Any threshold withholds the one segment's forecast that could be had, and the result states its shares |
+| Do not submit it | Chosen. The slot shows as missed, and the job starts as soon as any row can be read |
+| Of a window's committed jobs, give the fullest, and never an empty provisional one | Chosen too. It covers what 0.2.0 stored, and a cancelled job that someone runs again by hand |

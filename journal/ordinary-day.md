@@ -61,3 +61,23 @@ and a regular expression on every row, that was about as long as a window: sched
 job of 24 s took 400 s. Against a window of 900 s it is too little to be worth code.
 With windows of 15 s the same job took 36 s, and one of 29 s took 42 s. Both gave the same bytes as alone, and the largest
 box was resident with 419 MiB. That is one run, on seven boxes of a loaded machine.
+
+### A task that is longer than a window
+
+A task under way is lost at a suspension, so one that needed more than a window never ended.
+
+| Option, weighed by argument | Verdict |
+|---|---|
+| Pause the reduce | No. It would hold its thread and its memory all the same |
+| Let every task go on | No. A job with long tasks on all threads would cost the window its slot |
+| Cut the task up | It is one key. Only some queries could be cut further |
+| Let one go on in each box, if the box has a second thread | Chosen (29fdeb2) |
+
+Only a task that has taken most of the time since the last suspension goes on, so an ordinary job leaves the whole box to
+the window. Its result waits on its box, and the next resumption adopts it, as a new coordinator would. Until then the
+job's other boxes repeat the task in vain.
+
+On 4 boxes of 2 threads with windows of 3 s, a query with one long task took 17 s alone and 19 s among the windows, with the
+same bytes. 0.2.0 had no result after 70 s. That is one run each, on a loaded machine. The scheduled jobs beside it took up
+to 6.2 s, against 3.1 s with 0.2.0. The likely cause is that a cancelled copy of the task ends only at its next batch, and
+holds the second thread until then.

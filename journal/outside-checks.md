@@ -38,7 +38,7 @@ commit 2546dfb, which had no gaps, broke `whatever_is_missing_is_named` 14 times
 |---|---|---|
 | A final result lacked 5 s of a box's readings | One record in eight, when a job was pinned between two files that were being sent again | After a lost spool, readings must meet to the second. That demand was kept only on the span before the gap. A file that was sent again brought its own ordinary silence, which closed the rest of the gap. `gap-partly-resent` tries every order |
 | `table declare-lost` succeeded and did nothing | A box lost the last file of a record | A loss is no gap until its box delivers again. The command now refuses, and the recorded collectors go on for one more file |
-| A provisional result of no files replaced a fuller one | Far beyond s, the scheduler left out every segment | It is exact for its input and names every box, so no promise is broken |
+| A provisional result of no files replaced a fuller one | Far beyond s, the scheduler left out every segment | It was exact for its input and named every box, but it hid the last window with an answer. Such a window now [has no job](missing-readings.md#a-result-from-no-rows) |
 
 The checks had faults too:
 

@@ -80,3 +80,23 @@ long. Dead boxes do not depend on this, because calls to them fail. That gave 74
 A sort showed a similar loop. Storing its output slowed the senders, they were benched, and their batches were rebuilt:
 1,654 MB of repair for 301 MB of coded packets. A holder on the bench is now asked before any rebuild.
 That halved the repair, to 890 MB, and the sort went from 281 to 217 s. [Sorting](sorting.md) has the cure.
+
+## Small tasks on a large grid
+
+An almost empty job on 1,000 boxes went from 1.1 to 2.2 s during work on 0.2.0, and the first guess was a busy machine. It was
+11f9791. So that pulls overlap the map, a first wave asks each box of every other cell for the share that it has already
+mapped. Here that was 119 tasks asking 975 boxes each, for about a byte a pull. A task of up to 128 KiB has next to no map to
+wait for, and now asks one holder in r again (a61c76e).
+
+`xorcast bench --preset thousand --repeats 5`, medians, one after the other on one shared machine of 32 cores with the data in
+memory:
+
+| | Boxes | Seconds | CPU-seconds | Airtime of pulls, MB |
+|---|---|---|---|---|
+| 0.2.0 | 1,000 | 2.21 | 47.2 | 61.6 |
+| a61c76e | 1,000 | 1.19 | 22.5 | 13.0 |
+| a61c76e, `--segments 20` | 500 | 0.68 | 12.3 | 5.8 |
+| a61c76e, `--segments 10` | 250 | 0.35 | 5.1 | 2.7 |
+
+So the cost now grows as the boxes do, at about 22 ms of CPU each, and the seconds are that CPU over one machine's cores. Every
+cell with work still has a task that asks every other cell, which is quadratic in the cells, and is not yet felt at 40.

@@ -40,6 +40,12 @@ def show_faults(notes: list[Json], day: Json) -> None:
     strikes = Counter(note["event"] or note["action"] for note in of_kind(notes, "struck"))
     strikes.update("machine without power" for _ in of_kind(notes, "resumed"))
     print("faults:", ", ".join(f"{count} {name}" for name, count in strikes.items()) or "none")
+    if silence_s := sum(note["at"] - note["since"] for note in of_kind(notes, "unanswered")):
+        print(f"machines went without an answer from the log for {silence_s:.0f} s in all")
+    print(
+        "boxes that each first result lacked:",
+        *(len(it["first"]["missing_boxes"]) for it in day["windows"] if it["first"]),
+    )
     counts = [len(faulty_at(notes, window["close"])) for window in day["windows"]]
     print(f"faulty boxes at a close: least {min(counts)}, median {statistics.median(counts):g}, most {max(counts)}")
 
