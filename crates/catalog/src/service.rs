@@ -120,6 +120,11 @@ async fn admit(shared: &Shared, from: NodeId, run: u64) -> Answer<Admission> {
 }
 
 async fn append(shared: &Shared, from: NodeId, mut request: AppendEntriesRequest<Types>) -> Answer<Appended> {
+    // Openraft would store a hole, and then search it entry by entry at every start.
+    let indexes = request.entries.iter().map(|entry| entry.log_id.index);
+    if !indexes.eq((request.prev_log_id.map_or(0, |prev| prev.index.saturating_add(1))..).take(request.entries.len())) {
+        return Err(NoAnswer::Malformed);
+    }
     let voter = follow(shared, from, &request.vote).await?;
     // Openraft would remember a commit whose entries never arrive. If a forced recovery then gave those up, voters would
     // count their successors as applied. So it hears only of commits that this request puts in the log.
