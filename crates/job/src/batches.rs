@@ -8,7 +8,7 @@ use xorcast_coding::{Layout, Mask, Want, members_of};
 use xorcast_model::{Cell, Digest, NodeId, Object};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::protocol::{Lengths, TaskOrder};
+use crate::protocol::{Lengths, SCHEDULED_TASK_BYTES_MAX, TaskOrder};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CellOutline {
@@ -134,7 +134,9 @@ impl Batches {
     pub fn wants(&self, tasks: &[TaskOrder], lengths: &Lengths) -> Vec<Want> {
         let streams = tasks.iter().flat_map(|task| self.all().map(move |batch| (task, self.holders(batch))));
         let want = |((task, holders), &bytes): ((&TaskOrder, Mask), &u32)| {
-            let is_wanted = task.is_scheduled && lengths.ready & !holders & 1 << task.member != 0;
+            // Room is set aside for a scheduled stream before any of it has come.
+            let is_scheduled = task.is_scheduled && u64::from(bytes) <= SCHEDULED_TASK_BYTES_MAX;
+            let is_wanted = is_scheduled && lengths.ready & !holders & 1 << task.member != 0;
             let holders = if is_wanted { self.layout.group(holders, task.member) & holders & lengths.ready } else { 0 };
             Want { receiver: task.member, holders, bytes: if holders == 0 { 0 } else { bytes } }
         };

@@ -121,12 +121,13 @@ pub fn run(subject: Subject, input: &[u8]) -> (usize, usize) {
 
 /// Scripts that do every deed, for each kind of job. The first of each pair garbles nothing.
 pub fn seeds() -> Vec<Vec<u8>> {
-    let splice = |at| Splice { at, removed: 1, inserted: vec![9] };
+    // A fuzzer seldom hits on a large number by itself, as that takes several bytes in a row with their high bit set.
+    let splice = |at, bytes| Splice { at, removed: 1, inserted: [vec![0xff; bytes], vec![9]].concat() };
     let seed = |seed: u8| {
         let mut deeds = vec![Deed::HoldRequest(Delay(60)), Deed::Repeat(Delay(20)), Deed::LoseReply];
         deeds.extend([Deed::HoldReply(Delay(90)), Deed::Strike(seed, Delay(160)), Deed::LoseRequest]);
         if seed % 2 == 1 {
-            deeds.extend([Deed::GarbleRequest(splice(seed.into())), Deed::GarbleReply(splice(1))]);
+            deeds.extend([Deed::GarbleRequest(splice(seed.into(), 4)), Deed::GarbleReply(splice(1, 0))]);
         }
         let steps = deeds.into_iter().flat_map(|deed| wire::encode(&Step { after: seed % 3, deed }));
         [seed].into_iter().chain(steps).collect()

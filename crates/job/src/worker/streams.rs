@@ -68,8 +68,8 @@ impl Cutter {
 
     fn cut(&self, streams: &[(usize, u32)], outputs: &BTreeMap<u32, MapOutput>) -> Outcome<Part> {
         let batches = self.stage.batches(self.cell);
-        let expected_bytes =
-            streams.iter().map(|&(task, _)| self.tasks[task].bytes as usize).sum::<usize>() / batches.len();
+        let bytes_of = |&(task, _): &(usize, u32)| self.tasks[task].bytes.min(SCHEDULED_TASK_BYTES_MAX) as usize;
+        let expected_bytes = streams.iter().map(bytes_of).sum::<usize>() / batches.len();
         // Outgrowing the estimate would double it.
         let (mut bytes, mut spans) = (Vec::with_capacity(expected_bytes + expected_bytes / 8), Vec::new());
         for &(task, batch) in streams {
