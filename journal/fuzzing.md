@@ -9,14 +9,13 @@ key, and check answers as well as panics. Each counts its allocations, since lib
 | `link` | 0.8 | 0.09 | 98% | `net/src/protocol` |
 | `emulator` | 3.7 | 1.8 | 91% | Records, the segment and its ports |
 | `pack` | 4.6 | 1.2 | 97% | Packs and shards |
-| `log` | 8.3 | 1.2 | 84% | Records and the state machine. Its reads and the packing of old windows are mostly missed |
+| `log` | 8.3 | 1.2 | 84% | Records and the state machine. The packing of old windows is mostly missed. Reads were added later, and 0.7 million inputs found nothing |
 | `chunk`, `stream`, `rows` | 6.8, 19.3, 1.7 | 2.1, 7.6, 0.4 | 95% | `codec` |
 | `file` | 3.0 | 0.5 | 92% | `table/src/read` |
 | `xor` | 0.9 | 0.4 | 93% | The schedule and the decoder |
 
 That took five cores for under two hours, with overflow checks on. Coverage is `llvm-cov`'s, over the corpus. 2.7 million of
-the codec's and the reader's inputs ran under AddressSanitizer, because Arrow and Parquet have unsafe code. The messages
-of `job` and of Raft have no target: they are derived, and come only from boxes that have the key.
+the codec's and the reader's inputs ran under AddressSanitizer, because Arrow and Parquet have unsafe code.
 
 ## What it found
 
@@ -37,3 +36,29 @@ No input hung or took too much memory, and the column codec gave no wrong row.
 The first two crashes came within seconds, from Arrow's row format. The codec catches those panics and calls the bytes damaged, but
 libFuzzer's panic hook stops before anything can catch. The fuzzer now sets a hook of its own, and a panic that is not
 caught still stops it.
+
+## The messages of jobs and of Raft
+
+Their decoders are derived, so bytes alone would test only the serializer. The risk is in what a box does with a message.
+
+| Option | For | Against |
+|---|---|---|
+| Feed one box made-up messages | Fast | Nearly all name a stage or a term that does not exist, and are refused at once |
+| **Meddle in the calls of a simulated cluster** | Every message is in context, and the simulator's checks judge the outcome | 40 inputs a second, or 8 with coverage |
+
+At that rate guidance did not pay. libFuzzer ran 7,000 inputs of `job` and 6,000 of `raft`, and found nothing: it seldom
+makes the run of high bits that a large number takes. Unguided scripts that splice in large numbers found all of these
+within minutes, and the seeds now have such a splice.
+
+| Garbled | What happened | Now |
+|---|---|---|
+| The commit in a heartbeat | A voter applied entries that were not there, for ever | A voter is told only of commits that are in its log |
+| An entry's index | A voter stored the hole, and never finished starting again | Refused |
+| A cell's count, a task's size, a stream's length | Boxes asked for that much memory, and aborted | Each is bounded |
+
+**The first also lost data without any garbling.** A lagging voter hears of a commit, the others are lost, and an operator
+forces it to lead. It passes that commit on, and the new voters skip as many later entries. Writes that were acknowledged
+after the recovery vanished when one of them next led.
+
+After the fixes, 12,000 garbled scripts of `job` and 14,000 of `raft` passed. So did 16,000 and 14,000 without garbling, before
+and after. Boxes still trust each other: one that has the key and lies can spoil a result or the log.
