@@ -24,7 +24,8 @@ const TOKEN_PAGE_BYTES_MIN: usize = 96;
 const SHARED_PAGE_BYTES: usize = 512;
 /// The index stays in memory when its records do not. With a page for each token, it could be a seventh of their size.
 const SPILLED_PAGES_MAX: usize = 1024;
-const ZSTD_SAMPLE_BYTES: usize = 8 << 10;
+/// Compressing is slow, so the sample is a 128th of the records, within these bounds. Their streams are as short.
+const ZSTD_SAMPLE_BYTES: [usize; 2] = [2 << 10, 8 << 10];
 
 /// How rows get their tokens.
 pub struct Key<'a> {
@@ -240,8 +241,8 @@ fn sorted_by_upper_half(mut entries: Vec<u64>) -> Vec<u64> {
 
 /// Every holder compresses each stream anew, which costs more time than the link saves unless a fifth goes.
 fn is_compressible(records: &[u8]) -> bool {
-    let sample = &records[records.len().saturating_sub(ZSTD_SAMPLE_BYTES) / 2..];
-    let sample = &sample[..sample.len().min(ZSTD_SAMPLE_BYTES)];
+    let len = (records.len() / 128).clamp(ZSTD_SAMPLE_BYTES[0], ZSTD_SAMPLE_BYTES[1]).min(records.len());
+    let sample = &records[(records.len() - len) / 2..][..len];
     frame::compress(sample).len() * 5 <= sample.len() * 4
 }
 

@@ -101,8 +101,12 @@ fn split_time(ticks: i64, unit: TimeUnit) -> (i64, Option<Token>) {
 /// Orders keys as their first 16 bytes do.
 #[inline]
 pub fn prefix(key: &[u8]) -> u128 {
-    let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
-    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+    if let Some(&start) = key.first_chunk() {
+        return u128::from_be_bytes(start);
+    }
+    let mut padded = [0; 16];
+    padded[..key.len()].copy_from_slice(key);
+    u128::from_be_bytes(padded)
 }
 
 pub enum Tokenizer {
