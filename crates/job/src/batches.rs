@@ -1,7 +1,8 @@
 //! A cell's batches as a stage sees them, and who is asked for each.
 //!
 //! A box that was away when an object was placed does not hold its chunks. So a batch here is a batch of the design
-//! together with the holders that its chunks really have. Every box derives the same list from a cell's outline.
+//! together with the holders that its chunks really have. A design with few batches has each cut in
+//! slices, so that all members share the count. Every box derives the same list from a cell's outline.
 
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Layout, Mask, Want, members_of};
@@ -10,12 +11,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::protocol::{Lengths, SCHEDULED_TASK_BYTES_MAX, TaskOrder};
 
+/// With fewer, the members' shares are too uneven: some have none, and the others seem to lag.
+const BATCHES_PER_MEMBER_WANTED: u64 = 24;
+/// Smaller slices would cost more in maps and streams than an even share saves.
+const SLICE_BYTES_MIN: u64 = 2 << 20;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CellOutline {
     pub cell: Cell,
     /// The distinct sets of members that kept the cell's objects.
     pub kept: Vec<Mask>,
     pub manifest: Digest,
+    pub input_bytes: u64,
 }
 
 impl CellOutline {
@@ -48,26 +55,30 @@ pub struct Servers {
 
 pub struct Batches {
     pub layout: Layout,
-    /// Each batch of the design, with each set of holders that it has. Sorted.
+    /// Each batch of the design, with each set of holders that it has, once for each slice.
     list: Vec<(u32, Mask)>,
     /// Where each batch of the design starts in `list`.
     starts: Vec<u32>,
+    slices: u32,
 }
 
 impl Batches {
     pub fn of(outline: &CellOutline) -> Self {
         let layout = Layout::of(&outline.cell).expect("objects are placed only in cells that their design fits");
+        let wanted =
+            (BATCHES_PER_MEMBER_WANTED * outline.cell.members.len() as u64).min(outline.input_bytes / SLICE_BYTES_MIN);
+        let slices = if layout.r() == 1 { 1 } else { (wanted as u32 / layout.batches()).max(1) };
         let (mut list, mut starts) = (Vec::new(), Vec::new());
         for batch in 0..layout.batches() {
             let (start, holders) = (list.len(), layout.holders(batch));
             starts.push(start as u32);
             for kept in &outline.kept {
                 if !list[start..].contains(&(batch, holders & kept)) {
-                    list.push((batch, holders & kept));
+                    list.extend((0..slices).map(|_| (batch, holders & kept)));
                 }
             }
         }
-        Self { layout, list, starts }
+        Self { layout, list, starts, slices }
     }
 
     pub fn len(&self) -> usize {
@@ -94,7 +105,8 @@ impl Batches {
             let wanted = (of_design, self.layout.holders(of_design) & kept);
             let found =
                 (self.starts[of_design as usize]..self.all().end).find(|&batch| self.list[batch as usize] == wanted);
-            found.expect("the outline lists every object's keepers")
+            let slice = (object.id.0 as u32).wrapping_add(chunk / self.layout.batches()) % self.slices;
+            found.expect("the outline lists every object's keepers") + slice
         })
     }
 
@@ -147,4 +159,28 @@ impl Batches {
 /// Picks a candidate for a batch, such that boxes with slightly different candidates mostly pick the same one.
 pub fn rendezvous<T>(batch: u32, candidates: impl Iterator<Item = T>, number: impl Fn(&T) -> u64) -> Option<T> {
     candidates.max_by_key(|candidate| xxh3_64_with_seed(&batch.to_le_bytes(), number(candidate)))
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_model::{Design, Keeper, ObjectId, Placement};
+
+    use super::*;
+
+    #[test]
+    fn all_members_share_a_large_input_that_each_of_them_holds_whole() {
+        let cell = Cell { members: (0..8).map(NodeId).collect(), design: Design::Subsets { r: 8 } };
+        let outline =
+            CellOutline { cell: cell.clone(), kept: vec![0xff, 0x7f], manifest: Digest::of(b""), input_bytes: 1 << 30 };
+        let keepers = (0..7).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
+        let placement = Placement { cell, first_slot: 0, k: 1, shards: 7, keepers };
+        let object = Object { id: ObjectId(5), digest: outline.manifest, chunks: 7000, bytes: 1 << 30, placement };
+        let (batches, mut chunks) = (Batches::of(&outline), [0; 7]);
+        for batch in batches.of_chunks(&object) {
+            assert_eq!(batches.holders(batch), 0x7f);
+            chunks[usize::from(batches.server(batch, Servers { usable: 0xff, benched: 0, turn: None }).unwrap())] += 1;
+        }
+        assert!(chunks.iter().all(|share| (500..1500).contains(share)), "{chunks:?}");
+        assert_eq!(Batches::of(&CellOutline { input_bytes: 1 << 20, ..outline }).len(), 2);
+    }
 }

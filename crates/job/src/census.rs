@@ -37,11 +37,16 @@ impl Census {
         self.light_bytes + self.heavy.iter().map(|(_, bytes)| bytes).sum::<u64>()
     }
 
-    /// Makes up for members that were not heard from.
-    pub fn scale(&mut self, expected: u32, heard: u32) {
-        for bytes in self.heavy.iter_mut().map(|(_, bytes)| bytes).chain([&mut self.light_bytes]) {
-            *bytes = *bytes * u64::from(expected) / u64::from(heard.max(1));
+    /// Makes up for input that nobody counted in time. Without any count, the map is taken to keep all.
+    pub fn scaled(mut self, counted_bytes: u64, input_bytes: u64) -> Self {
+        if counted_bytes == 0 {
+            return Self::light(input_bytes);
         }
+        for bytes in self.heavy.iter_mut().map(|(_, bytes)| bytes).chain([&mut self.light_bytes]) {
+            let whole = u128::from(*bytes) * u128::from(input_bytes.max(counted_bytes)) / u128::from(counted_bytes);
+            *bytes = whole.try_into().unwrap_or(u64::MAX);
+        }
+        self
     }
 }
 

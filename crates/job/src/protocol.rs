@@ -177,6 +177,8 @@ impl Prepare {
 pub struct Prepared {
     pub ready: Mask,
     pub census: Census,
+    /// The input that was mapped for the census.
+    pub counted_bytes: u64,
     /// Work that was done for an earlier coordinator.
     pub finished: Vec<TaskResult>,
     /// What most of those said that could not.

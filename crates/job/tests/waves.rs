@@ -181,6 +181,16 @@ async fn a_map_that_drops_most_rows_is_not_repeated_for_xor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_work_is_shared_even_if_the_only_box_with_a_batch_to_count_is_not_waited_for() {
+    let design = Some(Design::Subsets { r: 10 });
+    let cluster = Cluster::start(Setup { segments: 1, per_segment: 10, rows_per_box: 20_000, design, ..SMALL }).await;
+    cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_secs(1)));
+    let stats = cluster.run("group").await;
+    assert!(stats.timeline.iter().any(|event| event.kind == "left_out"), "{stats:#?}");
+    assert!(stats.counts["tasks"] >= 9, "{stats:#?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_kind_of_stage_is_right_with_no_memory_to_spare() {
     let cluster = Cluster::start(Setup { budget_bytes: 0, rows_per_box: 5000, ..SMALL }).await;
     for verb in ["group", "combine", "rekey", "sort"] {

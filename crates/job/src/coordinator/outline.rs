@@ -19,7 +19,6 @@ pub struct Outlined {
     pub cells: Vec<CellOutline>,
     /// Compressed, one for each cell.
     pub manifests: Vec<Bytes>,
-    pub input_bytes: Vec<u64>,
 }
 
 pub fn outline(link: &Link, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Bytes>>, inputs: Manifest) -> Outlined {
@@ -30,11 +29,11 @@ pub fn outline(link: &Link, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Byte
     if !by_cell.keys().flat_map(|cell| &cell.members).any(|&node| link.is_up(node)) {
         by_cell.entry(guest_cell(link)).or_default();
     }
-    let input_bytes = by_cell.values().map(|objects| objects.iter().map(|(_, object)| object.bytes).sum()).collect();
     let manifests: Vec<_> = by_cell.values().map(wire::encode_compressed).collect();
     let outline = |((cell, objects), manifest): ((Cell, Manifest), &Bytes)| {
         let kept: BTreeSet<_> = objects.iter().map(|(_, object)| object.placement.kept_mask()).collect();
-        CellOutline { cell, kept: kept.into_iter().collect(), manifest: Digest::of(manifest) }
+        let input_bytes = objects.iter().map(|(_, object)| object.bytes).sum();
+        CellOutline { cell, kept: kept.into_iter().collect(), manifest: Digest::of(manifest), input_bytes }
     };
     let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
     let spec = StageSpec {
@@ -45,7 +44,7 @@ pub fn outline(link: &Link, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Byte
         sides,
         cells,
     };
-    Outlined { spec: wire::encode_compressed(&spec), cells: spec.cells, manifests, input_bytes }
+    Outlined { spec: wire::encode_compressed(&spec), cells: spec.cells, manifests }
 }
 
 /// Boxes that hold nothing but can reduce, for when there is no input or all of its cells are down.

@@ -38,7 +38,7 @@ async fn prepare_cell(link: &Link, outlined: &Outlined, cell: usize) -> Outcome<
             outcome => return outcome,
         }
     }
-    Ok(Prepared { census: Census::light(outlined.input_bytes[cell]), excuse, ..Default::default() })
+    Ok(Prepared { census: Census::light(outline.input_bytes), excuse, ..Default::default() })
 }
 
 pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {

@@ -48,11 +48,11 @@ pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell
     let (mut tally, mut prepared) = (Tally::default(), Prepared { excuse, ..Default::default() });
     for answer in answers.into_values() {
         tally.add_census(&answer.census);
+        prepared.counted_bytes = prepared.counted_bytes.saturating_add(answer.counted_bytes);
         prepared.ready |= answer.ready;
         prepared.finished.extend(answer.finished);
     }
-    prepared.census = tally.into_census();
-    prepared.census.scale(request.usable.count_ones(), prepared.ready.count_ones());
+    prepared.census = tally.into_census().scaled(prepared.counted_bytes, outline.input_bytes);
     Ok(prepared)
 }
 

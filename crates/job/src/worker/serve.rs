@@ -49,7 +49,13 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
         stage.working.write().await
     };
     drop(timeout(EARLIER_TASKS_WAIT_MAX, settling).await);
-    Ok(Prepared { ready: 1 << member, census, finished: stage.finished.lock().clone(), excuse: None })
+    Ok(Prepared {
+        ready: 1 << member,
+        census,
+        counted_bytes: input_bytes,
+        finished: stage.finished.lock().clone(),
+        excuse: None,
+    })
 }
 
 async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census> {

@@ -83,6 +83,7 @@ pub async fn run(
     let prepared = prepare(link, &outlined).await?;
 
     timeline.enter(Phase::Plan);
+    let input_bytes = outlined.cells.iter().map(|cell| cell.input_bytes).sum();
     let (mut bench, mut left_out) = (Bench::default(), Vec::new());
     for (outline, prepared) in outlined.cells.iter().zip(&prepared) {
         left_out.extend(outline.nodes(outline.members_where(|_| true) & !prepared.ready));
@@ -95,7 +96,7 @@ pub async fn run(
         return Err(no_reducers(left_out, prepared.iter().find_map(|cell| cell.excuse.as_ref())));
     }
     let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
-    let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes.iter().sum());
+    let maps_once = info.combines || is_sparse(output_bytes, input_bytes);
     let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, info.writes_output, scratch)?;
     timeline.count("tasks_adopted", adopted as u64);
     if !left_out.is_empty() {
