@@ -60,9 +60,6 @@ pub trait Disk: Send + Sync + 'static {
     async fn remove(&self, name: &str) -> io::Result<()>;
 
     async fn free_bytes(&self) -> io::Result<u64>;
-
-    /// Since the disk was opened.
-    fn bytes_written(&self) -> u64;
 }
 
 fn reader_by_name(disk: Arc<impl Disk + ?Sized>, name: String) -> Reader {

@@ -28,7 +28,6 @@ struct State {
     boot: u64,
     capacity_bytes: u64,
     sync_latency: Duration,
-    written: u64,
     rng: SmallRng,
 }
 
@@ -100,7 +99,6 @@ impl MemoryDisk {
             boot: 0,
             capacity_bytes: u64::MAX,
             sync_latency: Duration::ZERO,
-            written: 0,
             rng: SmallRng::seed_from_u64(seed),
         })))
     }
@@ -203,7 +201,6 @@ impl Disk for Mounted {
         if content.len() as u64 > state.free_bytes() {
             return Err(ErrorKind::StorageFull.into());
         }
-        state.written += content.len() as u64;
         state.settle(name, content);
         Ok(())
     }
@@ -212,7 +209,6 @@ impl Disk for Mounted {
         folder_of(name)?;
         let mut state = self.state()?;
         let fitting = state.free_bytes().min(content.len() as u64);
-        state.written += fitting;
         state.files.entry(name.to_owned()).or_default().unsynced.extend_from_slice(&content[..fitting as usize]);
         if fitting == content.len() as u64 { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
     }
@@ -251,9 +247,5 @@ impl Disk for Mounted {
 
     async fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.state()?.free_bytes())
-    }
-
-    fn bytes_written(&self) -> u64 {
-        self.disk.0.lock().written
     }
 }

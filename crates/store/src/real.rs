@@ -36,7 +36,6 @@ struct Files {
     /// Files whose directory entry is known to be durable, kept only for the latest file synced in each folder.
     entered: Mutex<BTreeMap<String, String>>,
     staged: AtomicU64,
-    written: AtomicU64,
     _lock: File,
 }
 
@@ -58,7 +57,6 @@ impl RealDisk {
             folders: Mutex::default(),
             entered: Mutex::default(),
             staged: AtomicU64::new(0),
-            written: AtomicU64::new(0),
             _lock: lock,
         };
         let readers = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4).min(OPEN_READERS_MAX);
@@ -107,17 +105,11 @@ impl Files {
         Ok(path)
     }
 
-    fn write(&self, file: &mut File, content: &[u8]) -> io::Result<()> {
-        file.write_all(content)?;
-        self.written.fetch_add(content.len() as u64, Ordering::Relaxed);
-        Ok(())
-    }
-
     fn put(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let folder = self.make_folder(name)?;
         let staged = self.root.join(STAGING).join(self.staged.fetch_add(1, Ordering::Relaxed).to_string());
         let mut file = File::create(&staged)?;
-        self.write(&mut file, content)
+        file.write_all(content)
             .and_then(|()| file.sync_data())
             .and_then(|()| fs::rename(&staged, self.root.join(name)))
             .inspect_err(|_| drop(fs::remove_file(&staged)))?;
@@ -193,7 +185,7 @@ impl Disk for RealDisk {
     async fn append(&self, name: &str, content: Bytes) -> io::Result<()> {
         self.on_file(name, move |files, name| {
             files.make_folder(name)?;
-            files.write(&mut OpenOptions::new().create(true).append(true).open(files.root.join(name))?, &content)
+            OpenOptions::new().create(true).append(true).open(files.root.join(name))?.write_all(&content)
         })
         .await
     }
@@ -238,9 +230,5 @@ impl Disk for RealDisk {
     async fn free_bytes(&self) -> io::Result<u64> {
         let space = self.in_folder(STAGING, |files| Ok(rustix::fs::statvfs(&files.root)?)).await?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
-    }
-
-    fn bytes_written(&self) -> u64 {
-        self.files.written.load(Ordering::Relaxed)
     }
 }

@@ -26,7 +26,6 @@ async fn keeps_the_contract(disk: &dyn Disk) {
     disk.remove("log/a").await.unwrap();
     disk.remove("log/a").await.unwrap();
     assert_eq!(disk.list("log").await.unwrap(), [info("log/b", 5)]);
-    assert_eq!(disk.bytes_written(), 15);
     assert!(disk.free_bytes().await.unwrap() > 0);
     for name in ["bare", "../x", "a/b/c", "a/", "/a", "a/.."] {
         assert_eq!(disk.put(name, "x".into()).await.unwrap_err().kind(), ErrorKind::InvalidInput, "{name}");
