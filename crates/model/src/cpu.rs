@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 /// Heavy work yields to the link and the log, or load would look like failure.
 const HEAVY_NICENESS: i32 = 10;
 /// Query plans are walked recursively.
-const STACK_BYTES: usize = 16 << 20;
+pub const STACK_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct Cpu(Arc<Kind>);

@@ -10,7 +10,7 @@ mod scratch;
 mod window;
 pub mod wire;
 
-pub use cpu::Cpu;
+pub use cpu::{Cpu, STACK_BYTES};
 pub use digest::Digest;
 pub use grid::{Grid, Member, NodeId, SegmentId};
 pub use object::{Cell, Design, Keeper, Object, ObjectId, Placement};

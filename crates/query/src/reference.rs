@@ -13,13 +13,11 @@ use xorcast_model::engine::{
     Engine, EngineError, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Sink, Source, Stage,
     StageInfo, Step, Token, TokenRange,
 };
-use xorcast_model::{Blob, MemoryBudget, Scratch};
+use xorcast_model::{Blob, MemoryBudget, STACK_BYTES, Scratch};
 
 use crate::SqlEngine;
 use crate::run::keep_in;
 
-/// Plans are walked recursively.
-const STACK_BYTES: usize = 16 << 20;
 /// Fewer threads run if each would have less memory than this.
 const THREAD_BYTES_MIN: usize = 128 << 20;
 /// The size of a map's batch, and of a reduce task. Smaller ones are used if threads would be idle.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 
 /// Gives `node` new inputs that have the same columns as its old ones.
@@ -48,4 +49,16 @@ pub fn only_columns(schema: &DFSchema, indices: &[usize]) -> Result<DFSchema> {
         fields.map(|(table, field)| (table.cloned(), field.clone())).collect(),
         schema.metadata().clone(),
     )
+}
+
+/// Rewrites each expression of `node`, and leaves the names of its columns as they were.
+pub fn keeping_names(
+    node: LogicalPlan,
+    mut rewrite: impl FnMut(Expr) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let names = NamePreserver::new(&node);
+    node.map_expressions(|expr| {
+        let name = names.save(&expr);
+        Ok(rewrite(expr)?.update_data(|expr| name.restore(expr)))
+    })
 }

@@ -13,6 +13,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use futures::StreamExt;
+use xorcast_model::STACK_BYTES;
 use xorcast_model::engine::{EngineError, Resources, Result};
 
 use super::feed::{self, Feed};
@@ -20,8 +21,6 @@ use super::pool::Pool;
 use super::{Emit, unread};
 use crate::error::{failed, without_panic};
 use crate::sql::SESSION;
-
-const STACK_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub struct Limits<'a> {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_datafusion_err};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use xorcast_codec::{ChunkWriter, read_chunk};
 use xorcast_model::Blob;
@@ -47,17 +46,11 @@ impl<'a> Sides<'a> {
 
     /// Replaces scalar subqueries by their values, and side inputs by their rows.
     pub fn bind(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let plan = plan.transform_up(|node| {
-            let names = NamePreserver::new(&node);
-            node.map_expressions(|expr| {
-                let name = names.save(&expr);
-                let expr = expr.transform_up(|part| match part {
-                    Expr::ScalarSubquery(query) => Ok(Transformed::yes(lit(self.value(&query.subquery)?))),
-                    other => Ok(Transformed::no(other)),
-                })?;
-                Ok(expr.update_data(|expr| name.restore(expr)))
-            })
-        })?;
+        let evaluate = |part| match part {
+            Expr::ScalarSubquery(query) => Ok(Transformed::yes(lit(self.value(&query.subquery)?))),
+            other => Ok(Transformed::no(other)),
+        };
+        let plan = plan.transform_up(|node| rewrite::keeping_names(node, |expr| expr.transform_up(evaluate)))?;
         feed::bind(plan.data, &|leaf, _| match &leaf.origin {
             Origin::Side(plan) => self.rows(leaf, plan).map(Some),
             _ => Ok(None),

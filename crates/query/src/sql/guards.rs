@@ -6,27 +6,23 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
 
 use super::arithmetic::cast_is_risky;
 use super::functions::is_total;
+use crate::rewrite::keeping_names;
 
 const TOTAL_FUNCTIONS: [&str; 6] = ["lower", "upper", "character_length", "starts_with", "ends_with", "contains"];
 
 /// The optimizer would undo it, so this runs last.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let guarded = plan.transform_up_with_subqueries(|node| {
-        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
-        let is_filter = matches!(node, LogicalPlan::Filter(_));
-        node.map_expressions(|expr| {
-            if is_filter {
-                return guard_filter(expr, &schema).map(Transformed::yes);
-            }
-            let name = names.save(&expr);
-            Ok(expr.transform_up(|expr| guard(expr, &schema))?.update_data(|expr| name.restore(expr)))
-        })
+        let schema = merge_schema(&node.inputs());
+        match node {
+            LogicalPlan::Filter(_) => node.map_expressions(|expr| guard_filter(expr, &schema).map(Transformed::yes)),
+            _ => keeping_names(node, |expr| expr.transform_up(|expr| guard(expr, &schema))),
+        }
     })?;
     Ok(guarded.data)
 }

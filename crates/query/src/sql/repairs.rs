@@ -7,26 +7,22 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Operator, Union, Window, cast,
 };
 use itertools::Itertools;
 
-use crate::rewrite::{aliased, columns, named, project};
+use crate::rewrite::{aliased, columns, keeping_names, named, project};
 
 /// Their arguments are brought to one type.
 const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
 
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let repaired = plan.transform_up_with_subqueries(|node| {
-        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
-        let node = node.map_expressions(|expr| {
-            let name = names.save(&expr);
-            let expr = expr.transform_up(|expr| floats_win(times_win(expr, &schema), &schema).map(Transformed::yes))?;
-            Ok(expr.update_data(|expr| name.restore(expr)))
-        })?;
+        let schema = merge_schema(&node.inputs());
+        let repair = |expr| floats_win(times_win(expr, &schema), &schema).map(Transformed::yes);
+        let node = keeping_names(node, |expr| expr.transform_up(repair))?;
         Ok(Transformed::yes(match node.data {
             LogicalPlan::Union(union) => floats_win_in_union(union)?,
             LogicalPlan::Join(mut join) => {

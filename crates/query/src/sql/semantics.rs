@@ -3,24 +3,21 @@
 use arrow::array::timezone::Tz;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, WindowFunctionDefinition};
 
 use super::arithmetic::checked;
 use super::functions::canonical;
 use super::intervals::by_length;
-use crate::rewrite::{aliased, columns, project};
+use crate::rewrite::{aliased, columns, keeping_names, project};
 
 /// It must run before constants are folded.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewritten = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        let names = NamePreserver::new(&node);
-        let node = node.map_expressions(|expr| {
-            let (name, place) = (names.save(&expr), place(&expr));
-            let expr = expr.transform_up(|expr| rewrite(expr, &schema, &place).map(Transformed::yes))?;
-            Ok(expr.update_data(|expr| name.restore(expr)))
+        let node = keeping_names(node, |expr| {
+            let place = place(&expr);
+            expr.transform_up(|expr| rewrite(expr, &schema, &place).map(Transformed::yes))
         })?;
         canonical_results(node.data).map(Transformed::yes)
     })?;

@@ -103,8 +103,12 @@ fn sql_near_the_limits_runs() {
             assert_eq!(cluster::run(&tables, &sql, 0).unwrap(), expected);
         }
     };
-    // The stack that a box gives its threads.
     std::thread::scope(|scope| {
-        std::thread::Builder::new().stack_size(16 << 20).spawn_scoped(scope, run).unwrap().join().unwrap()
+        std::thread::Builder::new()
+            .stack_size(xorcast_model::STACK_BYTES)
+            .spawn_scoped(scope, run)
+            .unwrap()
+            .join()
+            .unwrap()
     });
 }
