@@ -109,7 +109,7 @@ impl Run {
 }
 
 impl Spread {
-    fn of(mut values: Vec<f64>) -> Self {
+    pub fn of(mut values: Vec<f64>) -> Self {
         values.sort_by(f64::total_cmp);
         let count = values.len();
         Self { median: values[(count - 1) / 2].midpoint(values[count / 2]), worst: values[count - 1] }

@@ -16,6 +16,7 @@ use xorcast_node::api::{Job, JobInput, JobState};
 use self::collectors::{Collectors, Slot};
 use self::weather::Weather;
 use super::Args;
+use super::figures::Spread;
 use crate::client::Client;
 use crate::cluster::TemporaryCluster;
 use crate::exit::{bad_input, print};
@@ -78,10 +79,8 @@ pub async fn run(args: &Args, task: &Task, expected_sha256: &str, output: &Path)
         ensure!(sha256_of(output)? == *sha256, "WRONG ANSWER from {id}");
     }
 
-    let mut seconds: Vec<_> = outcomes.iter().map(|outcome| outcome.first_result_s).collect();
-    seconds.sort_by(f64::total_cmp);
-    let median_s = seconds[(seconds.len() - 1) / 2].midpoint(seconds[seconds.len() / 2]);
-    let (worst_s, strikes, memory) = (seconds[seconds.len() - 1], weather.strikes.len(), bytes(resident_bytes_max));
+    let Spread { median: median_s, worst: worst_s } = Spread::of(outcomes.iter().map(|it| it.first_result_s).collect());
+    let (strikes, memory) = (weather.strikes.len(), bytes(resident_bytes_max));
     print(format_args!("{strikes} faults. Every result is right. The largest box was resident with {memory}"))?;
     print(format_args!("Close to first result: median {median_s:.2} s, worst {worst_s:.2} s"))?;
     let figures = json!({
