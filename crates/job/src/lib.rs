@@ -36,7 +36,7 @@ use xorcast_net::Link;
 use xorcast_vault::Vault;
 
 pub use coordinator::Phase;
-pub use worker::{Worker, WorkerCounters};
+pub use worker::Worker;
 
 /// What a box lends to jobs.
 #[derive(Clone)]

@@ -369,7 +369,7 @@ async fn a_box_that_missed_the_end_frees_the_job_by_itself() {
     cluster.network.cut(NodeId(3));
     cluster.boxes[0].worker.release(Digest::of(b"group"));
     sleep(Duration::from_secs(1)).await;
-    let keeping = || cluster.boxes.iter().filter(|member| member.worker.counters().stages > 0).count();
+    let keeping = || cluster.boxes.iter().filter(|member| member.worker.stages_kept() > 0).count();
     assert_eq!(keeping(), 1);
     sleep(Duration::from_secs(40)).await;
     assert_eq!(keeping(), 0);
@@ -381,7 +381,7 @@ async fn the_next_job_evicts_one_whose_end_was_missed() {
     cluster.run("group").await;
     sleep(Duration::from_secs(2)).await;
     cluster.run("combine").await;
-    assert!(cluster.boxes.iter().all(|member| member.worker.counters().stages == 1));
+    assert!(cluster.boxes.iter().all(|member| member.worker.stages_kept() == 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -402,7 +402,7 @@ async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_o
                 sleep(Duration::from_secs(pause_s)).await;
                 if cluster.boxes[0].worker.phase(Digest::of(verb.as_bytes())).is_some() {
                     assert!(cluster.boxes[1..].iter().all(|it| it.budget.used_bytes() <= budget_bytes / 8));
-                    assert!(cluster.boxes.iter().all(|it| it.worker.counters().stages == 0));
+                    assert!(cluster.boxes.iter().all(|it| it.worker.stages_kept() == 0));
                 }
                 cluster.is_suspended.send_replace(false);
             }

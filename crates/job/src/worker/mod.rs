@@ -14,7 +14,6 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,14 +42,6 @@ const REDUCES_AT_ONCE_MAX: usize = 4;
 #[derive(Clone)]
 pub struct Worker(Arc<Shared>);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WorkerCounters {
-    /// XOR packets that were late or repeated, or found their wave's queue full.
-    pub packets_dropped: u64,
-    /// Stages whose map output and results this box still keeps.
-    pub stages: usize,
-}
-
 pub(crate) struct Shared {
     pub env: Env,
     pub desk: Desk,
@@ -62,7 +53,6 @@ pub(crate) struct Shared {
     /// Transmissions leave in wave order, so that the earlier wave can be reduced while the later one is sent.
     sending: tokio::sync::Mutex<()>,
     reducing: Arc<Semaphore>,
-    packets_dropped: AtomicU64,
     stop: CancellationToken,
 }
 
@@ -81,7 +71,6 @@ impl Worker {
             waves: Waves::default(),
             sending: Default::default(),
             reducing: Arc::new(Semaphore::new(reduces_at_once)),
-            packets_dropped: AtomicU64::new(0),
             stop,
         });
         shared.serve(|worker, _, request| lead::prepare_cell(worker, request));
@@ -110,11 +99,7 @@ impl Worker {
             Ok(())
         });
         let worker = shared.clone();
-        shared.env.link.on_spray(PACKETS, move |from, packet| {
-            if !worker.waves.deliver(from, &packet) {
-                worker.count_dropped_packet();
-            }
-        });
+        shared.env.link.on_spray(PACKETS, move |from, packet| worker.waves.deliver(from, &packet));
         Self(shared)
     }
 
@@ -145,9 +130,9 @@ impl Worker {
         self.0.forget(job).await;
     }
 
-    pub fn counters(&self) -> WorkerCounters {
-        let packets_dropped = self.0.packets_dropped.load(Ordering::Relaxed);
-        WorkerCounters { packets_dropped, stages: self.0.stages.lock().len() }
+    /// Those whose map output and results this box still has.
+    pub fn stages_kept(&self) -> usize {
+        self.0.stages.lock().len()
     }
 
     pub fn shut_down(&self) {
@@ -186,10 +171,6 @@ impl Shared {
         self.drop_stages(|stage| stage.spec.job == job);
         self.suspensions.forget(job);
         self.env.vault.release_job(job).await;
-    }
-
-    fn count_dropped_packet(&self) {
-        self.packets_dropped.fetch_add(1, Ordering::Relaxed);
     }
 
     async fn stage(self: &Arc<Self>, named: StageRef) -> Outcome<Arc<StageState>> {

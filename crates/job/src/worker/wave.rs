@@ -126,16 +126,13 @@ impl Waves {
         self.get(id).inspect(|wave| wave.task_cancelled.cancel());
     }
 
-    /// False if the packet is dropped.
-    pub fn deliver(&self, from: NodeId, packet: &[u8]) -> bool {
-        let Some((&[t0, t1, t2, t3, n0, n1, n2], xor)) = packet.split_first_chunk::<HEADER_BYTES>() else {
-            return false;
-        };
-        let number = u32::from_le_bytes([n0, n1, n2, 0]) as usize;
-        self.0
-            .lock()
-            .get(&[t0, t1, t2, t3])
-            .is_some_and(|wave| wave.packets.try_send((from, number, xor.to_vec())).is_ok())
+    /// A packet that is late, or finds its wave's queue full, counts as lost.
+    pub fn deliver(&self, from: NodeId, packet: &[u8]) {
+        if let Some((&[t0, t1, t2, t3, n0, n1, n2], xor)) = packet.split_first_chunk::<HEADER_BYTES>()
+            && let Some(wave) = self.0.lock().get(&[t0, t1, t2, t3])
+        {
+            _ = wave.packets.try_send((from, u32::from_le_bytes([n0, n1, n2, 0]) as usize, xor.to_vec()));
+        }
     }
 
     fn insert(&self, wave: Arc<Wave>) -> Outcome<()> {
@@ -307,12 +304,10 @@ impl Exchange {
                     () = wave.closed.cancelled() => queue.try_recv().ok(),
                 };
                 let Some((from, number, mut xor)) = packet else { break };
-                let is_used = self.received.as_mut().zip(outline.member(from)).is_some_and(|(received, sender)| {
-                    sender != self.member
-                        && received.decoder.accept(&self.schedule, &self.streams, sender, number, &mut xor)
-                });
-                if !is_used {
-                    worker.count_dropped_packet();
+                if let Some((received, sender)) = self.received.as_mut().zip(outline.member(from))
+                    && sender != self.member
+                {
+                    received.decoder.accept(&self.schedule, &self.streams, sender, number, &mut xor);
                 }
             }
         };

@@ -74,7 +74,7 @@ async fn more_jobs_than_places_all_end_and_leave_nothing_on_the_boxes() {
         assert_eq!(output(&nodes[0], verb, 0).await, xorcast_toy::reference(verb, &rows(2000)));
     }
     tokio::time::sleep(Duration::from_secs(1)).await;
-    assert!(nodes.iter().all(|node| node.worker.counters().stages == 0));
+    assert!(nodes.iter().all(|node| node.worker.stages_kept() == 0));
 }
 
 #[tokio::test(start_paused = true)]
