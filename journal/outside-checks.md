@@ -49,3 +49,36 @@ The checks had faults too:
 - **A result may name a box whose readings it has.** The first check of gaps called that a fault. But the box had not
   marked the window in time, and a window that stays incomplete gets no new job until its input changes.
 - **A killed box holds its lock after `/proc/PID/exe` has gone,** so `wires.py` waits for its last thread.
+
+A later review found the first of these changes stricter, at one price: no strike now falls within a second of a mend. The
+third touches no assertion. The second is right by the manual, but leaves a hole: a first result that names every box and
+reads nothing passes both `whatever_is_missing_is_named` and `slots_are_kept`. Only a window's last results are held to more.
+
+## On separate machines
+
+**Chosen:** the same recorder on every machine, with the faults of whole machines merged in afterwards from a list of times.
+
+| Option | Verdict |
+|---|---|
+| Clients that use only their own machine's boxes | What there was. No client sees both sides of a partition, and none outlives its boxes |
+| Real boxes, with HTTPS | Not built. The machines had one address each and no multicast, so that is one box a machine and no coding |
+| Emulated segments whose boxes listen on their host's address | Chosen |
+
+A machine knows only its own lost files. The first `verify` waited until no box of its own was named, and so sat out its
+90 s on a window that another machine's gap kept from running again. Now the machines meet, by each creating a table, and
+then wait until no job runs.
+
+As a test of the test, one grid ran with `fsync` disabled for packs and snapshots. The power cuts left over 6,000 empty packs on
+each machine, and four checks complained. That grid also lost every voter's log, and then formed a new, empty cluster
+without being asked. That takes disks that lie on all boxes at once.
+
+Commit caf3321 lost no acknowledged byte. It broke three promises, none of which the checks on one machine had shown:
+
+| Found | Cause |
+|---|---|
+| Two results lacked 4 s of a box's readings, and did not name it. With the other boxes whole they would have been final | A file crossed a window's end, and only its later part was listed before the box lost its spool. The log had already taken the hole for an ordinary silence |
+| At 10 Mbit/s, no result came for minutes after a segment's return, in three runs of three | Control frames took most of the air, each segment dropped up to 950,000 frames, and the lead changed every 2 to 3 s. In one run the flood ended, but idle boxes then used a tenth of their share, and no put succeeded in the two minutes that were left. At 200 Mbit/s it did not happen |
+| A job waited 43 s, until the heal, for a segment that could send but not receive, although that was within s | Its monitor's summaries still arrive, so its boxes count as up |
+
+In one run, jobs also took up to 21 s while the links had 2% loss, 5 to 10 ms of delay and 10% reordering. One machine then had
+a load average of 30 on its 3 cores, and the cause was not found.

@@ -67,7 +67,7 @@ def main() -> int:
     parser.add_argument("records", type=Path, nargs="+")
     parser.add_argument("--skew", type=float, default=0.25, help="the most seconds by which machines' clocks differ")
     parser.add_argument("--outages", type=Path, help="lines of FROM_UNIX_S UNTIL_UNIX_S KIND MACHINE...")
-    parser.add_argument("--doctor", action="store_true", help="also forge the record, and see each forgery caught")
+    parser.add_argument("--doctor", action="store_true", help="also forge a sound record, and see each forgery caught")
     args = parser.parse_args()
 
     operations = history.read(args.records) + (history.read_outages(args.outages) if args.outages else [])
@@ -88,7 +88,7 @@ def main() -> int:
             for complaint in complaints[:COMPLAINTS_SHOWN_MAX]:
                 print(f"         {complaint.strip()}")
             is_sound &= not complaints
-        if args.doctor:
+        if args.doctor and is_sound:
             print()
             is_sound &= not missed_forgeries(evidence, SERVICE_FORGERIES if is_service else FORGERIES)
     return 0 if is_sound else 1
