@@ -59,8 +59,10 @@ class Results:
                 )
 
     def finish(self, is_ours: Callable[[Window], bool]) -> None:
-        for window in self.windows:
-            window.jobs.clear()
+        # All are listed afresh, as far as a listing reaches. Older ones still have their outputs fetched.
+        jobs = [(job["position"], job["job_id"], window) for window in self.windows for job in window.jobs.values()]
+        for _, job_id, window in sorted(jobs, key=lambda job: job[0])[-JOBS_LISTED_MAX:]:
+            del window.jobs[job_id]
         self.is_behind = True
         deadline = time.time() + COMMAND_S_MAX
         while self.is_behind and time.time() < deadline:
