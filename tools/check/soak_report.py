@@ -17,6 +17,7 @@ TROUBLES = {"down", "straggler", "left_out", "task_failed", "result_lost"}
 def report(notes: list[Json]) -> list[str]:
     """Prints the report, and returns the failures."""
     if not (ends := of_kind(notes, "end")):
+        print("FAILED: the run has not ended")
         return ["the run has not ended"]
     day = max(ends, key=lambda end: end["at"])
     failures = [note["text"] for note in of_kind(notes, "failure")]
