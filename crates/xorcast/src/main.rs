@@ -9,6 +9,7 @@ mod deploy;
 mod exit;
 mod files;
 mod generate;
+mod heap;
 mod host;
 mod input;
 mod progress;

@@ -20,6 +20,7 @@ use xorcast_store::{RealDisk, make_empty_folder};
 use crate::config::Config;
 use crate::deploy::{BoxFile, Member};
 use crate::exit::{bad_file, bad_input};
+use crate::heap;
 use crate::host::{self, now_unix_ms};
 
 const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
@@ -60,7 +61,6 @@ pub struct EmulatorArgs {
 }
 
 pub async fn node(args: NodeArgs) -> Result<()> {
-    share_one_heap();
     start_logging(args.json_logs);
     let file = BoxFile::find(&args.config, args.name.as_deref())?;
     let dir = std::path::absolute(&args.config)?.with_file_name("");
@@ -89,6 +89,8 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     listener.set_nonblocking(true)?;
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
+    heap::suit_to(threads);
+    heap::trim_when_tight(config.node.memory_mib << 20)?;
     let node = Node::start(Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk: Arc::new(RealDisk::open(&data_dir).map_err(bad_file(&data_dir))?),
@@ -139,14 +141,4 @@ fn start_logging(as_json: bool) {
     // It would report a failed write with `eprintln!`, which panics on a full disk.
     let logs = logs.log_internal_errors(false);
     if as_json { logs.json().flatten_event(true).init() } else { logs.init() }
-}
-
-/// With a heap for each thread, a box stays resident with the sum of its threads' peaks.
-#[allow(unsafe_code)]
-fn share_one_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: this takes no pointers, and glibc locks its own settings.
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-    }
 }
