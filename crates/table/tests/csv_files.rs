@@ -93,6 +93,11 @@ fn what_is_not_this_table_is_refused() {
 }
 
 #[test]
+fn a_row_of_units_is_named_as_the_cause() {
+    assert_refused(TABLE, "meter_id,kw,volts\n,kW,V\nA,1,240\n", "if this row gives units, remove it");
+}
+
+#[test]
 fn a_spreadsheets_total_is_refused_but_a_channel_called_total_is_not() {
     assert_refused(TABLE, "meter_id,site,kw\nA,x,1\nB,y,2\nTotal,,3\n", "line 4: the last row looks like a total");
     assert!(read(TABLE, "meter_id,site,kw\nTotal,,1\nB,y,2\nTotal,,3\n").is_ok());

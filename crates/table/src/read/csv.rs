@@ -159,8 +159,12 @@ impl CsvFile {
             })
             .partition_result();
         if let Some((BadCell { row, problem }, position, field)) = bad.into_iter().min_by_key(|(bad, ..)| bad.row) {
-            let line = self.text.line_at(self.cells[row * self.header.keys.len() + position].start);
-            return Err(Fault::at(format!("{line}, column {:?}", field.name()), problem));
+            let cells = &self.cells[row * self.header.keys.len()..][..self.header.keys.len()];
+            let line = self.text.line_at(cells[position].start);
+            let has_digit = cells.iter().any(|cell| cell.of(&self.text.bytes).iter().any(u8::is_ascii_digit));
+            let may_be_units = row == 0 && !has_digit && cells.len() > 2;
+            let hint = if may_be_units { "; if this row gives units, remove it" } else { "" };
+            return Err(Fault::at(format!("{line}, column {:?}", field.name()), format!("{problem}{hint}")));
         }
         Ok(RecordBatch::try_new(self.schema.clone(), arrays).expect("the columns were built for this schema"))
     }
