@@ -1,7 +1,7 @@
 //! The stored format: a check on the schema, and one frame.
 
 use arrow::array::{Array, BooleanArray, RecordBatch};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use xorcast_model::engine::{EngineError, Result, Sink};
 
@@ -169,6 +169,12 @@ pub(crate) fn read_heads(kinds: &[Kind], chunk: &Bytes, wanted: &[bool]) -> Resu
     }
     ensure(header.payload.end == frame.len())?;
     Ok(header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds, |column| wanted[column])?)
+}
+
+/// About the bytes that these chunks take while their runs are read. Text and flat rows take many times what is stored.
+pub fn opened_len(schema: &Schema, chunks: &[Bytes]) -> usize {
+    let kinds = Kind::all(schema);
+    chunks.iter().map(|chunk| chunk.get(2..).and_then(|it| frame::opened_len(it, &kinds)).unwrap_or(chunk.len())).sum()
 }
 
 /// The listed columns of a chunk that was written with this schema.

@@ -148,8 +148,25 @@ impl Header {
     }
 }
 
-fn inflate(compressed: &[u8]) -> Decoded<Bytes> {
+/// About what reading the frame takes, unless it is damaged.
+pub fn opened_len(frame: &[u8], kinds: &[Kind]) -> Option<usize> {
+    let header = Header::read(frame, frame.len()).ok()?;
+    let payload = &frame[header.payload];
+    if header.is_compressed {
+        return content_len(payload).ok();
+    }
+    let mut bits = BitReader::new(payload);
+    let flat_rows =
+        if Layout::read(&mut bits, kinds).ok()?.is_flat { bits.count(FRAME_RUNS_MAX - 1).ok()? } else { 0 };
+    Some(payload.len() + flat_rows * size_of::<i64>() * kinds.len().max(2))
+}
+
+fn content_len(compressed: &[u8]) -> Decoded<usize> {
     let len = zstd::zstd_safe::get_frame_content_size(compressed).ok().flatten().ok_or(Damaged)? as usize;
-    ensure(ZSTD_BYTES.contains(&len))?;
+    ensure(ZSTD_BYTES.contains(&len)).map(|()| len)
+}
+
+fn inflate(compressed: &[u8]) -> Decoded<Bytes> {
+    let len = content_len(compressed)?;
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).map(Bytes::from).map_err(|_| Damaged)
 }

@@ -34,7 +34,7 @@ mod smooth;
 mod stream;
 mod templates;
 
-pub use chunk::{ChunkWriter, HeadColumns, read_chunk, retain_runs};
+pub use chunk::{ChunkWriter, HeadColumns, opened_len, read_chunk, retain_runs};
 pub use lane::Lane;
 pub use layout::TimeGrain;
 pub use map::{Key, MapOutput};

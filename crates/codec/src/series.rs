@@ -16,6 +16,8 @@ const PAIRS_MAX: usize = 256;
 const RUN_BITS: usize = 64;
 /// A series must save this much a row.
 const SAVING_BITS_MIN: usize = 3;
+/// With no series, a column must keep its value for this long to be in the head.
+const STRETCH_ROWS_MIN: usize = 12;
 /// Each candidate costs a pass over the rows.
 const CANDIDATES_MAX: usize = 32;
 const STARTS_MAX: usize = 4;
@@ -94,7 +96,11 @@ impl Sample<'_> {
             let mostly_same = |pairs: &[Pair]| 10 * pairs.iter().filter(|(a, b)| !same(*a, *b)).count() <= pairs.len();
             match &chosen {
                 Some(trial) => mostly_same(&trial.near) && mostly_same(&trial.far),
-                None => spread(self.len, PAIRS_MAX).all(|row| same(0, row)),
+                // A query's result often comes key by key. As a head, that key need not be read for every row.
+                None => {
+                    let changes = spread(self.len, PAIRS_MAX).filter(|&row| !same(row.saturating_sub(1), row)).count();
+                    changes * STRETCH_ROWS_MIN <= PAIRS_MAX.min(self.len)
+                }
             }
         };
         let followers: Vec<_> = self.candidates().filter(|column| !columns.contains(column)).filter(follows).collect();

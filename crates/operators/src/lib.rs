@@ -5,5 +5,7 @@ mod aggregates;
 mod narrow;
 mod reduce;
 
-pub use aggregates::{aggregate_functions, over_counts, with_resources};
-pub use reduce::{Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, over_whole_partition, spine};
+pub use aggregates::{aggregate_functions, over_counts, with_resources, without_sort};
+pub use reduce::{
+    Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, first_rows_of, over_whole_partition, spine,
+};

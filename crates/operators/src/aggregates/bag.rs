@@ -36,8 +36,17 @@ impl<K: Key> Bag<K> {
         self.loose.capacity() * size_of::<K>() + self.counted.capacity() * size_of::<(K, u64)>() + self.keys_heap_bytes
     }
 
+    /// Counts their values, and spills them if that leaves more than `heap_bytes_max`.
+    pub fn shrink_all(bags: &mut [Self], heap_bytes_max: usize, scratch: &Scratch) -> Result<()> {
+        bags.iter_mut().for_each(Self::compact);
+        if bags.iter().map(Self::heap_bytes).sum::<usize>() > heap_bytes_max {
+            bags.iter_mut().try_for_each(|bag| bag.spill(scratch))?;
+        }
+        Ok(())
+    }
+
     /// Leaves each value that is in memory there once, in order.
-    pub fn compact(&mut self) {
+    fn compact(&mut self) {
         self.counted.append(&mut K::tally(std::mem::take(&mut self.loose)));
         // A stable sort finds the sorted runs and merges them.
         self.counted.sort_by(|a, b| a.0.cmp(&b.0));
@@ -51,7 +60,7 @@ impl<K: Key> Bag<K> {
     }
 
     /// Follows `compact`. Less than a page stays where it is.
-    pub fn spill(&mut self, scratch: &Scratch) -> Result<()> {
+    fn spill(&mut self, scratch: &Scratch) -> Result<()> {
         if self.counted.len() >= PAGE_ENTRIES {
             let keep = |page: &[(K, u64)]| -> Result<Blob> { Ok(scratch.keep(encode(page.iter().cloned())?)?) };
             self.spilled.push(self.counted.chunks(PAGE_ENTRIES).map(keep).try_collect()?);

@@ -15,14 +15,15 @@ use serde::de::DeserializeOwned;
 
 use super::moving::valid_rows;
 
-/// An aggregate that skips rows with a NULL argument, and whose result depends on neither order nor grouping of its
-/// calls.
+/// An aggregate whose result depends on neither order nor grouping of its calls.
 pub trait Fold: Debug + Send + Sync + 'static {
     /// A batch of arguments, in the form that suits `add`.
     type Values: Debug + Send + Sync;
     type State: Debug + Default + Send + Sync;
 
     const CAN_REMOVE: bool = false;
+    /// Whether rows with a NULL argument are kept from it.
+    const SKIPS_NULLS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Values>;
 
@@ -84,7 +85,7 @@ pub trait Accumulators {
 
 impl<F: Fold> Accumulators for F {
     fn single(self: Box<Self>) -> Box<dyn Accumulator> {
-        Box::new(Single(Grouped::new(Arc::new(*self), 1)))
+        Box::new(Single(Grouped::new(Arc::new(*self), 1), None))
     }
 
     fn grouped(self: Box<Self>) -> Box<dyn GroupsAccumulator> {
@@ -96,10 +97,11 @@ impl<F: Fold> Accumulators for F {
     }
 }
 
-/// Visits the stretches of rows that pass the filter and have no NULL argument.
-fn for_each_stretch(args: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(Range<usize>)) {
+/// Visits the stretches of rows that pass the filter and that `F` does not skip.
+fn for_each_stretch<F: Fold>(args: &[ArrayRef], filter: Option<&BooleanArray>, mut visit: impl FnMut(Range<usize>)) {
     let passed = filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
-    match NullBuffer::union(valid_rows(args).as_ref(), passed.as_ref()) {
+    let valid = if F::SKIPS_NULLS { valid_rows(args) } else { None };
+    match NullBuffer::union(valid.as_ref(), passed.as_ref()) {
         Some(valid) => valid.valid_slices().for_each(|(start, end)| visit(start..end)),
         None => visit(0..args[0].len()),
     }
@@ -161,7 +163,7 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
         self.states.resize_with(group_count, F::State::default);
         let values = self.fold.read(args)?;
         let is_mixed = groups.windows(2).step_by(groups.len() / 16 + 1).filter(|pair| pair[0] != pair[1]).count() > 3;
-        for_each_stretch(args, filter, |rows| {
+        for_each_stretch::<F>(args, filter, |rows| {
             if group_count == 1 {
                 return self.change(0, |fold, state| fold.add(state, &values, rows));
             }
@@ -209,17 +211,20 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
     }
 }
 
+/// With its result, while that holds: a window asks for it again for each of a row's peers.
 #[derive(Debug)]
-struct Single<F: Fold>(Grouped<F>);
+struct Single<F: Fold>(Grouped<F>, Option<ScalarValue>);
 
 impl<F: Fold> Accumulator for Single<F> {
     fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
+        self.1 = None;
         self.0.update_batch(args, &[], None, 1)
     }
 
     fn retract_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
+        self.1 = None;
         let values = self.0.fold.read(args)?;
-        for_each_stretch(args, None, |rows| self.0.change(0, |fold, state| fold.remove(state, &values, rows)));
+        for_each_stretch::<F>(args, None, |rows| self.0.change(0, |fold, state| fold.remove(state, &values, rows)));
         Ok(())
     }
 
@@ -228,11 +233,16 @@ impl<F: Fold> Accumulator for Single<F> {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.1 = None;
         self.0.merge_batch(states, &vec![0; states[0].len()], 1)
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        ScalarValue::try_from_array(&self.0.fold.finish(&mut self.0.states)?, 0)
+        let result = match self.1.take() {
+            Some(known) => known,
+            None => ScalarValue::try_from_array(&self.0.fold.finish(&mut self.0.states)?, 0)?,
+        };
+        Ok(self.1.insert(result).clone())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
@@ -254,14 +264,14 @@ struct Refolding<F: Fold> {
 impl<F: Fold> Accumulator for Refolding<F> {
     fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
         let values = Arc::new(self.fold.read(args)?);
-        for_each_stretch(args, None, |rows| self.frame.push_back((values.clone(), rows)));
+        for_each_stretch::<F>(args, None, |rows| self.frame.push_back((values.clone(), rows)));
         Ok(())
     }
 
     /// Rows leave a frame in the order in which they came.
     fn retract_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
         let mut leaving = 0;
-        for_each_stretch(args, None, |rows| leaving += rows.len());
+        for_each_stretch::<F>(args, None, |rows| leaving += rows.len());
         while let Some((_, rows)) = self.frame.front_mut() {
             if rows.len() > leaving {
                 rows.start += leaving;

@@ -23,12 +23,13 @@ use super::holistic::{CountDistinct, Distinct, Holistic, Percentile, Summary};
 use super::key::{Key, RowKey};
 use super::moments::{Moments, Statistic};
 use super::moving::{Moving, MovingCount, MovingDistinctCount, MovingFold};
+use super::ordered::{Collect, End, Ordered, Packer, Wanted};
 use super::sum::Sum;
 use crate::narrow;
 
 const DEFAULT_HEAP_BYTES_MAX: usize = 16 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Count,
     Sum {
@@ -44,6 +45,7 @@ pub enum Kind {
         interpolates: bool,
         descending: Option<bool>,
     },
+    Ordered(Ordered),
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +64,7 @@ pub struct Function {
 
 impl Function {
     pub fn new(name: &'static str, kind: Kind, builtin: Option<Arc<AggregateUDF>>) -> Self {
-        let signature = match (&builtin, kind) {
+        let signature = match (&builtin, &kind) {
             (Some(builtin), Kind::Count | Kind::Extreme { .. }) => builtin.signature().clone(),
             _ => Signature::user_defined(Volatility::Immutable),
         };
@@ -99,7 +101,10 @@ impl Function {
     }
 
     pub fn keeps_values(&self, is_distinct: bool) -> bool {
-        is_distinct || matches!(self.kind, Kind::Median | Kind::Percentile { .. })
+        match &self.kind {
+            Kind::Ordered(call) => !matches!(call.wanted, Wanted::First | Wanted::Last),
+            kind => is_distinct || matches!(kind, Kind::Median | Kind::Percentile { .. }),
+        }
     }
 
     /// A percentile's second argument is a constant, which its accumulators have already.
@@ -109,7 +114,7 @@ impl Function {
 
     /// The function to leave this call to, if it is not ours.
     pub fn delegate(&self, args: &[FieldRef], is_distinct: bool) -> Option<&AggregateUDF> {
-        let is_ours = match (self.kind, args) {
+        let is_ours = match (&self.kind, args) {
             (Kind::Count, [_]) => is_distinct,
             (Kind::Count, _) => false,
             (Kind::Extreme { .. }, [arg]) => narrow::fits(arg.data_type()),
@@ -149,6 +154,12 @@ impl Function {
         let (input, output) = (args.expr_fields[0].data_type(), args.return_type().clone());
         let column = args.name.to_owned();
         let percentile = match self.kind {
+            Kind::Ordered(ref call) if self.keeps_values(false) => {
+                let (packer, is_distinct) = (Packer::new(call, args)?, args.is_distinct);
+                let (scratch, heap_bytes_max) = (self.scratch.clone(), self.heap_bytes_max);
+                return Ok(Box::new(Collect { packer, is_distinct, scratch, heap_bytes_max }));
+            }
+            Kind::Ordered(ref call) => return Ok(Box::new(End(Packer::new(call, args)?))),
             Kind::Count => return Ok(self.holistic(CountDistinct, input)),
             Kind::Extreme { is_max } => return Ok(Box::new(Extreme { is_max, output })),
             Kind::Sum { is_mean } => {
@@ -247,8 +258,9 @@ impl AggregateUDFImpl for Function {
         let float = |arg: &DataType| (arg.is_numeric() || *arg == Null).then_some(Float64);
         let continuous = |arg: &DataType| if can_interpolate(arg) { Some(arg.clone()) } else { float(arg) };
         let is_single = matches!(self.kind, Kind::Statistic(Statistic::Variance { .. } | Statistic::Deviation { .. }));
-        let coerced = match (self.kind, args.iter().map(plain).collect::<Vec<_>>().as_slice()) {
+        let coerced = match (&self.kind, args.iter().map(plain).collect::<Vec<_>>().as_slice()) {
             _ if self.takes_counts => return Ok(args.to_vec()),
+            (Kind::Ordered(_), _) => return Ok(args.to_vec()),
             (Kind::Extreme { .. }, _) => return self.builtin()?.coerce_types(args),
             (Kind::Sum { is_mean: true }, [Interval(_)]) => vec![None],
             (Kind::Sum { .. }, [value]) => vec![widest(value)],
@@ -269,6 +281,7 @@ impl AggregateUDFImpl for Function {
         match self.kind {
             Kind::Sum { is_mean: true } if matches!(args, [DataType::Duration(_)]) => Ok(args[0].clone()),
             Kind::Sum { is_mean: true } | Kind::Statistic(_) => Ok(DataType::Float64),
+            Kind::Ordered(ref call) => Ok(call.output.clone()),
             Kind::Median | Kind::Percentile { .. } => Ok(args[0].clone()),
             Kind::Count | Kind::Sum { .. } | Kind::Extreme { .. } => self.builtin()?.return_type(args),
         }
@@ -310,9 +323,9 @@ impl AggregateUDFImpl for Function {
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        match (self.delegate(args.expr_fields, args.is_distinct), self.kind) {
+        match (self.delegate(args.expr_fields, args.is_distinct), &self.kind) {
             (Some(builtin), _) => builtin.create_sliding_accumulator(args),
-            (None, Kind::Extreme { is_max }) => {
+            (None, &Kind::Extreme { is_max }) => {
                 Ok(Box::new(MovingExtreme(Extreme { is_max, output: args.return_type().clone() })).sliding())
             }
             (None, _) => Ok(self.fold(&args)?.sliding()),
@@ -361,7 +374,7 @@ impl AggregateUDFImpl for Function {
 /// Where a function spills makes no difference to its result.
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        (self.kind, self.takes_counts) == (other.kind, other.takes_counts)
+        (&self.kind, self.takes_counts) == (&other.kind, other.takes_counts)
     }
 }
 

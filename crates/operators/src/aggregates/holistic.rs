@@ -78,11 +78,7 @@ impl<K: Key, S: Summary> Fold for Holistic<K, S> {
     }
 
     fn shrink(&self, bags: &mut [Bag<K>]) -> Result<()> {
-        bags.iter_mut().for_each(Bag::compact);
-        if bags.iter().map(Bag::heap_bytes).sum::<usize>() > self.heap_bytes_max / 2 {
-            bags.iter_mut().try_for_each(|bag| bag.spill(&self.scratch))?;
-        }
-        Ok(())
+        Bag::shrink_all(bags, self.heap_bytes_max / 2, &self.scratch)
     }
 }
 

@@ -9,21 +9,25 @@ mod holistic;
 mod key;
 mod moments;
 mod moving;
+mod ordered;
 mod sum;
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
+use arrow::compute::SortOptions;
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::all_default_aggregate_functions;
-use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{AggregateUDF, Expr, LogicalPlan, WindowFunctionDefinition};
+use datafusion::logical_expr::expr::{AggregateFunction, NullTreatment};
+use datafusion::logical_expr::{AggregateUDF, Expr, ExprSchemable, LogicalPlan, WindowFunctionDefinition};
 use xorcast_model::engine::Resources;
 
 pub(crate) use function::Function;
 use function::Kind;
 use moments::Statistic;
 pub(crate) use moving::Moving;
+use ordered::{Ordered, Wanted};
 
 /// Register these after DataFusion's own, which they replace by name.
 ///
@@ -78,6 +82,45 @@ pub fn over_counts(call: &AggregateFunction, value: Expr, count: Expr) -> Option
     let args = [value].into_iter().chain(call.params.args[1..].iter().cloned()).chain([count]);
     (!call.params.distinct && call.params.filter.is_none())
         .then(|| AggregateUDF::new_from_impl(function).call(args.collect()))
+}
+
+/// The same as `call`, with no need for sorted rows, if it is one of the ordered aggregates that we have. Its ORDER BY
+/// must tell apart any rows that have different values.
+pub fn without_sort(call: &AggregateFunction, input: &DFSchema) -> Option<Expr> {
+    let (params, value) = (&call.params, call.params.args.first()?);
+    let (name, wanted) = match call.func.name() {
+        "first_value" => ("first_in_order", Wanted::First),
+        "last_value" => ("last_in_order", Wanted::Last),
+        "array_agg" => ("array_in_order", Wanted::List),
+        "string_agg" => {
+            let separator = params.args.get(1)?.as_literal()?.try_as_str()?.unwrap_or_default().to_owned();
+            ("string_in_order", Wanted::Text { separator })
+        }
+        _ => return None,
+    };
+    let mut keys = params.order_by.clone();
+    let place = keys.iter().position(|key| key.expr == *value).unwrap_or_else(|| {
+        keys.push(value.clone().sort(true, false));
+        keys.len() - 1
+    });
+    let fields: Option<Vec<_>> = keys.iter().map(|key| key.expr.get_type(input).ok().map(SortField::new)).collect();
+    if !RowConverter::supports_fields(&fields?) || (params.distinct && keys.len() > 1) {
+        return None;
+    }
+    let skips_nulls =
+        params.null_treatment == Some(NullTreatment::IgnoreNulls) || matches!(wanted, Wanted::Text { .. });
+    let tests = params.filter.as_deref().cloned().into_iter().chain(skips_nulls.then(|| value.clone().is_not_null()));
+    let order = keys.iter().map(|key| SortOptions { descending: !key.asc, nulls_first: key.nulls_first }).collect();
+    let output = Expr::AggregateFunction(call.clone()).get_type(input).ok()?;
+    let function = Function::new(name, Kind::Ordered(Ordered { wanted, order, value: place, output }), None);
+    Some(Expr::AggregateFunction(AggregateFunction::new_udf(
+        Arc::new(AggregateUDF::new_from_impl(function)),
+        keys.into_iter().map(|key| key.expr).collect(),
+        params.distinct,
+        tests.reduce(Expr::and).map(Box::new),
+        Vec::new(),
+        None,
+    )))
 }
 
 /// Tells the plan's percentiles and DISTINCT aggregates how much memory they have, and where to spill.

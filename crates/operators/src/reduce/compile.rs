@@ -22,7 +22,7 @@ use super::first_rows::FirstRows;
 use super::grouper::Keys;
 use super::head::Classes;
 use super::measure::Measure;
-use super::numbering::cutoff_of;
+use super::numbering::{cutoff_of, first_rows_of};
 use super::ordered_window::{Call, OrderedWindow};
 use super::scan::Cutoff;
 use super::task::{Operator, Step};
@@ -71,15 +71,15 @@ impl<'a> Compiler<'a> {
         Ok(())
     }
 
-    pub fn cut_off(&mut self, &Cutoff { ref partition, ref order, count }: &Cutoff) -> Result<()> {
+    pub fn cut_off(&mut self, &Cutoff { ref partition, ref order, count, keeps_ties }: &Cutoff) -> Result<()> {
         if partition.iter().chain(order.iter().map(|key| &key.expr)).any(has_subquery) {
             return not_impl_err!("a subquery needs a plan of its own");
         }
         let (keys, order) = (self.keys(partition)?, self.columns.compile_order(order)?);
-        if count == 1 {
+        if count == 1 && !keeps_ties {
             self.operate(&keys, FirstRow { keys: keys.clone(), order });
         } else {
-            self.operate(&keys, FirstRows { keys: keys.clone(), order, count });
+            self.operate(&keys, FirstRows { keys: keys.clone(), order, count, keeps_ties });
         }
         Ok(())
     }
@@ -115,7 +115,7 @@ impl<'a> Compiler<'a> {
 
     /// Keeps each partition's first row, and makes these columns of it.
     fn first_row(&mut self, partition: &[Expr], order: &[SortExpr], results: &[Expr]) -> Result<()> {
-        self.cut_off(&Cutoff { partition: partition.to_vec(), order: order.to_vec(), count: 1 })?;
+        self.cut_off(&Cutoff { partition: partition.to_vec(), order: order.to_vec(), count: 1, keeps_ties: false })?;
         self.project(self.columns.compile_all(results)?);
         Ok(())
     }
@@ -129,11 +129,9 @@ impl<'a> Compiler<'a> {
             other => not_impl_err!("{other} is not an aggregate"),
         };
         let calls: Vec<_> = aggregate.aggr_expr.iter().map(call).try_collect()?;
-        if let Ok(Some(order)) = calls.iter().map(order_of_first_value).all_equal_value()
-            && !aggregate.group_expr.is_empty()
-        {
-            let results = aggregate.group_expr.iter().chain(calls.iter().flat_map(|call| &call.params.args));
-            return self.first_row(&aggregate.group_expr, &order, &results.cloned().collect_vec());
+        if let Some(Cutoff { partition, order, .. }) = first_rows_of(aggregate) {
+            let results = partition.iter().chain(calls.iter().flat_map(|call| &call.params.args));
+            return self.first_row(&partition, &order, &results.cloned().collect_vec());
         }
         let keys = self.keys(&aggregate.group_expr)?;
         let measure = |(call, expr): (_, &Expr)| Measure::compile(call, &expr.schema_name().to_string(), &self.columns);
@@ -151,7 +149,7 @@ impl<'a> Compiler<'a> {
         };
         let calls: Vec<_> = window.window_expr.iter().map(call).try_collect()?;
         match cutoff_of(window, later) {
-            Some(Cutoff { partition, order, count: 1 }) => {
+            Some(Cutoff { partition, order, count: 1, keeps_ties: false }) => {
                 let columns = self.columns.schema.columns().into_iter().map(Expr::Column);
                 return self.first_row(&partition, &order, &columns.chain([lit(1_u64)]).collect_vec());
             }
@@ -219,14 +217,6 @@ impl<'a> Compiler<'a> {
             create_window_expr(&expr, &schema, self.columns.props, &PhysicalPlanningContext::default())?,
         ))
     }
-}
-
-/// DataFusion writes DISTINCT ON as `first_value` of every column.
-fn order_of_first_value(call: &AggregateFunction) -> Option<Vec<SortExpr>> {
-    let params = &call.params;
-    let is_plain = params.filter.is_none() && params.null_treatment.is_none() && !params.distinct;
-    let is_last = ["first_value", "last_value"].iter().position(|&name| name == call.func.name())? == 1;
-    is_plain.then(|| params.order_by.iter().map(|sort| if is_last { sort.reverse() } else { sort.clone() }).collect())
 }
 
 /// The aggregate that this window function is, if every row's frame is its whole partition, in any order.

@@ -20,6 +20,7 @@ pub struct FirstRows {
     pub order: Order,
     /// At least 1.
     pub count: usize,
+    pub keeps_ties: bool,
 }
 
 impl Operator for FirstRows {
@@ -61,7 +62,7 @@ impl FirstRows {
         for rows in rows.chunk_by_mut(|&a, &b| group(a) == group(b)).filter(|rows| rows.len() >= self.count) {
             let (_, last, later) = rows.select_nth_unstable_by(self.count - 1, compare);
             bounds[group(*last)] = leads[*last as usize];
-            later.iter().for_each(|&row| keep[row as usize] = false);
+            later.iter().for_each(|row| keep[*row as usize] = self.keeps_ties && compare(row, last).is_eq());
         }
         frame.filter(keep.into()).map(Some)
     }

@@ -36,7 +36,7 @@ use datafusion::common::{DataFusionError, Result};
 use xorcast_model::engine::{EngineError, Resources};
 
 pub use self::compile::over_whole_partition;
-pub use self::numbering::cutoff_of;
+pub use self::numbering::{cutoff_of, first_rows_of};
 pub use self::pipeline::{Emit, Fallback, Pipeline, spine};
 pub use self::scan::{Cutoff, Scan};
 pub use self::streams::Streams;

@@ -75,16 +75,9 @@ impl Pipeline {
         fallback: Fallback<'_>,
         emit: Emit<'_>,
     ) -> Result<()> {
-        // Without runs there is nothing to gain on a plain GROUP BY, which DataFusion can also spill.
-        let has_window = chain.iter().any(|node| matches!(node, LogicalPlan::Window(_)));
-        let rest = match Source::of_streams(rows, limits.resources)? {
-            Some(runs) => self.execute(chain, runs, limits, emit)?,
-            None if has_window => self.execute(chain, Source::Plain(rows), limits, emit)?,
-            None => Some(rows.clone()),
-        };
-        match rest {
-            Some(rest) if has_window => self.run_in_sections(chain, &rest, limits, fallback, emit),
-            Some(rest) => fallback(chain, &rest, emit),
+        let source = Source::of_streams(rows, limits.resources)?.unwrap_or(Source::Plain(rows));
+        match self.execute(chain, rows, source, limits, emit)? {
+            Some(rest) => self.run_in_sections(chain, &rest, limits, fallback, emit),
             None => Ok(()),
         }
     }
@@ -119,14 +112,14 @@ impl Pipeline {
         if before.is_empty() {
             rows.batches().try_for_each(|batch| deal(limits.check_cancelled().and(batch)?))?;
         } else {
-            self.execute(before, Source::Plain(rows), limits, &mut deal)?;
+            self.execute(before, rows, Source::Plain(rows), limits, &mut deal)?;
         }
 
         let run_sections = |emit: Emit<'_>| -> Result<()> {
             for section in spool.into_sections()? {
                 let section = section?;
                 let source = Source::of_streams(&section, limits.resources)?.unwrap_or(Source::Plain(&section));
-                if let Some(rest) = self.execute(operator, source, limits, emit)? {
+                if let Some(rest) = self.execute(operator, &section, source, limits, emit)? {
                     fallback(operator, &rest, emit)?;
                 }
             }
@@ -142,6 +135,7 @@ impl Pipeline {
     fn execute(
         &self,
         chain: &[LogicalPlan],
+        rows: &Streams,
         source: Source,
         limits: Limits,
         emit: Emit<'_>,
@@ -153,20 +147,20 @@ impl Pipeline {
         let mut nodes = spine(&last);
         let chain = nodes.split_off(nodes.len() - chain.len());
         let steps = compile(&chain, source.shapes(), source.run_count(), &self.props)?;
-        let plain = if let Source::Plain(rows) = source { Some(rows) } else { None };
         let task = Task::new(source, steps, limits);
 
         let (input, output) = (nullable(chain[0].inputs()[0].schema()), nullable(last.schema()));
         let mut rest = Spool::new(input.clone(), limits.resources);
-        for piece in task.pieces() {
+        let pieces = task.pieces();
+        for piece in &pieces {
             // The last operator reads all of a piece before it gives a row, so it is not too late to give up.
             let mut frames = task.result_of(piece.clone()).peekable();
             if !matches!(frames.peek(), Some(Err(DataFusionError::ResourcesExhausted(_)))) {
                 frames.try_for_each(|frame| emit(batch_of(&frame?, &output)?))?;
-            } else if plain.is_some() {
-                return Ok(plain.cloned());
+            } else if pieces.len() == 1 {
+                return Ok(Some(rows.clone()));
             } else {
-                task.source_of(piece).try_for_each(|frame| rest.push(batch_of(&frame?, &input)?, &[]))?;
+                task.source_of(piece.clone()).try_for_each(|frame| rest.push(batch_of(&frame?, &input)?, &[]))?;
             }
         }
         (!rest.is_empty()).then(|| rest.into_streams()).transpose()

@@ -22,9 +22,11 @@ use super::{Emit, Limits};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cutoff {
     pub partition: Vec<Expr>,
-    /// Rows that it does not tell apart must be alike for all that follows.
+    /// Unless ties are kept, rows that it does not tell apart must be alike for all that follows.
     pub order: Vec<SortExpr>,
     pub count: usize,
+    /// Rows that tie with the last of `count` stay too.
+    pub keeps_ties: bool,
 }
 
 /// A plan that may be run on any part of its rows by itself: filters and expressions, and perhaps a partial aggregate.

@@ -3,22 +3,23 @@
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use itertools::Itertools;
-use xorcast_operators::{Cutoff, cutoff_of, spine};
+use xorcast_operators::{Cutoff, cutoff_of, first_rows_of, spine};
 
 use super::ship::key_below;
 
 /// In terms of the reduce's leaf, whose rows `map` gives.
 pub fn for_map(reduce: &LogicalPlan, map: &LogicalPlan) -> Option<Cutoff> {
     let chain = spine(reduce);
-    let (place, window) = chain.iter().enumerate().find_map(|(place, node)| match node {
-        LogicalPlan::Window(window) => Some((place, window)),
-        _ => None,
-    })?;
-    let mut cutoff = cutoff_of(window, &chain[place + 1..])?;
-    // Such a partition only drops duplicates, and they are too few to be worth decoding every row for.
-    let is_instant = |part: &Expr| {
-        part.try_as_col().is_some() && matches!(part.get_type(window.input.schema()), Ok(DataType::Timestamp(..)))
+    let place = chain.iter().position(|node| matches!(node, LogicalPlan::Window(_) | LogicalPlan::Aggregate(_)))?;
+    let mut cutoff = match &chain[place] {
+        LogicalPlan::Aggregate(aggregate) => first_rows_of(aggregate)?,
+        LogicalPlan::Window(window) => cutoff_of(window, &chain[place + 1..])?,
+        _ => return None,
     };
+    let input = chain[place].inputs()[0].schema();
+    // Such a partition only drops duplicates, and they are too few to be worth decoding every row for.
+    let is_instant =
+        |part: &Expr| part.try_as_col().is_some() && matches!(part.get_type(input), Ok(DataType::Timestamp(..)));
     if cutoff.partition.iter().any(is_instant) {
         return None;
     }

@@ -14,6 +14,7 @@ mod join;
 mod key;
 mod phase;
 mod ship;
+mod slabs;
 mod spec;
 mod window;
 
@@ -58,10 +59,12 @@ struct Cutter<'a> {
     questions: u32,
     answers: StageId,
     stages: Vec<StageSpec>,
+    /// From the root to the node that is being placed.
+    path: Vec<LogicalPlan>,
 }
 
 pub fn cut(query: &Compiled, format: OutputFormat, table_bytes: &BTreeMap<String, u64>, sizes: Sizes) -> Result<Cut> {
-    let mut cutter = Cutter { table_bytes, sizes, questions: 0, answers: 0, stages: Vec::new() };
+    let mut cutter = Cutter { table_bytes, sizes, questions: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
     let flow = cutter.flow(&query.plan)?;
     let finish = cutter.output(flow, query, format)?;
     Ok(Cut { stages: cutter.stages, finish })
@@ -69,6 +72,13 @@ pub fn cut(query: &Compiled, format: OutputFormat, table_bytes: &BTreeMap<String
 
 impl Cutter<'_> {
     fn flow(&mut self, node: &LogicalPlan) -> Result<Flow> {
+        self.path.push(node.clone());
+        let flow = self.place(node);
+        self.path.pop();
+        flow
+    }
+
+    fn place(&mut self, node: &LogicalPlan) -> Result<Flow> {
         let node = &self.with_small_subqueries(node)?;
         match node {
             LogicalPlan::TableScan(_) => Ok(match Leaf::of(node) {

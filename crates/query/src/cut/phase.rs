@@ -16,7 +16,7 @@ use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFuncti
 use datafusion::physical_expr::expressions::Column;
 
 /// Their state does not grow with the rows, and merges to the same result in any order.
-const COMBINE: [&str; 17] = [
+const COMBINE: [&str; 19] = [
     "count",
     "sum",
     "avg",
@@ -34,6 +34,8 @@ const COMBINE: [&str; 17] = [
     "covar_samp",
     "covar_pop",
     "corr",
+    "first_in_order",
+    "last_in_order",
 ];
 
 pub struct Combinable {

@@ -2,17 +2,34 @@
 
 use datafusion::common::Result;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Window};
-use xorcast_operators::over_whole_partition;
+use itertools::Itertools;
+use xorcast_operators::{cutoff_of, over_whole_partition};
 
-use super::Cutter;
-use super::flow::{self, Flow};
+use super::flow::{self, Branch, Flow};
 use super::key::{self, Lineage};
+use super::slabs::Slabs;
+use super::{Cutter, SIDE_BYTES_MAX};
 use crate::leaf;
 use crate::rewrite;
+use crate::sql::relies_on_row_order;
 
 impl Cutter<'_> {
     pub(super) fn window(&mut self, window: &Window) -> Result<Flow> {
-        let input = self.flow(&window.input)?;
+        let mut input = self.flow(&window.input)?;
+        let later = self.path.iter().rev().skip(1).cloned().collect_vec();
+        // A window that only keeps its first rows is better served by each map doing so.
+        if !input.is_in_one_place()
+            && cutoff_of(window, &later).is_none()
+            && !later.first().is_some_and(relies_on_row_order)
+            && let Some(slabs) = Slabs::new(window)?
+        {
+            input = self.settle(input)?;
+            if let Flow::Spread(rows) = &input
+                && let Some(spread) = self.in_slabs(rows, &slabs)?
+            {
+                return Ok(spread);
+            }
+        }
         let totals = window.window_expr.iter().enumerate().map(total_of_all_rows).collect::<Option<Vec<_>>>();
         let (Some(totals), false) = (totals, input.is_in_one_place()) else {
             return self.together(input, &common_partition(window))?.then(&LogicalPlan::Window(window.clone()));
@@ -28,6 +45,20 @@ impl Cutter<'_> {
             rewrite::renamed(LogicalPlanBuilder::from(rows).cross_join(totals.clone())?.build()?, &window.schema)
         };
         Flow::Spread(rows).map(join, Lineage::clone)
+    }
+
+    /// Unless the slabs are too many for every box to be told of them.
+    fn in_slabs(&mut self, rows: &[Branch], slabs: &Slabs) -> Result<Option<Flow>> {
+        let totals = self.aggregate_over(Flow::Spread(rows.to_vec()), &slabs.totals)?;
+        let totals = self.branches(totals)?;
+        if !self.fits(&totals, SIDE_BYTES_MAX) {
+            return Ok(None);
+        }
+        let befores = leaf::side(slabs.befores(flow::union(totals))?);
+        let rows = Flow::Spread(rows.to_vec()).then(&slabs.within.input)?;
+        let within = self.together(rows, &common_partition(&slabs.within))?;
+        let within = within.then(&LogicalPlan::Window(slabs.within.clone()))?;
+        within.map(|within| slabs.add_up(within, befores.clone()), Lineage::clone).map(Some)
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
-use datafusion::execution::TaskContext;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::{SessionState, TaskContext};
 
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::LogicalPlan;
@@ -17,6 +17,7 @@ use xorcast_model::STACK_BYTES;
 use xorcast_model::engine::{EngineError, Resources, Result};
 
 use super::feed::{self, Feed};
+use super::merge_joins::{MERGING_SESSION, with_null_keys_apart};
 use super::pool::Pool;
 use super::{Emit, unread};
 use crate::error::{failed, without_panic};
@@ -27,11 +28,17 @@ pub struct Limits<'a> {
     /// Without them nothing spills, so the order of the result depends only on the order of the input.
     pub resources: Option<&'a Resources>,
     pub cancelled: Option<&'a AtomicBool>,
+    /// Neither side of a join may be held in memory.
+    pub joins_by_sorting: bool,
 }
 
 impl<'a> Limits<'a> {
     pub fn of(resources: &'a Resources) -> Self {
-        Self { resources: Some(resources), cancelled: None }
+        Self { resources: Some(resources), ..Self::default() }
+    }
+
+    pub fn of_task(resources: &'a Resources, cancelled: &'a AtomicBool) -> Self {
+        Self { cancelled: Some(cancelled), ..Self::of(resources) }
     }
 
     pub fn check_cancelled(&self) -> Result<()> {
@@ -53,8 +60,12 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
         plan = xorcast_operators::with_resources(plan, resources).map_err(failed)?;
     }
     let context = TaskContext::from(&*SESSION).with_runtime(runtime.build_arc().map_err(failed)?);
+    let mut session = &*SESSION;
+    if limits.joins_by_sorting {
+        (plan, session) = (with_null_keys_apart(plan).map_err(failed)?, &MERGING_SESSION);
+    }
     let work = async {
-        let physical = physical(&plan).await.map_err(failed)?;
+        let physical = physical(&plan, session).await.map_err(failed)?;
         let mut batches = execute_stream(physical.clone(), Arc::new(context)).map_err(failed)?;
         // Operators yield now and then, even while they have nothing to give.
         let mut next = |context: &mut Context| match limits.check_cancelled() {
@@ -73,12 +84,12 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
 /// Fails if DataFusion has no operator for some part of `plan`.
 pub fn check(plan: &LogicalPlan) -> datafusion::common::Result<()> {
     let plan = feed::bind(plan.clone(), &|_, _| Ok(Some(Feed::of_batches(Vec::new()))))?;
-    block_on(async { physical(&plan).await.map(drop) })
+    block_on(async { physical(&plan, &SESSION).await.map(drop) })
 }
 
 /// The plan has been optimized whole. Doing so again could undo the order that breaks its ties.
-async fn physical(plan: &LogicalPlan) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
-    DefaultPhysicalPlanner::default().create_physical_plan(plan, &*SESSION).await
+async fn physical(plan: &LogicalPlan, session: &SessionState) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+    DefaultPhysicalPlanner::default().create_physical_plan(plan, session).await
 }
 
 fn block_on<T: Send>(work: impl Future<Output = T> + Send) -> T {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{LogicalPlan, Sort};
@@ -34,12 +35,17 @@ impl FastMap {
     pub fn new(plan: &LogicalPlan, cutoff: Option<Cutoff>) -> Option<Self> {
         let (plan, cutoff) = match (plan, cutoff) {
             // The reduce sorts them again, so the first rows need not come in order.
-            (LogicalPlan::Sort(Sort { expr, input, fetch: Some(count @ 1..) }), None) => {
-                (&**input, Some(Cutoff { partition: Vec::new(), order: expr.clone(), count: *count }))
-            }
+            (LogicalPlan::Sort(Sort { expr, input, fetch: Some(count @ 1..) }), None) => (
+                &**input,
+                Some(Cutoff { partition: Vec::new(), order: expr.clone(), count: *count, keeps_ties: false }),
+            ),
             other => other,
         };
         Scan::new(plan, cutoff, SESSION.execution_props()).filter(|scan| reads_only(plan, scan.leaf())).map(Self)
+    }
+
+    pub fn stored(&self) -> &SchemaRef {
+        &Leaf::of(self.0.leaf()).expect("checked when it was made").0.schema
     }
 
     /// Returns how many rows the chunks have.
@@ -76,7 +82,7 @@ impl FastReduce {
             let (bytes, rows) = (rows.blobs.iter().map(Blob::len).sum(), rows.clone());
             let feed = Feed::of_stored(bytes, move || Box::new(rows.batches().map(|batch| batch.map_err(failed))));
             let plan = bind_ports(&plan, &|_| feed.clone()).map_err(external)?;
-            let limits = Limits { resources: Some(resources), cancelled: Some(cancelled) };
+            let limits = Limits::of_task(resources, cancelled);
             execute(plan, limits, &mut |batch| emit(batch).map_err(failed)).map_err(external)
         };
         let rows = Streams { input: input.index, schema: input.schema.clone(), blobs: streams.to_vec() };

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
-use xorcast_codec::{MapOutput, read_chunk};
+use xorcast_codec::{MapOutput, opened_len, read_chunk};
 use xorcast_model::Scratch;
 use xorcast_model::engine::{Mapped, Result, Token};
 
@@ -24,7 +24,11 @@ use crate::error::failed;
 use crate::leaf::{self, Leaf};
 
 /// A map holds no more decoded rows than this before it encodes them.
-const PART_BYTES_MAX: usize = 16 << 20;
+const PART_BYTES_MAX: usize = 8 << 20;
+/// What encoding takes for each row, beside its values.
+const SORT_ROW_BYTES: usize = 40;
+/// A map opens no more of its chunks than this at once.
+const OPENED_BYTES_MAX: usize = 5 << 20;
 /// Makes a join keep the side input in memory, and not the batch.
 const BATCH_WEIGHT_BYTES: usize = 1 << 32;
 
@@ -90,11 +94,18 @@ impl<'a> PartsWriter<'a> {
     }
 
     pub fn push_with(&mut self, batch: &RecordBatch, tokens: Vec<Token>) -> Result<()> {
-        self.bytes += decoded_bytes(batch) + size_of_val(&tokens[..]);
+        self.bytes += decoded_bytes(batch) + tokens.len() * SORT_ROW_BYTES;
         self.rows += tokens.len();
         self.tokens.extend(tokens);
         self.batches.push(relabel(batch, &self.input.schema)?);
         if self.bytes >= PART_BYTES_MAX { self.flush() } else { Ok(()) }
+    }
+
+    fn pass_through(&mut self, pass: &PassThrough, chunks: &[Bytes]) -> Result<()> {
+        for some in in_portions(&pass.stored, chunks) {
+            self.parts.outputs.push(pass.map(self.input.index, some, self.scratch)?);
+        }
+        Ok(())
     }
 
     fn flush(&mut self) -> Result<()> {
@@ -196,18 +207,25 @@ impl Input {
         if let Some(thinned) = &self.thinned
             && percent_kept(thinned, chunks)? <= THINNED_PERCENT_MAX
         {
-            thinned.map(chunks, &mut |batch| parts.push(&batch))?;
+            in_portions(thinned.stored(), chunks)
+                .try_for_each(|some| thinned.map(some, &mut |batch| parts.push(&batch)).map(drop))?;
             return Ok(parts);
         }
         if let (Some((_, pass)), Way::Fast(filter)) = (&self.unfiltered, &self.way)
             && percent_kept(filter, chunks)? >= PASS_THROUGH_PERCENT_MIN
         {
-            parts.parts.outputs.push(pass.map(self.index, chunks, scratch)?);
+            parts.pass_through(pass, chunks)?;
             return Ok(parts);
         }
         match &self.way {
-            Way::PassThrough(pass) => parts.parts.outputs.push(pass.map(self.index, chunks, scratch)?),
-            Way::Fast(fast) => parts.rows_read = Some(fast.map(chunks, &mut |batch| parts.push(&batch))?),
+            Way::PassThrough(pass) => parts.pass_through(pass, chunks)?,
+            Way::Fast(fast) => {
+                parts.rows_read = Some(
+                    in_portions(fast.stored(), chunks)
+                        .map(|some| fast.map(some, &mut |batch| parts.push(&batch)))
+                        .sum::<Result<_>>()?,
+                )
+            }
             Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
             Way::Sample(plan, fast, key) => {
                 let (mut sampler, chunks) = Sampler::new(key, chunks);
@@ -220,6 +238,12 @@ impl Input {
         }
         Ok(parts)
     }
+}
+
+/// Portions of about one size, of which there is at least one.
+fn in_portions<'a>(stored: &SchemaRef, chunks: &'a [Bytes]) -> impl Iterator<Item = &'a [Bytes]> {
+    let count = opened_len(stored, chunks).div_ceil(OPENED_BYTES_MAX).min(chunks.len()).max(1);
+    (0..count).map(move |at| &chunks[at * chunks.len() / count..(at + 1) * chunks.len() / count])
 }
 
 fn count_rows(stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {

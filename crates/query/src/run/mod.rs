@@ -4,6 +4,7 @@ mod execute;
 mod fast;
 mod feed;
 mod map;
+mod merge_joins;
 mod pass;
 mod pool;
 mod rank;

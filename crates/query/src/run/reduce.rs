@@ -63,7 +63,7 @@ impl Reducer {
         if let (Some(fast), [input]) = (&self.fast, inputs) {
             return fast.reduce(input, streams, resources, cancelled, emit);
         }
-        let limits = Limits { resources: Some(resources), cancelled: Some(cancelled) };
+        let limits = Limits::of_task(resources, cancelled);
         if !self.holds_its_rows || matches!(inputs[0].tokenizer, Tokenizer::Zero) {
             return self.run_whole(inputs, streams, limits, emit);
         }
@@ -97,9 +97,11 @@ impl Reducer {
             }
             // A join holds its smaller side, and which that is varies from key to key.
             let bytes = |port: usize| bucket_bytes[port][range.first as usize..=range.last as usize].iter().sum();
+            let joins_by_sorting =
+                bucket_bytes.len() > 1 && (0..bucket_bytes.len()).all(|port| bytes(port) > bytes_max);
             execute(
                 bind_ports(&self.plan, &|port| shuffled(inputs, port, &streams).weighing(bytes(port)))?,
-                limits,
+                Limits { joins_by_sorting, ..limits },
                 emit,
             )?;
         }

@@ -113,7 +113,7 @@ impl Stage for SqlStage {
         }
         match self.role {
             Role::Writes { columns, .. } => {
-                let limits = Limits { resources: Some(&self.resources), cancelled: Some(cancelled) };
+                let limits = Limits::of_task(&self.resources, cancelled);
                 self.reducer.run_sorted(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))
             }
             Role::Samples => {

@@ -94,6 +94,12 @@ impl VisitorMut for Dialect {
                     "a negative start means different things in different dialects: use right()",
                 );
             }
+            // A window frame takes `INTERVAL '30' SECOND`, but not `INTERVAL 30 SECOND`.
+            Expr::Interval(interval) => {
+                if let Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) = &*interval.value {
+                    *interval.value = text(digits);
+                }
+            }
             // 1.5 is a decimal, but 1.5e0 is a float.
             Expr::Value(value) => {
                 if let Value::Number(digits, _) = &value.value

@@ -1,4 +1,4 @@
-//! Compares intervals by their length.
+//! Compares and adds intervals by their length.
 //!
 //! Arrow compares months, then days, then nanoseconds. The difference of two times has only nanoseconds, so no gap
 //! would ever be longer than `INTERVAL '1 day'`.
@@ -6,12 +6,14 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::utils::make_scalar_function;
-use datafusion::logical_expr::{Expr, ExprSchemable, ScalarUDF, Volatility, create_udf};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, Volatility, binary_expr, create_udf, lit,
+};
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 const DAY_NANOSECONDS: i64 = 86_400_000_000_000;
@@ -65,4 +67,20 @@ fn check_part(args: &[Expr], schema: &DFSchema) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Without months or a time zone, a time moves by a fixed length. Arrow would go through the calendar for every row.
+pub fn shift_by_duration(expr: Expr, schema: &DFSchema) -> Expr {
+    if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Plus | Operator::Minus), right }) = &expr
+        && let Some(ScalarValue::IntervalMonthDayNano(Some(span))) = right.as_literal()
+        && matches!(left.get_type(schema), Ok(DataType::Timestamp(TimeUnit::Microsecond, None)))
+        // A longer one could leave the calendar, which must still fail.
+        && span.months == 0 && span.days.unsigned_abs() < 100_000 && span.nanoseconds % 1_000 == 0
+    {
+        let length = ScalarValue::DurationMicrosecond(Some(
+            i64::from(span.days) * (DAY_NANOSECONDS / 1_000) + span.nanoseconds / 1_000,
+        ));
+        return binary_expr(*left.clone(), *op, lit(length));
+    }
+    expr
 }

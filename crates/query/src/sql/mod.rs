@@ -10,6 +10,7 @@ mod order;
 mod repairs;
 mod resort;
 mod semantics;
+mod shares;
 mod text;
 mod ties;
 
@@ -25,6 +26,7 @@ use datafusion::optimizer::{Optimizer, OptimizerConfig};
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use xorcast_table::Table;
 
+pub use arithmetic::checked;
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;

@@ -8,7 +8,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, Win
 
 use super::arithmetic::checked;
 use super::functions::canonical;
-use super::intervals::by_length;
+use super::intervals::{by_length, shift_by_duration};
 use crate::rewrite::{aliased, columns, keeping_names, project};
 
 /// It must run before constants are folded.
@@ -41,7 +41,7 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     let is_from_exact = matches!(&expr, Expr::Cast(cast)
         if cast.expr.get_type(schema).is_ok_and(|from| from.is_integer() || from.is_decimal()));
     let is_new_float = makes_a_value && !is_from_exact && expr.get_type(schema).is_ok_and(|t| t.is_floating());
-    let expr = checked(by_length(expr, schema)?, schema, place)?;
+    let expr = checked(shift_by_duration(by_length(expr, schema)?, schema), schema, place)?;
     Ok(if is_new_float { canonical(expr) } else { expr })
 }
 

@@ -12,8 +12,10 @@ use datafusion::logical_expr::{
     WindowFrameUnits, lit,
 };
 use itertools::Itertools;
+use xorcast_operators::{first_rows_of, without_sort};
 
 use super::order::total_order;
+use super::shares;
 use crate::rewrite::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
@@ -26,7 +28,10 @@ const RANK_PEERS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"
 pub fn break_all(node: LogicalPlan) -> Result<LogicalPlan> {
     match node {
         LogicalPlan::Aggregate(aggregate) => in_aggregate(aggregate),
-        LogicalPlan::Window(window) => in_window(window),
+        LogicalPlan::Window(window) => {
+            let breakers = tie_breakers(window.input.schema());
+            shares::apart(window, |window| in_window(window, &breakers))
+        }
         LogicalPlan::AsOfJoin(join) => in_as_of_join(join),
         other => Ok(other),
     }
@@ -77,12 +82,22 @@ fn in_aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
         let name = expr.schema_name().to_string();
         *expr = Expr::AggregateFunction(call).alias(name);
     }
+    // One whole row of each group is found quicker by the operator for that.
+    if first_rows_of(&aggregate).is_none() {
+        for expr in &mut aggregate.aggr_expr {
+            if let Expr::AggregateFunction(call) = expr.clone().unalias_nested().data
+                && let Some(unsorted) = without_sort(&call, aggregate.input.schema())
+            {
+                let name = expr.schema_name().to_string();
+                *expr = unsorted.alias(name);
+            }
+        }
+    }
     Ok(LogicalPlan::Aggregate(aggregate))
 }
 
 /// Functions that count rows get a total order. Those for which tied rows are peers keep theirs, in a window above.
-fn in_window(window: Window) -> Result<LogicalPlan> {
-    let breakers = tie_breakers(window.input.schema());
+fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
     let make_total = |mut call: Box<WindowFunction>, name: String| {
         let params = &mut call.params;
         let breakers = breakers.iter().filter(|column| !params.partition_by.contains(column)).cloned();

@@ -52,13 +52,14 @@ pub fn relation(rng: &mut StdRng, depth: usize) -> String {
         }
         3 | 4 => {
             let (i, frame) = (
-                pick(&["row_number()", "rank()", "lag(i)", "count(x)", "last_value(i)"]),
+                pick(&["row_number()", "rank()", "lag(i)", "count(x)", "last_value(i)", "ntile(3)", "sum(i)"]),
                 pick(&["", "ROWS 1 PRECEDING"]),
             );
             let partition =
                 [format!("PARTITION BY {key}"), String::new()][usize::from(step == 4 && frame.is_empty())].clone();
+            let x = pick(&["sum(x) OVER w", "sum(x) OVER w", "cume_dist() OVER w", "x"]);
             format!(
-                "SELECT k, ts, {i} OVER w AS i, sum(x) OVER w AS x FROM ({input}) WINDOW w AS ({partition} ORDER BY {order} {frame})"
+                "SELECT k, ts, {i} OVER w AS i, {x} AS x FROM ({input}) WINDOW w AS ({partition} ORDER BY {order} {frame})"
             )
         }
         5 => {

@@ -86,3 +86,37 @@ fn a_sort_spills() {
     let ids = output.lines().skip(1).map(|line| line.split_once(',').unwrap().0.parse::<u64>().unwrap());
     assert!(ids.eq((0..ROWS).rev()));
 }
+
+#[test]
+fn a_join_spills_a_key_that_is_heavy_on_both_sides() {
+    let side = |step| format!("(SELECT CASE WHEN id % {step} = 0 THEN id END AS k, id, v FROM t)");
+    let from = |kind| format!("FROM {} l {kind} JOIN {} r ON l.k = r.k", side(2), side(3));
+    let counts = |kind| run(&format!("SELECT count(l.id) AS l, count(r.id) AS r, count(*) AS n {}", from(kind)));
+    assert_eq!(counts("FULL"), format!("l,r,n\n{ROWS},{ROWS},{}\n", 2 * ROWS - ROWS / 6));
+    assert_eq!(counts("LEFT"), format!("l,r,n\n{ROWS},{},{ROWS}\n", ROWS / 6));
+}
+
+#[test]
+fn ordered_aggregates_spill() {
+    let list = "SELECT k, ids[1] AS id, array_length(ids) AS n FROM (SELECT k, array_agg(id ORDER BY id DESC) AS ids FROM t GROUP BY k)";
+    assert_eq!(run(list), "k,id,n\na,2999998,600000\nb,2999999,600000\nheavy,1799999,1800000\n");
+    for others in ["", ", count(*) AS n"] {
+        let firsts = format!(
+            "SELECT first_value(named_struct('k', k, 'id', id) ORDER BY id) AS s{others} FROM t GROUP BY id // 4"
+        );
+        let least = if others.is_empty() { "4" } else { "min(n)" };
+        let sql = format!("SELECT max(s['id']) AS id, count(s['k']) AS groups, {least} AS n FROM ({firsts})");
+        assert_eq!(run(&sql), "id,groups,n\n2999996,750000,4\n");
+    }
+}
+
+#[test]
+fn an_ordered_window_with_no_key_is_spread_over_tasks() {
+    let tiles = "SELECT id, ntile(3) OVER w AS tile, sum(id) OVER w AS so_far FROM t WINDOW w AS (ORDER BY id)";
+    let sql = format!(
+        "SELECT tile, min(id) AS id, bool_and(2 * so_far = id * (id + 1)) AS adds_up FROM ({tiles}) GROUP BY 1"
+    );
+    let mut cluster = Cluster::new(0);
+    assert_eq!(cluster.run(&TABLES, &sql).unwrap(), b"tile,id,adds_up\n1,0,True\n2,1000000,True\n3,2000000,True\n");
+    assert!(cluster.tokens_max > 1000, "{}", cluster.tokens_max);
+}
