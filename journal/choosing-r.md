@@ -29,7 +29,7 @@ xorcast bench --data DIR --segments 1 --nodes-per-segment 25 --threads 1 --clock
 | Resolvable | 5 | 625 | 4.9, 6.4, 6.6 | 16.1 | 3.3 | 3.48 | 25 | 265 | 104 |
 | Resolvable | 6 | 1,024 | 5.5, 4.6, 5.1 | 15.7 | 2.7 | 4.54 | 28 | 296 | 121 |
 | Resolvable | 8 | 2,187 | 4.7, 4.5, 4.4 | 15.7 | 1.9 | 5.82 | 31 | 344 | 147 |
-| Whole cell | 25 | 1 | 52.3 | | | | | | |
+| Whole cell, at 52bf45e | 25 | 1 | 5.7, 5.1, 5.0 | | 0 shuffled | | 43 | 273 | |
 
 ![Load in a cell against r, measured and in theory](../docs/load.png)
 
@@ -39,11 +39,21 @@ xorcast bench --data DIR --segments 1 --nodes-per-segment 25 --threads 1 --clock
 - **Resolvable r=2 is pure loss.** Its groups have two boxes, so there is nothing to XOR.
 - **XOR loses with all subsets from r=5.** A stream is then about 70 bytes, and at r=6 about 12, less than its own overhead.
   r=6 took more airtime than no coding at all, and both broke the limit of 512 MiB. `-r` alone never picks them.
-- **The whole cell shuffles nothing and still loses.** Every box maps and stores everything, and spills what does not fit.
-  Its second run was cut off at the experiment's time limit, so its other figures were not written, and the machine was
-  short of memory at the time. On the quarter grid at 65611fc it took 18.7 s where r=5 took 9.0, with 2.7 times the CPU and
-  593 MB of flash.
+- **The whole cell shuffles nothing and gains nothing.** Every box maps and stores everything, and spills what does not fit.
+  Its row is from a later commit with a cheaper map, on a standing cluster that ran alone on its cores but for builds. On the quarter grid at
+  65611fc it took 18.7 s where r=5 took 9.0, with 2.7 times the CPU and 593 MB of flash.
 - **Flash is what stops r at 5.** r=8 is faster, and would write 14.2 GB a day. r=6 would write 11.6, and r=5 10.0.
+
+## Few batches
+
+At 2048e67 the whole cell took 52 s, which was put down to a machine short of memory. That was wrong: with memory to spare, it
+took 142 s just before 52bf45e. One box had the only batch to count. The other 24 answered at once, so it seemed to lag and was
+left out. The census was then empty, and one task got every key.
+
+| Change (52bf45e) | Why |
+|---|---|
+| A census is scaled by the bytes that it covers, and without any it assumes that the map keeps all | Scaling by the members that answered holds only if their shares are equal |
+| A stage cuts each batch of a design in slices of at least 2 MiB, up to 24 for each member | All members share the count, and a map that combines. Nothing changes with 625 batches on 25 boxes |
 
 ## The model
 
@@ -67,7 +77,8 @@ taught three things.
 - **The reduce dilutes everything.** It costs about eight maps, whatever r is. So where CPU is short the optimum is broad,
   and r=2 is not best even at a twelfth of a core.
 - **The constants move with the code.** A fit at 2546dfb put the reduce at 22 maps. It was fitted again at cd662d5, after
-  the reduce had been made cheaper and the map overlapped. A large change to either needs another fit.
+  the reduce had been made cheaper and the map overlapped. A large change to either needs another fit. The
+  fit has not been repeated since the map became cheaper and short streams gain more ([sorting](sorting.md)).
 
 ## Does it choose well?
 

@@ -16,18 +16,19 @@ Each figure is plain bytes over coded bytes. The last three columns each change 
 | Design | Batches | 1 wave | 4 waves | 8 waves | Random slots | Padded | 2 dead |
 |---|---|---|---|---|---|---|---|
 | All subsets, r=2 | 300 | 2.00 | 2.00 | 2.00 | 2.00 | 1.91 | 1.72 |
-| All subsets, r=3 | 2,300 | 3.00 | 2.95 | 2.81 | 2.60 | 2.50 | 2.61 |
-| All subsets, r=4 | 12,650 | 2.93 | 2.25 | 1.85 | 2.00 | 1.95 | 2.25 |
+| All subsets, r=3 | 2,300 | 3.00 | 2.98 | 2.91 | 2.81 | 2.50 | 2.63 |
+| All subsets, r=4 | 12,650 | 3.40 | 2.82 | 2.48 | 2.62 | 1.95 | 2.75 |
 | Resolvable, r=3 | 64 | 2.00 | 2.00 | 2.00 | 2.00 | 1.97 | 1.72 |
 | Resolvable, r=4 | 216 | 3.00 | 3.00 | 3.00 | 3.00 | 2.85 | 2.62 |
-| **Resolvable, r=5** | 625 | 4.00 | **3.99** | 3.88 | 3.74 | 3.53 | 3.57 |
-| Resolvable, r=6 | 1,024 | 5.00 | 4.82 | 4.49 | 4.22 | 4.16 | 4.39 |
+| **Resolvable, r=5** | 625 | 4.00 | **3.99** | 3.94 | 3.88 | 3.53 | 3.57 |
+| Resolvable, r=6 | 1,024 | 5.00 | 4.93 | 4.76 | 4.60 | 4.16 | 4.45 |
 
-**Padding loses 12 to 15%** at the useful designs. The papers cut each stream into equal pieces and pad a packet to its
+**Padding loses 12 to 16%** at the useful designs. The papers cut each stream into equal pieces and pad a packet to its
 longest. Letting senders send unequal amounts makes a group cost `max(largest want, sum / (g - 1))`. The price is that
-every member must know every length before anyone sends, which is one round trip a wave.
+every member must know every length before anyone sends, which is one round trip a wave. What the largest want has beyond
+the rest then shares a packet with the like from other groups ([sorting](sorting.md#streams-of-unequal-length)).
 
-**Random slots lose 6 to 12%.** The key holds the minute, and a chunk holds one minute's rows, so a batch is a fair
+**Random slots lose 3 to 7%.** The key holds the minute, and a chunk holds one minute's rows, so a batch is a fair
 sample only if it gets the same number of chunks from each minute. With a random first slot for each file that number is
 Poisson. So a file asks one member of the cell for its slots, and consecutive slots tile the batches. If that member
 does not answer, the slot is random, and only gain is lost.

@@ -11,7 +11,8 @@ each cell, pushed exports with heirs. Each would have needed its own argument th
 Two general mechanisms, and one argument for each.
 
 - **A wave is a small, whole shuffle** among the boxes that are ready for it. Regrouping is just the next wave. A lost
-  task's keys go back to a pool and are dealt over everyone, so they are coded again. The lead of a wave keeps nothing.
+  task's keys go back to a pool and are dealt over everyone, so they are coded again. The lead of a wave keeps nothing
+  that another member would need to take over.
 - **Whatever packets did not bring, the reducer pulls.** Any box can answer for any batch, if need be from shards. Rows
   from other segments are pulled the same way. A set of batches comes whole from one server or is split afresh, so a
   half-finished export is simply dropped.
@@ -100,3 +101,11 @@ memory:
 
 So the cost now grows as the boxes do, at about 22 ms of CPU each, and the seconds are that CPU over one machine's cores. Every
 cell with work still has a task that asks every other cell, which is quadratic in the cells, and is not yet felt at 40.
+
+## What a wave says about itself
+
+| Was | Is |
+|---|---|
+| Every holder gave the lead the length of each of its streams. With 4,368 batches that was 480 kB a wave (calculated), beside 21 MB of packets | A batch's first holder gives them, and every member a digest of all that it holds (968055a). If a first holder is late or a digest differs, the lead asks everyone for everything, which costs a round trip |
+| The lead built the whole schedule on its network thread, for two totals | The first member to have the schedule gives them in its answer to `Go` (3f6aa66). Putting them in the answer to `Drain` was not built: a stage can end before its last wave's end is reported |
+| The lead ended its wave, and the coordinator had it do so again | The coordinator's request waits for the ending that is under way. Any other member still starts one afresh |
