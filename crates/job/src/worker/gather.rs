@@ -44,6 +44,7 @@ pub struct Gatherer<'a> {
     order: &'a WaveOrder,
     task: &'a TaskOrder,
     permits: Semaphore,
+    turn: tokio::sync::Mutex<()>,
     /// When the last page came, and how many have.
     progress: Mutex<(Instant, usize)>,
     permits_max: usize,
@@ -57,12 +58,18 @@ impl<'a> Gatherer<'a> {
             order,
             task,
             permits: Semaphore::new(permits_max),
+            turn: Default::default(),
             progress: Mutex::new((Instant::now(), 0)),
             permits_max,
         }
     }
 
     pub async fn whole_cell(&self, cell: u16) -> Outcome<Vec<Blob>> {
+        if self.order.is_first && crate::is_tried("lazy") {
+            // Whom to ask is settled only when there is room to ask, as the map may be over by then.
+            let _turn = self.turn.lock().await;
+            drop(self.stage.pulls.enter().await);
+        }
         self.gather(cell, self.stage.batches(cell).all().collect(), Vec::new()).await
     }
 
@@ -103,7 +110,8 @@ impl<'a> Gatherer<'a> {
         let usable =
             Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
         let overlaps_map = self.order.is_first && cell != self.order.cell && self.task.bytes > SMALL_TASK_BYTES_MAX;
-        let is_as_counted = self.order.maps_once || overlaps_map;
+        let is_over = crate::is_tried("cover") || crate::is_tried("lazy") && self.stage.has_mapped.is_cancelled();
+        let is_as_counted = self.order.maps_once || overlaps_map && !is_over;
         let turn = (!is_as_counted).then_some(link.id().0.into());
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
