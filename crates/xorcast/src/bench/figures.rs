@@ -15,6 +15,8 @@ pub struct SegmentFigures {
     pub segment: SegmentId,
     pub seconds: f64,
     pub ingest_s: f64,
+    /// Until this machine's files were acknowledged, which shows the one that held up the others.
+    pub own_ingest_s: f64,
     /// The ingest before the clock started.
     pub untimed_s: f64,
     /// In bytes, by the emulator's count.

@@ -145,6 +145,7 @@ impl<'a> Session<'a> {
         let began = self.meeting.moment(START_DELAY).await;
         before.airtime = self.cluster.airtime().await?;
         self.client.ingest_dealt(table, window, &self.timed_files, |_, _| {}).await?;
+        let own_ingest_s = began.elapsed().as_secs_f64();
         if timed_files > 0 && !self.meeting.is_alone() {
             wait_for_files(&self.client, table, window, timed_files).await?;
         }
@@ -160,7 +161,7 @@ impl<'a> Session<'a> {
 
         let mut figures = self.figures(&before, &at_submission, &after);
         for figures in &mut figures {
-            (figures.seconds, figures.ingest_s) = (seconds, ingest_s);
+            (figures.seconds, figures.ingest_s, figures.own_ingest_s) = (seconds, ingest_s, own_ingest_s);
             let nodes = self.cluster.state.nodes.iter().filter(|node| node.segment == figures.segment);
             let strikes = nodes.filter_map(|node| struck.iter().find(|(strike, _)| strike.node == node.name));
             figures.faults = strikes.map(|(strike, _)| strike.clone()).collect();
