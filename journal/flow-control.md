@@ -93,6 +93,35 @@ A starved machine looks the same as a slow wire. At a load average of 450 on 32 
 bytes in one job. Ignoring any delay of less than 150 ms was tried. A wire of half the share then dropped 2,387 frames in
 place of 1,313 from one sender, and 829 after it should have settled, so that was taken out again.
 
+## A collapse that outlasted its cause
+
+The [outside check](outside-checks.md) cut a segment of a 10 Mbit/s grid off for a while, on separate machines. After the heal
+the lead changed every few seconds, and then for minutes the segments carried a tenth of their share, with idle processors
+and no drops. Only a restart cleared it.
+
+The guess was that the controller above had stuck at its limit. Cutting the segment's boxes one by one on one machine
+showed nothing. A simulation with many calls on each box showed both phases, and a count of bytes by kind of frame gave
+two causes. Polls needed no slot, and come every 80 ms for a call that gets no answer: enough calls fill the wire with polls,
+which loses their answers. And all that airtime was then booked, stretched tenfold, which filled the calendar for minutes.
+
+| 3 x 8 boxes at 10 Mbit/s, pulls of 3 kB | Calls a second: before the cut | During it | After it | Then 1 MB, alone |
+|---|---|---|---|---|
+| 20 calls on each box, either version | 540 | 670 | 540 | 0.86 s |
+| 100, before | 490 | 440 | 520 | 0.86 s |
+| 100, now | 480 | 660 | 520 | 0.86 s |
+| 400, before | 90 | 0 | 0 | over 100 s |
+| **400, now** | 300 | 520 | 350 | 0.86 s |
+
+Polls now have a ration, one for control and one for bulk, and debts are booked only half a second ahead. Either alone
+would do for this case. The first keeps the segment working, and the second bounds the harm of whatever flood comes next:
+15,000 calls given up at once used to hold a later pull for 27 s. One poll for each silent peer, in place of one for each
+call, was not built. It would not limit the polls to peers that answer, which were enough for the first phase.
+
+The same check found that a segment which can send but not receive was never down, and a job waited for it. Its boxes hear
+each other, so none marked its frames as isolated. Now a frame is also marked when its receiver is on another segment, has
+been given up, and has not been heard since. After a heal both sides mark theirs, so a marked summary is answered with a
+greeting, which breaks the tie. The wire format is the same.
+
 ## Between segments
 
 A receiver buys credit with its own slots, and the sender then needs a slot on its side too. A pull's first frame comes

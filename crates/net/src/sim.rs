@@ -62,6 +62,7 @@ struct State {
     deafened: BTreeSet<NodeId>,
     muted: BTreeSet<NodeId>,
     side: BTreeSet<NodeId>,
+    side_is_heard: bool,
     multicast_blocked: BTreeSet<SegmentId>,
     /// Stands in for the wall clock in incarnations.
     boots: u64,
@@ -97,6 +98,7 @@ impl Network {
             deafened: BTreeSet::new(),
             muted: BTreeSet::new(),
             side: BTreeSet::new(),
+            side_is_heard: false,
             multicast_blocked: BTreeSet::new(),
             boots: 1 << 30,
             recording: None,
@@ -177,7 +179,14 @@ impl Network {
 
     /// Parts `side` from all other boxes, in place of any earlier partition. An empty side ends it.
     pub fn partition(&self, side: &[NodeId]) {
-        self.0.lock().side = side.iter().copied().collect();
+        let mut state = self.0.lock();
+        (state.side, state.side_is_heard) = (side.iter().copied().collect(), false);
+    }
+
+    /// Like `partition`, but what `side` sends still reaches the others.
+    pub fn partition_one_way(&self, side: &[NodeId]) {
+        self.partition(side);
+        self.0.lock().side_is_heard = true;
     }
 
     pub fn set_conditions(&self, conditions: Conditions) {
@@ -263,7 +272,10 @@ impl State {
         let Some(at) = self.cross_segment_of(from, &bytes) else { return };
         let (topology, datagram) = (self.topology.clone(), Bytes::from(bytes));
         let segment = topology.grid.members[&from].segment;
-        let joined = |state: &Self, node| state.side.contains(&from) == state.side.contains(&node);
+        let joined = |state: &Self, node| {
+            let is_from_side = state.side.contains(&from);
+            is_from_side == state.side.contains(&node) || is_from_side && state.side_is_heard
+        };
         match to {
             Some(node) if !joined(self, node) => {}
             Some(node) if topology.grid.segment_of(node) == Some(segment) => self.approach(at, node, &datagram),

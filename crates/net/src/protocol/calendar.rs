@@ -44,6 +44,9 @@ pub const SOUNDERS_MAX: u8 = 16;
 const NEWS_AGE_MAX: Micros = 70_000;
 /// Unbooked airtime is announced, and unused airtime forgotten, beyond this.
 const SLACK_BYTES: i64 = 8_000;
+/// Airtime that was used without a slot is booked no further ahead than this. No queue is as long, so the rest was
+/// dropped, and to pay for it would leave the segment idle for minutes after a flood.
+const DEBT_HORIZON: Micros = 500_000;
 /// Clocks may differ in pace by one part in this many.
 const CLOCK_DRIFT: Micros = 5_000;
 
@@ -255,12 +258,14 @@ impl Calendar {
         let (now, claim_bytes) = (micros(now), demand.claim_bytes as i64);
         self.paid_bytes = self.paid_bytes.min(cost_bytes + SLACK_BYTES);
         let debt = (cost_bytes - self.paid_bytes).max(0) + claim_bytes;
+        let room = DEBT_HORIZON - (self.full_until - now).max(0);
+        let owed = if room > 0 { debt.min(self.bytes_in(room) as i64) } else { 0 };
         if demand.bytes == 0 {
             self.backlog_since = self.backlog_since.filter(|_| self.slot.is_some());
             let is_overdue =
                 debt >= SLACK_BYTES.max(10 * claim_bytes) + self.slot.as_ref().map_or(0, |slot| slot.bytes);
             self.paid_bytes += if is_overdue { debt } else { 0 };
-            return is_overdue.then(|| self.book(now, debt));
+            return is_overdue.then(|| self.book(now, owed));
         }
         let slot = self.next_slot(now, demand);
         let backlog_since = self.backlog_since.unwrap_or(now);
@@ -271,7 +276,7 @@ impl Calendar {
             _ => 0,
         };
         self.paid_bytes += debt;
-        let claim = Claim { is_for_slot: true, asked, spraying: demand.spraying, ..self.book(now, debt + slot.bytes) };
+        let claim = Claim { is_for_slot: true, asked, spraying: demand.spraying, ..self.book(now, owed + slot.bytes) };
         self.slot = Some(slot);
         Some(claim)
     }

@@ -4,6 +4,7 @@
 //! and that proves that it is no recording from before the receiver started. Only a box that gets a frame which it
 //! cannot open or trust says `Hello`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,7 +48,7 @@ pub struct Arrival<'a> {
     pub multicast: bool,
     /// It was certainly sent after we started.
     pub fresh: bool,
-    /// Its sender had heard no box lately.
+    /// Its sender had heard no box lately, or had given us up.
     pub isolated: bool,
     pub payload: &'a [u8],
 }
@@ -74,6 +75,8 @@ struct Peer {
     introduced_at_counter: u64,
     greeted_at: Option<Time>,
     heard_at: Option<Time>,
+    /// The same, whether or not it could hear.
+    sounded_at: Option<Time>,
 }
 
 pub struct Courier {
@@ -87,6 +90,8 @@ pub struct Courier {
     pub cost_bytes: i64,
     pub outbox: Vec<Datagram>,
     pub changes: Vec<Change>,
+    /// The boxes of other segments that are down.
+    pub written_off: BTreeSet<NodeId>,
     cluster_keys: Vec<Prk>,
     key: FrameKey,
     counter: u64,
@@ -107,6 +112,7 @@ impl Courier {
             cost_bytes: 0,
             outbox: Vec::new(),
             changes: Vec::new(),
+            written_off: BTreeSet::new(),
             cluster_keys: keys.keys.iter().map(extract).collect(),
             key: FrameKey::derive(&extract(keys.sending_key()?), me, incarnation),
             counter: first_counter,
@@ -227,6 +233,15 @@ impl Courier {
         Introduction { incarnation: self.incarnation, age_ms, receiver_tag, acquainted }
     }
 
+    /// A whole segment that can send but not receive still hears itself. It shows in having written off all others.
+    fn is_isolated_from(&self, to: Option<NodeId>) -> bool {
+        let heard_at = match to.filter(|node| self.written_off.contains(node)) {
+            Some(node) => self.peers.get(&node).and_then(|peer| peer.sounded_at),
+            None => Some(self.heard_any_at),
+        };
+        heard_at.is_none_or(|at| self.now() >= at + ISOLATED_AFTER)
+    }
+
     fn seal(
         &mut self,
         recipient: Recipient,
@@ -242,7 +257,7 @@ impl Courier {
         let counter = self.counter;
         self.counter += 1;
         let mut bytes = Vec::with_capacity(payload[0].len() + payload[1].len() + 80);
-        let isolated = self.now() >= self.heard_any_at + ISOLATED_AFTER;
+        let isolated = self.is_isolated_from(to);
         Header { class, sender: self.me, isolated, audience, counter, introduction }.write(&mut bytes);
         let header_len = bytes.len();
         let mut bytes = postcard::to_extend(frame, bytes).expect("postcard can write every frame");
@@ -305,7 +320,7 @@ impl Courier {
         }
         let fresh = session.fresh_from.is_some_and(|first| counter >= first);
         if fresh {
-            self.heard_any_at = self.clock.awake;
+            (self.heard_any_at, peer.sounded_at) = (self.clock.awake, Some(self.clock.awake));
         }
         if fresh && !isolated {
             peer.heard_at = Some(self.clock.awake);

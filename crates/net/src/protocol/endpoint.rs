@@ -163,7 +163,8 @@ impl Endpoint {
             Frame::Claim(claim) => self.handle_claim(from, claim),
             Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
             Frame::Pulse { following, deaf } => context.health.handle_pulse(from, following, deaf, courier),
-            Frame::Summary(_) if arrival.isolated => {}
+            // If the sender can hear this, its next summary will count.
+            Frame::Summary(_) if arrival.isolated => courier.greet(from),
             Frame::Summary(summary) => context.health.handle_summary(from, summary, courier),
         }
     }
@@ -220,6 +221,8 @@ impl Endpoint {
         let now = context.courier.now();
         context.health.handle_timer(&mut context.courier);
         if let Some((health, fallen)) = context.health.take_change(&context.courier) {
+            let courier = &mut context.courier;
+            courier.written_off = health.down.iter().copied().filter(|&node| !courier.is_local(node)).collect();
             context.events.push(Event::Health(health));
             context.sending.suspect(&fallen, now);
             self.configure_calendar();

@@ -61,7 +61,7 @@ pub struct Introduction {
 pub struct Header {
     pub class: Class,
     pub sender: NodeId,
-    /// The sender has heard no box lately, so the frame does not show that it can be reached.
+    /// The sender has heard no box lately, or has given the receiver up. So the frame does not show that it can be reached.
     pub isolated: bool,
     /// Present in multicast frames.
     pub audience: Option<Audience>,

@@ -24,6 +24,7 @@ mod incoming;
 mod monitor;
 mod outgoing;
 mod parity;
+mod ration;
 mod receiving;
 mod schedule;
 mod sending;

@@ -13,6 +13,7 @@ use super::header::Audience;
 use super::health::Watch;
 use super::incoming::opening_limit;
 use super::outgoing::{Message, Outgoing, Target};
+use super::ration::Ration;
 use super::receiving::SHORT_MESSAGE_BYTES_MAX;
 use super::schedule::{Lane, Schedule, Work};
 use crate::Class;
@@ -69,6 +70,10 @@ struct Transfer {
 }
 
 impl Transfer {
+    fn polling(&self) -> usize {
+        usize::from(self.outgoing.class == Class::Control)
+    }
+
     fn is_far_bulk(&self) -> bool {
         self.remote && self.outgoing.class != Class::Control
     }
@@ -104,10 +109,24 @@ impl Transfer {
     }
 }
 
+/// The transfers that wait to poll, in the order in which they fall due.
+#[derive(Default)]
+struct Polling {
+    timers: BTreeSet<(Time, OutgoingKey)>,
+    ration: Ration,
+}
+
+impl Polling {
+    fn next(&self) -> Option<(Time, OutgoingKey)> {
+        self.timers.first().map(|&(at, key)| (at.max(self.ration.free_at()), key))
+    }
+}
+
 #[derive(Default)]
 pub struct Sending {
     transfers: BTreeMap<OutgoingKey, Transfer>,
-    timers: BTreeSet<(Time, OutgoingKey)>,
+    /// For bulk and for control apart, so that a crowd of the first cannot delay the second.
+    polling: [Polling; 2],
     /// Transfers that have come to have something to send.
     ready: Vec<(Lane, OutgoingKey)>,
     /// The usual time from a bulk request for another segment to the first sign of its reply.
@@ -158,8 +177,9 @@ impl Sending {
         }
         let timer = transfer.legs.values().map(|leg| leg.poll_at).min().filter(|_| !transfer.unacknowledged);
         if timer != transfer.timer {
-            std::mem::replace(&mut transfer.timer, timer).map(|old| self.timers.remove(&(old, key)));
-            self.timers.extend(timer.map(|at| (at, key)));
+            let timers = &mut self.polling[transfer.polling()].timers;
+            std::mem::replace(&mut transfer.timer, timer).map(|old| timers.remove(&(old, key)));
+            timers.extend(timer.map(|at| (at, key)));
         }
         if transfer.legs.is_empty() {
             self.transfers.remove(&key);
@@ -302,13 +322,18 @@ impl Sending {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        self.timers.first().map(|&(at, _)| at)
+        self.next_poll().map(|(at, _)| at)
+    }
+
+    fn next_poll(&self) -> Option<(Time, OutgoingKey)> {
+        self.polling.iter().filter_map(Polling::next).min()
     }
 
     /// Sends the polls that are due. Returns the callees that have fallen silent, with their requests.
     pub fn handle_timers(&mut self, courier: &mut Courier, health: &Watch) -> Vec<(MessageId, NodeId)> {
         let (now, mut silent) = (courier.now(), Vec::new());
-        while let Some(&(_, key)) = self.timers.first().filter(|&&(at, _)| at <= now) {
+        while let Some((_, key)) = self.next_poll().filter(|&(at, _)| at <= now) {
+            let cost_before = courier.cost_bytes;
             let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
             let (patience, class, loud) =
                 (transfer.patience(self.far_bulk_wait), transfer.outgoing.class, transfer.poll(false));
@@ -350,6 +375,8 @@ impl Sending {
             if quiet {
                 transfer.poll_quietly(key, courier);
             }
+            let bytes = (courier.cost_bytes - cost_before) as u64;
+            self.polling[transfer.polling()].ration.spend(now, bytes, courier.own_segment());
             self.settle(key);
         }
         silent

@@ -62,6 +62,37 @@ async fn a_segment_that_is_cut_off_is_down_for_the_others_and_they_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_segment_that_is_cut_off_one_way_is_down_and_calls_to_it_fail() {
+    let (victims, others) = (nodes(5..10), [nodes(0..5), nodes(10..15)].concat());
+    for unhearing in [&victims, &others] {
+        let mut rig = Rig::new(3, 5).await;
+        rig.network.partition_one_way(unhearing);
+        // Like a leader's heartbeats, these make the unhearing boxes heard everywhere.
+        let mut chatter = tokio::task::JoinSet::new();
+        for (link, to) in rig.links.iter().flat_map(|link| nodes(0..15).into_iter().map(|to| (link.clone(), to))) {
+            chatter.spawn(async move {
+                loop {
+                    _ = link.call(to, ECHO, xorcast_net::Class::Control, noise(9)).await;
+                    sleep_ms(120).await;
+                }
+            });
+        }
+        let call = timed(rig.links[1].call(NodeId(7), ECHO, xorcast_net::Class::Plain, noise(9)));
+        let (reply, ms) = tokio::time::timeout(Duration::from_secs(5), call).await.expect("the call hangs");
+        assert!(reply.is_err() && ms < 2400, "{ms} ms");
+        assert!(ms + until_down(&rig.links, &victims).await < 2400);
+        until_down(&rig.links, &others).await;
+        chatter.shutdown().await;
+
+        // Neither side knows the other's new monitor.
+        [0, 5, 10].into_iter().for_each(|monitor| rig.restart(monitor));
+        sleep_ms(3000).await;
+        rig.network.partition(&[]);
+        assert!(until_down(&rig.links, &[]).await < 800);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_box_that_is_cut_off_one_way_is_down_and_takes_no_other_with_it() {
     // Each segment's monitor, a successor and a follower, at several points between two roll calls.
     let victims = [0, 5, 6, 8].map(NodeId).into_iter().flat_map(|node| [0, 50, 100, 150].map(|ms| (node, ms)));

@@ -6,6 +6,7 @@ mod drivers;
 mod flow;
 mod health;
 mod multicast;
+mod overload;
 mod security;
 
 use std::time::Duration;
