@@ -107,14 +107,18 @@ impl Lane {
         Ok(())
     }
 
-    /// `data_type` must be that of the column that the lane was decoded from.
-    pub fn to_array(&self, data_type: &DataType) -> Result<ArrayRef> {
-        let nulls = (!self.nulls.is_empty()).then(|| {
+    pub fn null_buffer(&self) -> Option<NullBuffer> {
+        (!self.nulls.is_empty()).then(|| {
             let mut valid = BooleanBufferBuilder::new(self.len());
             valid.append_n(self.len(), true);
             self.nulls.iter().for_each(|&row| valid.set_bit(row as usize, false));
             NullBuffer::new(valid.finish())
-        });
+        })
+    }
+
+    /// `data_type` must be that of the column that the lane was decoded from.
+    pub fn to_array(&self, data_type: &DataType) -> Result<ArrayRef> {
+        let nulls = self.null_buffer();
         match Kind::of(data_type) {
             Kind::Bytes if is_text(data_type) || is_binary(data_type) => self.to_byte_array(data_type, nulls),
             Kind::Bytes => catch_unwind(AssertUnwindSafe(|| self.to_other_array(data_type))).map_err(|_| Damaged)?,

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array};
-use arrow::buffer::NullBuffer;
+use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::Result;
@@ -157,11 +156,6 @@ fn array_of(lane: Lane, data_type: &DataType) -> Result<ArrayRef> {
     if !narrow::is_lossless(data_type) {
         return lane.to_array(data_type).map_err(external);
     }
-    let nulls = (!lane.nulls.is_empty()).then(|| {
-        let mut valid = BooleanBufferBuilder::new(lane.len());
-        valid.append_n(lane.len(), true);
-        lane.nulls.iter().for_each(|&row| valid.set_bit(row as usize, false));
-        NullBuffer::new(valid.finish())
-    });
+    let nulls = lane.null_buffer();
     Ok(Arc::new(Int64Array::new(lane.values.into(), nulls)))
 }
