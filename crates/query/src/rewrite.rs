@@ -57,8 +57,13 @@ pub fn keeping_names(
     mut rewrite: impl FnMut(Expr) -> Result<Transformed<Expr>>,
 ) -> Result<Transformed<LogicalPlan>> {
     let names = NamePreserver::new(&node);
-    node.map_expressions(|expr| {
+    let mut keeping_name = |expr| {
         let name = names.save(&expr);
         Ok(rewrite(expr)?.update_data(|expr| name.restore(expr)))
+    };
+    node.map_expressions(|expr| match expr {
+        // Each of its members is a column.
+        Expr::GroupingSet(_) => expr.map_children(&mut keeping_name),
+        _ => keeping_name(expr),
     })
 }

@@ -13,6 +13,7 @@ use super::Cutter;
 use super::flow::{Flow, Keyed};
 use super::key;
 use super::phase::Combinable;
+use super::sets::few_sets;
 use crate::leaf::{self, Origin};
 use crate::rewrite::{self, named};
 use crate::sql::SESSION;
@@ -51,6 +52,12 @@ impl Cutter<'_> {
             && let Some(parts) = in_parts(aggregate)?
         {
             return self.flow(&parts);
+        }
+        if let (Some(sets), []) = (few_sets(aggregate), &shared[..]) {
+            return match self.settle(input)? {
+                Flow::Spread(rows) => self.set_by_set(&rows, aggregate, &sets),
+                local => local.then(&node),
+            };
         }
         self.together(input, &shared)?.then(&node)
     }

@@ -56,6 +56,11 @@ impl Flow {
         Self::Spread(vec![Branch { source: Some(source), plan }])
     }
 
+    pub fn of_branches(branches: Vec<Branch>) -> Self {
+        let is_local = branches.iter().all(|branch| branch.source.is_none());
+        if is_local { Self::Local(union(branches)) } else { Self::Spread(branches) }
+    }
+
     pub fn is_in_one_place(&self) -> bool {
         match self {
             Self::Local(_) => true,

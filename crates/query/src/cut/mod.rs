@@ -13,6 +13,7 @@ mod flow;
 mod join;
 mod key;
 mod phase;
+mod sets;
 mod ship;
 mod slabs;
 mod spec;
@@ -106,8 +107,7 @@ impl Cutter<'_> {
                         branches.push(Branch { source, plan: rewrite::renamed(plan, &union.schema)? });
                     }
                 }
-                let is_local = branches.iter().all(|branch| branch.source.is_none());
-                Ok(if is_local { Flow::Local(flow::union(branches)) } else { Flow::Spread(branches) })
+                Ok(Flow::of_branches(branches))
             }
             LogicalPlan::RecursiveQuery(_) => self.recursion(node),
             _ => {

@@ -1,13 +1,17 @@
 //! Rewrites DuckDB's spellings into DataFusion's, and refuses syntax that would be misread.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr,
+    CaseWhen, CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins, UnaryOperator, Value,
     ValueWithSpan, VisitorMut, WildcardAdditionalOptions,
 };
+
+use super::SESSION;
 
 /// Each `part(time)` is `date_part('part', time)`.
 const DATE_PARTS: [(&str, &str); 13] = [
@@ -27,16 +31,38 @@ const DATE_PARTS: [(&str, &str); 13] = [
 ];
 /// DataFusion gives these no sign, which would make `row_number() - 1` a decimal.
 const UNSIGNED: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
-const OTHER_NAMES: [(&str, &str); 2] = [("strftime", "to_char"), ("strptime", "to_timestamp")];
+const SYNONYMS: [(&str, &str); 4] =
+    [("first", "first_value"), ("last", "last_value"), ("list", "array_agg"), ("quantile", "quantile_disc")];
+const PATTERN_TAKERS: [(&str, &str); 2] = [("strftime", "to_char"), ("strptime", "to_timestamp")];
 
 type Verdict = ControlFlow<&'static str>;
 
 #[derive(Default)]
 pub struct Dialect {
     unnamed_tables: usize,
+    /// By their text without the cast of their first argument, the aggregates that were met first.
+    aggregates: BTreeMap<String, String>,
 }
 
 impl Dialect {
+    /// DataFusion leaves casts out of names, and so would refuse `sum(x)` beside `sum(x::DOUBLE)`. The later one gets a
+    /// test that is always true.
+    fn tell_apart(&mut self, call: &mut Function) {
+        let is_aggregate = SESSION.aggregate_functions().contains_key(&call.name.to_string().to_lowercase());
+        let (written, mut bare) = (call.to_string().to_lowercase(), call.clone());
+        while let Some(argument) = first_argument(&mut bare)
+            && let Expr::Cast { expr, .. } = argument
+        {
+            *argument = *expr.clone();
+        }
+        if (is_aggregate || call.over.is_some())
+            && *self.aggregates.entry(bare.to_string().to_lowercase()).or_insert(written.clone()) != written
+            && let Some(argument) = first_argument(call)
+        {
+            *argument = case(Expr::IsNotNull(Box::new(text(&written))), argument.clone());
+        }
+    }
+
     /// DataFusion confuses the columns of a subquery that has no name with those of others.
     fn name(&mut self, table: &mut TableFactor) {
         if let TableFactor::Derived { alias: alias @ None, .. } = table {
@@ -83,7 +109,10 @@ impl VisitorMut for Dialect {
             {
                 *expr = cast(expr.clone(), DataType::BigInt(None));
             }
-            Expr::Function(call) => return respell(call),
+            Expr::Function(call) => {
+                respell(call)?;
+                self.tell_apart(call);
+            }
             Expr::SimilarTo { .. } => {
                 return ControlFlow::Break("SIMILAR TO means different things in different dialects: use LIKE or ~");
             }
@@ -122,6 +151,22 @@ fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, format: None }
 }
 
+fn case(condition: Expr, result: Expr) -> Expr {
+    let (case_token, end_token) = (AttachedToken::empty(), AttachedToken::empty());
+    Expr::Case {
+        case_token,
+        end_token,
+        operand: None,
+        conditions: vec![CaseWhen { condition, result }],
+        else_result: None,
+    }
+}
+
+fn first_argument(call: &mut Function) -> Option<&mut Expr> {
+    let FunctionArguments::List(list) = &mut call.args else { return None };
+    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first_mut()? { Some(first) } else { None }
+}
+
 fn text(text: &str) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_owned()))
 }
@@ -132,7 +177,9 @@ fn respell(call: &mut Function) -> Verdict {
     if let (Some(part), FunctionArguments::List(list)) = (find(&DATE_PARTS), &mut call.args) {
         list.args.insert(0, FunctionArg::Unnamed(text(part).into()));
         call.name = Ident::new("date_part").into();
-    } else if let Some(ours) = find(&OTHER_NAMES) {
+    } else if let Some(ours) = find(&SYNONYMS) {
+        call.name = Ident::new(ours).into();
+    } else if let Some(ours) = find(&PATTERN_TAKERS) {
         call.name = Ident::new(ours).into();
         if let FunctionArguments::List(list) = &mut call.args {
             return list.args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, name == "strptime"));
