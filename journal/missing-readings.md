@@ -74,8 +74,8 @@ argument, not measured, against five ways to lose readings before they are ackno
 
 A was the first plan. It treats a cause, and the fourth row is likely the commonest one: every reboot of a box stops its
 collector too. C looks at the effect, and keeps nothing on the box. It is blind where a collector writes a marker for a
-window whose first files it does not know to be lost, so B is built beside it, and does one thing: markers do not count
-for the time in which a spool was replaced.
+window whose first files it does not know to be lost, so B is built beside it, to say
+[when a spool was lost](#what-a-lost-spool-puts-in-doubt).
 
 The spans travel in the entry that lists the file. An entry of their own would have doubled the log's writes, and let a
 crash part the two. Each span is cut at its window's end, or one window's listing could close a gap in the next before
@@ -94,6 +94,54 @@ Three more ways to a final result that lacked readings were closed at the same t
 | A job read two tables, and the window had expired from one, which passed for empty | Provisional |
 
 Still open: a folder that is made while its box is down counts only from the box's return, and one silent meter among many leaves no gap.
+
+## What a lost spool puts in doubt
+
+On four machines, a result of 0.2.0 lacked 4 s of one box's readings and did not name the box. A file crossed a window's
+end. Its later part was listed, its earlier part was not, and then the spool was lost. The log had already joined the spans
+on either side, as an ordinary silence. On a loss it only tightened the ends of spans, and a join cannot be undone.
+
+That was the third hole in this logic, and the first two had been patched case by case. The mistake was to forgive a silence when
+the later span arrived. Nobody has vouched for it by then. The invariant is now:
+
+**When a spool is lost, every second that it had neither vouched for nor listed is in doubt. A second stays in doubt until
+a listing covers it, or an admin gives it up.** A spool vouches by a mark or a marker, and never for an earlier spool.
+
+| Option, weighed by argument | Verdict |
+|---|---|
+| List a box's files and windows strictly in order | No. A proposal that timed out may still be committed later, and a backlog would cost a round trip a listing |
+| Join spans only once a mark has passed them | No. It mends this case, but markers and resent files still need their own rules |
+| Any loss needs an admin | No. Sending the files again would not mend it |
+| Beside the spans, keep the exact seconds listed since the last mark. A loss puts the rest in doubt | Chosen. It is set arithmetic, so order cannot matter. A box pays at most one range for each span listed since its mark |
+
+`crates/node/src/spool/model.rs` drives the real spans, marks and state through failed, late and shuffled listings,
+restarts, wipes and old copies. After every entry, no final window may lack a row. In the end every window must be final:
+by itself if nothing was lost, and otherwise after a resend or one declaration. It restates the order of a pass, and uses
+no real files. With `SEEDS` raised to 60,000:
+
+| Runs with a wrong final window | 0.2.0's rule | Now |
+|---|---|---|
+| A reading every second | 5,169 | 0 |
+| Steady, slow or irregular readings | 4,416 | 0 |
+
+Holding the rest of the code to the invariant showed more:
+
+| Fault | Found by | Now |
+|---|---|---|
+| Only the last loss was remembered, so a marker could cover an earlier one, or a gap whose files were lost on their way | Reading | Doubts add up |
+| If a pass broke off just after the readings had reached a window's end, the next one marked it without waiting for files that had failed | Reading | What to wait for is state, not a pass's local |
+| A file that was open at a window's end stopped holding the mark back when it was closed, a second before it was taken | Reading | It holds until it is acknowledged |
+| A folder that was swapped during a pass looked drained to a marker | Reading | Each such scan checks the life |
+| A restart moved the folder's record back while a mark was on its way, so the next one saw an old copy and made a false gap | The model | The record never goes back |
+
+The rule could not simply change. A job that 0.2.0 committed as final would be refused when its log was replayed, and voters
+of two versions would part. So the log keeps the old rule up to an entry that adopts the new one. The leader holds that entry
+back during an upgrade, because the first box to write it would otherwise stop every other voter.
+
+Still open: a copy from after the last mark passes for the folder itself, so the model leaves those out. A count of listings in the
+record would catch some, at the price of a sync for every pass, but never a copy since which nothing was listed. Taking
+every restart for a loss would catch all, and slow meters would need an admin after each. Nor does time show a lost file
+whose seconds other files cover.
 
 ## Rows to windows
 

@@ -19,6 +19,7 @@ impl Spool {
     fn unopened() -> Self {
         let mut this = Self(State::default());
         this.apply(Command::CreateTable { name: "t".into(), definition: "t".into(), is_lookup: false, by: at(0) });
+        this.apply(Command::AdoptDoubts);
         this
     }
 
@@ -216,4 +217,43 @@ fn resending_part_of_a_loss_leaves_the_rest_missing_however_short() {
         spool.mark(1);
         assert_eq!(spool.provisional(), [], "once it is filled, silences are ordinary again");
     }
+}
+
+#[test]
+fn a_file_that_was_overtaken_and_then_lost_is_no_ordinary_silence() {
+    let mut spool = Spool::new();
+    spool.read(0..880, STEADY);
+    spool.read(900..910, STEADY);
+    spool.open(2, Window::EARLIEST, 910);
+    spool.read(910..1800, STEADY);
+    spool.mark(1);
+    assert_eq!((spool.provisional(), spool.gaps()), (vec![0], vec![(880, 900)]));
+    spool.read(880..900, STEADY);
+    assert_eq!(spool.provisional(), []);
+}
+
+#[test]
+fn a_silence_that_was_vouched_for_stays_ordinary_after_a_loss() {
+    let mut spool = Spool::new();
+    spool.read(0..880, STEADY);
+    spool.read(900..910, STEADY);
+    spool.mark(0);
+    spool.open(2, Window::EARLIEST, 910);
+    spool.read(910..1800, STEADY);
+    spool.mark(1);
+    assert_eq!(spool.provisional(), []);
+}
+
+#[test]
+fn a_marker_covers_neither_an_earlier_loss_nor_a_gap_that_a_lost_spool_was_to_fill() {
+    let mut spool = Spool::new();
+    spool.read(0..300, STEADY);
+    spool.read(900..1000, STEADY);
+    spool.mark(0);
+    spool.open(2, Window::EARLIEST, 1500);
+    spool.read(1500..2700, STEADY);
+    spool.mark(2);
+    spool.open(3, Window::EARLIEST, 2700);
+    (0..2).for_each(|index| spool.end(index));
+    assert_eq!((spool.provisional(), spool.gaps()), (vec![0, 1], vec![(300, 900), (1000, 1500)]));
 }

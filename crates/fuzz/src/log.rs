@@ -39,6 +39,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         },
         Command::AddSpooledFile { table: name("t"), window, file: file(4), spans, unix_ms: 0 },
         Command::NoteMarker { table: name("t"), node, window },
+        Command::AdoptDoubts,
+        Command::OpenSpool { table: name("t"), node, window_s: 9, life: SpoolLife::UNRECORDED, by: by() },
         Command::Mark { table: name("t"), node, through: window, refused: Vec::new(), unix_ms: 0 },
         Command::DeclareLost { table: name("t"), node, window: None, by: by() },
         Command::LoadLookup { table: name("l"), files: vec![file(3)], by: by() },

@@ -18,7 +18,7 @@ use xorcast_model::{Cpu, wire};
 use xorcast_store::Disk;
 
 use super::{LogId, Proposal, Snapshot, SnapshotMeta, Types, record};
-use crate::state::Verdict;
+use crate::state::{Continuities, Verdict};
 use crate::{Applied, Command, State};
 
 const FILE: &str = "catalog/snapshot";
@@ -36,14 +36,16 @@ pub struct Replica {
 
 impl Replica {
     pub(super) fn to_snapshot(&self) -> Bytes {
-        wire::encode(&(self, &self.state.continuities))
+        let mut content = Vec::from(wire::encode(self));
+        content.extend(self.state.continuities.encode());
+        content.into()
     }
 
     pub(super) fn from_snapshot(content: &[u8]) -> io::Result<Self> {
-        let (mut replica, rest) =
-            wire::decode_front::<Self>(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let invalid = |error| io::Error::new(io::ErrorKind::InvalidData, error);
+        let (mut replica, rest) = wire::decode_front::<Self>(content).map_err(invalid)?;
         if !rest.is_empty() {
-            replica.state.continuities = record::decode(rest)?;
+            replica.state.continuities = Continuities::decode(rest).map_err(invalid)?;
         }
         Ok(replica)
     }
@@ -234,5 +236,20 @@ mod tests {
         replica.apply_once(1, Command::OpenSpool { table, node: NodeId(0), window_s: 900, life, by }).unwrap();
         assert_eq!(Replica::from_snapshot(&replica.to_snapshot()).unwrap().state, replica.state);
         assert_ne!(Replica::from_snapshot(&wire::encode(&replica)).unwrap().state, replica.state);
+    }
+
+    #[test]
+    fn a_snapshot_is_as_0_2_0_wrote_it_until_it_has_doubts_and_then_0_2_0_refuses_it() {
+        let (mut replica, table, by) = (Replica::default(), || String::from("t"), Stamp::default);
+        let open = |node, id| {
+            let life = SpoolLife { id, ..SpoolLife::UNRECORDED };
+            Command::OpenSpool { table: table(), node: NodeId(node), window_s: 900, life, by: by() }
+        };
+        let create = Command::CreateTable { name: table(), definition: table(), is_lookup: false, by: by() };
+        [create, open(0, 1), open(1, 1)].into_iter().for_each(|it| _ = replica.state.apply(it).unwrap());
+        assert_eq!(replica.to_snapshot(), wire::encode(&(&replica, &replica.state.continuities)));
+        [Command::AdoptDoubts, open(1, 2), open(2, 1)].into_iter().for_each(|it| _ = replica.state.apply(it).unwrap());
+        assert_eq!(Replica::from_snapshot(&replica.to_snapshot()).unwrap().state, replica.state);
+        assert!(wire::decode::<(Replica, Continuities)>(&replica.to_snapshot()).is_err());
     }
 }

@@ -172,6 +172,8 @@ pub enum Command {
         presumed: BTreeSet<NodeId>,
         without: BTreeSet<NodeId>,
     },
+    /// From here on, a lost spool puts in doubt every second that it had not vouched for. 0.2.0 cannot read this entry.
+    AdoptDoubts,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

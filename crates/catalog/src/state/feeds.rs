@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{NodeId, Window, wire};
 
 use super::continuity::{Continuity, Span, SpoolLife};
+use super::doubts::Doubts;
 use super::{Applied, File, Refusal, RefusedFile, Stamp, State, Verdict, changed};
 
 /// One refused file is enough to keep a window from being final, so the rest need not be named.
 const REFUSED_FILES_PER_WINDOW_MAX: usize = 1_000;
 const REASON_CHARS_MAX: usize = 500;
+/// Comes before version 2 of [`Continuities`]. It is no valid length, so 0.2.0 refuses the snapshot, and drops no doubts.
+const VERSION_2: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x02";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Feed {
@@ -39,9 +42,43 @@ pub struct Continuities {
     pub(super) of_feeds: BTreeMap<String, BTreeMap<NodeId, Continuity>>,
     /// Boxes that have said that they have no folder, or that an admin has stopped.
     pub(super) excused: BTreeMap<String, BTreeSet<NodeId>>,
+    #[serde(skip)]
+    keeps_doubts: bool,
+}
+
+impl Continuities {
+    /// As 0.2.0 wrote them, for as long as the log follows its rule.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        if !self.keeps_doubts {
+            return wire::encode(self).into();
+        }
+        let doubts = self.of_feeds.values().flat_map(BTreeMap::values).map(|it| &it.doubts);
+        [VERSION_2, &wire::encode(&(self, Vec::from_iter(doubts)))].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, wire::Malformed> {
+        let Some(bytes) = bytes.strip_prefix(VERSION_2) else { return wire::decode(bytes) };
+        let (mut this, doubts): (Self, Vec<Option<Doubts>>) = wire::decode(bytes)?;
+        this.all_mut().zip(doubts).for_each(|(continuity, doubts)| continuity.doubts = doubts);
+        Ok(Self { keeps_doubts: true, ..this })
+    }
+
+    fn all_mut(&mut self) -> impl Iterator<Item = &mut Continuity> {
+        self.of_feeds.values_mut().flat_map(BTreeMap::values_mut)
+    }
 }
 
 impl State {
+    /// Whether the log has had [`super::Command::AdoptDoubts`].
+    pub fn keeps_doubts(&self) -> bool {
+        self.continuities.keeps_doubts
+    }
+
+    pub(super) fn adopt_doubts(&mut self) -> Verdict {
+        self.continuities.all_mut().for_each(|continuity| _ = continuity.doubts.get_or_insert_default());
+        changed(!std::mem::replace(&mut self.continuities.keeps_doubts, true))
+    }
+
     pub fn feeds(&self, table: &str) -> BTreeMap<NodeId, Feed> {
         self.tables.get(table).map(|data| data.feeds.clone()).unwrap_or_default()
     }
@@ -115,6 +152,9 @@ impl State {
         let (marked, now_unix_s) = (self.last_mark(table, node), by.unix_ms / 1000);
         let boxes = self.continuities.of_feeds.entry(table.to_owned()).or_default();
         let continuity = boxes.entry(node).or_insert_with(|| Continuity::new(window_s, life.id, marked, now_unix_s));
+        if self.continuities.keeps_doubts {
+            continuity.doubts.get_or_insert_default();
+        }
         if continuity.open(life, marked, now_unix_s) {
             self.record(by, format!("found that its spool for table {table:?} is new, or an old copy"));
         }

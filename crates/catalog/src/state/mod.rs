@@ -2,6 +2,7 @@
 
 mod command;
 mod continuity;
+mod doubts;
 mod feeds;
 mod files;
 mod job;
@@ -9,6 +10,7 @@ mod job_book;
 mod jobs;
 mod objects;
 mod results;
+mod seconds;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -165,6 +167,7 @@ impl State {
             Command::RollCall { table, presumed, without } => self.roll_call(&table, presumed, without),
             Command::NoteMarker { table, node, window } => self.note_marker(&table, node, window),
             Command::DeclareLost { table, node, window, .. } => self.declare_lost(&table, node, window),
+            Command::AdoptDoubts => self.adopt_doubts(),
         }
     }
 

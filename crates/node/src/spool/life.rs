@@ -40,7 +40,7 @@ impl Life {
     /// Comes before the mark, so that the log is ahead only of a copy. If a power cut undoes it, the spool is doubted,
     /// and rightly: the collector's last files may have gone the same way.
     pub fn note_mark(&mut self, marked_through: Window) -> io::Result<()> {
-        let record = SpoolLife { marked_through, ..self.record };
+        let record = after_mark(self.record, marked_through);
         fs::rename(self.path(self.record), self.path(record))?;
         self.record = record;
         Ok(())
@@ -49,6 +49,12 @@ impl Life {
     fn path(&self, SpoolLife { id, marked_through }: SpoolLife) -> PathBuf {
         self.folder.0.join(format!("{PREFIX}{id}_{}", marked_through.start_unix_s))
     }
+}
+
+/// It never goes back: a mark that was on its way at a restart may yet be committed, and would make the folder seem old.
+pub(super) fn after_mark(record: SpoolLife, mark: Window) -> SpoolLife {
+    let marked_through = if record == SpoolLife::UNRECORDED { mark } else { mark.max(record.marked_through) };
+    SpoolLife { marked_through, ..record }
 }
 
 fn parse(name: &str) -> Option<SpoolLife> {

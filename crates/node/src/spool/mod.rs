@@ -8,9 +8,13 @@
 //! late or dead. It takes readings that reach the window's last second, or a file named `WINDOW.end`. Nor can a mark
 //! show that nothing was lost before it. So each listing says what time its rows cover, and the log looks for gaps.
 
+mod adoption;
 mod folder;
 mod label;
 mod life;
+#[cfg(test)]
+mod model;
+mod progress;
 mod roll_call;
 mod spans;
 mod take;
@@ -31,6 +35,7 @@ use xorcast_model::engine::TableInfo;
 
 use self::folder::{Entry, Folder, Readiness};
 use self::life::Life;
+use self::progress::Progress;
 use self::take::{Lack, Taken, Taker};
 use crate::ingest::FILES_AT_ONCE_MAX;
 use crate::{Error, ErrorKind, Node, Result};
@@ -41,8 +46,6 @@ const EAGER_POLL: Duration = Duration::from_millis(20);
 const EAGER_MS_MAX: i64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const PASS_FILES_MAX: usize = 32;
-/// How far a collector's clock may be ahead of the grid's, and still end a window.
-const SKEW_S_MAX: i64 = 2;
 /// A file that cannot be read counts against this many windows at most.
 const SUSPECT_WINDOWS_MAX: usize = 96;
 
@@ -69,6 +72,7 @@ impl Node {
         std::fs::create_dir_all(&root)?;
         // A writer that opens a file during our brief lease on it sends this signal, which would end the process.
         drop(signal(SignalKind::io())?);
+        self.spawn(adoption::run(self.clone()));
         self.spawn(roll_call::run(self.clone(), root.clone()));
         self.spawn(watch(self.clone(), root));
         Ok(())
@@ -119,21 +123,19 @@ struct Feed {
     folder: Folder,
     life: Life,
     table: TableInfo,
-    marked: Window,
-    /// Readings before this second have been acknowledged, but for those in the files of `awaited`.
-    reach_unix_s: Option<i64>,
-    /// The files that were in the folder when `reach_unix_s` passed the end of an unmarked window.
-    awaited: BTreeSet<OsString>,
+    progress: Progress,
 }
 
 impl Feed {
     async fn start(node: &Node, folder: &Folder, name: &str) -> Result<Self> {
         let table = node.table_info(node.table(name).await?.definition).await?;
-        let (id, unix_ms) = (node.link.id(), node.grid_unix_ms().await?);
+        let id = node.link.id();
         // First of all, so that a box which cannot use its folder is missed.
         node.propose(Command::StartFeeding { table: table.name.clone(), node: id, from: Window::EARLIEST }).await?;
-        let (mut life, by) = (Life::of(folder, unix_ms)?, Stamp { who: node.link.grid().name(id), unix_ms });
+        let mut life = Life::of(folder, node.grid_unix_ms().await?)?;
         folder.begin_use()?;
+        // Whatever was lost before this life was lost before this time.
+        let by = Stamp { who: node.link.grid().name(id), unix_ms: node.grid_unix_ms().await? };
         let TableInfo { name, window_s, .. } = table.clone();
         node.propose(Command::OpenSpool { table: name, node: id, window_s, life: life.record, by }).await?;
         let marked = node.catalog.feed(table.name.clone(), id, node.deadline()).await?;
@@ -145,21 +147,19 @@ impl Feed {
             let (table, presumed) = (table.name.clone(), node.link.grid().nodes().collect());
             node.propose(Command::RollCall { table, presumed, without: BTreeSet::new() }).await?;
         }
-        Ok(Self { node, folder, life, table, marked, reach_unix_s: None, awaited: BTreeSet::new() })
+        Ok(Self { node, folder, life, table, progress: Progress::new(window_s, marked) })
     }
 
     /// Takes the files that are whole, marks what they complete, and says how long to wait before looking again.
     async fn pass(&mut self) -> Result<Duration> {
         let now_unix_ms = self.node.grid_unix_ms().await?;
-        if !(self.life.goes_on() && self.folder.was_used()) {
-            return Err(Error::new(ErrorKind::NotFound, "the folder has been emptied or replaced"));
-        }
+        self.check_life()?;
         let now_unix_s = now_unix_ms / 1000;
         let (markers, claimed): (Vec<_>, Vec<_>) = self.claim()?.into_iter().partition(|it| it.ends.is_some());
         let taker = Taker { node: &self.node, folder: &self.folder, table: &self.table, now_unix_s };
         let takes: Vec<_> = claimed.iter().map(|entry| taker.take(&entry.name)).collect();
         let outcomes: Vec<_> = stream::iter(takes).buffered(FILES_AT_ONCE_MAX).collect().await;
-        let (was_complete_through, mut acknowledged, mut first_error) = (self.complete_through(None), Vec::new(), None);
+        let (mut acknowledged, mut first_error) = (Vec::new(), None);
         for (entry, outcome) in claimed.iter().zip(outcomes) {
             match async { self.account_for(entry, outcome?, now_unix_s).await }.await {
                 Ok(is_acknowledged) => acknowledged.extend(is_acknowledged.then_some(&entry.name)),
@@ -167,12 +167,18 @@ impl Feed {
             }
         }
         self.take_markers(&markers, &mut acknowledged, now_unix_s).await?;
-        let has_advanced = self.complete_through(None) > was_complete_through;
         // Until the mark is in the log, these files are the only record that their window has ended.
-        self.mark(&acknowledged, has_advanced, now_unix_s).await?;
+        self.mark(&acknowledged).await?;
         acknowledged.iter().try_for_each(|name| self.folder.remove(name))?;
         first_error.map_or(Ok(()), Err)?;
         Ok(if claimed.is_empty() && acknowledged.is_empty() { self.poll_delay(now_unix_ms) } else { Duration::ZERO })
+    }
+
+    fn check_life(&self) -> Result<()> {
+        if !(self.life.goes_on() && self.folder.was_used()) {
+            return Err(Error::new(ErrorKind::NotFound, "the folder has been emptied or replaced"));
+        }
+        Ok(())
     }
 
     fn claim(&self) -> Result<Vec<Entry>> {
@@ -197,7 +203,7 @@ impl Feed {
         if let Some(lack) = taken.lack {
             let refused = |window| RefusedFile { window, node, name: lack.label.clone(), reason: lack.reason.clone() };
             let refused = self.suspects(&lack, entry, now_unix_s).into_iter().map(refused).collect();
-            let (through, unix_ms) = (self.marked, now_unix_s * 1000);
+            let (through, unix_ms) = (self.progress.marked, now_unix_s * 1000);
             self.node.propose(Command::Mark { table: table.clone(), node, through, refused, unix_ms }).await?;
             if lack.is_whole_file {
                 tracing::warn!(table, file = lack.label, reason = lack.reason, "refused a file");
@@ -210,11 +216,12 @@ impl Feed {
             self.node.propose(Command::Mended { table, node, name: name.to_string() }).await?;
             self.folder.forget_reason(&name)?;
         }
-        self.reach(taken.reach_unix_s, now_unix_s);
+        if let Some(unix_s) = taken.reach_unix_s {
+            self.progress.reach(unix_s, now_unix_s);
+        }
         Ok(true)
     }
 
-    /// A marker speaks for the files that were written before it, so it waits for them.
     async fn take_markers<'a>(
         &mut self,
         markers: &'a [Entry],
@@ -224,24 +231,22 @@ impl Feed {
         if markers.is_empty() {
             return Ok(());
         }
-        let oldest = self.left(acknowledged)?.into_iter().find(|it| it.ends.is_none());
-        for marker in markers.iter().filter(|it| oldest.as_ref().is_none_or(|file| file.modified > it.modified)) {
+        let left = self.left(acknowledged)?;
+        for marker in markers.iter().filter(|it| progress::may_take(it, &left)) {
             let (table, node, window_s) = (self.table.name.clone(), self.node.link.id(), self.table.window_s);
             let window = Window::containing(marker.ends.expect("it is a marker").start_unix_s, window_s);
             self.node.propose(Command::NoteMarker { table, node, window }).await?;
-            self.reach(Some(window.close_unix_ms(window_s) / 1000), now_unix_s);
+            self.progress.reach(window.close_unix_ms(window_s) / 1000, now_unix_s);
             acknowledged.push(&marker.name);
         }
         Ok(())
     }
 
-    fn reach(&mut self, unix_s: Option<i64>, now_unix_s: i64) {
-        self.reach_unix_s = self.reach_unix_s.max(unix_s.map(|it| it.min(now_unix_s + SKEW_S_MAX)));
-    }
-
     /// A scan can miss a file and yet show one that came after it. This one begins later than both.
     fn left(&self, acknowledged: &[&OsString]) -> Result<Vec<Entry>> {
         let mut left = self.folder.scan()?;
+        // An empty folder shows nothing if it is no longer the one that had the files.
+        self.check_life()?;
         left.retain(|it| it.readiness != Readiness::Claimed || !acknowledged.contains(&&it.name));
         Ok(left)
     }
@@ -255,7 +260,7 @@ impl Feed {
             // The last file of a window is written just after its close, and the first of the next a fifteenth later.
             let written_unix_s = now_unix_s - entry.since_modified.as_secs() as i64 - i64::from(window_s / 30);
             let last = Window::containing(written_unix_s, window_s);
-            let delivered = self.marked.max(self.complete_through(None));
+            let delivered = self.progress.marked.max(self.progress.reached);
             let earlier = (1..).map(|back| Window { start_unix_s: last.start_unix_s - back * i64::from(window_s) });
             let undelivered = earlier.take_while(|&window| delivered != Window::EARLIEST && window > delivered);
             suspects.extend(undelivered.take(SUSPECT_WINDOWS_MAX).chain([last]));
@@ -266,28 +271,17 @@ impl Feed {
         suspects
     }
 
-    fn complete_through(&self, limit_unix_s: Option<i64>) -> Window {
-        let reach_unix_s = self.reach_unix_s.map(|reach| reach.min(limit_unix_s.unwrap_or(reach)));
-        let window_s = self.table.window_s;
-        reach_unix_s.map_or(Window::EARLIEST, |reach| Window::containing(reach - i64::from(window_s), window_s))
-    }
-
-    async fn mark(&mut self, acknowledged: &[&OsString], has_advanced: bool, now_unix_s: i64) -> Result<()> {
-        if self.complete_through(None) <= self.marked {
+    async fn mark(&mut self, acknowledged: &[&OsString]) -> Result<()> {
+        if self.progress.reached <= self.progress.marked {
             return Ok(());
         }
+        let now_unix_s = self.node.grid_unix_ms().await? / 1000;
         let left = self.left(acknowledged)?;
-        let (open, closed): (Vec<_>, Vec<_>) = left.into_iter().partition(|it| it.readiness == Readiness::Open);
-        self.awaited =
-            closed.into_iter().map(|it| it.name).filter(|it| has_advanced || self.awaited.contains(it)).collect();
-        // A file that is still being written may have rows from when it was begun.
-        let begun_unix_s = open.iter().map(|it| now_unix_s - it.since_created.as_secs() as i64).min();
-        let through = self.complete_through(begun_unix_s.map(|begun| begun + SKEW_S_MAX));
-        if through > self.marked && self.awaited.is_empty() {
+        if let Some(through) = self.progress.due(&left, now_unix_s) {
             let (table, node, unix_ms) = (self.table.name.clone(), self.node.link.id(), (self.node.clock)());
             self.life.note_mark(through)?;
             self.node.propose(Command::Mark { table, node, through, refused: Vec::new(), unix_ms }).await?;
-            self.marked = through;
+            self.progress.marked = through;
         }
         Ok(())
     }
@@ -296,7 +290,7 @@ impl Feed {
         let window_s = self.table.window_s;
         let closed = Window::containing(now_unix_ms / 1000 - i64::from(window_s), window_s);
         let since_close_ms = now_unix_ms - closed.close_unix_ms(window_s);
-        if closed > self.marked && since_close_ms < EAGER_MS_MAX {
+        if closed > self.progress.marked && since_close_ms < EAGER_MS_MAX {
             return EAGER_POLL;
         }
         IDLE_POLL.min(Duration::from_millis((i64::from(window_s) * 1000 - since_close_ms) as u64))
