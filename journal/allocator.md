@@ -27,4 +27,5 @@ mimalloc saves a sixth of the user time in DataFusion, and gives it back in syst
 memory. Huge pages were the first suspect, and turning them off changed little. Raising glibc's thresholds may save a few
 percent of CPU, which is within the noise, and costs 70 MiB.
 
-The program uses the system allocator as it comes, and so do the examples that time the codec and the stages.
+The program uses the system allocator, and so do the examples that time the codec and the stages. A box
+[sets its heaps and trims them](memory-budget.md#queries-over-a-web-log).

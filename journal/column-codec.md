@@ -132,6 +132,25 @@ Taking three Rice codes from each load brought decoding from 16.1 to 14.6 ns a r
 eight bytes, with no loop, was expected to save its mispredicted branches. It took 23% longer than the loop on cores that
 were all busy, and was not kept.
 
+## Files of many sorts
+
+With ten times a segment's data, rows took 3.8 bytes. One sort holds 770,000 readings, which is five seconds of a box that
+hears 150,000 meters, and each sort cut every meter's run again. A larger sort does not fit a box, and spilling to flash
+would write more than it saves. So a sort's runs now wait, compressed, in 256 parts by a hash of their series, and a few
+parts at a time are decoded and cut anew (4decd52). Bytes a row, and nanoseconds on a busy machine, for one minute:
+
+| Meters | Rows | Before | Every sort finds its own series | **Later sorts take the first one's** |
+|---|---|---|---|---|
+| 20,000 | 1.2 million | 2.61, 176 ns | 2.32 | **2.32**, 300 ns |
+| 56,000 | 3.3 million | 3.38, 225 ns | 2.32 | **2.32**, 366 ns |
+| 150,000 | 8.9 million | 5.15, 325 ns | 2.75 | **2.32**, 497 ns |
+
+The middle column was the first try. A file's last sort can have under three rows a meter, and then came out flat.
+Files that fit one sort, or are sorted by meter, are not touched. The price is coding each row twice, and up to 64 MiB.
+
+The spool had the same fault in another place: a file with a few rows of the window before was written out whenever 64 MiB had
+been read. Now only the smaller windows are.
+
 ## Where it loses
 
 - Full-precision floats. OpenSTEF's file took 94.6 bytes a row, and 65.7 once the zeros at the end of widened 32-bit

@@ -59,6 +59,10 @@ nothing is refused.
 **Total rows.** Of 73 re-saved forms of a small lookup table, one was misread without a word: a spreadsheet's `Total`
 row became a meter. It is refused rather than skipped, because a channel may really have that name.
 
+**A row of units.** Of 219 re-saved forms of four tables, none was misread, but a row of units under the header was refused
+for its first bad cell, which does not say why. The message now suggests the cause. The row is not skipped, because it could be
+a damaged reading.
+
 **The repeated hour.** Row order could tell its two passes apart, but only in a file sorted by time, and the main job's
 rows arrive late and out of order. So the reader does not try.
 

@@ -49,5 +49,34 @@ one file at a time**, and starts the next when the last object of this one is on
 handed to 25 boxes at once, the largest peak fell from 496 to 245 MiB, and the ingest took 70 s against 72 (one run each).
 The whole benchmark then peaked at 458 MiB. The price is that a spooled file waits for a large one that is being ingested by hand on the same box.
 
-Such files also compress worse: 3.8 bytes a row against 2.4. A minute of several million rows does not fit one sort of
-64 MiB, so each meter's minute is cut into several runs. Merging the sorts' runs would mend that, and has not been built.
+Such files also compressed worse, until [their sorts were merged](column-codec.md#files-of-many-sorts).
+
+## Queries over a web log
+
+The 128 MiB had not been checked. So 45 queries were run, one after another, over 16 million log rows with Zipf users and
+URLs, dealt 55:30:14:1 over four boxes of four threads at r=2. Seven passed 512 MiB, and `ntile` with no key reached 1,208.
+The machine's load was 30 to 600, so seconds are rough. Every figure is one run.
+
+heaptrack showed 310 to 360 MB in use where 500 were resident. So there were two problems.
+
+**What was in use.**
+
+| Holder | Change |
+|---|---|
+| Each reduce sorted 64 MiB of its result, outside its share | 8 MiB. It costs bytes where a result has few distinct rows: 30 million pairs of feeder and kW took 28 MB of airtime to store, against 12 |
+| A map's 4 MiB of chunks inflate sixfold if they are text, and more if they are flat rows | It opens 5 MiB at a time |
+| `ntile`, `percent_rank`, `cume_dist`, ordered aggregates, heavy join keys | [Other plans](stages.md#work-that-did-not-spill-or-spread) |
+
+**What was free, and resident.** Peak MiB and seconds, with the settings side by side:
+
+| glibc | Latest row of each user | Self-join | Totals by URL |
+|---|---|---|---|
+| One heap (73909a6), before the changes above | 504, 13 s | 540, 9 s | 473, 13 s |
+| The same, with blocks over 256 KiB mapped singly | 426, 14 s | 453, 13 s | 380, 19 s |
+| One heap, trimmed above 70% of the budget | 365, 14 s | 379, 7 s | 356, 23 s |
+| A heap for each thread, trimmed | 387, 8 s | 412, 3 s | 460, 6 s |
+| **That, with blocks over 4 MiB mapped singly** (9ba8c85) | **381, 10 s** | **361, 4 s** | **387, 4 s** |
+
+The surprise was the one heap. It had been chosen for memory, on the main job, which allocates little. In a filter over
+text, three fifths of the profile were its lock and its bins. Trimming does what it was there for. A box with one thread
+still has one heap, since it has nobody to wait for. Nothing is trimmed below 70%, so the main job does not pay.

@@ -93,6 +93,35 @@ and its merge, which cannot spill, then asks for more. Our pool makes an operato
 table failed for another reason: with no groups, DataFusion adds up an accumulator's growth and never subtracts what it
 spills. The pool does not count that operator.
 
+## Work that did not spill or spread
+
+These were found with the [web log](memory-budget.md#queries-over-a-web-log) and 30 million readings, on four boxes.
+"Before" is 0.2.0. Seconds are of CPU on all boxes unless they say otherwise, from one run on a busy machine.
+
+| Query | Before | Change (38c0108) | After |
+|---|---|---|---|
+| `array_agg` or `string_agg` by user, one of whom has 1.3 million rows | No result in 40 s, by when 220 to 270 s | DataFusion sorts, and then keeps every sort key as a boxed value. Ours packs a row as comparable bytes, and keeps those as a percentile keeps its values | 31 to 34 s |
+| `first_value` beside `count`, by country | 113 MB on the air | The least packed row is a state that combines | Under 1 MB |
+| A full join with millions of NULL keys on both sides | No result in 40 s | That slice of the task sorts and merges | Ends, in 449 MiB |
+| `ntile` with no key | 1,208 MiB | A row number and a count | 380 MiB |
+| A running sum with no key | 25 s on one core | Slabs | 2.6 s of wall time, 28 of CPU |
+| The first three ranks of each country | 22 s | Thinned in the map, with their ties | 4 s |
+
+DataFusion's merge join spills a heavy key, but a full join reads its unmatched rows back all at once: 1,095 MiB. So the
+right rows with a NULL key go around it.
+
+Slabs are a fixed function of the first sort key, so they need no sample, and tied rows always share one. They do
+nothing for a key whose values nearly all agree in their first 12 bits, and they cost CPU where the key cuts runs apart:
+ranking readings by voltage took 28 s against 15, though 7 s of wall time against 15. Sampled splitters would mend the first,
+and were not built. A running sum of floats is left on one task, because adding a slab's total would round twice.
+
+A column that a result keeps for many rows on end now goes in the head. Before, de-duplicating by meter and then taking each
+feeder's median stored flat rows, and the second map hashed 30 million keys: 20 s against 6.
+
+Selective filters and top-k were left as they are. On readings, half of such a map or more is Rice decoding, which no plan avoids:
+bodies have no column lengths and no bounds. Bounds in each chunk would change the stored format, and would skip little, as a
+chunk is a fair sample of the meters.
+
 ## The reference run
 
 It drives the same stages on threads, so it is as fast as the cluster's own code and spills in the same way. It is
