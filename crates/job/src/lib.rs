@@ -61,8 +61,3 @@ pub struct JobSpec {
     /// not be dropped then.
     pub is_suspended: watch::Receiver<bool>,
 }
-
-/// For a trial: the file that `TRY` names lists the variants to run.
-fn is_tried(variant: &str) -> bool {
-    std::env::var_os("TRY").and_then(|path| std::fs::read_to_string(path).ok()).is_some_and(|it| it.contains(variant))
-}

@@ -239,8 +239,7 @@ pub struct WaveOrder {
     pub usable: Vec<Mask>,
     /// The map combines or drops most rows. So only the box that counted a batch maps it, and all tasks pull from there.
     pub maps_once: bool,
-    /// The boxes are still mapping and the air is idle. So its tasks pull at once, from the boxes that counted each batch
-    /// and have therefore mapped it first.
+    /// The boxes are still mapping and the air is idle. So its tasks pull at once.
     pub is_first: bool,
     pub tasks: Vec<TaskOrder>,
 }

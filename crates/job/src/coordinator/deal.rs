@@ -75,8 +75,7 @@ fn deal_evenly(waiting: &[Waiting], reducers: usize, quota: u64) -> Vec<Vec<u32>
     let share = bytes / tasks.max(1) as u64;
     let largest = waiting.iter().map(|bucket| bucket.bytes).find(|&bytes| bytes <= SCHEDULED_TASK_BYTES_MAX);
     let waves = ((share + quota / 2) / quota).max(1);
-    let is_split = waves == 1 && share > quota * 6 / 10 && quota > 3 << 20 && crate::is_tried("taper");
-    let size = (if is_split { share * 65 / 100 } else { share / waves }).max(largest.unwrap_or(0));
+    let size = (share / waves).max(largest.unwrap_or(0));
     let room = if share <= size + size / 8 { u64::MAX } else { size };
     let (large, small) = waiting.split_at(waiting.partition_point(|bucket| bucket.bytes > size / LARGE_ONE_IN));
 

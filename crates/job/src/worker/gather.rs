@@ -34,8 +34,6 @@ const CROWDED_PATIENCE_FACTOR: u32 = 16;
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// A page takes at least its bytes at this speed before it counts as stuck.
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
-/// A smaller task has so little map to wait for that asking every box of every cell would cost more than it saves.
-const SMALL_TASK_BYTES_MAX: u64 = 128 << 10;
 const SERVERS_TRIED_MAX: usize = 40;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
 
@@ -44,7 +42,6 @@ pub struct Gatherer<'a> {
     order: &'a WaveOrder,
     task: &'a TaskOrder,
     permits: Semaphore,
-    turn: tokio::sync::Mutex<()>,
     /// When the last page came, and how many have.
     progress: Mutex<(Instant, usize)>,
     permits_max: usize,
@@ -58,18 +55,12 @@ impl<'a> Gatherer<'a> {
             order,
             task,
             permits: Semaphore::new(permits_max),
-            turn: Default::default(),
             progress: Mutex::new((Instant::now(), 0)),
             permits_max,
         }
     }
 
     pub async fn whole_cell(&self, cell: u16) -> Outcome<Vec<Blob>> {
-        if self.order.is_first && crate::is_tried("lazy") {
-            // Whom to ask is settled only when there is room to ask, as the map may be over by then.
-            let _turn = self.turn.lock().await;
-            drop(self.stage.pulls.enter().await);
-        }
         self.gather(cell, self.stage.batches(cell).all().collect(), Vec::new()).await
     }
 
@@ -109,10 +100,7 @@ impl<'a> Gatherer<'a> {
         let candidates = outline.members_where(is_candidate);
         let usable =
             Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
-        let overlaps_map = self.order.is_first && cell != self.order.cell && self.task.bytes > SMALL_TASK_BYTES_MAX;
-        let is_over = crate::is_tried("cover") || crate::is_tried("lazy") && self.stage.has_mapped.is_cancelled();
-        let is_as_counted = self.order.maps_once || overlaps_map && !is_over;
-        let turn = (!is_as_counted).then_some(link.id().0.into());
+        let turn = (!self.order.maps_once).then_some(link.id().0.into());
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
 

@@ -40,7 +40,6 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
             rest.extend(held);
         }
         drop(tell.send(census));
-        let _mapping = ahead.has_mapped.drop_guard_ref();
         ahead.map_batches(cell, &rest).await
     });
     let census = told.await.map_err(|_| Failure::of_box("the stage has ended"))??;

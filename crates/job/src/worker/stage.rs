@@ -45,7 +45,6 @@ pub struct StageState {
     /// Each task holds this for reading until it has its result.
     pub working: RwLock<()>,
     pub pulls: PullWindow,
-    pub has_mapped: CancellationToken,
     /// The waves that this box began as their lead, until the coordinator asks how they ended.
     pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
     sides: Vec<Vec<Blob>>,
@@ -133,7 +132,6 @@ impl StageState {
             held,
             working: RwLock::default(),
             pulls: PullWindow::new(),
-            has_mapped: CancellationToken::new(),
             endings: Mutex::default(),
             lease: Mutex::new((named.coordinator, Instant::now())),
             engine,
