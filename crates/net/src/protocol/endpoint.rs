@@ -246,6 +246,7 @@ impl Endpoint {
     /// Sends what the calendar allows, and claims a slot for the rest.
     fn transmit(&mut self) {
         let now = self.context.courier.clock.real;
+        let mut is_bulk_due = self.calendar.opens_at().is_some_and(|at| at <= now);
         loop {
             self.context.sending.enter_ready(&mut self.context.schedule);
             let cost_bytes = self.context.courier.cost_bytes;
@@ -254,17 +255,17 @@ impl Endpoint {
             if !is_booked && (spare <= 0 || !self.may_go_unbooked(spare)) {
                 break;
             }
+            is_bulk_due &= self.context.schedule.has_control();
             let Some(work) = self.context.schedule.pop() else { break };
-            let bytes = if is_booked { booked } else { spare }.min(TURN_BYTES_MAX);
-            let Context { courier, sending, receiving, schedule, .. } = &mut self.context;
-            match work {
-                Work::Send(key) => sending.take_turn(key, cost_bytes + bytes, courier),
-                Work::Credit(key) => receiving.take_turn(key, bytes as usize, courier, schedule),
-                Work::Spray(ticket) => self.sprays.take_turn(ticket, cost_bytes + bytes, &mut self.context),
-            }
+            self.take_turn(work, if is_booked { booked } else { spare }.min(TURN_BYTES_MAX));
             if !is_booked {
                 self.calendar.spend_spare(self.context.courier.cost_bytes - cost_bytes);
             }
+        }
+        // What came up since the claim goes first. On a busy leader that could take every slot from a message's last frames.
+        if is_bulk_due && let Some(work) = self.context.schedule.pop_bulk() {
+            self.take_turn(work, FULL_FRAME_BYTES as i64);
+            self.context.sending.enter_ready(&mut self.context.schedule);
         }
         let demand = Demand { spraying: self.sprays.earliest(), ..self.demand(self.calendar.demand_bytes_max()) };
         let Context { courier, health, .. } = &mut self.context;
@@ -273,6 +274,16 @@ impl Endpoint {
             let burst = courier.outbox.len();
             health.broadcast(&Frame::Claim(claim), courier);
             courier.outbox.rotate_left(burst);
+        }
+    }
+
+    fn take_turn(&mut self, work: Work, bytes: i64) {
+        let Context { courier, sending, receiving, schedule, .. } = &mut self.context;
+        let cost_bytes_max = courier.cost_bytes + bytes;
+        match work {
+            Work::Send(key) => sending.take_turn(key, cost_bytes_max, courier),
+            Work::Credit(key) => receiving.take_turn(key, bytes as usize, courier, schedule),
+            Work::Spray(ticket) => self.sprays.take_turn(ticket, cost_bytes_max, &mut self.context),
         }
     }
 

@@ -43,8 +43,12 @@ impl Schedule {
     }
 
     pub fn pop(&mut self) -> Option<Work> {
-        let [control, awaited, equals @ ..] = &mut self.lanes;
-        control.pop_front().or_else(|| awaited.pop_front()).or_else(|| {
+        self.lanes[Lane::Control as usize].pop_front().or_else(|| self.pop_bulk())
+    }
+
+    pub fn pop_bulk(&mut self) -> Option<Work> {
+        let [_, awaited, equals @ ..] = &mut self.lanes;
+        awaited.pop_front().or_else(|| {
             (0..equals.len()).find_map(|_| {
                 self.turn = (self.turn + 1) % equals.len();
                 equals[self.turn].pop_front()

@@ -1,8 +1,9 @@
-//! A segment that is asked for far more than it can carry slows down, and recovers when the demand ends.
+//! Too much of one kind of traffic slows the rest down, but never stops it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use futures::StreamExt;
 use tokio::task::JoinSet;
 use xorcast_net::Class;
 
@@ -56,4 +57,29 @@ async fn airtime_that_was_taken_without_a_slot_is_not_paid_for_long_afterwards()
     let (reply, ms) = timed(rig.links[0].call(NodeId(1), PULL, Class::Plain, pull(1_000_000))).await;
     assert_eq!(reply.unwrap().len(), 1_000_000);
     assert!(ms < 1600, "{ms} ms for 850 ms of airtime");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leaders_endless_control_traffic_does_not_starve_its_bulk() {
+    let rig = Rig::new(4, 25).await;
+    let mut chatter = JoinSet::new();
+    let mut repeat = |from: usize, to: usize, service, request: Bytes, ms| {
+        let link = rig.links[from].clone();
+        chatter.spawn(async move {
+            loop {
+                _ = link.call(NodeId(to as u16), service, Class::Control, request.clone()).await;
+                sleep_ms(ms).await;
+            }
+        });
+    };
+    for (turn, voter) in (25..97).step_by(3).enumerate() {
+        repeat(0, voter, ECHO, noise(30), 3);
+        if turn < 15 {
+            repeat(voter, 0, PULL, pull(100), 15);
+        }
+    }
+    let segment = nodes(0..25);
+    let puts = rig.links[..25].iter().map(|link| link.multicall(&segment, DIGEST, Class::Ingest, noise(900_000)));
+    let (answers, ms) = timed(futures::stream::select_all(puts).count()).await;
+    assert!(answers == 25 * 25 && ms < 1200, "{answers} answers in {ms} ms");
 }
