@@ -122,6 +122,21 @@ each other, so none marked its frames as isolated. Now a frame is also marked wh
 been given up, and has not been heard since. After a heal both sides mark theirs, so a marked summary is answered with a
 greeting, which breaks the tie. The wire format is the same.
 
+## The leader's last frames
+
+On 16 machines the last minute's ingest took 1.4 s in half of 16 runs, and 2.2 to 4.4 s in the others. It was always the
+leader's segment. Its disk was idle, so that first guess was wrong, and so was the second, that the leader's processor was
+full: on one machine, with as many clients polling it, it used a tenth of a core and nothing stalled.
+
+The simulation needed both the readers and the leader's rounds to its 24 voters. Then 25 multicalls that need 1.0 s took 2.5
+s, and with one seed 14.8. A slot is as long as the backlog at its claim, and whatever control traffic comes up before it
+opens goes first. Once the bulk that is left is smaller than that, none of it ever moves.
+
+Claiming twice as much after such a slot was not built, since boxes that pull always have new work, and would waste what they
+did not use. Reserving the slot's whole bulk would have turned every box's interim traffic into debt. One frame a slot is
+enough: the worst of 13 simulations is now 1.13 s. With this and the ration, the patterns in the manual moved by under a point
+without loss, and by −5 to +4 points at 10% loss.
+
 ## Between segments
 
 A receiver buys credit with its own slots, and the sender then needs a slot on its side too. A pull's first frame comes

@@ -37,6 +37,24 @@ fast, so they hid 0.06 s and cost 0.11 s in shorter streams and another round of
 expected too, for a like reason: the map had become 1.7 times as fast. Early pulls gain what the map takes, so they matter
 more on slower boxes. Neighbouring tokens save index lookups, of which the full grid has 2.5 times as many for each box.
 
+### Again, on 16 machines
+
+The quarter grid hides the last reduce, as its segments end at different times and share all 32 cores. And it has 3 other cells to
+pull from, not 15. So both were tried again on the full grid, in turn on one cluster (commit 0f07308, seed 7, no faults, three runs
+each). By then waves began while the map was still going, and the first packet left 0.9 s after the submission, not 1.6.
+
+| First wave pulls from | Last wave | Submission to commit, s | Pulls, all segments, MB | CPU, s |
+|---|---|---|---|---|
+| The 25 counters | Whole | 7.97, 8.10, 8.48 | 1,281 | 648 |
+| The counters until the box has mapped, then 5 holders | Whole | 7.74, 8.01, 8.11 | 1,233 | 624 |
+| **5 holders** | **Whole** | 7.82, 7.98, 8.05 | 1,229 | 621 |
+| The 25 counters | Split 65 to 35 | 8.08, 8.09, 8.16 | 1,288 | 671 |
+| The counters, then 5 holders | Split | 7.95, 8.01, 8.10 | 1,243 | 639 |
+
+The times barely differ, but the bytes and the CPU do. Pulling from the counters was removed, since the simplest way is as good as
+the one that adapts. The first wave still pulls at once. Splitting the last wave lost again: it was expected to gain 0.3 s, and the last
+reduce stayed at 0.4 s.
+
 ## False stragglers
 
 With 12 faults on the quarter grid, up to 108 tasks were moved where about 30 were lost, and the worst of eight runs
