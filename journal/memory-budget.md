@@ -79,4 +79,9 @@ heaptrack showed 310 to 360 MB in use where 500 were resident. So there were two
 
 The surprise was the one heap. It had been chosen for memory, on the main job, which allocates little. In a filter over
 text, three fifths of the profile were its lock and its bins. Trimming does what it was there for. A box with one thread
-still has one heap, since it has nobody to wait for. Nothing is trimmed below 70%, so the main job does not pay.
+still has one heap, since it has nobody to wait for. Nothing is trimmed below 70%. The main job on 12 boxes of two threads
+took 6.1 CPU-seconds against 6.4, and 173 MiB against 140 (medians of three).
+
+All 45 queries then agreed with DuckDB, and peaked at 482 MiB. That one is a semi-join on 24 keys, which takes 58 s
+against DuckDB's 3 of CPU: its right side is filtered to a few rows, but the planner knows only its table's size and shuffles both.
+Ingesting a minute of 150,000 meters peaks at 246 MiB, against 140. It has not been tried beside the heaviest queries.
