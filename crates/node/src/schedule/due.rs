@@ -70,15 +70,15 @@ impl Outlook<'_> {
         commands
     }
 
-    /// Whether a window whose input is past its time still waits for its turn.
+    /// Whether a window whose input is past its time still waits for its turn, or for a segment that is cut off.
     pub fn needs_expired_input(&self) -> bool {
         let is_past_its_time = |(table, summary): (&&str, &WindowSummary)| {
             let retention_s = self.state.table(table).and_then(|it| it.retention_s).unwrap_or(DEFAULT_RETENTION_S);
             summary.newest_unix_ms < self.now_unix_ms.saturating_sub_unsigned(retention_s.saturating_mul(1000))
         };
-        let (schedules, cut_off) = (self.state.schedules(), self.cut_off_segments());
+        let schedules = self.state.schedules();
         let mut slots = schedules.iter().flat_map(|(name, schedule)| self.slots(name, schedule));
-        slots.any(|slot| slot.input.iter().any(is_past_its_time) && self.submission(&slot, &cut_off).is_some())
+        slots.any(|slot| slot.input.iter().any(is_past_its_time) && self.submission(&slot, &BTreeSet::new()).is_some())
     }
 
     /// A job that started now would slow the window's last files down, and then be stopped for its first result.

@@ -231,6 +231,23 @@ async fn input_does_not_expire_while_its_window_waits_for_its_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn input_does_not_expire_while_its_final_result_waits_for_a_segment() {
+    let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+    site.deliver(0..14, -1).await;
+    site.schedule(-1).await;
+    assert!(site.job(-1, "", 30).await.provisional);
+    site.nodes[0].remove_schedule("test", "s".into()).await.unwrap();
+    site.deliver(14..15, -1).await;
+    (10..15).for_each(|node| site.network.cut(NodeId(node)));
+    sleep(Duration::from_secs(5)).await;
+    site.schedule(-1).await;
+    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(1), by: Default::default() }).await;
+    sleep(Duration::from_secs(30)).await;
+    (10..15).for_each(|node| site.network.heal(NodeId(node)));
+    site.assert_output(&site.job(-1, ".2", 30).await, 0..15).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_is_cut_off_is_left_out_until_it_is_back() {
     for cut_after_close_ms in [-5_000, 150] {
         let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
