@@ -35,23 +35,52 @@ they said. The backlog was being worked off when the run was stopped at its time
 reason that heartbeats stop is that a box writes its text log and scans its spool on the threads that also run Raft. On a
 real grid that is one paused box, so it was left.
 
-## What looked like a leak
+**Expiry did not wait for a segment.** A later day was starved by other work on its machine, and fell minutes behind. Expiry
+was held, as it should be, but only for a window whose job could start at once. When a segment was cut off none could, and 29
+windows lost their input without a final result. All 222 results of that day were right. Expiry now also waits for a window that
+needs a segment back (bba6aba). The next try was given up after a minute, and the one after it, on tmpfs and with about 8 of the 32
+cores, fell further behind still: 54 late windows, and first results after up to 84 s. All its 229 results were right and all 96 windows
+became final, the last after 527 s. It failed the check of levels, rightly, because the held input piled up. On both days many first results
+lacked most boxes, and said so: the grace ends after 3 s, however few have delivered.
 
-The mean box's resident memory rose from 103 to 110 MiB over 60 windows, and the fullest log from 3.8 to 4.7 MB. About 90 MiB
-of that memory is the program's own pages, which come and go with the page cache, so the report now shows the heap apart.
-Voters keep the statistics of the latest 1,000 jobs, and a day has only about 330. So 8 boxes were given 3,500 small jobs:
+**A quick restart cost 2 s.** Two windows were late in the rolling restart, with 2 to 2.6 s of reduce, which was put down to
+lagging tasks. But a box that is back within half a second is never found down, and in a small job its task has no peers to be late
+by. So only the probe after 2 s found the task gone. The simulator gave the same 2.1 s. The coordinator now asks as soon as a box's
+incarnation changes (abd6ee5). A wave whose lead restarts in the moment before it starts the wave still costs 1 s, which was 5 of
+252 simulated restarts.
 
-| Jobs | 250 | 1,000 | 2,000 | 2,750 | 3,500 |
-|---|---|---|---|---|---|
-| The largest heap, MiB | 13.0 | 19.6 | 28.4 | 28.4 | 28.7 |
-| The heap of a box that does not vote | 8.7 | 10.1 | 11.1 | 11.1 | 11.2 |
-| A voter's log and snapshot, MB | 0.5 | 3.5 | 3.8 | 5.1 | 4.9 |
+**A box could not start on a full disk.** The full disk had been a limit on the size of files, under which a folder can still be
+made. A box removed two folders at its start and made them again. On a real ext4 that worked while the box could use root's
+reserve, and failed once the reserve was full and not its own. The folders are now emptied (fa9dea8). `full_disk.py` keeps that
+case, and the soak fills a tmpfs.
 
-The log is a sawtooth from there on. What remains is the record of each kept result.
+**The collectors could tear a file.** After a power cut they handed over every draft that they found, even those of the next
+window that the cut had torn. This was found by reading, and would have looked like the grid's fault.
 
-On the last day the mean heap still rose, from 9.5 to 13.3 MiB between windows 41 and 95. But the median went only from 8.5
-to 10.2, and most of that by window 65. The rest is boxes that step up once by about 6 MiB and stay there, probably when they serve
-one of the checks' exports.
+## What grows
+
+Resident memory says little: about 90 MB of it is the program's own pages, and the allocator keeps what was freed. So a box now
+reports what it has allocated. That still rose by 0.25 MB in 90 s on boxes that do not vote. Heaptrack, on four boxes of a hundred,
+showed no such rise. It was glibc's cache for each thread, which counts as allocated, and the soak now turns it off.
+
+What heaptrack did show, and what a run of 8 boxes through 1,400 windows of 1 s measured:
+
+| What | Size | Bound |
+|---|---|---|
+| A result's job, on a voter | 0.7 kB of snapshot with one cell, 1 kB with four | Kept for ever. Under 300 bytes once it is not among the latest 1,000 |
+| Its line of the audit trail, and its two remembered proposals | About 1 kB of memory | 20,000 lines and 4,096 proposals |
+| The entries behind the snapshot | A sawtooth | 4,000 entries, and more while they are under half the snapshot's size |
+| The entry for a result's copy, on a box that keeps one | About 0.25 kB | Kept for ever |
+| Counts by key of the results that a box was asked about | 37 kB each, on 100 boxes | 12 |
+| Replies that their callers may ask for again | Up to 0.6 MB | They expire |
+
+In all, a voter's allocated memory rose by 2.3 kB a result and its snapshot by 0.7 kB, and open files and disk not at all. 0.2.0
+kept the latest 1,000 jobs unpacked, and on 8 boxes its voters' resident heap grew by 9 kB a job, against 4.4 kB now. Keeping fewer would have broken
+what the API promises, so a job is now packed when it ends, with its statistics compressed behind it (0acbf54).
+
+The check had compared only the fullest box's peak, within 25%. A peak is set by passing work, and would let a megabyte a day
+through. It now also compares each box's lowest reading in the two spans, and allows only the records and a small slack. The slack
+for a voter's memory, one step of compaction, was added after a run of 96 boxes exceeded the rest by 0.2 MB.
 
 ## Tried and dropped
 
