@@ -51,8 +51,9 @@ The checks had faults too:
 - **A killed box holds its lock after `/proc/PID/exe` has gone,** so `wires.py` waits for its last thread.
 
 A later review found the first of these changes stricter, at one price: no strike now falls within a second of a mend. The
-third touches no assertion. The second is right by the manual, but leaves a hole: a first result that names every box and
-reads nothing passes both `whatever_is_missing_is_named` and `slots_are_kept`. Only a window's last results are held to more.
+third touches no assertion. The second is right by the manual, but left a hole: a first result that named every box and
+read nothing passed. `no_result_is_empty` closes it. One that reads a single box and names all others still keeps its slot,
+since the manual promises no more.
 
 ## On separate machines
 
@@ -74,11 +75,45 @@ without being asked. That takes disks that lie on all boxes at once.
 
 Commit caf3321 lost no acknowledged byte. It broke three promises, none of which the checks on one machine had shown:
 
-| Found | Cause |
-|---|---|
-| Two results lacked 4 s of a box's readings, and did not name it. With the other boxes whole they would have been final | A file crossed a window's end, and only its later part was listed before the box lost its spool. The log had already taken the hole for an ordinary silence |
-| At 10 Mbit/s, no result came for minutes after a segment's return, in three runs of three | Control frames took most of the air, each segment dropped up to 950,000 frames, and the lead changed every 2 to 3 s. In one run the flood ended, but idle boxes then used a tenth of their share, and no put succeeded in the two minutes that were left. At 200 Mbit/s it did not happen |
-| A job waited 43 s, until the heal, for a segment that could send but not receive, although that was within s | Its monitor's summaries still arrive, so its boxes count as up |
+| Found | Cause | Fix |
+|---|---|---|
+| Two results lacked 4 s of a box's readings, and did not name it. With the other boxes whole they would have been final | A file crossed a window's end, and only its later part was listed before the box lost its spool. The log had already taken the hole for an ordinary silence | [fbc1a21](missing-readings.md#what-a-lost-spool-puts-in-doubt) |
+| At 10 Mbit/s, no result came for minutes after a segment's return, in three runs of three | Control frames took most of the air, each segment dropped up to 950,000 frames, and the lead changed every 2 to 3 s. In one run the flood ended, but idle boxes then used a tenth of their share, and no put succeeded in the two minutes that were left. At 200 Mbit/s it did not happen | [43d9423](flow-control.md#a-collapse-that-outlasted-its-cause) |
+| A job waited 43 s, until the heal, for a segment that could send but not receive, although that was within s | Its monitor's summaries still arrived, so its boxes counted as up | [The same entry](flow-control.md#a-collapse-that-outlasted-its-cause) |
 
 In one run, jobs also took up to 21 s while the links had 2% loss, 5 to 10 ms of delay and 10% reordering. One machine then had
 a load average of 30 on its 3 cores, and the cause was not found.
+
+### After the fixes
+
+Commit b640971 ran once, with the same seed, faults and limits, on machines of 8 cores.
+
+- **No livelock.** Every window had a result. After the last power cut a segment dropped at most 283 frames, and control was
+  under 27% of its bytes.
+- **The deaf segment held nothing up.** The grid for which it was within s committed 7 jobs in its 10 s.
+- **No unnamed loss,** in 117 lost spools. That shows little, since the first one needed the livelock. `spool::model` is its test.
+
+Yet no grid passed:
+
+| Found | What is known |
+|---|---|
+| On the lossy links, a job of 124,000 rows ran for over 25 s under one leader, while others ran in 1 to 2 s | So the overload was not the cause. It spent 4.9 s in the map and 18 s in the reduce, 6 s of that after the links were clean. When a power cut ended it, its reducers were still having input rebuilt. The suspect is the pulls' patience, which is 4 s before a rebuild, doubles with each try, and is 16 times that in a crowd. This is not proven |
+| On another grid, four jobs then took 21 to 28 s | The same query was slow there too, and six leaders were struck in 25 s. Each new one began the jobs again |
+| A first result came 10.1 s after its close | On the lossy links, three leaders were struck within 5.1 s of the close. The fourth ran the job in 3.9 s |
+| At 10 Mbit/s, a join of one window took 250 to 421 s, and a queue of analysts' jobs outlasted `verify` by 4 s | Its small side, of 0.7 MB, goes to every box with the stage, and again after each suspension. That map took 7 to 9 s, and windows closed every 10 s. It was as slow at caf3321, amid the livelock, and took 5 s at 200 Mbit/s |
+
+No limit was changed. `verify` now records that its wait ran out and goes on, so that such a record fails but is judged in full.
+
+### A review of the checks
+
+| Change | Verdict |
+|---|---|
+| Faults are counted from spells, and not from depths | The same counts as before, at all 1,742 strikes and mends of six records up to their first power cut |
+| A client on a struck machine is excused for having no result | Too loose: an outage of any length excused the whole wait. Now 15 s without one are held against it, and a forgery tests that |
+| `declare-lost` may count 0.25 s early | Needed between two clocks, and 0 on one machine. But a declaration had always excused all of its box's readings. Now it excuses only the files that were lost |
+| Only a sound record is forged | As strict, since the other kind fails anyway |
+| The tests of 9bdd0b8 expect k = 11 | As strict. The old case stays for one segment, no limit moved, and a case was added |
+| The tests of fbc1a21 begin with `AdoptDoubts` | No assertion changed. But they no longer test the rule by which 0.2.0's logs replay |
+
+Reading fbc1a21 showed one edge of its known limit, which was not reproduced. A folder records a mark before the log has it.
+So a copy made between the two passes for one from after that mark, however late the mark is committed.

@@ -163,6 +163,17 @@ def job_waits_within_s(evidence: Evidence) -> None:
     add_later(evidence, op).began += promises.PATIENCE_S
 
 
+@breaks(promises.completes_within_s)
+def client_waits_on_after_its_outage(evidence: Evidence) -> None:
+    op = add_job_long_after_the_faults(evidence)
+    op.got, op.ended = {"outcome": "unknown", "exit": 4}, op.began + promises.PATIENCE_S + 2
+    # From a machine without boxes, so that the outage adds no faults.
+    op.machine, grid = "forged", evidence.of("grid")[0]
+    evidence.operations.append(replace(grid, machine=op.machine, sent=grid.sent | {"own": []}))
+    outage = {"action": "cut", "machines": [op.machine]}
+    evidence.operations.append(Operation("outage", "outside", op.began, outage, op.began + 1, {}))
+
+
 @breaks(promises.refusals_are_clean)
 def command_hangs(evidence: Evidence) -> None:
     add_later(evidence, last_result(evidence)).got = {"outcome": "hung"}

@@ -118,10 +118,11 @@ class Evidence:
     def struck_by(self, outage: Operation) -> list[str]:
         return [box for machine in outage.sent["machines"] for box in self.boxes_on[machine]]
 
-    def is_struck(self, op: Operation) -> bool:
-        """Its client's own machine was, while it ran."""
-        outages = (it for it in self.of("outage") if op.machine in it.sent["machines"])
-        return any(it.began < op.ended and op.began < it.ended for it in outages)
+    def seconds_unstruck(self, op: Operation) -> float:
+        """The longest stretch of it in which its client's own machine had no outage."""
+        outages = [it for it in self.of("outage") if op.machine in it.sent["machines"]]
+        starts = [op.began, *(it.ended for it in outages if op.began < it.ended)]
+        return max(min([op.ended, *(it.began for it in outages if start < it.ended)]) - start for start in starts)
 
     def count_faults(self) -> Iterator[tuple[float, int]]:
         """From each time on, at most this many boxes are faulty."""

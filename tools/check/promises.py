@@ -180,7 +180,7 @@ def completes_within_s(evidence: Evidence) -> Iterator[str]:
                     break
     for op in (op for op in evidence.of("run") if op.got):
         is_within_s = evidence.faults_between(op.began - PATIENCE_S / 3, op.ended) <= evidence.s
-        if op.outcome == "unknown" and is_within_s and op.ended - op.began > PATIENCE_S and not evidence.is_struck(op):
+        if op.outcome == "unknown" and is_within_s and evidence.seconds_unstruck(op) > PATIENCE_S:
             yield f"a client was left without a result, with at most s faults: {op}"
 
 

@@ -22,7 +22,7 @@ from client import Client
 from diary import sync
 from history import Operation
 from nemesis import Nemesis
-from product import Cluster, Json, eventually
+from product import Cluster, Json, Violation, eventually
 from readings import ANALYST_SQL, HEADER, TABLE, TELLING_SQL, make
 from service_promises import SCHEDULE, WINDOW_S, pieces_lost, window_name
 
@@ -168,7 +168,7 @@ def list_jobs(cluster: Cluster) -> list[Json]:
     return list(json.loads(cluster.run("job", "list", "--json", "--limit", 1000)))
 
 
-def wait_until_idle(cluster: Cluster) -> None:
+def wait_until_idle(cluster: Cluster) -> Json:
     """No machine knows what the others have lost, and so which windows are about to become final."""
 
     def is_idle() -> bool:
@@ -176,7 +176,12 @@ def wait_until_idle(cluster: Cluster) -> None:
         time.sleep(IDLE_S)
         return len(list_jobs(cluster)) == len(before) and all(job["state"] != "running" for job in before)
 
-    eventually(is_idle, SETTLE_S_MAX, "jobs are still being run")
+    try:
+        eventually(is_idle, SETTLE_S_MAX, "jobs are still being run")
+    except Violation as violation:
+        # This fails the record, but the other promises can still be judged.
+        return {"outcome": "hung", "message": str(violation)}
+    return OK
 
 
 def verify(client: Client, operations: list[Operation]) -> Json:
@@ -222,7 +227,7 @@ def verify(client: Client, operations: list[Operation]) -> Json:
     read_all(gone)
     if not machine.is_alone:
         machine.meet("resent")
-        wait_until_idle(cluster)
+        client.record.perform("idle", {}, partial(wait_until_idle, cluster))
         read_all(gone)
     client.record.perform("settled", {"but": losers[1::2]}, lambda: OK)
     machine.meet("settled")

@@ -1,5 +1,7 @@
 """Forgeries of a record of record_service.py. See doctor.py."""
 
+from dataclasses import replace
+
 import service_promises as promises
 from doctor import Forgeries, breaks
 from evidence import Evidence
@@ -12,6 +14,15 @@ def jobs_in(evidence: Evidence) -> list[Json]:
     return [op.got["job"] for op in evidence.operations if "job" in op.got]
 
 
+def add_unread_file(evidence: Evidence) -> str:
+    """Returns its box."""
+    op = evidence.of("spool")[len(evidence.of("spool")) // 2]
+    box: str = op.sent["box"]
+    piece = op.sent["pieces"][0] | {"name": f"{box}-unread"}
+    evidence.operations.append(replace(op, sent={"box": box, "name": "unread.csv", "pieces": [piece]}))
+    return box
+
+
 @breaks(promises.whatever_is_missing_is_named, SERVICE_FORGERIES)
 def provisional_called_final(evidence: Evidence) -> None:
     for job in jobs_in(evidence):
@@ -20,8 +31,20 @@ def provisional_called_final(evidence: Evidence) -> None:
 
 @breaks(promises.whatever_is_missing_is_named, SERVICE_FORGERIES)
 def gap_unnoticed(evidence: Evidence) -> None:
-    pieces = evidence.of("spool")[len(evidence.of("spool")) // 2].sent["pieces"]
-    pieces.append(pieces[0] | {"name": "nobody-lost"})
+    add_unread_file(evidence)
+
+
+@breaks(promises.whatever_is_missing_is_named, SERVICE_FORGERIES)
+def declaration_hides_a_file_that_was_not_lost(evidence: Evidence) -> None:
+    declared = {"box": add_unread_file(evidence)}
+    evidence.operations.append(replace(evidence.of("schedule")[0], kind="declare", sent=declared))
+
+
+@breaks(promises.no_result_is_empty, SERVICE_FORGERIES)
+def result_from_no_rows(evidence: Evidence) -> None:
+    job = next(job for job, _ in promises.results(evidence) if job["schedule"])
+    for op in evidence.outputs(job["job_id"]):
+        op.got["output"]["files"] = []
 
 
 @breaks(promises.provisional_only_on_request, SERVICE_FORGERIES)

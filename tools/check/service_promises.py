@@ -45,14 +45,21 @@ def whatever_is_missing_is_named(evidence: Evidence) -> Iterator[str]:
     """So a final result has every reading, unless an operator had given some up before it was submitted."""
     for job, read in results(evidence):
         submitted = job["submitted_unix_ms"] / 1000 + evidence.skew_s
-        given_up = {op.sent["box"] for op in evidence.of("declare") if op.began < submitted}
-        lacking = pieces_of(evidence, job) - read
-        if hidden := sorted(piece for piece in lacking if box_of(piece) not in {*job["missing_boxes"], *given_up}):
+        declared = [op.sent["box"] for op in evidence.of("declare") if op.began < submitted]
+        lacking = pieces_of(evidence, job) - read - pieces_lost(evidence.operations, declared)
+        if hidden := sorted(piece for piece in lacking if box_of(piece) not in job["missing_boxes"]):
             yield f"{job['job_id']} lacks {hidden}, but names only {job['missing_boxes']}"
         if job["missing_boxes"] and not job["provisional"]:
             yield f"{job['job_id']} is final, but names {job['missing_boxes']}"
         if strays := read - pieces_of(evidence, job):
             yield f"{job['job_id']} read {sorted(strays)}, of other windows"
+
+
+def no_result_is_empty(evidence: Evidence) -> Iterator[str]:
+    """Every window here has readings. An answer from none of them would keep its slot, and name all that it lacks."""
+    for job, read in results(evidence):
+        if job["schedule"] and not read:
+            yield f"{job['job_id']} read nothing"
 
 
 def provisional_only_on_request(evidence: Evidence) -> Iterator[str]:
@@ -75,7 +82,9 @@ def pieces_lost(operations: list[Operation], boxes: list[str]) -> set[str]:
 
 def every_window_ends_final(evidence: Evidence) -> Iterator[str]:
     """Files that are sent again close their gap. Only a gap that stays needs an operator, and only its files are lacking."""
-    settled = evidence.of("settled")
+    if not (settled := evidence.of("settled")):
+        yield "`record_service.py verify` did not finish"
+        return
     excused = pieces_lost(evidence.operations, [box for op in settled for box in op.sent["but"]])
     earlier, last = last_reads(evidence, settled[0]), last_reads(evidence)
     read_by = {job["job_id"]: read for job, read in results(evidence)}
@@ -146,6 +155,7 @@ PROMISES: list[Callable[[Evidence], Iterator[str]]] = [
     promises.nothing_partial,
     promises.refusals_are_clean,
     whatever_is_missing_is_named,
+    no_result_is_empty,
     provisional_only_on_request,
     every_window_ends_final,
     slots_are_kept,
