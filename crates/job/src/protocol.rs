@@ -130,7 +130,7 @@ pub fn multicall<R: Request>(
 
 /// All that decides a stage's bytes. Its digest is the stage's key, so two boxes that agree on the key agree on the
 /// plan, the side inputs and every chunk of every batch.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageSpec {
     pub semantics: u32,
     pub job: Digest,
@@ -157,9 +157,9 @@ pub struct PrepareCell(pub Prepare);
 /// Asks a member to map its batches.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prepare {
-    pub coordinator: NodeId,
-    /// A compressed [`StageSpec`].
-    pub spec: Bytes,
+    pub stage: StageRef,
+    /// A compressed [`StageSpec`]. A large one is left out at first, since the cell may have it from an earlier attempt.
+    pub spec: Option<Bytes>,
     pub cell: u16,
     /// A compressed [`Manifest`].
     pub manifest: Bytes,
@@ -169,7 +169,11 @@ pub struct Prepare {
 impl Prepare {
     /// Side inputs can be too large to go ahead of bulk traffic.
     pub fn class(&self) -> Class {
-        if self.spec.len() + self.manifest.len() < 256 << 10 { Class::Control } else { Class::Plain }
+        if self.spec.as_ref().map_or(0, Bytes::len) + self.manifest.len() < 256 << 10 {
+            Class::Control
+        } else {
+            Class::Plain
+        }
     }
 }
 

@@ -22,6 +22,7 @@ struct Setup {
     per_segment: u16,
     s: u8,
     rows_per_box: usize,
+    keys_per_segment: u32,
     odd_box: Option<u16>,
     budget_bytes: usize,
     can_spill: bool,
@@ -34,6 +35,7 @@ const SMALL: Setup = Setup {
     per_segment: 8,
     s: 4,
     rows_per_box: 40_000,
+    keys_per_segment: 400,
     odd_box: None,
     budget_bytes: usize::MAX,
     can_spill: true,
@@ -87,7 +89,7 @@ impl Cluster {
             let mut row = |_| {
                 let home =
                     if rng.random_bool(0.9) { i / u32::from(setup.per_segment) } else { rng.random_range(0..segments) };
-                (rng.random_range(0..400) * segments + home, rng.random())
+                (rng.random_range(0..setup.keys_per_segment) * segments + home, rng.random())
             };
             let rows: Vec<_> = (0..setup.rows_per_box).map(&mut row).collect();
             let purpose = Purpose::Input { window: Window { start_unix_s: 0 } };
@@ -413,6 +415,39 @@ async fn a_job_that_is_suspended_again_and_again_ends_and_leaves_the_memory_to_o
         sleep(Duration::from_secs(5)).await;
         assert!(cluster.boxes.iter().all(|it| it.worker.jobs_kept().is_empty() && it.budget.used_bytes() == 0));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_suspension_side_inputs_go_only_to_the_boxes_that_lack_them() {
+    let cluster = Cluster::start(Setup { segments: 1, keys_per_segment: 60_000, ..SMALL }).await;
+    cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(20)));
+    let key = Digest::of(b"rekey");
+    let until = async |phase| {
+        while cluster.boxes[0].worker.phase(key) != Some(phase) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        cluster.network.traffic(SegmentId(0)).by_class.plain
+    };
+    let mut sent = Vec::new();
+    let interrupt = async {
+        until(Phase::Shuffle).await;
+        // Nobody has them; everyone has; one member has lost them; the cell's lead has.
+        for forgetful in [None, Some(3), Some(7), None] {
+            let before = until(Phase::Map).await;
+            sent.push(until(Phase::Shuffle).await - before);
+            cluster.is_suspended.send_replace(true);
+            sleep(Duration::from_secs(2)).await;
+            if let Some(member) = forgetful {
+                cluster.boxes[member].worker.forget(key).await;
+            }
+            cluster.is_suspended.send_replace(false);
+        }
+        std::future::pending().await
+    };
+    let stats = tokio::select! { biased; stats = cluster.run("rekey") => stats, () = interrupt => unreachable!() };
+    assert_eq!(stats.counts["suspensions"], 4);
+    let copies: Vec<_> = sent.iter().map(|&bytes| (2.0 * bytes as f64 / sent[0] as f64).round() as u8).collect();
+    assert!(sent[0] > 500_000 && copies == [2, 0, 1, 2], "{sent:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,24 +16,29 @@ use crate::batches::Batches;
 use crate::census::Census;
 use crate::protocol::*;
 
-pub async fn prepare(link: &Link, outlined: &Outlined) -> Outcome<Vec<Prepared>> {
-    try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, outlined, cell))).await
+/// To send a smaller spec again costs less than to ask whether a cell has it.
+const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
+
+pub async fn prepare(link: &Link, stage: StageRef, outlined: &Outlined) -> Outcome<Vec<Prepared>> {
+    try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, stage, outlined, cell))).await
 }
 
-async fn prepare_cell(link: &Link, outlined: &Outlined, cell: usize) -> Outcome<Prepared> {
+async fn prepare_cell(link: &Link, stage: StageRef, outlined: &Outlined, cell: usize) -> Outcome<Prepared> {
     let outline = &outlined.cells[cell];
     let (mut failed, mut excuse): (Mask, _) = (0, None);
+    let mut sends_spec = outlined.spec.len() <= UNASKED_SPEC_BYTES_MAX;
     loop {
         let usable = outline.members_where(|node| link.is_up(node)) & !failed;
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
         let Some(lead) = members_of(usable).last() else { break };
-        let (spec, manifest) = (outlined.spec.clone(), outlined.manifests[cell].clone());
-        let request = Prepare { coordinator: link.id(), spec, cell: cell as u16, manifest, usable };
+        let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
+        let request = Prepare { stage, spec, cell: cell as u16, manifest, usable };
         match call(link, outline.node(lead), request.class(), &PrepareCell(request)).await {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
                 break;
             }
+            Err(Failure::Box(_)) if !sends_spec => sends_spec = true,
             Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << lead, Some(reason)),
             outcome => return outcome,
         }

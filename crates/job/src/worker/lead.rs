@@ -40,7 +40,7 @@ struct Patience {
 }
 
 pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell) -> Outcome<Prepared> {
-    let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
+    let stage = worker.prepared_stage(&request)?.ok_or_else(|| Failure::of_box("the stage is not known here"))?;
     let outline = stage.outline(request.cell);
     let asked = multicall(&worker.env.link, &outline.nodes(request.usable), request.class(), &request);
     let (answers, excuse) = answers_in_time(outline, request.usable, asked, ANSWERING).await?;

@@ -189,19 +189,32 @@ impl Shared {
         self.stages.lock().get(&named.key).cloned().inspect(|stage| stage.renew_lease(named.coordinator))
     }
 
+    /// `None` if the request has no spec, and this box has none from an earlier attempt.
+    fn prepared_stage(self: &Arc<Self>, request: &Prepare) -> Outcome<Option<Arc<StageState>>> {
+        let named = request.stage;
+        match (&request.spec, self.known_stage(named)) {
+            (Some(spec), None) => self.adopt_stage(named.coordinator, spec).map(Some),
+            (None, None) => self.suspensions.spec(named.key).map(|spec| self.begin_stage(named, spec)).transpose(),
+            (_, known) => Ok(known),
+        }
+    }
+
     fn adopt_stage(self: &Arc<Self>, coordinator: NodeId, spec: &Bytes) -> Outcome<Arc<StageState>> {
         let named = StageRef { key: Digest::of(spec), coordinator };
         if let Some(stage) = self.known_stage(named) {
             return Ok(stage);
         }
-        let spec: StageSpec = wire::decode_compressed(spec)?;
+        self.begin_stage(named, wire::decode_compressed(spec)?)
+    }
+
+    fn begin_stage(self: &Arc<Self>, named: StageRef, spec: StageSpec) -> Outcome<Arc<StageState>> {
         let progress = self.suspensions.resume(&spec, named.key);
         let stage = Arc::new(StageState::new(&self.env, named, spec, progress, self.stop.child_token())?);
         self.drop_stages(|earlier| earlier.spec.job == stage.spec.job && earlier.spec.info.id < stage.spec.info.id);
         let others: Vec<_> = self.stages.lock().keys().copied().collect();
         self.stages.lock().insert(named.key, stage.clone());
         stage.spawn(self.clone().hold_lease(stage.clone()));
-        stage.spawn(self.clone().drop_finished(others, coordinator));
+        stage.spawn(self.clone().drop_finished(others, named.coordinator));
         Ok(stage)
     }
 

@@ -22,7 +22,10 @@ const EARLIER_TASKS_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Maps and counts this box's share of the batches. It maps the others that it holds while the first wave is planned.
 pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared> {
-    let stage = worker.adopt_stage(request.coordinator, &request.spec)?;
+    let stage = match worker.prepared_stage(&request)? {
+        Some(stage) => stage,
+        None => worker.stage(request.stage).await?,
+    };
     let Prepare { cell, usable, manifest, .. } = request;
     let input = stage.input(cell, Some(manifest)).await?;
     input.check_fit()?;

@@ -47,7 +47,7 @@ pub struct StageState {
     pub pulls: PullWindow,
     /// The waves that this box began as their lead, until the coordinator asks how they ended.
     pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
-    sides: Vec<Vec<Blob>>,
+    sides: Sides,
     lease: Mutex<(NodeId, Instant)>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
     cells: Arc<[CellState]>,
@@ -55,12 +55,14 @@ pub struct StageState {
     reader: Arc<HeldReader>,
 }
 
+type Sides = Arc<OnceLock<Vec<Vec<Blob>>>>;
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
 
 /// What a stage has done on this box, without the work that is under way.
 #[derive(Clone)]
 pub struct Progress {
     scratch: Scratch,
+    sides: Sides,
     finished: Arc<Mutex<Vec<TaskResult>>>,
     held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
@@ -69,8 +71,13 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(spec: &StageSpec, scratch: &Scratch, finished: Vec<TaskResult>) -> Self {
-        let (cells, (held, engine)) = (spec.cells.iter().map(|_| Default::default()).collect(), Default::default());
-        Self { scratch: scratch.for_job(), finished: Arc::new(Mutex::new(finished)), held, engine, cells }
+        let (cells, (sides, held, engine)) =
+            (spec.cells.iter().map(|_| Default::default()).collect(), Default::default());
+        Self { scratch: scratch.for_job(), sides, finished: Arc::new(Mutex::new(finished)), held, engine, cells }
+    }
+
+    pub fn has_sides(&self) -> bool {
+        self.sides.get().is_some()
     }
 }
 
@@ -119,11 +126,18 @@ impl StageState {
         if spec.semantics != STAGE_SEMANTICS {
             return Err(Failure::of_box("the box runs a release that would map differently"));
         }
-        let Progress { scratch, finished, held, engine, cells } = progress;
+        let Progress { scratch, sides, finished, held, engine, cells } = progress;
         let resources = Resources { scratch, ..env.resources };
         let keep = |chunks: Vec<Bytes>| chunks.into_iter().map(|chunk| resources.scratch.keep(chunk)).collect();
+        let given = std::mem::take(&mut spec.sides);
+        if sides.get().is_none() {
+            if given.len() != spec.info.sides.len() {
+                return Err(Failure::of_box("the box lacks the stage's side inputs"));
+            }
+            _ = sides.set(given.into_iter().map(keep).collect::<Result<_, _>>()?);
+        }
         Ok(Self {
-            sides: std::mem::take(&mut spec.sides).into_iter().map(keep).collect::<Result<_, _>>()?,
+            sides,
             env: Env { resources, ..env.clone() },
             key: named.key,
             began: Instant::now(),
@@ -145,7 +159,7 @@ impl StageState {
     pub fn progress(&self) -> Progress {
         let (finished, held) = (self.finished.clone(), self.held.clone());
         let (scratch, engine, cells) = (self.env.resources.scratch.clone(), self.engine.clone(), self.cells.clone());
-        Progress { scratch, finished, held, engine, cells }
+        Progress { scratch, sides: self.sides.clone(), finished, held, engine, cells }
     }
 
     pub fn spawn<T>(&self, work: impl Future<Output = T> + Send + 'static) {
@@ -174,7 +188,7 @@ impl StageState {
 
     pub async fn engine(&self) -> Outcome<&Arc<dyn Stage>> {
         let plan = || {
-            let (env, sides) = (self.env.clone(), self.sides.clone());
+            let (env, sides) = (self.env.clone(), self.sides.get().expect("set at the start").clone());
             let (query, info) = (self.spec.query.clone(), self.spec.info.clone());
             self.env.cpu.brief(move || env.engine.plan(&query)?.stage(&info, sides, &env.resources))
         };

@@ -34,6 +34,8 @@ pub struct Suspensions {
 
 struct Suspended {
     stage: Digest,
+    /// Without its side inputs, which are in `progress` unless that was lost.
+    spec: StageSpec,
     progress: Progress,
     is_frugal: bool,
     /// Ends a task that goes on, when there is no `progress` left to take its result.
@@ -65,7 +67,8 @@ impl Suspensions {
         };
         let token = self.stop.child_token();
         let kept = (token.clone(), token.drop_guard());
-        by_job.insert(stage.spec.job, Suspended { stage: stage.key, progress, is_frugal: !is_small, kept });
+        let spec = stage.spec.clone();
+        by_job.insert(spec.job, Suspended { stage: stage.key, spec, progress, is_frugal: !is_small, kept });
     }
 
     /// Runs the last step of a task. If the stage was suspended before, and the task has taken most of the time since,
@@ -93,6 +96,12 @@ impl Suspensions {
             }
         });
         told.await.map_err(|_| Failure::of_box("the stage has ended"))?
+    }
+
+    /// The spec of a suspended stage, if that is all that `resume` needs.
+    pub fn spec(&self, stage: Digest) -> Option<StageSpec> {
+        let by_job = self.by_job.lock();
+        by_job.values().find(|it| it.stage == stage && it.progress.has_sides()).map(|it| it.spec.clone())
     }
 
     /// The progress stays listed, so that it also outlives a lease that ends while the job is suspended again.

@@ -80,7 +80,7 @@ pub async fn run(
     let mut inbox = worker.desk.open(stage.key, outlined.spec.clone(), outlined.manifests.clone());
     timeline.enter(Phase::Map);
     let began = Instant::now();
-    let prepared = prepare(link, &outlined).await?;
+    let prepared = prepare(link, stage, &outlined).await?;
 
     timeline.enter(Phase::Plan);
     let input_bytes = outlined.cells.iter().map(|cell| cell.input_bytes).sum();
