@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 pub use control::EmulatorControl;
+use nix::sys::socket::getsockopt;
+use nix::sys::socket::sockopt::IpMtu;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::AsyncReadExt;
@@ -37,6 +39,7 @@ const BATCH_TIME: Duration = Duration::from_millis(1);
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
 const NICENESS: i32 = -15;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const IP_AND_UDP_HEADER_BYTES: usize = 28;
 const UDP_BYTES_MAX: usize = 64 << 10;
 
 struct Emulator {
@@ -53,6 +56,13 @@ fn emulator_address(config: &NetworkConfig, segment: SegmentId) -> Result<Socket
         Medium::Emulated { address, .. } => Ok(address),
         Medium::Udp { .. } => Err(ConfigError(format!("segment {} is not emulated", segment.0))),
     }
+}
+
+/// By the kernel's route. Nothing is sent.
+fn unfragmented_bytes_max(to: SocketAddr) -> io::Result<usize> {
+    let socket = std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    socket.connect(to)?;
+    Ok((getsockopt(&socket, IpMtu)? as usize).saturating_sub(IP_AND_UDP_HEADER_BYTES))
 }
 
 /// Runs one segment's emulator until the future is dropped.
@@ -73,7 +83,11 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     let listener = UnixListener::bind(socket_path(address)).map_err(explain)?;
-    let segment = Mutex::new(Segment::new(segment, wire_bits_per_second, loss));
+    let mut segment = Segment::new(segment, wire_bits_per_second, loss);
+    // One lost fragment loses a whole bundle, which would turn 2% of loss between two machines into 37%.
+    let others = config.segments.iter().filter_map(|other| emulator_address(&config, other.id).ok());
+    segment.bundle_bytes_max = others.flat_map(unfragmented_bytes_max).fold(segment.bundle_bytes_max, usize::min);
+    let segment = Mutex::new(segment);
     let (streams, offered) = Default::default();
     let emulator = Arc::new(Emulator { config, started: Instant::now(), socket, segment, streams, offered });
 

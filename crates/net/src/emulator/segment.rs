@@ -39,6 +39,7 @@ pub struct Segment {
     multicast_blocked: bool,
     /// One for each attached box.
     pub ports: BTreeMap<NodeId, Port>,
+    pub bundle_bytes_max: usize,
     /// The UDP datagrams that wait for each other emulator.
     pub bundles: BTreeMap<SegmentId, Vec<Vec<u8>>>,
 }
@@ -47,7 +48,19 @@ impl Segment {
     pub fn new(id: SegmentId, bits_per_second: u64, loss: f64) -> Self {
         let (queue, cut, ports, bundles) = Default::default();
         let (channel, random) = (Channel::new(bits_per_second), SmallRng::from_os_rng());
-        Self { id, channel, queue, ticks: None, loss, random, cut, multicast_blocked: false, ports, bundles }
+        Self {
+            id,
+            channel,
+            queue,
+            ticks: None,
+            loss,
+            random,
+            cut,
+            multicast_blocked: false,
+            ports,
+            bundle_bytes_max: BUNDLE_BYTES_MAX,
+            bundles,
+        }
     }
 
     pub fn obey(&mut self, command: Command) -> SegmentTraffic {
@@ -96,7 +109,7 @@ impl Segment {
                     let bundles = self.bundles.entry(record.segment).or_default();
                     if bundles
                         .last()
-                        .is_none_or(|last| last.len() + HEAD_BYTES + record.datagram.len() > BUNDLE_BYTES_MAX)
+                        .is_none_or(|last| last.len() + HEAD_BYTES + record.datagram.len() > self.bundle_bytes_max)
                     {
                         bundles.push(vec![RECORDS_V1]);
                     }
