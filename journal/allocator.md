@@ -29,3 +29,20 @@ percent of CPU, which is within the noise, and costs 70 MiB.
 
 The program uses the system allocator, and so do the examples that time the codec and the stages. A box
 [sets its heaps and trims them](memory-budget.md#queries-over-a-web-log).
+
+## The heap's lock
+
+A box has one glibc heap, which is locked for every block over 1 kB and every one that grows. That held up a
+[sort's](sorting.md#the-map) map on 16 boxes of two threads. Each row is three or six jobs on one cluster, cancelled after 3 s, on
+32 cores with little other work. A cluster's first job is the slowest, as it touches fresh pages.
+
+| Heap | First wave at, s | Context switches | Largest box, MiB |
+|---|---|---|---|
+| One | 1.69 to 1.97 | 350,000 to 500,000 | 366 |
+| One for each thread | 1.18 to 1.60 | 80,000 to 90,000 | 446, and more with each job |
+| Two | 1.49 to 1.58 | 70,000 to 80,000 | 397 |
+| jemalloc with one arena, giving pages back after 1 s | 1.54 to 1.71 | 45,000 to 48,000 | 354 |
+| **One, with lanes that do not grow** (9c8417c) | 1.23 to 1.59 | 150,000 to 230,000 | 353 |
+| The same, with a cache of freed blocks for each thread (a7c0bfe) | 1.21 to 1.59 | 50,000 to 60,000 | 361 |
+
+The cache saves a tenth of the CPU, but no time, and is unsafe code. It was taken out again.

@@ -1,6 +1,7 @@
 # A sort on a slow segment
 
-**Chosen:** a reducer holds a large result until the stage's shuffle is over, and only then stores it.
+**Chosen:** a reducer holds a large result until the stage's shuffle is over, and only then stores it. The long ends of
+uneven groups share packets. The map stays whole before the first packet, and was made cheaper instead.
 
 ## The problem
 
@@ -32,24 +33,62 @@ A quarter of the input at r=3 was then sorted in 6.6 s. The whole at r=8 took 12
 | Rounding gave 241 tasks for 15 waves of 16 | A last wave of one task, without XOR | Cuts fall at multiples of the task size. Sorts of 5e6 and 6e6 rows at r=8 then sent 37.4 and 43.8 MB, against 37.8 and 46.5 |
 | All 4,368 subsets at r=5 leave a stream 1 kB | Calculated: lengths differ by 28%, for a gain of 4.3 | Tasks of up to 10 MiB for such designs, which gain 4.57 |
 
+With these, the best runs at 748e7d3 took 29.7, 19.8 and 10.5 s at r=3, 5 and 8, against 97.4 s at r=1. One run at r=5 lost its
+coordinator under load and took 81 s. Two things were left: short streams, and 3 to 4 s of map before the first packet.
+
+## Streams of unequal length
+
+A stream at r=5 has about 21 records, and a group costs at least its longest want. The gains are those of one wave of
+random streams of that mean, or half of it, given to the real scheduler.
+
+| Option | Gain | With half the length | Time to schedule |
+|---|---|---|---|
+| Each group by itself | 4.65 | 4.32 | 7 ms |
+| **The end of a group's longest want is XORed with like ends of other groups** (597176a) | 4.88 | 4.68 | 21 ms |
+| The same for every want above an even level (f69dec4) | 4.90 | 4.74 | 31 ms |
+
+The chosen rule moves only bytes that would have gone without XOR, so it never loses. The last one lost on streams of five
+records (2.84 against 2.86 at r=3). Carrying ends into the next wave was not built, as its tasks are not dealt yet. Tasks twice as
+large do not fit 512 MiB, but 8 waves in place of 9 do. The resolvable design for r=5 gains 4, so its airtime alone is 17 s
+(calculated). Agreeing on the lengths took another 4% of the air, and now takes 1% ([waves](waves.md#what-a-wave-says-about-itself)).
+
+## The map
+
+The guess was that copying and spilling cost most. Profiles at r=5 put copying at 4% and showed other things.
+
+| Cause | Change |
+|---|---|
+| Finding a row's splitter was a quarter of the map. The compiler turns a binary search over 128-bit values into branches, even with `select_unpredictable`: 111 and 119 ns a row, against 20 without. Then the table missed the cache | Sixteen searches go in step, in a tree of 64-bit values (22f44b1) |
+| The sampling stage planned a DataFusion query for each of 273 small batches a box | It uses our own scan (7d673de) |
+| Each chunk opened its pack, which was also a tenth of the main job's map. Each unit crossed four threads | Packs stay open for a stage, and one thread reads and maps (8b93471) |
+| The first wave's streams were cut on one thread, after the map | They are cut in 16 parts, each once its batches are mapped (64b34da) |
+| After those the first wave still began at 1.7 s on idle cores, with 400,000 or more context switches: threads queued for the one heap's lock | Lanes no longer grow in the map or the cut (9c8417c). [Other allocators](allocator.md#the-heaps-lock) were tried |
+
+On a nearly idle machine, the first wave at r=5 then began 1.2 to 1.6 s after the job, sampling included. These were weighed and not built:
+
+| Option | Why not |
+|---|---|
+| Cut streams from the stored chunks, with no map output | Every wave would inflate all chunks again, and inflating is now the map's largest part |
+| Send the groups whose batches are mapped | A group needs batches from all over the design. Half of the map frees 38% of one wave at r=5, and less in a resolvable design (calculated) |
+| Map half of each batch, and exchange each half by itself | It would hide about 0.6 s (calculated), and is the next thing to try. Repairs, pulls and units would all have to know of halves |
+| Fill the idle air with a wave of pulls | Without XOR, a second of air saves a fifth of a second |
+
 ## Result
 
     xorcast bench --preset terasort -r R
 
-12 million records of 100 bytes, with the boxes' data on a tmpfs, at commit 748e7d3 (r=1: 3986fef). Every answer was right.
-The 16 boxes shared 32 virtual cores with other work. Runs marked * had the lower priority, and some of them met benchmarks
-that filled the machine. Placing the input takes 85 to 87 s, and the output's copies 87 s, whatever r is.
+12 million records of 100 bytes, with the boxes' data on a tmpfs, at commit cbe88eb. These runs used standing clusters with that
+preset's settings, so that the input could be placed and the answers fetched on a faster link. Every answer was right. The 16 boxes
+shared 32 virtual cores with other work of a lower priority, at a load average of 120 to 1,900. At 100 Mbit/s, placing the input takes
+85 s and the output's copies 87 s, whatever r is.
 
-| r | Design | Placed input to sorted parts, s | Best against r=1 | Target | XOR gain | Packets' airtime, s | With copies, s | With placement too, s | Largest box, MiB |
-|---|---|---|---|---|---|---|---|---|---|
-| 1 | | 97.4*, 97.5*, 97.5* | | | 1 | 95.0 | 184 | 270 | 297 |
-| 3 | All subsets | 29.7, 30.5*, 36.9* | 3.3 | 3.1 | 3.00 | 27.5 | 116 | 202 | 353 |
-| 5 | All subsets | 19.8, 24.2*, 81.0* | 4.9 | 6: **missed** | 4.50 | 15.6 | 107 | 194 | 385 |
-| 8 | Resolvable | 10.5, 12.0 | 9.3 | 10: **missed** | 6.98 | 7.3 | 97 | 183 | 412 |
+| r | Design | Placed input to sorted parts, s | First wave at, s | Best and median against 97.4 s | Target | XOR gain | Packets' airtime, s | Largest box, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | | 98.9; at 3986fef 97.4, 97.5, 97.5 | 2.3 | | | 1 | 95.0 | 334 |
+| 3 | All subsets | 29.0, 29.2, 29.6 | 1.0 to 1.6 | 3.4, 3.3 | 3.1 | 3.00 | 27.5 | 357 |
+| 5 | All subsets | 16.4, 16.6, 16.6, 16.8, 17.1, 19.6 | 1.4 to 4.5 | 5.9, 5.8 | 6: **missed** | 4.85 | 14.5 | 395 |
+| 8 | Resolvable | 9.4, 9.8, 9.8, 10.4, 11.7, 11.8 | 1.9 to 4.3 | 10.3, 9.6 | 10: **met by one run of six** | 6.99 | 7.3 | 364 |
 
-The gain and the three times after it are the best run's. The run of 81 s lost its coordinator under load.
-
-Once the first packet is out, the air stays full. What is left is the map, which every wave needs whole: 1.5 s at r=3, and 3 to
-4 s at r=5 and r=8, where a box maps up to 600 MB and spills most of it. At r=5 the short streams also cost a tenth of the gain.
-Tasks twice as large would win back about half of that (calculated), but their side information does not fit 512 MiB. The
-resolvable design for r=5 uses 15 boxes and gains 4, so its airtime alone is 17 s (calculated). It was not run.
+Once the first packet is out, the air stays full: the rest takes 15.0 s at r=5 and 7.5 s at r=8. So the targets need the first wave
+by 1.2 and 2.2 s, and all of the spread is the map's share of the processors. With no priority over the other work and little free memory, the
+benchmark itself took 12.2, 18.2 and 20.7 s at r=8 (52bf45e; it was stopped before the last answer was checked).
