@@ -80,7 +80,7 @@ def judge(level: Level, noon: Readings, evening: Readings, added: int) -> list[s
     before, after = (max(figures(span, level), default=0) for span in (noon, evening))
     line = f"  {level.name}: peak {before:g} to {after:g}"
     records = level.records * added * RECORD_MB
-    has_grown = level.has_peak and after - records > before * PEAK_GROWTH_MAX
+    has_grown = level.has_peak and after > max(before * PEAK_GROWTH_MAX, before + records)
     failures = [f"the peak of {level.name} grew from {before} to {after}"] if has_grown else []
     if level.slack is not None:
         rises = floor_rises(level, noon, evening)

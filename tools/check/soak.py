@@ -125,7 +125,8 @@ class Soak:
         while not all(window.is_settled() for window in self.windows) and time.time() < deadline:
             self.look()
         self.results.finish(self.is_ours)
-        for path in (self.cluster.folder / "spool").rglob("*.csv*"):
+        spools = self.cluster.folder / "spool"
+        for path in [*spools.rglob("*.csv*"), *spools.rglob("*.end")]:
             self.diary.note("failure", text=f"{path} is still in the spool")
         self.diary.note(
             "end",
