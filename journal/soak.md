@@ -88,4 +88,4 @@ for a voter's memory, one step of compaction, was added after a run of 96 boxes 
   only that box would save 24 of 25 reads. But those audits are also how rot on its neighbours is mended sooner than every
   six hours, which a test showed, and the day gave no sign that they cost anything. It was never committed.
 - **Keeping packs open during a map.** Reading a chunk of 10 kB takes 14 to 15 µs of CPU in a small C program, of which
-  opening and closing is 3 to 4. Fresh pages for the buffer cost twice that. It was not worth hundreds of open files.
+  opening and closing is 3 to 4. Fresh pages for the buffer cost twice that. It was not worth hundreds of open files. [Sorting](sorting.md) came back to it.
