@@ -104,6 +104,29 @@ Yet no grid passed:
 
 No limit was changed. `verify` now records that its wait ran out and goes on, so that such a record fails but is judged in full.
 
+### The run that passed
+
+Two changes followed. 21e84d3 sends side inputs only to cells that lack them. 6f8dda6 fits the emulators' datagrams to the MTU:
+a full one had been 23 fragments, so the 2% of loss had been about 37% for it. Commit f4fe614 then ran once, with the same
+seed, faults and limits, and [all four grids passed](../docs/promises.md#the-latest-results).
+
+| | b640971 | f4fe614 |
+|---|---|---|
+| Slowest new job on the lossy links, 3 x 10 and 3 x 5 | Over 25 s, and 28 s | 3.2 s and 5.3 s |
+| Latest first result within s, 3 x 7 | 10.1 s | 9.3 s, at another window |
+| `verify`'s wait for idle, of 90 s, 3 x 8 | 94 s | 52 s |
+| Slowest analyst's job | 421 s | 394 s |
+
+That is one run of each, and the strikes follow the leader, so they differ between runs. The pass shows less than it seems to:
+
+- **The second change mends the rig, and so makes the fault milder.** It is now the fault that was meant. Why the product
+  stalled for 18 s under the heavier loss is still not known.
+- **The first did not cure the slow join.** One of a single window took 394 s. In its first 253 s it was begun again 49 times,
+  all but one after a strike or an outage. But then, under one leader and with no faults, 14 maps in a row were suspended before
+  they ended, 12 of them after about 9 s. The next took 6.6 s, as long as before the change, and the rest of the job 1.4 s. The suspect is
+  that a transfer which is cut short starts from nothing, so no box ever has the side inputs to keep. The logs cannot prove it.
+  The change's test suspends only after the map. So the shorter wait for idle may be luck.
+
 ### A review of the checks
 
 | Change | Verdict |
@@ -114,6 +137,11 @@ No limit was changed. `verify` now records that its wait ran out and goes on, so
 | Only a sound record is forged | As strict, since the other kind fails anyway |
 | The tests of 9bdd0b8 expect k = 11 | As strict. The old case stays for one segment, no limit moved, and a case was added |
 | The tests of fbc1a21 begin with `AdoptDoubts` | No assertion changed. But they no longer test the rule by which 0.2.0's logs replay |
+| `verify` goes on when its wait for idle runs out | The record still fails: with that outcome forged into two real records, `refusals_are_clean` complained. But `verify` itself now exits with 0, so only `check.py` tells |
+| The tests of 43d9423 and b640971 | All new. No assertion or limit was changed |
+
+Reading 21e84d3 showed no way to a wrong answer. Kept side inputs are found by the digest of the whole stage, which covers them,
+and a box that has lost them asks again or refuses. Its test does not cover a box that drops them for lack of memory.
 
 Reading fbc1a21 showed one edge of its known limit, which was not reproduced. A folder records a mark before the log has it.
 So a copy made between the two passes for one from after that mark, however late the mark is committed.
