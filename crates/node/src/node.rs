@@ -62,7 +62,7 @@ impl Node {
         assert_eq!(log.s, u16::from(policy.faults_max));
         let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed: log.seed };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
-        let catalog = Catalog::start(link.clone(), disk, cpu.clone(), log);
+        let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);
         let scratch = resources.scratch.clone();
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
@@ -93,7 +93,7 @@ impl Node {
         time::serve(&node);
         node.spawn(schedule::run(node.clone()));
         node.spawn(placement::run(node.clone()));
-        crate::upkeep::start(&node);
+        crate::upkeep::start(&node, disk);
         Ok(node)
     }
 

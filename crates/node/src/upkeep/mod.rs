@@ -3,10 +3,12 @@
 mod repair;
 mod sweep;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use xorcast_catalog::Owner;
+use xorcast_store::Disk;
 use xorcast_vault::Protection;
 
 use crate::Node;
@@ -15,10 +17,10 @@ const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
 
-pub(crate) fn start(node: &Node) {
+pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
     node.spawn(repair::run(node.clone()));
     node.spawn(sweep::free_ended_jobs(node.clone()));
-    node.spawn(sweep::remove_orphans(node.clone()));
+    node.spawn(sweep::remove_orphans(node.clone(), disk));
     node.spawn(scrub(node.clone()));
 }
 

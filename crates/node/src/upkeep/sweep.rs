@@ -1,11 +1,13 @@
 //! Frees this box's packs that nothing needs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::{Applied, Command, JobFilter, PAGE_ITEMS_MAX};
-use xorcast_model::{Digest, ObjectId};
+use xorcast_model::{Digest, ObjectId, wire};
+use xorcast_store::Disk;
 use xorcast_vault::PackInfo;
 
 use crate::runner::key_of;
@@ -18,6 +20,8 @@ const SWEEPS_PER_RETENTION: u32 = 8;
 const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(10);
 /// How soon a box notices a retention so short that it calls for more frequent sweeps.
 const RETENTION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// Without it, each restart would have the log condemn, and remember, the objects that had just expired.
+const ONCE_LISTED_FILE: &str = "sweep/listed-v1";
 const IDS_PER_READ_MAX: usize = 8192;
 const IDS_PER_COMMAND_MAX: usize = 1024;
 
@@ -50,15 +54,17 @@ async fn running_jobs(node: &Node) -> Result<BTreeSet<Digest>> {
     }
 }
 
-#[derive(Default)]
 struct Sweeper {
+    disk: Arc<dyn Disk>,
     /// Packs that the log has listed at some time. Once it drops them, no put can still be on its way there.
     once_listed: BTreeSet<ObjectId>,
     running_last_time: BTreeSet<Digest>,
 }
 
-pub(super) async fn remove_orphans(node: Node) {
-    let mut sweeper = Sweeper::default();
+pub(super) async fn remove_orphans(node: Node, disk: Arc<dyn Disk>) {
+    let stored = disk.read(ONCE_LISTED_FILE).await.unwrap_or_default();
+    let once_listed = wire::decode(&stored).unwrap_or_default();
+    let mut sweeper = Sweeper { disk, once_listed, running_last_time: BTreeSet::new() };
     // Boxes that start together ask the leader at different times.
     let mut share = f64::from(node.link.id().0.reverse_bits()) / f64::from(1 << u16::BITS);
     loop {
@@ -97,7 +103,12 @@ impl Sweeper {
             unlisted.extend(node.catalog.unlisted(ids.to_vec(), node.deadline()).await?);
         }
         let is_or_was_listed = |id: &ObjectId| !unlisted.contains(id) || self.once_listed.contains(id);
-        self.once_listed = ids.into_iter().filter(is_or_was_listed).collect();
+        let once_listed: BTreeSet<_> = ids.into_iter().filter(is_or_was_listed).collect();
+        if once_listed != self.once_listed {
+            // A full disk needs its sweep all the more.
+            _ = self.disk.put(ONCE_LISTED_FILE, wire::encode(&once_listed)).await;
+            self.once_listed = once_listed;
+        }
         let running = running_jobs(node).await?;
         // A long job may have output that it has yet to commit, and may read an object that has moved since it began.
         let has_long_job = !running.is_disjoint(&self.running_last_time);

@@ -150,3 +150,22 @@ async fn orphans_go_and_can_never_be_listed_afterwards() {
     sleep(31 * MINUTE).await;
     assert_eq!(cluster.packs(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_does_not_make_the_log_remember_expired_objects() {
+    let mut cluster = Cluster::start().await;
+    let listed = cluster.add_file().await;
+    sleep(16 * MINUTE).await;
+    let expire = Command::Expire { now_unix_ms: 1 << 40, default_retention_s: 1 };
+    cluster.nodes[0].catalog.propose(expire, Instant::now() + MINUTE).await.unwrap();
+    cluster.restart(3).await;
+    sleep(31 * MINUTE).await;
+    assert_eq!(cluster.packs(), 0);
+
+    // The log would refuse a condemned object.
+    cluster.nodes[0].create_table("test", "u".into()).await.unwrap();
+    let (node, segment, content) = (NodeId(0), SegmentId(0), listed.digest);
+    let file = File { node, segment, name: "a".into(), content, rows: 1, objects: vec![listed] };
+    let command = Command::AddFile { table: "u".into(), window: WINDOW, file, unix_ms: 0 };
+    assert_eq!(cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap(), Applied::Changed);
+}
