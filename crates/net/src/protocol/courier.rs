@@ -15,7 +15,8 @@ use xorcast_model::{NodeId, SegmentId};
 use super::clock::{Clock, Time};
 use super::frame::Frame;
 use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, Introduction, SHORT_COUNTER_BITS};
-use super::session::{Binding, FrameKey, Novelty, Session, TAG_BYTES, extract};
+use super::replay::Novelty;
+use super::session::{Binding, FrameKey, Session, TAG_BYTES, extract};
 use super::topology::{Segment, Topology};
 use crate::{Class, ConfigError, Counters, Incarnation, KeyRing};
 
@@ -309,7 +310,7 @@ impl Courier {
 
         let peer = self.peers.get_mut(&from).expect("the peer was entered above");
         let session = peer.session.as_mut().expect("the session was entered above");
-        match session.record(counter) {
+        match session.window.record(counter) {
             Novelty::New => {}
             Novelty::Repeated => return Err(Dropped::Repeated),
             Novelty::Late => return Err(Dropped::Late),
@@ -347,7 +348,8 @@ impl Courier {
         let same = header.introduction.is_none_or(|introduction| Some(introduction.incarnation) == peer.incarnation);
         match (peer.session.as_mut().filter(|_| same), header.introduction) {
             (Some(session), introduction) => {
-                let counter = if introduction.is_some() { header.counter } else { session.widen(header.counter) };
+                let counter =
+                    if introduction.is_some() { header.counter } else { session.window.widen(header.counter) };
                 session.open(counter, binding, sealed, plain).then_some((counter, None)).ok_or(Dropped::Forged)
             }
             (None, Some(Introduction { incarnation, .. })) => {

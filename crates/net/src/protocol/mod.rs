@@ -26,6 +26,7 @@ mod outgoing;
 mod parity;
 mod ration;
 mod receiving;
+mod replay;
 mod schedule;
 mod sending;
 mod session;
