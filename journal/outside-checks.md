@@ -145,3 +145,43 @@ and a box that has lost them asks again or refuses. Its test does not cover a bo
 
 Reading fbc1a21 showed one edge of its known limit, which was not reproduced. A folder records a mark before the log has it.
 So a copy made between the two passes for one from after that mark, however late the mark is committed.
+
+## The sweep's stored list
+
+Since c2037a4 a box keeps `sweep/listed-v1`. The file cannot make a listed pack go, since the log alone says what is listed. It
+only lets a box skip the condemning of a pack that is not. So the one danger is an ID in it whose object is still on its way to
+the log. These ran at 207e769, on 2 x 4 boxes that swept every 10 s:
+
+| Trial | Result |
+|---|---|
+| Every box's file is stale, another box's, flipped, cut, random, of a huge length, a list of all packs, or a folder | All 229 packs of files and results stayed, and expired ones went |
+| Forced recovery, on a true word and on a false one. Then the absent voters return | Nothing was lost but the commit that the false word gave up. A file from that time could be sent again |
+| An origin sleeps between its put and its entry, while the others have stale, copied or flipped files | The packs went, and the entry was refused |
+| The same, but the files are forged to hold that object's ID | Its packs went from every other box, and the file was acknowledged |
+
+The last is the test of the test. The file has no checksum, but damage would have to hit a random ID of 64 bits. The origin must
+also sleep between two sweeps of its own, or it condemns the object itself when it wakes, and the trial shows nothing.
+
+Reading showed one way to that state without forgery, which was not reproduced. An entry commits, but its origin sleeps before it
+hears so. The log then drops the entry, by expiry or by a forced recovery on a false word, and the keepers sweep. If the origin
+sends the entry again as it wakes, nothing refuses it. Keepers that had not restarted did the same before c2037a4.
+
+## What the soak run can miss
+
+a30b277 and 785b984 both made its checks stricter. These holes are older, and remain.
+
+**Leaked copies of a large output.** `output_copies` names every holder of any part, and each is allowed the whole output. With a
+second copy of every output pack planted on 8 boxes, the disk level showed all of it for outputs of one part. For three sorts
+in many parts it showed 3 MB of 99.
+
+**A leak on a few boxes.** The floor is that of the median box, so the leader is held only to the peak's 25%. Made-up readings of
+400 boxes, with a heap of 55 MB and 73 results between the two spans, passed with each of these:
+
+| Leak | A window | At 96 windows a day |
+|---|---|---|
+| On the leader alone | 450 kB | 512 MiB in 12 days |
+| On every voter, if each restarted that afternoon. No voter's floor is then judged, and nothing says so | 400 kB | In 14 days |
+| On every voter | 28 kB | In 200 days |
+| On every box | 3 kB | 105 MB a year |
+
+A leak that goes by the clock is also 180 times smaller in a day of 5 s windows.
