@@ -11,7 +11,7 @@ Its log was still growing at the end.
 
 ## What it found
 
-All of this is 400 boxes on one shared machine of 32 cores, with windows of 5 s.
+This section is about 400 boxes on one shared machine of 32 cores, with windows of 5 s.
 
 **Some windows never got a final result.** A window runs again as its late boxes deliver, three or four jobs in all, and
 the backlog went strictly newest first. During the rolling restart those jobs filled all the time between closes. So
@@ -81,6 +81,35 @@ what the API promises, so a job is now packed when it ends, with its statistics 
 The check had compared only the fullest box's peak, within 25%. A peak is set by passing work, and would let a megabyte a day
 through. It now also compares each box's lowest reading in the two spans, and allows only the records and a small slack. The slack
 for a voter's memory, one step of compaction, was added after a run of 96 boxes exceeded the rest by 0.2 MB.
+
+## Two days that failed on their levels
+
+**Voters, on four machines.** A day at f4fe614 ran on four machines of 8 cores, whose power was really cut. All 264 results were
+right and all 96 windows became final. First results took 3.6 s at the median and 11.7 s at worst. Five were late: 29 and 30 by the
+power cut, 36 when the log did not answer, and 91 and 96 by stragglers. But a voter's allocated memory rose by 1.04 MB where 0.84 was
+allowed, and its snapshot by 0.28 against 0.26. The snapshot held 10,000 condemned IDs. A restarted box had forgotten which packs the
+log had once listed, and so had each expired one condemned. It now keeps that list on disk (c2037a4). On the next day, on one machine and
+with more results, the two figures were 0.39 and 0.23 MB, against allowances of 0.94 and 0.36.
+
+**Other boxes.** That next day failed too. Its 380 results were right, but the allocated floor of boxes that do not vote rose by
+0.21 MB, where 0.1 is allowed. In a run with the dozen faults and no events it rose by 0.03. So it looked like refilling after the
+power cut, and not a leak. Heaptrack on five boxes gave this rise from their second minute to their fourth:
+
+| What | kB, median | Bound |
+|---|---|---|
+| A session for each peer that has spoken | 129 | 1.1 kB for each of 399 peers |
+| A map that fills with the retention, probably the index of packs | 35 | The retention |
+| The emulated driver's read buffer | 34 | 64 kB |
+| Calls that must not run again, by peer | 33 | The peers, and four earlier runs of each |
+| Kept replies | 14 | They expire |
+
+Judging a later span would probably have passed, but would have changed the test to suit the product. Half of a session was the cipher
+library's key type, which has room for AES and held 32 bytes. The other half was a bitmap of 4,096 counters, of which a far peer
+uses a few. The key is now kept as bytes, and the bitmap without its empty words (207e769). The same day then passed with a rise of
+0.08 MB, which is not a wide margin.
+
+**The disk's level was too kind.** It left out kept results at their uncompressed size, though they are stored compressed. So it fell
+as results were kept, and could have hidden growth. It now leaves out what their packs really take, and the two days on one machine were judged so.
 
 ## Tried and dropped
 
