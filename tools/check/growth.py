@@ -84,11 +84,11 @@ def judge(level: Level, noon: Readings, evening: Readings, added: int) -> list[s
     failures = [f"the peak of {level.name} grew from {before} to {after}"] if has_grown else []
     if level.slack is not None:
         rises = floor_rises(level, noon, evening)
-        failures += [] if rises else [f"no box could be judged by {level.name}"]
+        failures += [] if rises.get(True) else [f"no voter could be judged by {level.name}"]
         for is_voter, of_boxes in sorted(rises.items()):
             who, rise = ("voter" if is_voter else "other box", statistics.median(of_boxes))
             allowed = level.slack + is_voter * (records + level.voter_slack)
-            line += f"; median {who}'s floor {rise:+.3f} (at most {allowed:.3f})"
+            line += f"; median {who}'s floor {rise:+.3f} (at most {allowed:.3f}), highest {max(of_boxes):+.3f}"
             failures += [f"the median {who}'s {level.name} rose by {rise:.3f}"] if rise > allowed else []
     print(line)
     return failures
