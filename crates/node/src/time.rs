@@ -49,8 +49,9 @@ impl Node {
         // Spread over the grid, because neighbours may share a time server.
         let step = peers.len().div_ceil(PEERS_ASKED_MAX).max(1);
         let ask = async |&peer| {
+            let asked_unix_ms = (self.clock)();
             let reply = timeout(ANSWER_WAIT_MAX, self.link.call(peer, TIME, Class::Control, wire::encode(&()))).await;
-            Some(wire::decode::<i64>(&reply.ok()?.ok()?).ok()?.saturating_sub((self.clock)()))
+            offset_ms(wire::decode(&reply.ok()?.ok()?).ok()?, asked_unix_ms, (self.clock)())
         };
         let asked: FuturesUnordered<_> = peers.iter().skip(usize::from(own.0) % step).step_by(step).map(ask).collect();
         let mut offsets: Vec<i64> = asked.filter_map(std::future::ready).take(ANSWERS_WANTED).collect().await;
@@ -66,5 +67,23 @@ impl Node {
         }
         tracing::warn!(behind_ms = median, "this box's clock disagrees with the others', so it goes by theirs");
         Some((self.clock)().saturating_add(median))
+    }
+}
+
+/// How far a peer's clock is ahead of ours. An answer that lay waiting while this box was paused says nothing of that,
+/// and no timeout catches it, because it is there on waking.
+fn offset_ms(answer_unix_ms: i64, asked_unix_ms: i64, heard_unix_ms: i64) -> Option<i64> {
+    let is_fresh = heard_unix_ms.abs_diff(asked_unix_ms) <= TRUSTED_ERROR_MS_MAX.unsigned_abs();
+    is_fresh.then(|| answer_unix_ms.saturating_sub(heard_unix_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_from_before_a_pause_does_not_set_the_time_back() {
+        assert_eq!(offset_ms(5_000, 100_000, 100_010), Some(-95_010));
+        assert_eq!(offset_ms(100_005, 100_000, 172_000), None);
     }
 }
