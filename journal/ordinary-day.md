@@ -81,3 +81,20 @@ On 4 boxes of 2 threads with windows of 3 s, a query with one long task took 17 
 same bytes. 0.2.0 had no result after 70 s. That is one run each, on a loaded machine. The scheduled jobs beside it took up
 to 6.2 s, against 3.1 s with 0.2.0. The likely cause is that a cancelled copy of the task ends only at its next batch, and
 holds the second thread until then.
+
+## A pause that set the time back
+
+At 207e769, two windows of a run never became final, although all their files were listed. One box had not marked them, and its
+spool was empty. Its log had one line: on waking from a pause of 72 s, it had found its clock to be 72 s ahead of the others'.
+It had been paused between asking for the time and reading the answers. The timeout did not catch that, because the answers were
+there when it woke. By the time that it then believed, two end markers came before their windows' close. A marker could reach no
+further than the present, so they were used up and marked nothing.
+
+On a real grid the next window's mark would have mended that 15 minutes later, which is also why no soak run showed it. The
+benchmark has a table for each window, and so no next mark. A collector whose clock is 3 s ahead would have met the same at every window.
+
+| Option | Verdict |
+|---|---|
+| Ignore an answer that took over a second by the box's own clock | Chosen (2964bac). It removes this cause |
+| Leave an early marker in the folder until the close | Not built. Whatever is left in the folder holds marks back, so one marker for next year would stop them all |
+| Remember an early marker, and count it at the close | Chosen too, for the other causes. A restart forgets it, which costs only the old delay |
