@@ -166,9 +166,43 @@ Reading showed one way to that state without forgery, which was not reproduced. 
 hears so. The log then drops the entry, by expiry or by a forced recovery on a false word, and the keepers sweep. If the origin
 sends the entry again as it wakes, nothing refuses it. Keepers that had not restarted did the same before c2037a4.
 
+## Early markers
+
+Since 2964bac a marker that comes before its window's close marks the window at the close. A mark also ends every earlier window.
+Each case ran once on that commit and on 207e769, with 5 boxes, one collector, and windows of 10 or 20 s. *Short* means a final result
+that lacked readings. Where the rest arrived later, a whole final result followed.
+
+| The collector | 207e769 | 2964bac |
+|---|---|---|
+| Is 6 s behind, with markers in order | Whole | Whole |
+| Is 6 s ahead, with markers in order | The last window is not final | Whole |
+| Writes two whole windows and their markers early, in reverse order | Not final | Whole |
+| Has a file open at its marker, or 100 waiting on a paused box | Whole | Whole |
+| Writes 112 markers far in the future | Whole | Whole |
+| Loses its spool after an early marker, with all files acknowledged | Whole | Whole |
+| Loses its spool with a file waiting, and is at most 2 s ahead | Not final | Not final |
+| Writes an early marker, and then the box restarts | Not final | Not final |
+| Marks the next window in advance. This window's last file is over a window late, and leaves more than an ordinary silence | Whole | Whole |
+| The same, but it leaves an ordinary silence | Whole | **Short** |
+| The same, but that file is open, and was begun in the window's last 2 s | Whole | **Short** |
+| The same, but that file is lost to a copy of the folder from after the last mark | Not final | **Short** |
+| Marks the next window after this one's close. This window's last file is later still, and leaves an ordinary silence | **Short** | **Short** |
+| Has a file open from the window's last 2 s, and delivers all of the next window | **Short** | **Short** |
+| Is 6 s ahead, loses an open file with its spool, and writes the marker again | **Short** | **Short** |
+
+So a marker out of order was already unsafe, and now is so however early it comes. With few or irregular readings, an ordinary
+silence is nearly a whole window. A collector must write a window's marker only after the files of all earlier windows.
+
+The last two rows are older limits. A file that is begun within 2 s of a close counts as the next window's, and does not hold the mark
+back. A lost spool puts only the next 3 s in doubt, or a fifteenth of a window if that is more.
+
+The pause was tried too, by stopping a box for 1.3 s at a time around its survey. At 207e769 it set its time back in two clusters of
+three, and at 2964bac in none of three.
+
 ## What the soak run can miss
 
-a30b277 and 785b984 both made its checks stricter. These holes are older, and remain.
+a30b277, 785b984 and 9d25a54 all made its checks stricter. The last fails a run in which no voter's floor can be judged. Of 20,000
+made-up sets of readings, it passed none that had failed before. These holes are older, and remain.
 
 **Leaked copies of a large output.** `output_copies` names every holder of any part, and each is allowed the whole output. With a
 second copy of every output pack planted on 8 boxes, the disk level showed all of it for outputs of one part. For three sorts
@@ -180,8 +214,9 @@ in many parts it showed 3 MB of 99.
 | Leak | A window | At 96 windows a day |
 |---|---|---|
 | On the leader alone | 450 kB | 512 MiB in 12 days |
-| On every voter, if each restarted that afternoon. No voter's floor is then judged, and nothing says so | 400 kB | In 14 days |
 | On every voter | 28 kB | In 200 days |
 | On every box | 3 kB | 105 MB a year |
+
+If every box that does not vote restarted that afternoon, their memory's floor is not judged, and the run still passes.
 
 A leak that goes by the clock is also 180 times smaller in a day of 5 s windows.
