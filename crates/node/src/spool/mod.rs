@@ -167,7 +167,6 @@ impl Feed {
             }
         }
         self.take_markers(&markers, &mut acknowledged, now_unix_s).await?;
-        self.progress.note_time(now_unix_s);
         // Until the mark is in the log, these files are the only record that their window has ended.
         self.mark(&acknowledged).await?;
         acknowledged.iter().try_for_each(|name| self.folder.remove(name))?;
@@ -237,7 +236,7 @@ impl Feed {
             let (table, node, window_s) = (self.table.name.clone(), self.node.link.id(), self.table.window_s);
             let window = Window::containing(marker.ends.expect("it is a marker").start_unix_s, window_s);
             self.node.propose(Command::NoteMarker { table, node, window }).await?;
-            self.progress.note_marker(window, now_unix_s);
+            self.progress.reach(window.close_unix_ms(window_s) / 1000, now_unix_s);
             acknowledged.push(&marker.name);
         }
         Ok(())

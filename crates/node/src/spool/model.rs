@@ -253,11 +253,11 @@ impl Model {
         for (marker, window) in markers.iter().flat_map(|it| Some((it, it.ends?))) {
             if progress::may_take(&self.entry(marker), &left) {
                 self.insist(Command::NoteMarker { table: table(), node: NODE, window })?;
-                self.progress().note_marker(window, now_unix_s);
+                let end_unix_s = window.close_unix_ms(self.window_s) / 1000;
+                self.progress().reach(end_unix_s, now_unix_s);
                 acknowledged.insert(marker.number);
             }
         }
-        self.progress().note_time(now_unix_s);
         let left = self.left(&acknowledged);
         if let Some(through) = self.progress().due(&left, now_unix_s) {
             self.disk.life = life::after_mark(self.disk.life, through);

@@ -9,7 +9,6 @@ use super::folder::{Entry, Readiness};
 
 /// How far a collector's clock may be ahead of the grid's, and still end a window.
 const SKEW_S_MAX: i64 = 2;
-const EARLY_MARKERS_MAX: usize = 96;
 
 pub(super) struct Progress {
     window_s: u32,
@@ -19,44 +18,16 @@ pub(super) struct Progress {
     /// The files that were left at the first look after `reached` had become `awaited_for`.
     awaited: BTreeSet<OsString>,
     awaited_for: Window,
-    /// The closes of windows whose markers came before them, by this box's time.
-    early_closes_unix_s: BTreeSet<i64>,
 }
 
 impl Progress {
     pub fn new(window_s: u32, marked: Window) -> Self {
-        Self {
-            window_s,
-            marked,
-            reached: Window::EARLIEST,
-            awaited: BTreeSet::new(),
-            awaited_for: Window::EARLIEST,
-            early_closes_unix_s: BTreeSet::new(),
-        }
+        Self { window_s, marked, reached: Window::EARLIEST, awaited: BTreeSet::new(), awaited_for: Window::EARLIEST }
     }
 
-    /// An acknowledged file goes up to this time.
+    /// An acknowledged file or marker goes up to this time.
     pub fn reach(&mut self, unix_s: i64, now_unix_s: i64) {
         self.reached = self.reached.max(self.last_ended_by(unix_s.min(now_unix_s + SKEW_S_MAX)));
-    }
-
-    /// The marker will be gone by the time that its window closes, if it is early.
-    pub fn note_marker(&mut self, window: Window, now_unix_s: i64) {
-        let close_unix_s = window.close_unix_ms(self.window_s) / 1000;
-        self.reach(close_unix_s, now_unix_s);
-        if self.reached < window {
-            self.early_closes_unix_s.insert(close_unix_s);
-        }
-        if self.early_closes_unix_s.len() > EARLY_MARKERS_MAX {
-            self.early_closes_unix_s.pop_last();
-        }
-    }
-
-    /// Lets early markers count, once their windows have closed.
-    pub fn note_time(&mut self, now_unix_s: i64) {
-        if let Some(close_unix_s) = self.early_closes_unix_s.extract_if(..=now_unix_s, |_| true).last() {
-            self.reach(close_unix_s, now_unix_s);
-        }
     }
 
     /// The mark to make now, if any. `left` is from a scan that began after the last `reach`.
@@ -100,17 +71,6 @@ mod tests {
         progress.reach(60, 501);
         assert_eq!(progress.due(&[file(Readiness::Claimed, 5)], 501), None);
         assert_eq!(progress.due(&[], 502), Some(FIRST));
-    }
-
-    #[test]
-    fn an_early_marker_ends_its_own_window_when_that_closes() {
-        let mut progress = Progress::new(60, Window { start_unix_s: -60 });
-        progress.note_marker(FIRST, 10);
-        progress.note_marker(Window { start_unix_s: 6000 }, 10);
-        for (now_unix_s, mark) in [(59, None), (60, Some(FIRST)), (500, Some(FIRST))] {
-            progress.note_time(now_unix_s);
-            assert_eq!(progress.due(&[], now_unix_s), mark);
-        }
     }
 
     #[test]

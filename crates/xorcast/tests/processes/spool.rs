@@ -123,18 +123,6 @@ fn rows_go_to_their_windows_once_and_a_missing_box_shows() {
 }
 
 #[test]
-fn a_marker_that_comes_early_ends_its_window() {
-    let site = Site::new();
-    site.write("t.sql", &SCHEMA.replace("60", "2"));
-    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3");
-    site.ok("table create --cluster c --schema t.sql");
-    let window = Window::containing(Utc::now().timestamp() + 8, 2);
-    site.write(&format!("c/spool/n000/t/{window}.end"), "");
-    eventually("it is marked", || site.ok("table feeds --cluster c --table t").contains(&format!("n000  {window}")));
-    assert!(Utc::now().timestamp() >= window.start_unix_s);
-}
-
-#[test]
 fn a_file_is_not_taken_while_it_is_written_nor_a_window_ended_by_one_fast_meter() {
     let spools = Spools::new();
     let text = spools.csv("a", 0..60);
