@@ -168,36 +168,53 @@ sends the entry again as it wakes, nothing refuses it. Keepers that had not rest
 
 ## Early markers
 
-Since 2964bac a marker that comes before its window's close marks the window at the close. A mark also ends every earlier window.
-Each case ran once on that commit and on 207e769, with 5 boxes, one collector, and windows of 10 or 20 s. *Short* means a final result
-that lacked readings. Where the rest arrived later, a whole final result followed.
+2964bac let a marker that came before its window's close mark the window at the close. But a mark also ends every earlier window,
+so a window could be final while it lacked readings. 7cfdc30 took that change out. Each case ran once on each commit,
+with 5 boxes, one collector, and windows of 10 or 20 s. *Short* means a final result that lacked readings.
+Where the rest arrived later, a whole final result followed.
 
-| The collector | 207e769 | 2964bac |
-|---|---|---|
-| Is 6 s behind, with markers in order | Whole | Whole |
-| Is 6 s ahead, with markers in order | The last window is not final | Whole |
-| Writes two whole windows and their markers early, in reverse order | Not final | Whole |
-| Has a file open at its marker, or 100 waiting on a paused box | Whole | Whole |
-| Writes 112 markers far in the future | Whole | Whole |
-| Loses its spool after an early marker, with all files acknowledged | Whole | Whole |
-| Loses its spool with a file waiting, and is at most 2 s ahead | Not final | Not final |
-| Writes an early marker, and then the box restarts | Not final | Not final |
-| Marks the next window in advance. This window's last file is over a window late, and leaves more than an ordinary silence | Whole | Whole |
-| The same, but it leaves an ordinary silence | Whole | **Short** |
-| The same, but that file is open, and was begun in the window's last 2 s | Whole | **Short** |
-| The same, but that file is lost to a copy of the folder from after the last mark | Not final | **Short** |
-| Marks the next window after this one's close. This window's last file is later still, and leaves an ordinary silence | **Short** | **Short** |
-| Has a file open from the window's last 2 s, and delivers all of the next window | **Short** | **Short** |
-| Is 6 s ahead, loses an open file with its spool, and writes the marker again | **Short** | **Short** |
+| The collector | 207e769 | 2964bac | 7cfdc30 |
+|---|---|---|---|
+| Is 6 s behind, with markers in order | Whole | Whole | Whole |
+| Is 6 s ahead, with markers in order | The last window is not final | Whole | The last window is not final |
+| Writes two whole windows and their markers early, in reverse order | Not final | Whole | Not final |
+| Has a file open at its marker, or 100 waiting on a paused box | Whole | Whole | Whole |
+| Writes 112 markers far in the future | Whole | Whole | Whole |
+| Loses its spool after an early marker, with all files acknowledged | Whole | Whole | Whole |
+| Loses its spool with a file waiting, and is at most 2 s ahead | Not final | Not final | Not final |
+| Writes an early marker, and then the box restarts | Not final | Not final | Not final |
+| Marks the next window in advance. This window's last file is over a window late, and leaves more than an ordinary silence | Whole | Whole | Whole |
+| The same, but it leaves an ordinary silence | Whole | **Short** | Whole |
+| The same, but that file is open, and was begun in the window's last 2 s | Whole | **Short** | Whole |
+| The same, but that file is lost to a copy of the folder from after the last mark | Not final | **Short** | Not final |
+| Marks the next window after this one's close. This window's last file is later still, and leaves an ordinary silence | **Short** | **Short** | **Short** |
+| Has a file open from the window's last 2 s, and delivers all of the next window | **Short** | **Short** | **Short** |
+| Is 6 s ahead, loses an open file with its spool, and writes the marker again | **Short** | **Short** | **Short** |
 
-So a marker out of order was already unsafe, and now is so however early it comes. With few or irregular readings, an ordinary
-silence is nearly a whole window. A collector must write a window's marker only after the files of all earlier windows.
+Of the 24 cases, 10 were short at 2964bac. At 7cfdc30 the same 4 are short as at 207e769. They are the last three rows:
 
-The last two rows are older limits. A file that is begun within 2 s of a close counts as the next window's, and does not hold the mark
-back. A lost spool puts only the next 3 s in doubt, or a fifteenth of a window if that is more.
+- **A marker out of order,** in two cases. With few or irregular readings, an ordinary silence is nearly a whole window. So a collector
+  must write a window's marker only after the files of all earlier windows. In one case the marker came 7 s before its own window's close.
+  It did not end that window, but it did end the one that had already closed. The [manual](../docs/operations.md#marking-a-windows-end)
+  says that a mark ends earlier windows, but not that such an early marker does.
+- **A file that is begun within 2 s of a close** counts as the next window's, and does not hold the mark back. The manual says so.
+- **A lost spool** puts only the next 3 s in doubt, or a fifteenth of a window if that is more. The manual
+  [lists this loss](../docs/operations.md#gaps) as one that cannot be seen.
 
 The pause was tried too, by stopping a box for 1.3 s at a time around its survey. At 207e769 it set its time back in two clusters of
-three, and at 2964bac in none of three.
+three. At 2964bac and at 7cfdc30 it did so in none of three. Two more clusters were paused whole for 61 s, which showed nothing at any commit.
+
+## A dead box's port
+
+At 7cfdc30 the *record* on the emulator broke `refusals_are_clean`, with seed 7302 and 120 s of load. Four reads through n007 were
+told that their token was not valid. All other checks of that record held. It was not run again, and so was not forged either.
+
+n007 was dead at the time. All four reads fell in the 1.7 s between its kill and its restart. It then came back on a new port, which
+happens only if it cannot bind the old one. So another process held that port, and it answered in the program's own words.
+
+Six shards of the matrix were starting clusters of 50 boxes on the same loopback, each with its own tokens. The suspect is one of
+those boxes, which was right to refuse. That is not proven, since a test that passes keeps no logs. A real box has a fixed address
+and port. The recorder cannot tell whose box answers, and that is not fixed.
 
 ## What the soak run can miss
 
