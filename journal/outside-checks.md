@@ -196,7 +196,7 @@ Of the 24 cases, 10 were short at 2964bac. At 7cfdc30 the same 4 are short as at
 - **A marker out of order,** in two cases. With few or irregular readings, an ordinary silence is nearly a whole window. So a collector
   must write a window's marker only after the files of all earlier windows. In one case the marker came 7 s before its own window's close.
   It did not end that window, but it did end the one that had already closed. The [manual](../docs/operations.md#marking-a-windows-end)
-  says that a mark ends earlier windows, but not that such an early marker does.
+  now says so.
 - **A file that is begun within 2 s of a close** counts as the next window's, and does not hold the mark back. The manual says so.
 - **A lost spool** puts only the next 3 s in doubt, or a fifteenth of a window if that is more. The manual
   [lists this loss](../docs/operations.md#gaps) as one that cannot be seen.
