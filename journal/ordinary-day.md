@@ -98,3 +98,5 @@ benchmark has a table for each window, and so no next mark. A collector whose cl
 | Ignore an answer that took over a second by the box's own clock | Chosen (2964bac). It removes this cause |
 | Leave an early marker in the folder until the close | Not built. Whatever is left in the folder holds marks back, so one marker for next year would stop them all |
 | Remember an early marker, and count it at the close | Built (2964bac), and taken out again. It looked harmless, but a mark ends all earlier windows too. [The outside check](outside-checks.md#early-markers) wrote a marker in advance, and got a final result that lacked readings. A late result is the lesser evil |
+
+With the same seed, the four windows took 8.0 to 10.0 s at 2964bac and 9.1 to 11.5 s at 7cfdc30, and all became final.

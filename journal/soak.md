@@ -106,10 +106,10 @@ power cut, and not a leak. Heaptrack on five boxes gave this rise from their sec
 Judging a later span would probably have passed, but would have changed the test to suit the product. Half of a session was the cipher
 library's key type, which has room for AES and held 32 bytes. The other half was a bitmap of 4,096 counters, of which a far peer
 uses a few. The key is now kept as bytes, and the bitmap without its empty words (207e769). The same day then passed with a rise of
-0.08 MB, which is not a wide margin.
+0.08 MB, which is not a wide margin, and again at 7cfdc30 with 0.06.
 
 **The disk's level was too kind.** It left out kept results at their uncompressed size, though they are stored compressed. So it fell
-as results were kept, and could have hidden growth. It now leaves out what their packs really take, and the two days on one machine were judged so.
+as results were kept, and could have hidden growth. It now leaves out what their packs really take, and the days since c2037a4 were judged so.
 
 ## Tried and dropped
 
