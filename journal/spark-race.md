@@ -37,3 +37,8 @@ time is probably CPU. Three quarters of our time is parsing, broadcasting and st
 
 One trial of the script, on the code of 2546dfb, ran at normal priority beside a Spark run, at a load of about 90. It took
 13.6 s. A box that is pinned to a busy core has nowhere to go, so the script wants a quiet machine.
+
+## Again, on a quiet machine
+
+The race was repeated at 7cfdc30 with another new seed, one engine at a time. Tuned Spark took 110.1, 116.4 and 119.2 s, and default
+Spark 265.6 s. xorcast took 4.76, 4.89 and 5.16 s. Tuned Spark was no faster for the quiet, so the guess that load had slowed it is not borne out.
