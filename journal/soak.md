@@ -108,6 +108,10 @@ library's key type, which has room for AES and held 32 bytes. The other half was
 uses a few. The key is now kept as bytes, and the bitmap without its empty words (207e769). The same day then passed with a rise of
 0.08 MB, which is not a wide margin, and again at 7cfdc30 with 0.06.
 
+The price is that the library's key is built again for every frame. In a loop by itself, sealing 1,400 bytes went from 1,085 to 1,130 ns,
+and 40 bytes from 295 to 330. That is under 1% of the main job's CPU (calculated). In turn on the quarter grid, that job took 0.22, 0.21 and
+0.22 µs a row before, and 0.24, 0.22 and 0.22 after, which is too few runs to tell from noise.
+
 **The disk's level was too kind.** It left out kept results at their uncompressed size, though they are stored compressed. So it fell
 as results were kept, and could have hidden growth. It now leaves out what their packs really take, and the days since c2037a4 were judged so.
 
