@@ -12,7 +12,7 @@ use xorcast_model::NodeId;
 
 use crate::catalog::encode_proposal;
 use crate::message::{NoAnswer, Reign, Request};
-use crate::raft::machine::Replica;
+use crate::raft::Replica;
 use crate::raft::{Proposal, Vote};
 use crate::seat::Voter;
 use crate::shared::Shared;

@@ -2,6 +2,7 @@
 
 pub mod api;
 mod audit;
+mod commit;
 mod error;
 mod explain;
 mod feeds;

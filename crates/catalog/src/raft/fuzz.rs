@@ -5,8 +5,8 @@ use futures::FutureExt;
 use xorcast_model::{Output, wire};
 use xorcast_store::MemoryDisk;
 
+use super::Replica;
 use super::log::{self, Log};
-use super::machine::Replica;
 use super::record;
 use crate::reads::Read;
 use crate::{Command, JobFilter, PAGE_ITEMS_MAX, State};

@@ -6,10 +6,12 @@ pub mod log;
 pub mod machine;
 pub mod peer;
 pub mod record;
+mod replica;
 pub mod standing;
 #[cfg(test)]
 mod tests;
 
+pub use self::replica::Replica;
 use std::fmt;
 
 use bytes::Bytes;

@@ -108,7 +108,7 @@ fn a_record_of_a_later_version_is_an_error_and_not_damage() {
 fn a_late_retry_does_not_undo_what_followed_it() {
     let by = crate::Stamp::default;
     let create = Command::CreateTable { name: "t".into(), definition: String::new(), is_lookup: false, by: by() };
-    let mut replica = machine::Replica::default();
+    let mut replica = Replica::default();
     replica.apply_once(1, create.clone()).unwrap();
     replica.apply_once(2, Command::DropTable { name: "t".into(), by: by() }).unwrap();
     assert_eq!(replica.apply_once(1, create), Ok(crate::Applied::Changed));

@@ -1,4 +1,8 @@
-//! Expands `openapi.toml` into an OpenAPI 3.1 document.
+//! Expands the files in `openapi/` into an OpenAPI 3.1 document. Tests hold it against the router and real answers.
+//!
+//! A type is string, integer, number, boolean, null, a name from `[types]`, `[TYPE]` for a list, {TYPE} for a map, a|b for one
+//! of some words, or a media type. TYPE? may be null or, in a request, left out. A description may follow, after ": ".
+//! "..." names types whose fields are included.
 
 use std::collections::BTreeMap;
 
@@ -6,6 +10,14 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::Role;
+
+const AREAS: [&str; 5] = [
+    include_str!("openapi/audit.toml"),
+    include_str!("openapi/cluster.toml"),
+    include_str!("openapi/data.toml"),
+    include_str!("openapi/monitor.toml"),
+    include_str!("openapi/schedules.toml"),
+];
 
 type Fields = BTreeMap<String, String>;
 
@@ -28,7 +40,12 @@ struct Request {
 }
 
 pub(super) fn document() -> Value {
-    let Description { requests, types } = toml::from_str(include_str!("openapi.toml")).expect("a test reads it");
+    let (mut requests, mut types) = (BTreeMap::new(), BTreeMap::new());
+    for area in AREAS {
+        let description: Description = toml::from_str(area).expect("a test reads it");
+        requests.extend(description.requests);
+        types.extend(description.types);
+    }
     let mut paths = json!({});
     for (line, request) in &requests {
         let (method, path) = line.split_once(' ').expect("a method and a path");

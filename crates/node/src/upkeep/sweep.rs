@@ -10,7 +10,7 @@ use xorcast_model::{Digest, ObjectId, wire};
 use xorcast_store::Disk;
 use xorcast_vault::PackInfo;
 
-use crate::runner::key_of;
+use crate::commit::key_of;
 use crate::{Node, Result};
 
 const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(10);

@@ -1,0 +1,81 @@
+//! Takes one job to its commit.
+//!
+//! A commit goes in this order: the output is fsynced on max(2, s + 1) boxes, the log records it, the boxes free the
+//! job's scratch space, and any box may answer. A leader that is lost before the second step leaves a running job, which
+//! the next leader takes up on the same pinned input. A deposed leader's proposal is refused by its term.
+
+use std::panic::AssertUnwindSafe;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Command, Job, Leadership};
+use xorcast_job::JobSpec;
+use xorcast_model::{Digest, JobError, JobStats, Output, wire};
+
+use crate::Node;
+
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
+
+/// The same under every leader, so that the boxes' finished work is found again.
+pub(crate) fn key_of(job: &Job) -> Digest {
+    Digest::of(&wire::encode(&(&job.id, job.pin.position, job.submitted.unix_ms, job.attempt)))
+}
+
+/// Dropped once the job has ended, or the lead is lost.
+pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended: watch::Receiver<bool>) {
+    loop {
+        tracing::info!(job = ?job.id, attempt = job.attempt, "running");
+        let outcome = AssertUnwindSafe(compute(&node, &lead, &job, &is_suspended)).catch_unwind().await;
+        let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
+        let (attempt, unix_ms) = (job.attempt, (node.clock)());
+        let command = match outcome {
+            Ok((output, stats)) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
+            Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },
+        };
+        let refusal = loop {
+            match lead.propose(command.clone()).await {
+                Ok(_) => return,
+                Err(xorcast_catalog::Error::Unavailable(_)) => sleep(RETRY_DELAY_MIN).await,
+                Err(xorcast_catalog::Error::Refused(refusal)) => break refusal,
+            }
+        };
+        // The sweep took the output while this box was paused. The boxes must forget it, and make it anew.
+        tracing::warn!(job = ?job.id, %refusal, "the commit was refused");
+        node.worker.release(key_of(&job));
+        sleep(RETRY_DELAY_MAX).await;
+    }
+}
+
+/// Tries until the job's deadline, which counts from the first failure, so that a long job gets its tries too. Each try
+/// reads the placements anew, because repair may have moved objects.
+async fn compute(
+    node: &Node,
+    lead: &Leadership,
+    job: &Job,
+    is_suspended: &watch::Receiver<bool>,
+) -> Result<(Output, JobStats), JobError> {
+    let (mut deadline, mut delay) = (None, RETRY_DELAY_MIN);
+    loop {
+        let input = lead.state(|state| state.pinned_input(&job.id));
+        let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
+        let objects = |(table, files): (String, Vec<xorcast_catalog::File>)| {
+            (table, files.into_iter().flat_map(|file| file.objects).collect())
+        };
+        let tables = input.files.into_iter().map(objects).collect();
+        let (shuffle, is_suspended) = (job.options.shuffle, is_suspended.clone());
+        let spec = JobSpec { key: key_of(job), query: input.query, tables, shuffle, is_suspended };
+        let outcome = node.worker.coordinate(spec).await;
+        let deadline = *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms));
+        match outcome {
+            Err(error @ JobError::Unavailable { .. }) if Instant::now() < deadline => {
+                tracing::warn!(job = ?job.id, %error, "will try again");
+                sleep(delay.min(deadline - Instant::now())).await;
+                delay = (delay * 2).min(RETRY_DELAY_MAX);
+            }
+            outcome => return outcome,
+        }
+    }
+}
