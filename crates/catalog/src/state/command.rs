@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
-use super::{File, Gaps, Job, Owner, RefusedFile, Schedule, Span, SpoolLife, Submission};
+use super::{File, Gaps, Job, Owner, RecoveryChange, RefusedFile, Schedule, Span, SpoolLife, Submission};
 
 /// Who asked, and when by the clock of the box that they asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +174,7 @@ pub enum Command {
     },
     /// From here on, a lost spool puts in doubt every second that it had not vouched for. 0.2.0 cannot read this entry.
     AdoptDoubts,
+    Recovery(RecoveryChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

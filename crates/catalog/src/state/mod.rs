@@ -9,6 +9,7 @@ mod job;
 mod job_book;
 mod jobs;
 mod objects;
+mod recovery;
 mod results;
 mod seconds;
 mod tables;
@@ -23,6 +24,7 @@ pub use job::{
     Cancelled, Committed, Failed, Gaps, Job, JobFilter, JobOptions, JobState, Pin, PinnedInput, Running, Submission,
 };
 pub use objects::Owner;
+pub use recovery::*;
 use serde::{Deserialize, Serialize};
 pub use tables::{LookupVersion, Table, WindowSummary};
 use xorcast_model::Window;
@@ -89,6 +91,8 @@ pub struct State {
     /// A snapshot has these after all the rest, or not at all if it is older than they are.
     #[serde(skip)]
     pub(crate) continuities: Continuities,
+    #[serde(skip)]
+    recovery: recovery::Recovery,
 }
 
 impl State {
@@ -168,6 +172,7 @@ impl State {
             Command::NoteMarker { table, node, window } => self.note_marker(&table, node, window),
             Command::DeclareLost { table, node, window, .. } => self.declare_lost(&table, node, window),
             Command::AdoptDoubts => self.adopt_doubts(),
+            Command::Recovery(change) => self.change_recovery(change),
         }
     }
 

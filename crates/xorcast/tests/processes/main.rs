@@ -4,13 +4,17 @@ mod api;
 mod commands;
 mod corpus;
 mod deployment;
+mod durability;
 mod faults;
+mod file_cases;
+mod founding;
 #[path = "../../../query/tests/query/generator.rs"]
 mod generator;
 mod harness;
 mod one_shot;
 mod openapi;
 mod random;
+mod schedules;
 mod several_machines;
 mod spool;
 mod stored_formats;

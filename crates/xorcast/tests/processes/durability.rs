@@ -1,0 +1,1 @@
+//! Health and repair rest on what keepers confirm.

@@ -1,0 +1,1 @@
+//! One log for each cluster, founded once, and never two outputs for one job ID.

@@ -1,0 +1,1 @@
+//! Priorities, backfills, and what a window keeps from its first result.
