@@ -4,6 +4,7 @@
 //! writes it to the log, and only then answers its client. A crash before the log has it leaves orphans to `sweep`.
 
 mod asker;
+mod confirm;
 mod fetch;
 #[doc(hidden)]
 pub mod fuzz;

@@ -118,3 +118,26 @@ async fn a_sweep_takes_only_what_has_long_been_unreferenced_and_the_log_condemns
     sweep(vault, &[listed]).await;
     assert!(!vault.has(replaced) && cluster.disks[0].files().len() == 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_packs_that_keepers_still_have_confirm_an_object() {
+    for (purpose, protection) in [(INPUT, Protection::Shards), (Purpose::Output, Protection::Copies)] {
+        let mut cluster = Cluster::start(1, 8, 3, 2).await;
+        let object = cluster.vaults[0].put(chunks(1, 30), purpose).await.unwrap();
+        let (objects, others) = (std::slice::from_ref(&object), Vec::from_iter(keepers(&object).split_off(&1)));
+        let beyond_need = margin(&object, |_| false) as usize - 3;
+        cluster.kill(others[..3].to_vec());
+        assert!(cluster.vaults[0].is_confirmed(objects, protection).await, "boxes that are down are excused");
+        cluster.kill(others.clone());
+        let is_readable = margin(&object, |node| node != id(0)) >= 0;
+        assert_eq!(cluster.vaults[0].is_confirmed(objects, protection).await, is_readable);
+        for (i, &node) in others.iter().enumerate() {
+            if i <= beyond_need {
+                cluster.disks[node].wipe();
+            }
+            cluster.restart(node).await;
+        }
+        settle().await;
+        assert!(!cluster.vaults[0].is_confirmed(objects, protection).await);
+    }
+}

@@ -1,10 +1,11 @@
 //! `xorcast doctor`: asks every box how it is, compares the answers, and says what to mend.
 
+mod readings;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
-use xorcast_node::api::{Feed, Table};
 use xorcast_node::monitor::Diagnosis;
 
 use super::Authority;
@@ -35,8 +36,7 @@ struct Survey {
     /// Boxes, by the reason why they gave no answer.
     silent: BTreeMap<String, Vec<String>>,
     on_old_roster: Vec<String>,
-    /// Boxes, by the table in whose readings they have left a gap.
-    with_gaps: BTreeMap<String, Vec<String>>,
+    readings: Vec<String>,
 }
 
 pub async fn doctor(cluster: ClusterArg) -> Result<()> {
@@ -53,8 +53,7 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         }
     }
     if survey.answers.iter().any(|it| it.diagnosis.leader.is_some()) {
-        // The other checks say why the log cannot be read.
-        survey.with_gaps = boxes_with_gaps(&client).await.unwrap_or_default();
+        survey.readings = readings::findings(&client).await.unwrap_or_else(unknown);
     }
     print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len()))?;
     let mut faults = 0;
@@ -82,20 +81,9 @@ async fn ask(client: &Client, node: &NodeState) -> Result<Answer, String> {
     })
 }
 
-async fn boxes_with_gaps(client: &Client) -> Result<BTreeMap<String, Vec<String>>> {
-    let mut boxes = BTreeMap::new();
-    for Table { name, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
-        let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &name)]).await?;
-        boxes.insert(
-            name,
-            feeds
-                .into_iter()
-                .filter(|feed| feed.gaps.iter().any(|gap| !gap.is_initial))
-                .map(|feed| feed.node)
-                .collect(),
-        );
-    }
-    Ok(boxes)
+/// A check that could not be made has not passed.
+fn unknown(error: anyhow::Error) -> Vec<String> {
+    vec![format!("not known: {error:#}")]
 }
 
 async fn is_behind(authority: Option<&Authority>, node: &NodeState) -> bool {
@@ -121,7 +109,7 @@ impl Survey {
             ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
             ("versions", self.versions()),
             ("spools", self.spools()),
-            ("readings", self.gaps()),
+            ("readings", self.readings.clone()),
         ]
     }
 
@@ -184,12 +172,6 @@ impl Survey {
         let advice = "A folder must have its table's name, and the box must be allowed to write in it";
         let finding = |((folder, error), names)| about(names, format_args!("folder {folder:?}: {error}. {advice}"));
         by_error.into_iter().filter_map(finding).collect()
-    }
-
-    fn gaps(&self) -> Vec<String> {
-        let advice = "`xorcast table feeds` shows it. Send those files again, or run `xorcast table declare-lost`";
-        let finding = |(table, names)| about(names, format_args!("a gap in table {table}. {advice}"));
-        self.with_gaps.iter().filter_map(finding).collect()
     }
 
     fn versions(&self) -> Vec<String> {
