@@ -133,6 +133,7 @@ pub fn multicall<R: Request>(
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageSpec {
     pub semantics: u32,
+    pub zone_rules: Option<String>,
     pub job: Digest,
     pub query: Query,
     pub info: StageInfo,

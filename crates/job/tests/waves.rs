@@ -1,5 +1,6 @@
 //! Whole jobs on the simulated network, with the toy engine.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use xorcast_job::{Env, JobSpec, Phase, Worker};
-use xorcast_model::engine::{OutputFormat, Query, Resources};
+use xorcast_model::engine::{self, Engine, OutputFormat, Plan, Query, Resources, Sink, TableInfo};
 use xorcast_model::*;
 use xorcast_net::Link;
 use xorcast_net::sim::{Conditions, Network};
@@ -24,6 +25,8 @@ struct Setup {
     rows_per_box: usize,
     keys_per_segment: u32,
     odd_box: Option<u16>,
+    /// These have newer time-zone rules, and streams that would be rejected.
+    upgraded_boxes: &'static [u16],
     budget_bytes: usize,
     can_spill: bool,
     threads: usize,
@@ -37,11 +40,32 @@ const SMALL: Setup = Setup {
     rows_per_box: 40_000,
     keys_per_segment: 400,
     odd_box: None,
+    upgraded_boxes: &[],
     budget_bytes: usize::MAX,
     can_spill: true,
     threads: 1,
     design: None,
 };
+
+struct WithZoneRules(Toy, &'static str);
+
+impl Engine for WithZoneRules {
+    fn zone_rules(&self) -> Option<&'static str> {
+        Some(self.1)
+    }
+
+    fn parse_table(&self, create_table: &str) -> engine::Result<TableInfo> {
+        self.0.parse_table(create_table)
+    }
+
+    fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> engine::Result<u64> {
+        self.0.read_file(definition, path, name, chunks)
+    }
+
+    fn plan(&self, query: &Query) -> engine::Result<Arc<dyn Plan>> {
+        self.0.plan(query)
+    }
+}
 
 struct Member {
     link: Link,
@@ -57,7 +81,10 @@ impl Member {
         let (link, cpu) = (network.attach(node), Cpu::simulated_with_threads(setup.threads));
         let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1 };
         let vault = Vault::open(config, link.clone(), disk.mount(), cpu.clone()).await.unwrap();
-        let engine = Arc::new(Toy { reverses_streams: setup.odd_box == Some(node.0) });
+        let is_upgraded = setup.upgraded_boxes.contains(&node.0);
+        let zone_rules = if is_upgraded { "2027a" } else { "2026f" };
+        let toy = Toy { reverses_streams: is_upgraded || setup.odd_box == Some(node.0) };
+        let engine = Arc::new(WithZoneRules(toy, zone_rules));
         let budget = MemoryBudget::new(setup.budget_bytes);
         let dir = if setup.can_spill { std::env::temp_dir() } else { "/dev/null".into() };
         let resources = Resources { scratch: Scratch::new(budget.clone(), dir), working_bytes_max: 1 << 20 };
@@ -231,6 +258,18 @@ async fn lost_packets_are_repaired() {
 async fn wrong_side_information_fails_the_digest_and_is_never_used() {
     let stats = Cluster::start(Setup { odd_box: Some(3), ..SMALL }).await.run("group").await;
     assert!(stats.counts["streams_rejected"] > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_with_other_zone_rules_takes_no_part() {
+    let cluster = Cluster::start(Setup { upgraded_boxes: &[3, 7], ..SMALL }).await;
+    assert_eq!(cluster.run("group").await.counts["streams_rejected"], 0);
+    // Only the leader has the new rules, and all input is on the other segment.
+    let mut cluster = Cluster::start(Setup { upgraded_boxes: &[0], ..SMALL }).await;
+    cluster.objects.drain(..8);
+    let alone = cluster.boxes[0].worker.coordinate(cluster.job("group", Shuffle::Coded)).await;
+    let error = alone.unwrap_err().to_string();
+    assert!(error.contains("time-zone rules 2026f, but the leader has 2027a"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Scratch, Window};
 
-/// Raise this with any change to plans, tokens, placement designs, the XOR schedule or the choice of a batch's server. Boxes
-/// that differ in it take no part in each other's stages, because rows could be lost or doubled without any digest
-/// failing.
-pub const STAGE_SEMANTICS: u32 = 3;
+/// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
+/// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
+/// without any digest failing.
+pub const STAGE_SEMANTICS: u32 = 4;
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;
@@ -116,6 +116,18 @@ pub enum Timed {
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
 
 pub trait Engine: Send + Sync {
+    /// The IANA release of its time-zone rules, such as `2026f`, if it has any. Like [`STAGE_SEMANTICS`], it must be
+    /// the same on all boxes of a stage.
+    fn zone_rules(&self) -> Option<&'static str> {
+        None
+    }
+
+    /// The program's version, as people and `doctor` compare it.
+    fn version(&self) -> String {
+        let rules = self.zone_rules().map(|release| format!(" (time-zone rules {release})"));
+        env!("CARGO_PKG_VERSION").to_owned() + &rules.unwrap_or_default()
+    }
+
     fn parse_table(&self, create_table: &str) -> Result<TableInfo>;
 
     /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an

@@ -1,5 +1,7 @@
 //! Who did what, and a job's pinned input as files that the reference run reads.
 
+mod zone_rules;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Command, PinnedInput, Position};
@@ -56,7 +58,8 @@ impl Node {
             let (name, definition) = (table.name.clone(), table.definition.clone());
             api::InputTable { parts: parts(&input, &name).len(), name, definition, files: files.collect() }
         });
-        Ok(api::JobInput { tables: tables.collect(), now_unix_ms: input.query.now_unix_ms })
+        let time_zone_rules = self.zone_rules_of(id).await?;
+        Ok(api::JobInput { tables: tables.collect(), time_zone_rules, now_unix_ms: input.query.now_unix_ms })
     }
 
     pub async fn job_input_part(&self, id: &str, table: &str, part: usize) -> Result<Bytes> {

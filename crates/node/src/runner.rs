@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,7 +30,7 @@ pub(crate) async fn run(node: Node) {
         tracing::info!(term = lead.term(), "leading");
         tokio::select! { biased;
             () = lead.lost() => tracing::info!("no longer leading"),
-            () = run_jobs(&node, lead.clone()) => {}
+            () = node.record_zone_rules(&lead).then(|()| run_jobs(&node, lead.clone())) => {}
         }
     }
 }

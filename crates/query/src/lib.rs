@@ -33,6 +33,10 @@ pub fn engine() -> Arc<dyn Engine> {
 struct SqlEngine;
 
 impl Engine for SqlEngine {
+    fn zone_rules(&self) -> Option<&'static str> {
+        arrow::array::timezone::tzdb_version()
+    }
+
     fn parse_table(&self, create_table: &str) -> Result<TableInfo> {
         Ok(Table::parse(create_table)?.info())
     }

@@ -17,15 +17,18 @@ mod task;
 mod tls;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use commands::{audit, cluster as cluster_command, demo, job, reference, run, schedule, serve, submit, table};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+static VERSION: LazyLock<String> = LazyLock::new(|| xorcast_query::engine().version());
+
 /// A batch SQL engine for edge boxes on slow broadcast segments, with a coded shuffle.
 #[derive(Parser)]
-#[command(version, after_help = exit::CODES)]
+#[command(version = VERSION.as_str(), after_help = exit::CODES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

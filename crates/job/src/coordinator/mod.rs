@@ -126,7 +126,7 @@ impl Run<'_> {
             let reason = format!("the query needs more than {} MiB to be copied to every box", SIDE_BYTES_MAX >> 20);
             return Err(Failure::Job(JobError::Query(reason)));
         }
-        let outlined = outline::outline(&self.env.link, &self.job, info, sides, inputs);
+        let outlined = outline::outline(self.env, &self.job, info, sides, inputs);
         let mut is_suspended = self.job.is_suspended.clone();
         loop {
             let run = stage::run(self.worker, &self.job, info, outlined.clone(), &self.scratch, &mut self.timeline);

@@ -8,9 +8,9 @@ use xorcast_model::engine::{STAGE_SEMANTICS, StageInfo};
 use xorcast_model::{Cell, Design, Digest, wire};
 use xorcast_net::Link;
 
-use crate::JobSpec;
 use crate::batches::CellOutline;
 use crate::protocol::{Manifest, StageSpec};
+use crate::{Env, JobSpec};
 
 #[derive(Clone)]
 pub struct Outlined {
@@ -21,7 +21,8 @@ pub struct Outlined {
     pub manifests: Vec<Bytes>,
 }
 
-pub fn outline(link: &Link, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Bytes>>, inputs: Manifest) -> Outlined {
+pub fn outline(env: &Env, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Bytes>>, inputs: Manifest) -> Outlined {
+    let link = &env.link;
     let mut by_cell = BTreeMap::<Cell, Manifest>::new();
     for (input, object) in inputs {
         by_cell.entry(object.placement.cell.clone()).or_default().push((input, object));
@@ -38,6 +39,7 @@ pub fn outline(link: &Link, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Byte
     let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
     let spec = StageSpec {
         semantics: STAGE_SEMANTICS,
+        zone_rules: env.engine.zone_rules().map(str::to_owned),
         job: job.key,
         query: job.query.clone(),
         info: info.clone(),

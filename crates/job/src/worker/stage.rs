@@ -126,6 +126,15 @@ impl StageState {
         if spec.semantics != STAGE_SEMANTICS {
             return Err(Failure::of_box("the box runs a release that would map differently"));
         }
+        let (ours, theirs) = (env.engine.zone_rules(), spec.zone_rules.as_deref());
+        if ours != theirs {
+            let [ours, theirs] = [ours, theirs].map(|release| release.unwrap_or("none"));
+            let reason = format!(
+                "the box has the time-zone rules {ours}, but the leader has {theirs}; install one build on all boxes"
+            );
+            tracing::warn!("{reason}");
+            return Err(Failure::Box(reason));
+        }
         let Progress { scratch, sides, finished, held, engine, cells } = progress;
         let resources = Resources { scratch, ..env.resources };
         let keep = |chunks: Vec<Bytes>| chunks.into_iter().map(|chunk| resources.scratch.keep(chunk)).collect();

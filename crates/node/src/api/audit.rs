@@ -15,6 +15,8 @@ pub struct AuditEntry {
 pub struct JobInput {
     /// The value of `now()` in the job.
     pub now_unix_ms: i64,
+    /// The IANA release that the job followed. `None` for a job from before 0.4.0.
+    pub time_zone_rules: Option<String>,
     pub tables: Vec<InputTable>,
 }
 

@@ -59,6 +59,9 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::Export { cluster, job_id, to } => {
             let (job, input) = export(&cluster.client()?, &job_id, &to).await?;
+            if let Some(note) = other_zone_rules(&input) {
+                eprintln!("note: {note}");
+            }
             let task = task_args(Path::new(""), &input);
             let tables = task.schema.iter().zip(&task.input);
             let tables =
@@ -70,17 +73,28 @@ pub async fn execute(command: Command) -> Result<()> {
         Command::Verify { cluster, job_id, memory_mib } => {
             let (client, dir) = (cluster.client()?, temporary_folder()?);
             let (job, input) = export(&client, &job_id, dir.path()).await?;
+            let note = other_zone_rules(&input).map(|note| format!("; {note}")).unwrap_or_default();
             let task = Task::read(&task_args(dir.path(), &input), job.format)?;
             let output = dir.path().join("output");
             let committed = client.fetch(job, &output).await?.output_sha256;
             Task { now_unix_ms: input.now_unix_ms, ..task }.reference(&output, memory_mib).await?;
             match sha256_of(&output)? {
                 same if same == committed => {
-                    print(format_args!("job {job_id:?} matches the reference run: SHA-256 {same}"))
+                    print(format_args!("job {job_id:?} matches the reference run: SHA-256 {same}{note}"))
                 }
-                other => bail!("job {job_id:?} has SHA-256 {committed}, but the reference run gives {other}"),
+                other => bail!("job {job_id:?} has SHA-256 {committed}, but the reference run gives {other}{note}"),
             }
         }
+    }
+}
+
+/// Other rules can give other local times for the same input.
+fn other_zone_rules(input: &JobInput) -> Option<String> {
+    let ours = xorcast_query::engine().zone_rules()?;
+    match input.time_zone_rules.as_deref() {
+        Some(theirs) if theirs == ours => None,
+        Some(theirs) => Some(format!("the job followed the time-zone rules {theirs}, but this program has {ours}")),
+        None => Some(format!("the job ran before 0.4.0, under older time-zone rules than this program's {ours}")),
     }
 }
 

@@ -282,7 +282,10 @@ fn an_export_reproduces_a_job_with_its_time_and_without_later_files() {
     let mut reference = site.command(command.strip_prefix("xorcast ").unwrap());
     assert!(reference.current_dir(site.path("export")).status().unwrap().success());
     assert_eq!((site.read("export/output.csv"), site.read("out.csv").lines().count()), (site.read("out.csv"), 21));
-    assert!(site.ok("audit verify --cluster c --job-id j").contains("matches"));
+    let verdict = site.ok("audit verify --cluster c --job-id j");
+    assert!(verdict.contains("matches") && !verdict.contains("rules"), "{verdict}");
+    let input: serde_json::Value = serde_json::from_str(&site.read("export/input.json")).unwrap();
+    assert!(site.ok("--version").contains(&format!("rules {})", input["time_zone_rules"].as_str().unwrap())));
     site.fails("audit export --cluster c --job-id j --to export", 2, "not empty");
     let log = site.ok("audit log --cluster c");
     for deed in ["exported the input of job \"j\"", "submitted job \"j\"", "set schedule \"s\"", "created table \"t\""]

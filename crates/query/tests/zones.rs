@@ -1,0 +1,61 @@
+//! Every path from a local time to an instant, and back, follows the same, current rules.
+
+use xorcast_query::{Reference, TableFiles, engine, reference};
+
+/// The cells of a one-column result.
+fn answer(table: &str, cells: &[&str], expr: &str) -> Vec<String> {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("t.csv");
+    std::fs::write(&path, format!("v\n{}\n", cells.join("\n"))).unwrap();
+    let run = Reference {
+        tables: vec![TableFiles { definition: format!("CREATE TABLE t {table}"), files: vec![path] }],
+        sql: format!("SELECT {expr} AS x FROM t ORDER BY v"),
+        now_unix_ms: 0,
+        format: Default::default(),
+        scratch_dir: dir.path().into(),
+        memory_bytes_max: 128 << 20,
+    };
+    let mut file = Vec::new();
+    let mut keep = |piece: bytes::Bytes| {
+        file.extend(piece);
+        Ok(())
+    };
+    reference(&run, &|_| (), &mut keep).unwrap_or_else(|error| panic!("{expr}: {error}"));
+    String::from_utf8(file).unwrap().lines().skip(1).map(str::to_owned).collect()
+}
+
+#[test]
+fn all_paths_agree_on_new_rules_and_in_the_far_future() {
+    // Vancouver has kept UTC-7 since 2026. Paris has summer time for as long as no law ends it.
+    for (zone, day, eve, midnight_utc, offset) in [
+        ("America/Vancouver", "2027-01-05", "2027-01-05", "07", "-07:00"),
+        ("America/Vancouver", "2025-01-05", "2025-01-05", "08", "-08:00"),
+        ("Europe/Paris", "2100-07-05", "2100-07-04", "22", "+02:00"),
+        ("Europe/Paris", "2250-01-05", "2250-01-04", "23", "+01:00"),
+    ] {
+        let (local, utc) = (format!("{day} 00:30:00"), format!("{eve}T{midnight_utc}:30:00Z"));
+        let from_local = |table: &str, expr: &str| assert_eq!(answer(table, &[&local], expr), [&*utc], "{expr}");
+        from_local("(v TIMESTAMP)", &format!("v AT TIME ZONE '{zone}' AT TIME ZONE 'UTC'"));
+        from_local("(v VARCHAR)", &format!("(v || ' {zone}')::TIMESTAMPTZ"));
+
+        let from_utc =
+            |expr: String, right: String| assert_eq!(answer("(v TIMESTAMP)", &[&utc], &expr), [right], "{expr}");
+        let (clock, zoned) = (
+            format!("(v AT TIME ZONE 'UTC' AT TIME ZONE '{zone}')"),
+            format!("('{day}'::TIMESTAMP + INTERVAL 1 HOUR)"),
+        );
+        from_utc(format!("{clock}::DATE"), day.into());
+        from_utc(format!("to_char(to_local_time({clock} AT TIME ZONE '{zone}'), '%F %T')"), local.clone());
+        from_utc(format!("to_char({zoned} AT TIME ZONE '{zone}', '%:z')"), offset.into());
+        from_utc(
+            format!("date_trunc('day', {clock} AT TIME ZONE '{zone}') AT TIME ZONE 'UTC'"),
+            format!("{eve}T{midnight_utc}:00:00Z"),
+        );
+    }
+}
+
+#[test]
+fn the_version_names_the_rules() {
+    let release = engine().zone_rules().unwrap();
+    assert!(release >= "2026f" && engine().version().ends_with(&format!("(time-zone rules {release})")));
+}
