@@ -39,3 +39,30 @@ tests:
         exp_alerts:
           - exp_labels: { job: x, severity: page }
             exp_annotations: { summary: "More boxes are down than jobs are sure to survive" }
+  - name: copies that are not known to be there count as short, under any leader
+    interval: 1m
+    input_series:
+      - { series: 'xorcast_copies_confirmed{job="x", instance="a"}', values: 1 0x19 stale }
+      - { series: 'xorcast_copies_confirmed{job="x", instance="b"}', values: _x21 0x20 }
+      - { series: 'xorcast_objects_exposed{job="x", instance="a"}', values: 0 7x19 stale }
+      - { series: 'xorcast_copies_margin{job="x", instance="a"}', values: 3 0x9 -1x9 stale }
+      - { series: 'xorcast_objects_lost{job="x", instance="a"}', values: 0x10 1x9 stale }
+      - { series: 'xorcast_objects_unreadable{job="x", instance="a"}', values: 0x20 stale }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: XorcastLastCopy
+        exp_alerts:
+          - exp_labels: { job: x, severity: page }
+            exp_annotations: { summary: "One more fault could lose stored data" }
+      - { eval_time: 5m, alertname: XorcastDataUnreadable, exp_alerts: [] }
+      - eval_time: 15m
+        alertname: XorcastDataUnreadable
+        exp_alerts:
+          - exp_labels: { job: x, severity: page }
+            exp_annotations: { summary: "Stored files or outputs cannot be read: `xorcast doctor` names them" }
+      - { eval_time: 29m, alertname: XorcastCopiesShort, exp_alerts: [] }
+      - eval_time: 32m
+        alertname: XorcastCopiesShort
+        exp_alerts:
+          - exp_labels: { job: x, severity: ticket }
+            exp_annotations: { summary: "Stored data is short of copies, or the leader cannot find out" }

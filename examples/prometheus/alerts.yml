@@ -30,6 +30,24 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "More boxes are down than jobs are sure to survive"
+      - alert: XorcastDataUnreadable
+        expr: max by (job) (xorcast_objects_lost + xorcast_objects_unreadable) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Stored files or outputs cannot be read: `xorcast doctor` names them"
+      - alert: XorcastLastCopy
+        expr: max by (job) (xorcast_objects_exposed > 0 and xorcast_copies_margin == 0)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "One more fault could lose stored data"
+      - alert: XorcastCopiesShort
+        expr: max by (job) (xorcast_copies_confirmed) == 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Stored data is short of copies, or the leader cannot find out"
       - alert: XorcastResultsProvisional
         expr: max by (job, schedule) (xorcast_result_provisional) == 1
         for: 30m

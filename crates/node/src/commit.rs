@@ -67,7 +67,15 @@ async fn compute(
         let tables = input.files.into_iter().map(objects).collect();
         let (shuffle, is_suspended) = (job.options.shuffle, is_suspended.clone());
         let spec = JobSpec { key: key_of(job), query: input.query, tables, shuffle, is_suspended };
-        let outcome = node.worker.coordinate(spec).await;
+        let mut outcome = node.worker.coordinate(spec).await;
+        if let Ok((output, _)) = &mut outcome
+            && let Err(error) = node.vault.secure_output(output).await
+        {
+            // The boxes must forget the parts that they stored, and have time to do so before they are asked again.
+            node.worker.release(key_of(job));
+            delay = RETRY_DELAY_MAX;
+            outcome = Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() });
+        }
         let deadline = *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms));
         match outcome {
             Err(error @ JobError::Unavailable { .. }) if Instant::now() < deadline => {

@@ -10,7 +10,7 @@ use xorcast_net::{CallError, Link, Service};
 
 use crate::pack::{self, Manifest};
 use crate::shelf::Shelf;
-use crate::{AUDIT, KEEP_CHUNKS, KEEP_PACK, READ};
+use crate::{KEEP_CHUNKS, KEEP_PACK, READ};
 
 /// Why a box is of no use to a put or a fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, Serialize, Deserialize)]
@@ -115,11 +115,6 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
         let (shelf, cpu) = parts();
         async move { cpu.brief(move || asks.iter().map(|ask| answer(&shelf, ask)).collect::<Vec<_>>()).await }
     });
-    let parts = with_parts();
-    serve_typed(link, AUDIT, move |ids: Vec<ObjectId>| {
-        let (shelf, cpu) = parts();
-        async move { cpu.heavy(move || intact_shards(&shelf, &ids)).await }
-    });
 }
 
 pub fn own_pack(request: &[u8], me: NodeId) -> Option<KeepPack> {
@@ -142,9 +137,4 @@ pub fn answer(shelf: &Shelf, ask: &Ask) -> Answer {
         })
     };
     ask.items.iter().map(piece).collect()
-}
-
-/// For each object, the shard in this box's pack, if it has a sound header and length and no known damage. It blocks.
-pub fn intact_shards(shelf: &Shelf, ids: &[ObjectId]) -> Vec<Option<u8>> {
-    ids.iter().map(|&id| shelf.read_index(id).filter(|_| shelf.has(id)).map(|index| index.header.shard)).collect()
 }

@@ -35,10 +35,11 @@ use xorcast_model::{Cell, Cpu, Design, Digest, NodeId, Object, ObjectId, Segment
 use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
+pub use confirm::{Audit, Generation, Look, packs_of};
 pub use plan::margin;
 pub use reader::HeldReader;
 pub use shelf::PackInfo;
-pub use upkeep::{Audit, Protection};
+pub use upkeep::Protection;
 
 pub const OBJECT_BYTES_MAX: usize = 16 << 20;
 /// All boxes of a cell can broadcast objects of this size at once, and every receiver has room for them.
@@ -51,6 +52,7 @@ const READ: Service = Service(34);
 const SLOTS: Service = Service(35);
 const AUDIT: Service = Service(36);
 const RESTORE: Service = Service(37);
+const ROLL_CALL: Service = Service(38);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -110,6 +112,7 @@ impl Vault {
     pub async fn open(config: VaultConfig, link: Link, disk: Arc<dyn Disk>, cpu: Cpu) -> io::Result<Self> {
         let shelf = Arc::new(shelf::Shelf::open(disk).await?);
         keeper::serve(&link, &shelf, &cpu);
+        confirm::serve(&link, &shelf, &cpu);
         slots::serve(&link);
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));

@@ -65,12 +65,19 @@ impl<'a> Holding<'a> {
 
 /// How many more boxes can be lost, whichever they are, with every chunk still readable. Negative if one is not now.
 pub fn margin(object: &Object, is_lost: impl Fn(NodeId) -> bool) -> i32 {
-    let mut left = object.placement.clone();
-    left.keepers.retain(|keeper| !is_lost(keeper.node));
-    let (holding, kept) = (Holding::of(&left), left.kept_mask());
-    let copies_min = (0..object.chunks).map(|chunk| (holding.holders(chunk) & kept).count_ones()).min().unwrap_or(0);
+    let placement = &object.placement;
+    let keepers = || placement.keepers.iter().map(|keeper| keeper.node).filter(|&node| !is_lost(node));
     // The worst losses take a chunk's holders first and its shards next, so each keeper counts as one shard.
-    (left.keepers.len() as i32 - i32::from(left.k)).max(copies_min as i32 - 1)
+    let by_shards = keepers().count() as i32 - i32::from(placement.k);
+    let holding = Holding::of(placement);
+    // No chunk has more than r whole copies, so most objects need no look at their chunks.
+    if holding.layout.is_some_and(|layout| by_shards + 1 >= layout.r().into()) {
+        return by_shards;
+    }
+    let place = |node| placement.cell.members.iter().position(|&member| member == node);
+    let kept = keepers().filter_map(place).fold(0, |mask: Mask, i| mask | 1 << i);
+    let copies_min = (0..object.chunks).map(|chunk| (holding.holders(chunk) & kept).count_ones()).min().unwrap_or(0);
+    by_shards.max(copies_min as i32 - 1)
 }
 
 /// The boxes that an object can be placed on.

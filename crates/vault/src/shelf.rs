@@ -49,12 +49,14 @@ pub struct Entry {
     /// When a sweep first found that nothing refers to the pack.
     pub unreferenced_since: Option<Instant>,
     is_damaged: bool,
+    /// Known once the pack has been written, or its header read, in this run.
+    shard: Option<u8>,
     index: Option<Arc<Index>>,
 }
 
 impl Entry {
     fn new(info: PackInfo) -> Self {
-        Self { info, unreferenced_since: None, is_damaged: false, index: None }
+        Self { info, unreferenced_since: None, is_damaged: false, shard: None, index: None }
     }
 }
 
@@ -66,6 +68,8 @@ struct State {
     /// Cached indexes with their weights, the oldest first.
     cached: VecDeque<(ObjectId, usize)>,
     cached_chunks: usize,
+    /// How often a pack has been found damaged or gone.
+    losses: u64,
     /// When the slowest recent write ended, and how long it took.
     slow_write: Option<(Instant, Duration)>,
 }
@@ -85,6 +89,31 @@ impl Shelf {
 
     pub fn has(&self, id: ObjectId) -> bool {
         self.state.lock().entries.get(&id).is_some_and(|entry| !entry.is_damaged)
+    }
+
+    /// The shard in an undamaged pack, if that is known without reading it.
+    pub fn known_shard(&self, id: ObjectId) -> Option<u8> {
+        self.state.lock().entries.get(&id).filter(|entry| !entry.is_damaged)?.shard
+    }
+
+    pub fn losses(&self) -> u64 {
+        self.state.lock().losses
+    }
+
+    /// Counts as damaged every pack whose file something else has removed or cut short.
+    pub async fn notice_vanished_packs(&self) -> io::Result<()> {
+        // These are taken first, so that a pack that is written meanwhile is not missed in the folder.
+        let mut unseen: BTreeMap<_, _> = {
+            let entries = &self.state.lock().entries;
+            entries.iter().filter(|(_, entry)| !entry.is_damaged).map(|(&id, entry)| (id, entry.info)).collect()
+        };
+        for pack in self.disk.list(FOLDER).await?.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes)) {
+            if unseen.get(&pack.id) == Some(&pack) {
+                unseen.remove(&pack.id);
+            }
+        }
+        unseen.into_keys().for_each(|id| self.set_damaged(id, true));
+        Ok(())
     }
 
     pub fn packs(&self) -> Vec<PackInfo> {
@@ -121,7 +150,7 @@ impl Shelf {
             if began.elapsed() >= shelf.slowest_recent_write() {
                 shelf.state.lock().slow_write = Some((Instant::now(), began.elapsed()));
             }
-            shelf.state.lock().entries.insert(id, Entry::new(info));
+            shelf.state.lock().entries.insert(id, Entry { shard: Some(shard), ..Entry::new(info) });
             Ok(shard)
         };
         self.change(id, store).await.unwrap_or(Err(Refusal::Silent))
@@ -171,6 +200,7 @@ impl Shelf {
         if self.with_entry(id, |entry| std::mem::replace(&mut entry.is_damaged, is_damaged)) == Some(false)
             && is_damaged
         {
+            self.state.lock().losses += 1;
             tracing::warn!(object = format!("{:016x}", id.0), "a pack is damaged or cannot be read");
         }
     }
@@ -185,7 +215,9 @@ impl Shelf {
         if index.as_ref().is_none_or(|index| index.pack_bytes() != info.bytes) {
             self.set_damaged(id, true);
         }
-        index
+        let index = index?;
+        self.with_entry(id, |entry| entry.shard = Some(index.header.shard));
+        Some(index)
     }
 
     /// It blocks if the index is not cached.

@@ -1,10 +1,9 @@
 //! Keeping objects safe over time. The caller, who knows the log, decides when and for which objects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -15,11 +14,9 @@ use crate::keeper::{Refusal, reply, serve_typed};
 use crate::pack::Manifest;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
-use crate::{AUDIT, PackInfo, RESTORE, Vault, VaultError, margin};
+use crate::{PackInfo, RESTORE, Vault, VaultError, margin};
 
-const AUDIT_WAIT_MAX: Duration = Duration::from_secs(20);
 const RESTORE_WAIT_MAX: Duration = Duration::from_secs(150);
-const AUDIT_CALLS_MAX: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protection {
@@ -27,14 +24,6 @@ pub enum Protection {
     Shards,
     /// For output.
     Copies,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Audit {
-    /// Listed keepers that answered, and have no intact pack.
-    pub lost: BTreeSet<(ObjectId, NodeId)>,
-    /// Keepers that did not answer. Nothing is known of their packs.
-    pub silent: BTreeSet<NodeId>,
 }
 
 pub fn serve(vault: &Vault) {
@@ -46,45 +35,17 @@ pub fn serve(vault: &Vault) {
 }
 
 impl Vault {
-    /// Asks every listed keeper whether it still has its packs. Damage inside a pack shows once a read or the
-    /// keeper's `scrub` has met it.
-    pub async fn audit(&self, objects: &[Object]) -> Audit {
-        let mut listed = BTreeMap::<NodeId, Vec<(ObjectId, u8)>>::new();
-        for object in objects {
-            for keeper in &object.placement.keepers {
-                listed.entry(keeper.node).or_default().push((object.id, keeper.shard));
-            }
-        }
-        let ask = |(node, packs): (NodeId, Vec<(ObjectId, u8)>)| async move {
-            let ids: Vec<_> = packs.iter().map(|&(id, _)| id).collect();
-            let call = timeout(AUDIT_WAIT_MAX, self.0.link.call(node, AUDIT, Class::Repair, wire::encode(&ids)));
-            let shards = if self.0.link.is_up(node) { call.await.ok() } else { None };
-            (node, packs, shards.and_then(|shards| reply::<Vec<Option<u8>>>(shards).ok()))
-        };
-        let mut answers = stream::iter(listed).map(ask).buffer_unordered(AUDIT_CALLS_MAX);
-        let mut audit = Audit::default();
-        while let Some((node, packs, shards)) = answers.next().await {
-            let Some(shards) = shards.filter(|shards| shards.len() == packs.len()) else {
-                audit.silent.insert(node);
-                continue;
-            };
-            let lost = packs.into_iter().zip(shards).filter(|&((_, listed), kept)| kept != Some(listed));
-            audit.lost.extend(lost.map(|((id, _), _)| (id, node)));
-        }
-        audit
-    }
-
-    /// Whether the object, as listed, keeps the promise of `put`. Boxes that are down or `is_unusable` do not count
-    /// as a second segment that it could have been on.
+    /// Whether the object keeps the promise of `put` without the boxes that are `is_unusable`. Those, and boxes that
+    /// are down, do not count as a second segment that it could have been on.
     pub fn is_protected(&self, object: &Object, protection: Protection, is_unusable: impl Fn(NodeId) -> bool) -> bool {
-        let (link, keepers) = (&self.0.link, &object.placement.keepers);
         if protection == Protection::Shards {
-            return margin(object, |_| false) >= self.0.config.s.into();
+            return margin(object, is_unusable) >= self.0.config.s.into();
         }
-        let grid = link.grid();
-        let only_segment = keepers.iter().map(|keeper| grid.segment_of(keeper.node)).all_equal_value();
+        let (link, grid) = (&self.0.link, self.0.link.grid());
+        let keepers = || object.placement.keepers.iter().filter(|keeper| !is_unusable(keeper.node));
+        let only_segment = keepers().map(|keeper| grid.segment_of(keeper.node)).all_equal_value();
         let is_elsewhere = |node, only| grid.segment_of(node) != only && link.is_up(node) && !is_unusable(node);
-        keepers.len() >= self.boxes_needed(protection)
+        keepers().count() >= self.boxes_needed(protection)
             && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
     }
 

@@ -41,6 +41,7 @@ impl Node {
         self.if_leading(|lead| {
             lead.state(|state| {
                 self.write_grid(&mut page);
+                self.write_copies(&mut page);
                 write_jobs(&mut page, state);
                 let count = |table: &str| {
                     state.feed_gaps(table).values().filter(|gaps| gaps.iter().any(|it| !it.is_initial)).count()
@@ -85,6 +86,18 @@ impl Node {
         page.single("job_memory_bytes", "Memory that jobs hold.", memory.used_bytes() as u64);
         page.single("job_memory_limit_bytes", "What they may hold before they spill.", memory.limit_bytes() as u64);
         Ok(())
+    }
+
+    fn write_copies(&self, page: &mut Page) {
+        let report = self.copies.latest();
+        let is_well = report.as_ref().is_some_and(|it| !it.is_outdated && it.redundancy.exposed == 0);
+        page.single("copies_confirmed", "Whether every object is known to have all its copies.", is_well.into());
+        let Some(found) = report.map(|it| it.redundancy) else { return };
+        page.single("objects", "Stored pieces of input and output.", found.objects);
+        page.single("objects_exposed", "Those that are short of copies.", found.exposed);
+        page.single("objects_unreadable", "Those that cannot be read until boxes come back.", found.unreadable);
+        page.single("objects_lost", "Those that cannot be read even then.", found.lost);
+        page.family("copies_margin", "Further faults that every object survives.", "", [("", found.margin.into())]);
     }
 
     fn write_grid(&self, page: &mut Page) {

@@ -5,11 +5,13 @@ mod metrics;
 mod redundancy;
 mod slots;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout_at;
-use xorcast_catalog::{Leadership, State};
+use tokio::time::{Instant, timeout_at};
+use xorcast_catalog::Leadership;
 use xorcast_model::wire;
 use xorcast_net::{Class, Service};
 
@@ -18,6 +20,9 @@ pub use self::redundancy::Redundancy;
 pub use self::slots::{Slot, SlotState};
 use crate::services::{REDUNDANCY, SLOTS};
 use crate::{Error, Node, Result};
+
+/// Within the time that clients give a box. The survey goes on, and so the next one has less to ask.
+const SURVEY_WAIT_MAX: Duration = Duration::from_secs(18);
 
 pub(crate) fn serve(node: &Node) {
     let own = node.clone();
@@ -30,9 +35,11 @@ pub(crate) fn serve(node: &Node) {
     node.link.serve(REDUNDANCY, move |_, _| {
         let own = own.clone();
         async move {
-            let (log, judge) = (own.if_leading(|lead| (lead.state(State::clone), lead.voters())), own.clone());
-            let count = move || log.map(|(state, voters)| redundancy::count(&judge, &state, &voters));
-            wire::encode(&own.cpu.brief(count).await)
+            let Some(lost) = own.if_leading(|lead| lead.lost()) else { return wire::encode(&None::<Redundancy>) };
+            tokio::select! { biased;
+                () = lost => wire::encode(&None::<Redundancy>),
+                redundancy = own.copies.next() => wire::encode(&Some(redundancy)),
+            }
         }
     });
 }
@@ -40,19 +47,20 @@ pub(crate) fn serve(node: &Node) {
 impl Node {
     /// The latest closed windows of every schedule, newest first.
     pub async fn slots(&self) -> Result<Vec<Slot>> {
-        self.ask_leader(SLOTS).await
+        self.ask_leader(SLOTS, self.deadline(), "the leader did not answer").await
     }
 
-    /// Walks every stored object, so it is for operators and not for scraping.
+    /// Has the boxes confirm their copies now. It walks every object, so it is for operators and not for scraping.
     pub async fn redundancy(&self) -> Result<Redundancy> {
-        self.ask_leader(REDUNDANCY).await
+        let failure = "the leader has not finished asking the boxes for their copies";
+        self.ask_leader(REDUNDANCY, Instant::now() + SURVEY_WAIT_MAX, failure).await
     }
 
     fn if_leading<T>(&self, read: impl FnOnce(Leadership) -> T) -> Option<T> {
         self.catalog.lead().now_or_never().map(read)
     }
 
-    async fn ask_leader<T: DeserializeOwned>(&self, service: Service) -> Result<T> {
+    async fn ask_leader<T: DeserializeOwned>(&self, service: Service, deadline: Instant, failure: &str) -> Result<T> {
         // This waits out an election, or says who is away.
         self.catalog.tables(self.deadline()).await?;
         let leader = *self.catalog.leader().borrow();
@@ -60,7 +68,7 @@ impl Node {
             let answer = self.link.call(leader?, service, Class::Control, Bytes::new()).await.ok()?;
             wire::decode::<Option<T>>(&answer).ok()?
         };
-        let answer = timeout_at(self.deadline(), ask).await.ok().flatten();
-        answer.ok_or_else(|| Error::unavailable("the leader did not answer"))
+        let answer = timeout_at(deadline, ask).await.ok().flatten();
+        answer.ok_or_else(|| Error::unavailable(failure))
     }
 }

@@ -1,28 +1,53 @@
-//! Whether what is stored would still survive s more faults, without the boxes that are down or gone.
+//! Whether what is stored would still survive s more faults, by the packs that boxes confirm.
 
 use serde::{Deserialize, Serialize};
-use xorcast_catalog::State;
-use xorcast_model::NodeId;
+use xorcast_catalog::Owner;
+use xorcast_model::Grid;
 
-use crate::Node;
-use crate::upkeep::protection_of;
+const NAMES_MAX: usize = 100;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Redundancy {
     pub objects: u64,
-    /// Short of copies, by the log's lists. It does not ask the boxes whether they still have theirs.
+    /// Short of copies. A copy counts only if its box confirms it.
     pub exposed: u64,
-    /// Voters that are down or gone, and whose place no other box has taken yet.
+    /// How many more faults every object survives, up to s. Negative if one cannot be read now.
+    pub margin: i32,
+    /// Exposed objects that cannot be read until silent boxes come back, and the first files and jobs that have one.
+    pub unreadable: u64,
+    pub unreadable_names: Vec<String>,
+    /// The same for those that cannot be read even then.
+    pub lost: u64,
+    pub lost_names: Vec<String>,
+    /// Boxes that did not answer, so that their copies do not count.
+    pub silent_boxes: Vec<String>,
+    /// Voters that are silent or gone, and whose place no other box has taken yet.
     pub voters_away: u64,
 }
 
-pub(super) fn count(node: &Node, state: &State, voters: &[NodeId]) -> Redundancy {
-    let voters_away = voters.iter().filter(|&&voter| !node.link.is_up(voter)).count() as u64;
-    let mut redundancy = Redundancy { voters_away, ..Redundancy::default() };
-    for (owner, mut object) in state.objects() {
-        object.placement.keepers.retain(|keeper| node.link.is_up(keeper.node));
-        redundancy.objects += 1;
-        redundancy.exposed += u64::from(!node.vault.is_protected(&object, protection_of(&owner), |_| false));
+impl Redundancy {
+    pub(crate) fn count_exposed(&mut self, owner: &Owner, margin: i32, is_lost: bool, grid: &Grid) {
+        self.exposed += 1;
+        self.margin = self.margin.min(margin);
+        let (count, names) = match margin {
+            0.. => return,
+            _ if is_lost => (&mut self.lost, &mut self.lost_names),
+            _ => (&mut self.unreadable, &mut self.unreadable_names),
+        };
+        *count += 1;
+        if names.len() < NAMES_MAX {
+            names.push(name(owner, grid));
+            names.dedup();
+        }
     }
-    redundancy
+}
+
+fn name(owner: &Owner, grid: &Grid) -> String {
+    match owner {
+        Owner::File { table, window, node, name } => {
+            format!("file {name:?} of table {table}, window {window}, from {}", grid.name(*node))
+        }
+        Owner::Lookup { table, version } => format!("version {version} of lookup table {table}"),
+        Owner::Output { job } => format!("the output of job {job:?}"),
+    }
 }

@@ -1,16 +1,21 @@
-//! Background care of stored data. The leader repairs, and every box sweeps and scrubs its own disk.
+//! Background care of stored data. The leader surveys and repairs, and every box sweeps and scrubs its own disk.
 
+mod queue;
 mod repair;
+mod survey;
 mod sweep;
+mod urgency;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::Owner;
+use xorcast_catalog::{Leadership, Owner};
 use xorcast_store::Disk;
 use xorcast_vault::Protection;
 
+pub(crate) use self::watch::Reports;
 use crate::Node;
 
 const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
@@ -18,13 +23,13 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
 
 pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
-    node.spawn(repair::run(node.clone()));
+    node.spawn(watch::run(node.clone()));
     node.spawn(sweep::free_ended_jobs(node.clone()));
     node.spawn(sweep::remove_orphans(node.clone(), disk));
     node.spawn(scrub(node.clone()));
 }
 
-/// Only reads, so it does not wear the flash. The next audit reports what it finds.
+/// Only reads, so it does not wear the flash. The leader learns of any damage at its next roll call.
 async fn scrub(node: Node) {
     sleep(SCRUB_DELAY).await;
     loop {
@@ -40,6 +45,10 @@ async fn scrub(node: Node) {
     }
 }
 
-pub(crate) fn protection_of(owner: &Owner) -> Protection {
+fn has_running_jobs(lead: &Leadership) -> bool {
+    lead.state(|state| state.running_jobs().next().is_some())
+}
+
+fn protection_of(owner: &Owner) -> Protection {
     if matches!(owner, Owner::Output { .. }) { Protection::Copies } else { Protection::Shards }
 }

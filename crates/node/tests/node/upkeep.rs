@@ -1,13 +1,17 @@
 //! Boxes look after their data by themselves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Command, Error, File, Refusal};
+use xorcast_catalog::{Applied, Command, Error, File, JobOptions, Refusal, Submission};
 use xorcast_model::{Digest, Grid, NodeId, Object, SegmentId, Window};
 use xorcast_net::Class;
 use xorcast_net::sim::Network;
+use xorcast_node::api::Submit;
+use xorcast_node::monitor::Redundancy;
 use xorcast_node::{LogConfig, Node, Parts};
 use xorcast_store::MemoryDisk;
 use xorcast_vault::{Purpose, margin};
@@ -23,14 +27,20 @@ struct Cluster {
     disks: Vec<MemoryDisk>,
     nodes: Vec<Node>,
     boots: u64,
+    s: u8,
 }
 
 impl Cluster {
     /// Two segments of five, so input has k = 2 and a margin of 3.
     async fn start() -> Self {
-        let (network, disks) = (Network::new(Grid::uniform(2, 5), 0), (0..10).map(MemoryDisk::new).collect());
-        let mut cluster = Self { network, disks, nodes: Vec::new(), boots: 0 };
-        for node in 0..10 {
+        Self::of(2, 5, S).await
+    }
+
+    async fn of(segments: u16, boxes: u16, s: u8) -> Self {
+        let network = Network::new(Grid::uniform(segments, boxes), 0);
+        let disks = (0..u64::from(segments * boxes)).map(MemoryDisk::new).collect();
+        let mut cluster = Self { network, disks, nodes: Vec::new(), boots: 0, s };
+        for node in 0..usize::from(segments * boxes) {
             let node = cluster.boot(node).await;
             cluster.nodes.push(node);
         }
@@ -41,8 +51,8 @@ impl Cluster {
 
     async fn boot(&mut self, node: usize) -> Node {
         self.boots += 1;
-        let (disk, log) = (self.disks[node].mount(), LogConfig::new(S.into(), self.boots));
-        Node::start(Parts { disk, log, ..parts(&self.network, NodeId(node as u16), S) }).await.unwrap()
+        let (disk, log) = (self.disks[node].mount(), LogConfig::new(self.s.into(), self.boots));
+        Node::start(Parts { disk, log, ..parts(&self.network, NodeId(node as u16), self.s) }).await.unwrap()
     }
 
     fn kill(&self, node: usize) {
@@ -76,6 +86,37 @@ impl Cluster {
     async fn listed(&self) -> Object {
         let file = self.nodes[0].catalog.file("t".into(), WINDOW, NodeId(0), "a".into(), Instant::now() + MINUTE);
         file.await.unwrap().unwrap().objects.remove(0)
+    }
+
+    async fn reimage(&mut self, node: usize) {
+        self.kill(node);
+        self.disks[node].wipe();
+        self.restart(node).await;
+    }
+
+    /// With a job that never ends, because its only file was never stored.
+    async fn keep_busy(&self) {
+        let mut object = self.put(Purpose::Input { window: WINDOW }).await;
+        object.id.0 += 1;
+        self.list("never stored", &object).await.unwrap();
+        let options = JobOptions { deadline_ms: 1 << 40, ..Default::default() };
+        let (windows, tables) = ([WINDOW].into(), ["t".into()].into());
+        let job =
+            Submission { id: "busy".into(), sql: "group t".into(), windows, tables, options, ..Default::default() };
+        self.nodes[0].catalog.propose(Command::Submit(job), Instant::now() + MINUTE).await.unwrap();
+    }
+
+    async fn redundancy(&self) -> Redundancy {
+        self.nodes[0].redundancy().await.unwrap()
+    }
+
+    fn leader(&self) -> usize {
+        self.nodes[0].catalog.status().leader.unwrap().0.into()
+    }
+
+    fn metric(&self, name: &str) -> String {
+        let page = self.nodes[self.leader()].metrics().unwrap();
+        page.lines().find_map(|line| line.strip_prefix(&format!("xorcast_{name} "))).unwrap().into()
     }
 
     fn packs(&self) -> usize {
@@ -120,14 +161,11 @@ async fn boxes_that_stay_away_are_made_up_for_but_not_those_that_reboot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rot_is_found_by_the_scrub_and_mended_after_an_audit() {
-    let mut cluster = Cluster::start().await;
+async fn rot_is_found_by_the_scrub_and_mended_with_no_other_cause() {
+    let cluster = Cluster::start().await;
     let object = cluster.add_file().await;
     assert!(cluster.disks[3].corrupt(&format!("packs/{:016x}", object.id.0), Some(5000)));
     sleep(11 * MINUTE).await;
-    assert!(!cluster.nodes[3].vault.has(object.id));
-    cluster.restart(4).await;
-    sleep(MINUTE).await;
     assert!(cluster.nodes[3].vault.scrub(object.id).await);
 }
 
@@ -168,4 +206,159 @@ async fn a_restart_does_not_make_the_log_remember_expired_objects() {
     let file = File { node, segment, name: "a".into(), content, rows: 1, objects: vec![listed] };
     let command = Command::AddFile { table: "u".into(), window: WINDOW, file, unix_ms: 0 };
     assert_eq!(cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap(), Applied::Changed);
+}
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn commit_job(cluster: &Cluster) -> Vec<u8> {
+    let rows: Vec<_> = (0..2000).map(|i| (i % 100, i.into())).collect();
+    crate::ingest(&cluster.nodes[0], WINDOW, "rows", &rows).await.unwrap();
+    let (job_id, sql, windows) = ("j".into(), "sort t".into(), vec![WINDOW.to_string()]);
+    cluster.nodes[0].submit("test", Submit { job_id, sql, windows, ..Submit::default() }).await.unwrap();
+    cluster.nodes[0].job("j", 10 * MINUTE).await.unwrap();
+    xorcast_toy::reference("sort", &rows)
+}
+
+#[tokio::test(start_paused = true)]
+async fn boxes_that_are_reimaged_one_by_one_on_a_green_report_lose_nothing() {
+    let mut cluster = Cluster::start().await;
+    let expected = commit_job(&cluster).await;
+    let mut red_reports = 0;
+    for node in (0..10).chain(0..10) {
+        cluster.reimage(node).await;
+        let deadline = Instant::now() + 10 * SECOND;
+        while !matches!(cluster.nodes[node].redundancy().await, Ok(Redundancy { exposed: 0, voters_away: 0, .. })) {
+            assert!(Instant::now() < deadline, "box {node}");
+            red_reports += 1;
+            sleep(SECOND / 10).await;
+        }
+    }
+    assert!(red_reports > 0);
+    assert_eq!(crate::output(&cluster.nodes[0], "j", 0).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_read_is_named_and_is_lost_only_if_no_silent_box_may_have_it() {
+    let mut cluster = Cluster::of(2, 5, 1).await;
+    let object = cluster.add_file().await;
+    sleep(MINUTE).await;
+    assert_eq!(cluster.metric("copies_confirmed"), "1");
+    let names = ["file \"a\" of table t, window 1970-01-01T00:00Z, from n000"];
+    let remove = async |cluster: &Cluster, node: usize| {
+        assert!(cluster.disks[node].corrupt(&format!("packs/{:016x}", object.id.0), None));
+        assert!(!cluster.nodes[node].vault.scrub(object.id).await);
+    };
+    cluster.kill(4);
+    for node in 0..2 {
+        remove(&cluster, node).await;
+    }
+    let found = cluster.redundancy().await;
+    assert_eq!((found.exposed, found.lost, found.silent_boxes), (1, 0, vec!["n004".into()]));
+    assert_eq!(found.unreadable_names, names);
+
+    for node in 0..5 {
+        cluster.disks[node].mount().remove(&format!("packs/{:016x}", object.id.0)).await.unwrap();
+    }
+    for node in (0..5).rev() {
+        cluster.restart(node).await;
+    }
+    sleep(MINUTE).await;
+    let found = cluster.redundancy().await;
+    assert_eq!((found.exposed, found.unreadable, found.lost_names), (1, 0, names.map(String::from).into()));
+    assert_eq!(["copies_confirmed", "objects_lost"].map(|name| cluster.metric(name)), ["0", "1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_copies_do_not_wait_for_jobs() {
+    let mut cluster = Cluster::start().await;
+    cluster.keep_busy().await;
+    let mut objects = Vec::new();
+    for name in 0..20 {
+        objects.push(cluster.put(Purpose::Input { window: WINDOW }).await);
+        cluster.list(&name.to_string(), &objects[name]).await.unwrap();
+    }
+    cluster.reimage(1).await;
+    cluster.reimage(2).await;
+    sleep(15 * SECOND).await;
+    assert_eq!(cluster.metric("jobs_running"), "1");
+    assert!(objects.iter().all(|object| [1, 2].iter().all(|&node| cluster.nodes[node].vault.has(object.id))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn elections_put_off_no_repair() {
+    let cluster = Cluster::start().await;
+    cluster.add_file().await;
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    for _ in 0..8 {
+        sleep(20 * SECOND).await;
+        cluster.nodes[cluster.leader()].catalog.lead().await.step_down().await;
+    }
+    assert!(margin(&cluster.listed().await, |node| [1, 2].contains(&node.0)) >= S.into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_on_an_old_disk_is_refilled() {
+    let mut cluster = Cluster::start().await;
+    let old = cluster.disks[3].snapshot();
+    let object = cluster.add_file().await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+    cluster.kill(3);
+    cluster.disks[3].roll_back(&old);
+    cluster.restart(3).await;
+    sleep(MINUTE).await;
+    assert!(cluster.nodes[3].vault.scrub(object.id).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn input_with_most_of_its_margin_is_reported_at_once_and_rewritten_only_after_a_while() {
+    let cluster = Cluster::of(1, 12, 5).await;
+    let object = cluster.add_file().await;
+    let away = 12 - (margin(&object, |_| false) as usize - 3)..12;
+    away.clone().for_each(|node| cluster.kill(node));
+    sleep(10 * MINUTE).await;
+    let found = cluster.redundancy().await;
+    assert_eq!((found.exposed, found.margin, cluster.listed().await), (1, 3, object));
+    sleep(6 * MINUTE).await;
+    assert_eq!(["copies_confirmed", "copies_margin"].map(|name| cluster.metric(name)), ["1", "5"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_are_lost_before_the_commit_are_made_up_for_before_it() {
+    // With every box a victim, nothing is left of a part, and the job must make it again.
+    for victims in [2, 10] {
+        let cluster = Cluster::start().await;
+        cluster.disks.iter().for_each(|disk| disk.set_sync_latency(SECOND / 100));
+        let ruin_first_output = async {
+            let mut ruined = BTreeSet::new();
+            let mut first = None;
+            while cluster.nodes[0].job("j", Duration::ZERO).await.is_err() {
+                sleep(SECOND / 1000).await;
+            }
+            let input: BTreeSet<_> = cluster.nodes.iter().flat_map(|it| it.vault.packs()).map(|it| it.id).collect();
+            loop {
+                for (node, disk) in cluster.nodes.iter().zip(&cluster.disks) {
+                    for pack in node.vault.packs().iter().filter(|it| it.job.is_none() && !input.contains(&it.id)) {
+                        if *first.get_or_insert(pack.id) == pack.id
+                            && ruined.len() < victims
+                            && ruined.insert(node.link.id())
+                        {
+                            assert!(disk.corrupt(&format!("packs/{:016x}", pack.id.0), Some(15)));
+                        }
+                    }
+                }
+                sleep(SECOND / 1000).await;
+            }
+        };
+        let expected = tokio::select! { biased;
+            expected = commit_job(&cluster) => expected,
+            never = ruin_first_output => never,
+        };
+        let job = cluster.nodes[0].catalog.job("j".into(), Instant::now() + MINUTE).await.unwrap().unwrap();
+        for part in &job.output().unwrap().parts {
+            let copies = join_all(cluster.nodes.iter().map(|node| node.vault.scrub(part.object.id))).await;
+            let listed = part.object.placement.keepers.iter().filter(|it| copies[usize::from(it.node.0)]);
+            assert!(listed.count() > S.into());
+        }
+        assert_eq!(crate::output(&cluster.nodes[0], "j", 0).await, expected);
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use xorcast_model::{NodeId, Object};
-use xorcast_vault::{PackInfo, Protection, Purpose, Vault, margin};
+use xorcast_vault::{PackInfo, Protection, Purpose, Vault, margin, packs_of};
 
 use crate::cluster::{Cluster, INPUT, chunks, id, keepers, settle, times};
 
@@ -12,7 +12,6 @@ async fn empty_old_and_damaged_disks_are_found_and_refilled() {
     let mut cluster = Cluster::start(1, 12, 5, 3).await;
     let old = cluster.disks[2].snapshot();
     let object = cluster.vaults[0].put(chunks(1, 30), INPUT).await.unwrap();
-    let objects = std::slice::from_ref(&object);
     let name = cluster.disks[0].files().remove(0).name;
     cluster.disks[1].wipe();
     cluster.disks[2].roll_back(&old);
@@ -26,14 +25,14 @@ async fn empty_old_and_damaged_disks_are_found_and_refilled() {
     cluster.kill([6]);
     settle().await;
     assert!(!cluster.vaults[4].scrub(object.id).await && cluster.vaults[7].scrub(object.id).await);
-    let audit = cluster.vaults[0].audit(objects).await;
+    let audit = cluster.vaults[0].audit(packs_of(&object)).await;
     assert_eq!(audit.lost, (1..=5).map(|node| (object.id, id(node))).collect());
     assert_eq!(audit.silent, [id(6)].into());
 
     let is_lost = |node| audit.lost.contains(&(object.id, node));
     assert_eq!(margin(&object, is_lost), 1);
     assert_eq!(cluster.vaults[11].restore(&object, Protection::Shards, is_lost).await.unwrap(), object);
-    assert_eq!(cluster.vaults[0].audit(objects).await.lost, [].into());
+    assert_eq!(cluster.vaults[0].audit(packs_of(&object)).await.lost, [].into());
     cluster.kill(7..11);
     assert_eq!(cluster.read(1, &object).await, chunks(1, 30));
 }
@@ -75,7 +74,7 @@ async fn racing_restores_never_list_one_shard_twice() {
         let restored = restored.unwrap();
         assert!(margin(&restored, |_| false) >= 3);
         assert!(itertools::Itertools::all_unique(&mut restored.placement.keepers.iter().map(|keeper| keeper.shard)));
-        assert_eq!(cluster.vaults[2].audit(&[restored]).await.lost, [].into());
+        assert_eq!(cluster.vaults[2].audit(packs_of(&restored)).await.lost, [].into());
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Subcommand, ValueEnum};
 use tokio::time::sleep;
 use xorcast_model::NodeId;
@@ -192,8 +192,11 @@ async fn wait_for_repair(dir: &Path) -> Result<()> {
     let mut shown = 0;
     loop {
         match Client::open(dir)?.get("/v1/redundancy", &()).await? {
-            Redundancy { objects, exposed: 0, voters_away: 0 } => {
+            Redundancy { objects, exposed: 0, voters_away: 0, .. } => {
                 return print(format_args!("All {objects} objects have their copies."));
+            }
+            Redundancy { lost: lost @ 1.., exposed, .. } if lost == exposed => {
+                bail!("repair has ended, but {lost} objects are lost: `xorcast doctor` names them");
             }
             Redundancy { exposed: exposed @ 1.., .. } if std::mem::replace(&mut shown, exposed) != exposed => {
                 eprintln!("{exposed} objects await repair, which goes on if you interrupt this");

@@ -1,10 +1,11 @@
 //! `xorcast doctor`: asks every box how it is, compares the answers, and says what to mend.
 
+mod copies;
 mod readings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::{StreamExt, stream};
 use xorcast_node::monitor::Diagnosis;
 
@@ -37,6 +38,7 @@ struct Survey {
     silent: BTreeMap<String, Vec<String>>,
     on_old_roster: Vec<String>,
     readings: Vec<String>,
+    copies: Vec<String>,
 }
 
 pub async fn doctor(cluster: ClusterArg) -> Result<()> {
@@ -53,7 +55,11 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         }
     }
     if survey.answers.iter().any(|it| it.diagnosis.leader.is_some()) {
-        survey.readings = readings::findings(&client).await.unwrap_or_else(unknown);
+        let (readings, copies) = tokio::join!(readings::findings(&client), copies::findings(&client));
+        (survey.readings, survey.copies) = (readings.unwrap_or_else(unknown), copies.unwrap_or_else(unknown));
+    } else if !survey.answers.is_empty() {
+        survey.copies = unknown(anyhow!("no box leads"));
+        survey.readings.clone_from(&survey.copies);
     }
     print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len()))?;
     let mut faults = 0;
@@ -99,7 +105,7 @@ fn about<'a>(names: impl IntoIterator<Item = &'a String>, text: impl std::fmt::D
 }
 
 impl Survey {
-    fn findings(&self) -> [(&'static str, Vec<String>); 9] {
+    fn findings(&self) -> [(&'static str, Vec<String>); 10] {
         [
             ("reachability", self.reachability()),
             ("multicast", self.multicast()),
@@ -109,6 +115,7 @@ impl Survey {
             ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
             ("versions", self.versions()),
             ("spools", self.spools()),
+            ("copies", self.copies.clone()),
             ("readings", self.readings.clone()),
         ]
     }

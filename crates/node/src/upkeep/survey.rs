@@ -1,0 +1,150 @@
+//! Compares what the log lists with what keepers confirm. Both health and repair rest on this.
+//!
+//! A box's word holds until its generation changes. So a survey asks only about boxes whose generation is new, and
+//! about objects that are new or lacked a pack last time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use xorcast_catalog::Owner;
+use xorcast_model::{NodeId, Object};
+use xorcast_vault::{Generation, Vault, margin, packs_of};
+
+use super::urgency::Urgency;
+
+/// What the last survey found out. A new leader begins with nothing.
+#[derive(Default)]
+pub(super) struct Confirmed {
+    /// The boxes that answered every question.
+    pub generations: BTreeMap<NodeId, Generation>,
+    /// Sorted fingerprints of the objects of which none of those boxes lacked a pack.
+    objects: Vec<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Unchanged,
+    /// It has yet to confirm its packs in this generation.
+    Changed,
+    /// It has given no answer for so long.
+    Away(Duration),
+    /// It has left the grid.
+    Gone,
+}
+
+pub(super) struct Survey<'a> {
+    vault: &'a Vault,
+    s: u8,
+    earlier: Vec<u64>,
+    confirmed: Confirmed,
+    /// By the box's number, since this is read for each of millions of packs.
+    standings: Vec<Standing>,
+}
+
+/// An object that lacks a pack.
+pub(super) struct Shortfall {
+    pub owner: Owner,
+    pub object: Object,
+    /// By the keepers that confirm their packs. Negative if they are too few to read it.
+    pub margin: i32,
+    pub is_exposed: bool,
+    /// It could not be read even if the boxes that are away came back.
+    pub is_lost: bool,
+    /// If it is to be restored now: how urgently, and without which keepers.
+    pub repair: Option<(Urgency, BTreeSet<NodeId>)>,
+}
+
+impl<'a> Survey<'a> {
+    /// `generations` are from a roll call, and `away` has every other box of the grid.
+    pub fn begin(
+        vault: &'a Vault,
+        s: u8,
+        earlier: Confirmed,
+        generations: BTreeMap<NodeId, Generation>,
+        away: &BTreeMap<NodeId, Duration>,
+    ) -> Self {
+        let last = generations.keys().chain(away.keys()).max().map_or(0, |node| node.0);
+        let standing = |node| match generations.get(&node) {
+            Some(now) if earlier.generations.get(&node) == Some(now) => Standing::Unchanged,
+            Some(_) => Standing::Changed,
+            None => away.get(&node).copied().map_or(Standing::Gone, Standing::Away),
+        };
+        let standings = (0..=last).map(NodeId).map(standing).collect();
+        Self {
+            vault,
+            s,
+            earlier: earlier.objects,
+            confirmed: Confirmed { generations, objects: Vec::new() },
+            standings,
+        }
+    }
+
+    /// `away` says for how long a box that fails to answer has been doing so.
+    pub async fn check(&mut self, page: Vec<(Owner, Object)>, away: impl Fn(NodeId) -> Duration) -> Vec<Shortfall> {
+        let fingerprints: Vec<_> = page.iter().map(|(_, object)| fingerprint(object)).collect();
+        let mut doubted = Vec::new();
+        for ((_, object), fingerprint) in page.iter().zip(&fingerprints) {
+            let is_new = self.earlier.binary_search(fingerprint).is_err();
+            doubted.extend(packs_of(object).filter(|(_, keeper)| match self.standing(keeper.node) {
+                Standing::Unchanged => is_new,
+                standing => standing == Standing::Changed,
+            }));
+        }
+        let audit = self.vault.audit(doubted).await;
+        for node in audit.silent {
+            self.confirmed.generations.remove(&node);
+            self.standings[usize::from(node.0)] = Standing::Away(away(node));
+        }
+        let mut shortfalls = Vec::new();
+        for ((owner, object), fingerprint) in page.into_iter().zip(fingerprints) {
+            let of_object = audit.lost.range((object.id, NodeId(0))..=(object.id, NodeId(u16::MAX)));
+            let lacking: BTreeSet<_> = of_object.map(|&(_, node)| node).collect();
+            self.confirmed.objects.extend(lacking.is_empty().then_some(fingerprint));
+            shortfalls.extend(self.judge(owner, object, &lacking));
+        }
+        shortfalls
+    }
+
+    /// Every listed object must have been checked.
+    pub fn end(mut self) -> Confirmed {
+        self.confirmed.objects.sort_unstable();
+        self.confirmed
+    }
+
+    fn standing(&self, node: NodeId) -> Standing {
+        self.standings.get(usize::from(node.0)).copied().unwrap_or(Standing::Gone)
+    }
+
+    /// A pack that a live box has lost is always replaced. A box that is away is made up for only when it has to be.
+    fn judge(&self, owner: Owner, object: Object, lacking: &BTreeSet<NodeId>) -> Option<Shortfall> {
+        let protection = super::protection_of(&owner);
+        let is_absent = |node, patience| match self.standing(node) {
+            Standing::Away(away) => away >= patience,
+            standing => standing == Standing::Gone,
+        };
+        let is_lost = |node, patience| is_absent(node, patience) || lacking.contains(&node);
+        let is_unconfirmed = |node| is_lost(node, Duration::ZERO);
+        let is_exposed = !self.vault.is_protected(&object, protection, is_unconfirmed);
+        if !is_exposed && lacking.is_empty() {
+            return None;
+        }
+        let left = margin(&object, is_unconfirmed);
+        let urgency = if is_exposed { Urgency::of_short(left, protection, self.s) } else { Urgency::Idle };
+        let is_given_up = |node| is_lost(node, urgency.patience());
+        // A damaged pack counts as lost, but most of its pieces may still be of use.
+        let may_be_readable = margin(&object, |node| is_absent(node, Duration::ZERO)) >= 0;
+        let is_due = !lacking.is_empty() || !self.vault.is_protected(&object, protection, is_given_up);
+        let keepers = object.placement.keepers.iter().map(|keeper| keeper.node);
+        let repair = (may_be_readable && is_due).then(|| (urgency, keepers.filter(|&it| is_given_up(it)).collect()));
+        let is_lost = margin(&object, |node| is_lost(node, Duration::MAX)) < 0;
+        Some(Shortfall { owner, object, margin: left, is_exposed, is_lost, repair })
+    }
+}
+
+fn fingerprint(object: &Object) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    object.id.0.hash(&mut hasher);
+    object.placement.keepers.iter().for_each(|it| (u32::from(it.node.0) << 8 | u32::from(it.shard)).hash(&mut hasher));
+    hasher.finish()
+}

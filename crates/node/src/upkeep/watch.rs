@@ -1,0 +1,193 @@
+//! The leader surveys what is stored whenever the answer may have changed, reports it, and queues the repairs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Leadership, State};
+use xorcast_model::NodeId;
+use xorcast_vault::Look;
+
+use super::queue::Task;
+use super::repair::{self, Repairs};
+use super::survey::{Confirmed, Shortfall, Survey};
+use super::urgency::Urgency;
+use crate::Node;
+use crate::monitor::Redundancy;
+
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(5);
+/// With no other cause, a survey follows after a hundred times the last one's time, within these bounds. It finds
+/// files that have vanished under a running box, and objects that lost a keeper on their way to the log.
+const SURVEY_INTERVAL: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(10 * 60)];
+const OBJECTS_PER_PAGE: usize = 8192;
+/// While jobs run, a survey that nobody waits for rests for three times each page's time, up to this.
+const PAGE_REST_MAX: Duration = Duration::from_millis(500);
+
+/// What the leader's surveys have found.
+#[derive(Default)]
+pub(crate) struct Reports {
+    latest: watch::Sender<Option<Report>>,
+    wanted: Notify,
+}
+
+#[derive(Clone)]
+pub(crate) struct Report {
+    began: Instant,
+    pub redundancy: Redundancy,
+    /// A box has changed since, and the survey that will say how has not ended.
+    pub is_outdated: bool,
+}
+
+impl Reports {
+    pub fn latest(&self) -> Option<Report> {
+        self.latest.borrow().clone()
+    }
+
+    /// From a survey that begins after this call. It never resolves unless this box leads.
+    pub async fn next(&self) -> Redundancy {
+        let (asked, mut latest) = (Instant::now(), self.latest.subscribe());
+        self.wanted.notify_one();
+        loop {
+            latest.changed().await.expect("`self` has the sender");
+            if let Some(report) = latest.borrow().as_ref().filter(|it| it.began >= asked && !it.is_outdated) {
+                return report.redundancy.clone();
+            }
+        }
+    }
+}
+
+/// Since when each box has given no answer. Every box keeps count, so that an election does not put off a repair.
+#[derive(Default)]
+struct Absences(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl Absences {
+    fn set(&self, absent: impl Iterator<Item = NodeId>, now: Instant) {
+        let since = &mut *self.0.lock();
+        *since = absent.map(|node| (node, since.get(&node).copied().unwrap_or(now))).collect();
+    }
+
+    fn length(&self, node: NodeId, now: Instant) -> Duration {
+        self.0.lock().get(&node).map_or(Duration::ZERO, |&since| now - since)
+    }
+
+    /// When the patience with some box next runs out.
+    fn next_limit(&self, after: Instant) -> Option<Instant> {
+        let limits = |&since: &Instant| Urgency::WHEN_SHORT.map(|urgency| since + urgency.patience());
+        self.0.lock().values().flat_map(limits).filter(|&limit| limit > after).min()
+    }
+}
+
+pub(super) async fn run(node: Node) {
+    let absences = Absences::default();
+    loop {
+        let follow = async {
+            loop {
+                absences.set(node.link.grid().nodes().filter(|&it| !node.link.is_up(it)), Instant::now());
+                sleep(ROLL_CALL_INTERVAL).await;
+            }
+        };
+        let lead = tokio::select! { biased;
+            lead = node.catalog.lead() => lead,
+            lead = follow => lead,
+        };
+        let repairs = Repairs::default();
+        let watcher = Watcher { node: &node, lead: &lead, absences: &absences, repairs: &repairs };
+        tokio::select! { biased;
+            () = lead.lost() => {}
+            () = watcher.run() => {}
+            () = repair::run(&node, &lead, &repairs) => {}
+        }
+        node.copies.latest.send_replace(None);
+    }
+}
+
+struct Watcher<'a> {
+    node: &'a Node,
+    lead: &'a Leadership,
+    absences: &'a Absences,
+    repairs: &'a Repairs,
+}
+
+impl Watcher<'_> {
+    async fn run(&self) {
+        let (Node { vault, link, copies, .. }, mut confirmed) = (self.node, Confirmed::default());
+        loop {
+            let (began, grid) = (Instant::now(), link.grid());
+            let redundancy;
+            (confirmed, redundancy) = self.survey(confirmed, began).await;
+            copies.latest.send_replace(Some(Report { began, redundancy, is_outdated: false }));
+            let routine = Instant::now() + (began.elapsed() * 100).clamp(SURVEY_INTERVAL[0], SURVEY_INTERVAL[1]);
+            let due = self.absences.next_limit(began).into_iter().fold(routine, Instant::min);
+            let cause = async {
+                loop {
+                    sleep(ROLL_CALL_INTERVAL).await;
+                    if vault.roll_call(Look::Memory).await != confirmed.generations || link.grid() != grid {
+                        return copies.latest.send_modify(|it| it.iter_mut().for_each(|it| it.is_outdated = true));
+                    }
+                    if Instant::now() >= due || self.repairs.queue.lock().has_run_dry() {
+                        return;
+                    }
+                }
+            };
+            tokio::select! { biased;
+                () = copies.wanted.notified() => {}
+                () = cause => {}
+            }
+        }
+    }
+
+    async fn survey(&self, earlier: Confirmed, began: Instant) -> (Confirmed, Redundancy) {
+        let Node { vault, link, policy, .. } = self.node;
+        let (generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
+        self.repairs.queue.lock().begin_survey(generations != earlier.generations, Instant::now());
+        let length = |node| self.absences.length(node, began);
+        let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
+        let mut survey = Survey::begin(vault, policy.faults_max, earlier, generations, &away);
+        let mut redundancy = Redundancy { margin: policy.faults_max.into(), ..Redundancy::default() };
+        let state = self.lead.state(State::clone);
+        let mut listed = state.objects().peekable();
+        while listed.peek().is_some() {
+            let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
+            redundancy.objects += page.len() as u64;
+            for shortfall in survey.check(page, length).await {
+                if shortfall.is_exposed {
+                    redundancy.count_exposed(&shortfall.owner, shortfall.margin, shortfall.is_lost, &grid);
+                }
+                self.queue(shortfall);
+            }
+            if listed.peek().is_some() {
+                self.rest(page_began.elapsed()).await;
+            }
+        }
+        let confirmed = survey.end();
+        let silent: Vec<_> = grid.nodes().filter(|node| !confirmed.generations.contains_key(node)).collect();
+        self.absences.set(silent.iter().copied(), began);
+        redundancy.silent_boxes = self.node.names(&silent);
+        let is_away = |voter: &NodeId| !confirmed.generations.contains_key(voter);
+        redundancy.voters_away = self.lead.voters().into_iter().filter(is_away).count() as u64;
+        self.repairs.queue.lock().end_survey();
+        self.repairs.surveyed.notify_one();
+        (confirmed, redundancy)
+    }
+
+    fn queue(&self, Shortfall { owner, object, margin, repair, .. }: Shortfall) {
+        let Some((urgency, lost)) = repair else { return };
+        let grid = self.node.link.grid();
+        let keepers = object.placement.keepers.iter().map(|keeper| &keeper.node);
+        let segment = object.placement.cell.members.iter().chain(keepers).find_map(|&node| grid.segment_of(node));
+        // A keeper fetches the object, and then sends packs that add up to no more than it.
+        let airtime = self.node.link.airtime(segment, 2 * object.bytes);
+        let task = Task { owner, object, lost, segment, airtime };
+        self.repairs.queue.lock().add(urgency, margin, task, Instant::now());
+    }
+
+    async fn rest(&self, page_time: Duration) {
+        tokio::task::yield_now().await;
+        let is_awaited = self.node.copies.latest.receiver_count() > 0;
+        if super::has_running_jobs(self.lead) && !is_awaited {
+            sleep(PAGE_REST_MAX.min(3 * page_time)).await;
+        }
+    }
+}
