@@ -29,7 +29,7 @@ impl Node {
         let (grid, log) = (self.link.grid(), self.catalog.status());
         Ok(Diagnosis {
             name: grid.name(self.link.id()),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: self.engine.version(),
             unix_ms: (self.clock)(),
             leader: log.leader.map(|leader| grid.name(leader)),
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
