@@ -87,6 +87,7 @@ pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     let schema = table.schema();
     let all = Vec::from_iter(0..schema.fields().len());
     let mut writer = ParquetWriter::new(&marked_utc(&RecordBatch::new_empty(schema.clone())).schema())?;
+    writer.mark_as_stored(table);
     let mut file = Vec::new();
     for chunk in chunks {
         file.extend(writer.write(&marked_utc(&read_chunk(&schema, chunk, &all)?))?);
@@ -95,7 +96,7 @@ pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     Ok(file.into())
 }
 
-/// Unmarked times would be shifted by the table's `time_zone` a second time when the file is read.
+/// Other programs would take unmarked times for local ones.
 fn marked_utc(batch: &RecordBatch) -> RecordBatch {
     let columns = batch.columns().iter().map(|column| match column.data_type() {
         DataType::Timestamp(..) => {

@@ -35,6 +35,7 @@ fn all_paths_agree_on_new_rules_and_in_the_far_future() {
     ] {
         let (local, utc) = (format!("{day} 00:30:00"), format!("{eve}T{midnight_utc}:30:00Z"));
         let from_local = |table: &str, expr: &str| assert_eq!(answer(table, &[&local], expr), [&*utc], "{expr}");
+        from_local(&format!("(v TIMESTAMP) WITH (time_zone = '{zone}')"), "v");
         from_local("(v TIMESTAMP)", &format!("v AT TIME ZONE '{zone}' AT TIME ZONE 'UTC'"));
         from_local("(v VARCHAR)", &format!("(v || ' {zone}')::TIMESTAMPTZ"));
 

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnDef, ColumnOption, CreateTableOptions, ExactNumberInfo, Ident, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
+use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Tokenizer};
 use xorcast_model::engine::{self, EngineError, TableInfo};
 
@@ -55,6 +55,11 @@ impl Table {
         self.options.window_s.unwrap_or(DEFAULT_WINDOW_S)
     }
 
+    /// The same columns without the options that say how to read them, for rows that have been read once already.
+    pub(crate) fn without_options(&self) -> Self {
+        Self { options: Options::default(), ..self.clone() }
+    }
+
     pub fn info(&self) -> TableInfo {
         TableInfo {
             name: self.name.clone(),
@@ -87,6 +92,13 @@ fn parse(text: &str) -> Result<Table, String> {
         _ => return Err("options go in WITH (name = 'value', ...)".into()),
     };
     let time_column = time_column(&schema, options.time_column.as_deref())?;
+    if time_column.is_none() && (options.interval_end_s.is_some() || !options.timestamp_columns.is_empty()) {
+        return Err("timestamp_columns and interval_end_seconds need one TIMESTAMP column, or time_column".into());
+    }
+    let keys = schema.fields().iter().map(|field| match_key(field.name())).collect_vec();
+    if let Some(unknown) = options.series.iter().find(|key| !keys.contains(key)) {
+        return Err(format!("series: there is no column {}", excerpt(unknown.as_bytes())));
+    }
     let columns = schema.fields().iter().map(|field| {
         let not_null = if field.is_nullable() { "" } else { " NOT NULL" };
         format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()))
@@ -113,8 +125,7 @@ fn statement(text: &str) -> Result<ast::CreateTable, String> {
         return Err(format!("a column or option is over the limit of {CLAUSE_TOKENS_MAX} words and symbols"));
     }
     let statements = Parser::parse_sql(&dialect, text);
-    let Ok(Statement::CreateTable(create)) = statements.map_err(|error| error.to_string())?.into_iter().exactly_one()
-    else {
+    let Ok(Statement::CreateTable(create)) = statements.map_err(syntax_error)?.into_iter().exactly_one() else {
         return Err("expected one CREATE TABLE statement".into());
     };
     let plain = CreateTableBuilder::new(create.name.clone())
@@ -125,6 +136,15 @@ fn statement(text: &str) -> Result<ast::CreateTable, String> {
         return Err("only columns and WITH (...) are supported: keys and other clauses would not be enforced".into());
     }
     Ok(create)
+}
+
+fn syntax_error(error: ParserError) -> String {
+    match error {
+        ParserError::TokenizerError(problem) | ParserError::ParserError(problem) => {
+            problem.replacen("Expected:", "expected", 1).replacen("found: EOF", "found the end", 1)
+        }
+        ParserError::RecursionLimitExceeded => "its brackets are nested too deeply".into(),
+    }
 }
 
 /// The most tokens between two commas at one depth of brackets. A long chain of operators would parse to a tree that is

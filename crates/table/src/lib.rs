@@ -21,9 +21,31 @@ const DAY_US: i64 = 86_400 * SECOND_US;
 /// Fails where Arrow's default would give NULL.
 const CHECKED_CAST: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
+/// The key, in a Parquet footer, of the definition of the table whose stored rows the file holds.
+const STORED_ROWS_KEY: &str = "xorcast.rows_of";
+
 /// Someone's text, made short and harmless enough for a message.
 fn excerpt(bytes: &[u8]) -> String {
-    const BYTES_MAX: usize = 60;
-    let more = if bytes.len() > BYTES_MAX { "..." } else { "" };
-    format!("{:?}{more}", String::from_utf8_lossy(&bytes[..bytes.len().min(BYTES_MAX)]))
+    const CHARS_MAX: usize = 60;
+    let text = String::from_utf8_lossy(&bytes[..bytes.len().min(4 * CHARS_MAX + 1)]);
+    let more = if text.chars().count() > CHARS_MAX { "..." } else { "" };
+    format!("\"{}\"{more}", text.chars().take(CHARS_MAX).map(visible).collect::<String>())
+}
+
+/// Control characters get their pictures, and those that would hide or reorder text are replaced.
+fn visible(character: char) -> char {
+    match character {
+        '\0'..' ' => char::from_u32(0x2400 + u32::from(character)).unwrap_or(char::REPLACEMENT_CHARACTER),
+        '\u{7f}'..='\u{9f}'
+        | '\u{200b}'..='\u{200f}'
+        | '\u{2028}'..='\u{202e}'
+        | '\u{2060}'..='\u{2069}'
+        | '\u{feff}' => char::REPLACEMENT_CHARACTER,
+        _ => character,
+    }
+}
+
+/// Text as an SQL string.
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
 }

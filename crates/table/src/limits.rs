@@ -9,5 +9,9 @@ pub const TABLE_COLUMNS_MAX: usize = 1_000;
 pub const FILE_BYTES_MAX: u64 = 64 << 30;
 /// A CSV row, which may span lines.
 pub const ROW_BYTES_MAX: usize = 1 << 20;
+/// A declared footer.
+pub const FOOTER_LINES_MAX: usize = 100;
+/// What is remembered of a file's rows in hours that the clocks repeat.
+pub const REPEATED_HOUR_ENTRIES_MAX: usize = 1 << 20;
 /// The header is one of this many first lines.
 pub const HEADER_LINES_MAX: usize = 100;

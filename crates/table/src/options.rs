@@ -1,17 +1,20 @@
 //! What a file cannot say for itself, declared in `WITH (...)`.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
+use arrow::array::timezone::Tz;
 use chrono::format::{Fixed, Item, StrftimeItems};
-use chrono_tz::Tz;
 use encoding_rs::Encoding;
 use itertools::Itertools;
 use sqlparser::ast::{Expr, SqlOption, Value};
 
 use crate::definition::match_key;
-use crate::excerpt;
+use crate::{excerpt, literal};
 
 pub(crate) const DEFAULT_WINDOW_S: u32 = 15 * 60;
+/// The options that take several values.
+const LISTS: [&str; 5] = ["null", "comment", "footer", "series", "timestamp_columns"];
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Options {
@@ -23,15 +26,44 @@ pub(crate) struct Options {
     /// The zone of timestamps that have no offset. `None` is UTC.
     pub time_zone: Option<Tz>,
     pub repeated_hour: Option<RepeatedHour>,
+    pub skipped_hour: Option<SkippedHour>,
+    /// The columns that tell one series of readings from another, as match keys.
+    pub series: Vec<String>,
+    pub sub_microsecond: Option<SubMicrosecond>,
+    /// The match keys of the file's date and time columns, which together give the time column.
+    pub timestamp_columns: Vec<String>,
+    /// The file's times mark the ends of intervals this long, and their starts are stored.
+    pub interval_end_s: Option<u32>,
     pub decimal_mark: Option<char>,
     pub thousands_mark: Option<char>,
     pub delimiter: Option<u8>,
     pub encoding: Option<&'static Encoding>,
+    /// `None` is a header that names the columns.
+    pub header: Option<Headless>,
+    /// How the lines to skip begin.
+    pub comments: Vec<String>,
+    /// How the first line below the rows begins.
+    pub footers: Vec<String>,
     pub requires_line_end: bool,
+    pub trusts_last_line: bool,
     pub is_lookup: bool,
     pub time_column: Option<String>,
     /// `None` is [`DEFAULT_WINDOW_S`].
     pub window_s: Option<u32>,
+}
+
+/// An option whose value is one of a few words.
+trait Choice: Copy + PartialEq + 'static {
+    const WORDS: &[(&str, Self)];
+
+    fn parse(value: &str) -> Result<Option<Self>, String> {
+        let found = Self::WORDS.iter().find(|(word, _)| *word == value).map(|&(_, choice)| Some(choice));
+        found.ok_or_else(|| format!("expected {}", Self::WORDS.iter().map(|(word, _)| literal(word)).format(" or ")))
+    }
+
+    fn word(choice: Option<Self>) -> Option<String> {
+        Self::WORDS.iter().find(|(_, other)| Some(*other) == choice).map(|&(word, _)| word.into())
+    }
 }
 
 /// Which of two instants a local time means on the night when the clocks go back.
@@ -39,6 +71,45 @@ pub(crate) struct Options {
 pub(crate) enum RepeatedHour {
     Earlier,
     Later,
+    InOrder,
+}
+
+impl Choice for RepeatedHour {
+    const WORDS: &[(&str, Self)] = &[("earlier", Self::Earlier), ("later", Self::Later), ("in_order", Self::InOrder)];
+}
+
+/// What becomes of a row whose local time the clocks skipped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SkippedHour {
+    /// It is dropped if it has no reading.
+    Filler,
+    Drop,
+    Shift,
+}
+
+impl Choice for SkippedHour {
+    const WORDS: &[(&str, Self)] = &[("filler", Self::Filler), ("drop", Self::Drop), ("shift", Self::Shift)];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SubMicrosecond {
+    Round,
+    Truncate,
+}
+
+impl Choice for SubMicrosecond {
+    const WORDS: &[(&str, Self)] = &[("round", Self::Round), ("truncate", Self::Truncate)];
+}
+
+/// Why a CSV file's columns are taken by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Headless {
+    Absent,
+    Ignored,
+}
+
+impl Choice for Headless {
+    const WORDS: &[(&str, Self)] = &[("none", Self::Absent), ("ignored", Self::Ignored)];
 }
 
 #[derive(Clone, Debug)]
@@ -76,15 +147,21 @@ impl Options {
                 value => std::slice::from_ref(value),
             };
             for value in values {
-                if !seen.insert(name.clone()) && name != "null" {
+                if !seen.insert(name.clone()) && !LISTS.contains(&name.as_str()) {
                     return Err(format!("option {name} is given twice"));
                 }
-                let outcome = literal(value, name == "window_seconds").and_then(|text| options.set(&name, &text));
+                let outcome = text_of(value, name.ends_with("_seconds")).and_then(|text| options.set(&name, &text));
                 outcome.map_err(|problem| format!("option {}: {problem}", excerpt(name.as_bytes())))?;
             }
         }
         if options.thousands_mark == Some(options.decimal_mark.unwrap_or('.')) {
             return Err("thousands_mark is the same as decimal_mark, which is '.' unless declared".into());
+        }
+        if options.requires_line_end && options.trusts_last_line {
+            return Err("require_line_end and trust_last_line contradict each other".into());
+        }
+        if !matches!(&options.timestamp_columns[..], [] | [_, _]) || !options.timestamp_columns.iter().all_unique() {
+            return Err("timestamp_columns takes the date's column and the time's, such as ('Date', 'Time')".into());
         }
         Ok(options)
     }
@@ -92,9 +169,12 @@ impl Options {
     fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
         let one_of = |allowed: &str| {
             let found = value.chars().exactly_one().ok().filter(|mark| allowed.contains(*mark));
-            found.ok_or_else(|| format!("expected one of {:?}", allowed.chars().collect_vec()))
+            let spelled = |mark: char| if mark == '\t' { "a tab".into() } else { literal(&mark.to_string()) };
+            found.ok_or_else(|| format!("expected one of {}", allowed.chars().map(spelled).format(", ")))
         };
         let flag = || value.to_ascii_lowercase().parse::<bool>().map_err(|_| "expected true or false");
+        let seconds = || value.parse().map(NonZeroU32::get).map_err(|_| "expected a whole number above 0");
+        let words = || Some(value.trim().to_owned()).filter(|text| !text.is_empty()).ok_or("expected some text");
         match name {
             "null" => self.nulls.extend(Some(value.trim().to_owned()).filter(|marker| !marker.is_empty())),
             "timestamp_format" => self.timestamp_format = Some(TimeFormat::parse(value)?),
@@ -102,15 +182,19 @@ impl Options {
             "time_format" => self.time_format = Some(TimeFormat::parse(value)?),
             "time_zone" => {
                 let zone = value.parse().map_err(|_| "expected a zone's name, such as 'Europe/Paris'")?;
-                self.time_zone = Some(zone).filter(|zone| *zone != Tz::UTC);
+                self.time_zone = Some(zone).filter(|_| value != "UTC");
             }
-            "repeated_hour" => {
-                self.repeated_hour = Some(match value {
-                    "earlier" => RepeatedHour::Earlier,
-                    "later" => RepeatedHour::Later,
-                    _ => return Err("expected 'earlier' or 'later'".into()),
-                });
-            }
+            "repeated_hour" => self.repeated_hour = Choice::parse(value)?,
+            "skipped_hour" => self.skipped_hour = Choice::parse(value)?,
+            "series" => self.series.push(match_key(&words()?)),
+            "sub_microsecond" => self.sub_microsecond = Choice::parse(value)?,
+            "timestamp_columns" => self.timestamp_columns.push(match_key(&words()?)),
+            "interval_end_seconds" => self.interval_end_s = Some(seconds()?),
+            "header" if flag().is_ok() => self.header = (!flag()?).then_some(Headless::Absent),
+            "header" => self.header = Choice::parse(value)?,
+            "comment" => self.comments.push(words()?),
+            "footer" => self.footers.push(words()?),
+            "trust_last_line" => self.trusts_last_line = flag()?,
             "decimal_mark" => self.decimal_mark = Some(one_of(".,")?),
             "thousands_mark" => self.thousands_mark = Some(one_of(",. '")?),
             "delimiter" if value == "\\t" => self.delimiter = Some(b'\t'),
@@ -123,23 +207,16 @@ impl Options {
             "require_line_end" => self.requires_line_end = flag()?,
             "lookup" => self.is_lookup = flag()?,
             "time_column" => self.time_column = Some(match_key(value)),
-            "window_seconds" => {
-                let seconds = value.parse::<std::num::NonZeroU32>().map_err(|_| "expected a whole number above 0")?;
-                self.window_s = Some(seconds.get()).filter(|&seconds| seconds != DEFAULT_WINDOW_S);
-            }
+            "window_seconds" => self.window_s = Some(seconds()?).filter(|&seconds| seconds != DEFAULT_WINDOW_S),
             _ => {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
-                            repeated_hour, decimal_mark, thousands_mark, delimiter, encoding, require_line_end, \
-                            lookup, time_column and window_seconds"
+                            repeated_hour, skipped_hour, series, sub_microsecond, timestamp_columns, \
+                            interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, header, comment, \
+                            footer, require_line_end, trust_last_line, lookup, time_column and window_seconds"
                     .into());
             }
         }
         Ok(())
-    }
-
-    /// Whether a marker such as -999 or NaN may look like a number.
-    pub fn has_numeric_null(&self) -> bool {
-        self.nulls.iter().any(|marker| marker.replace(',', ".").parse::<f64>().is_ok())
     }
 
     /// The `WITH` clause in a fixed order and without defaults, or nothing.
@@ -149,8 +226,8 @@ impl Options {
             ("timestamp_format", pattern(&self.timestamp_format)),
             ("date_format", pattern(&self.date_format)),
             ("time_format", pattern(&self.time_format)),
-            ("time_zone", self.time_zone.map(|zone| zone.name().into())),
-            ("repeated_hour", self.repeated_hour.map(|choice| format!("{choice:?}").to_lowercase())),
+            ("time_zone", self.time_zone.map(|zone| zone.to_string())),
+            ("repeated_hour", Choice::word(self.repeated_hour)),
             ("decimal_mark", self.decimal_mark.map(String::from)),
             ("thousands_mark", self.thousands_mark.map(String::from)),
             ("delimiter", self.delimiter.map(|byte| char::from(byte).into())),
@@ -159,17 +236,31 @@ impl Options {
             ("require_line_end", self.requires_line_end.then(|| "true".into())),
             ("lookup", self.is_lookup.then(|| "true".into())),
             ("time_column", self.time_column.clone()),
+            ("skipped_hour", Choice::word(self.skipped_hour)),
+            ("sub_microsecond", Choice::word(self.sub_microsecond)),
+            ("interval_end_seconds", self.interval_end_s.map(|seconds| seconds.to_string())),
+            ("header", Choice::word(self.header)),
+            ("trust_last_line", self.trusts_last_line.then(|| "true".into())),
         ];
+        let lists = [
+            ("series", &self.series),
+            ("timestamp_columns", &self.timestamp_columns),
+            ("comment", &self.comments),
+            ("footer", &self.footers),
+        ];
+        let lists = (lists.into_iter().filter(|(_, values)| !values.is_empty()))
+            .map(|(name, values)| format!("{name} = ({})", values.iter().map(|value| literal(value)).format(", ")));
         let list = (self.nulls.iter().map(|marker| ("null", Some(marker.clone()))).chain(singles))
-            .filter_map(|(name, value)| Some(format!("{name} = '{}'", value?.replace('\'', "''"))))
+            .filter_map(|(name, value)| Some(format!("{name} = {}", literal(&value?))))
+            .chain(lists)
             .join(", ");
         if list.is_empty() { list } else { format!(" WITH ({list})") }
     }
 }
 
-fn literal(value: &Expr, is_number: bool) -> Result<String, String> {
+fn text_of(value: &Expr, is_number: bool) -> Result<String, String> {
     match value {
-        Expr::Nested(inner) => literal(inner, is_number),
+        Expr::Nested(inner) => text_of(inner, is_number),
         Expr::Value(value) => match &value.value {
             Value::SingleQuotedString(text) => Ok(text.clone()),
             Value::Number(digits, _) if is_number => Ok(digits.to_string()),

@@ -104,6 +104,64 @@ fn a_spreadsheets_total_is_refused_but_a_channel_called_total_is_not() {
 }
 
 #[test]
+fn a_footer_is_skipped_once_it_is_declared() {
+    let declared = format!("{TABLE} WITH (footer = ('Exported by', 'Total'))");
+    for footer in [",\nExported by the app,\n", "Exported by the app", "\n\"Exported by us, today\",x\nPage,1 of 1\n"] {
+        assert_refused(TABLE, format!("{CLEAN}{footer}"), "declare footer = 'Exported by'");
+        assert_eq!(read(&declared, format!("{CLEAN}{footer}")).as_deref(), Ok(ROWS));
+    }
+    assert_eq!(read(&declared, CLEAN).as_deref(), Ok(ROWS));
+    assert_eq!(read(&declared, format!("{CLEAN}Total,1.5\n").repeat(2)), Ok(ROWS.repeat(2)));
+    assert_refused(&declared, format!("{CLEAN}Total,1.5\nB,2\n"), "line 5: a row of data stands below the footer");
+    assert_refused(&declared, format!("{CLEAN}Total\n{}", "more\n".repeat(100)), "limit of 100 lines");
+    assert!(!read(TABLE, "meter_id,kw\nM1,1\nM2\n").unwrap_err().contains("footer"));
+}
+
+#[test]
+fn comments_are_skipped_once_they_are_declared() {
+    let (text, declared) = ("meter_id,kw\nA,1.5\n# restart, 7\n#\nCafé,\n", format!("{TABLE} WITH (comment = '#')"));
+    assert_refused(TABLE, text, "declare comment = '#'");
+    assert_eq!(read(&declared, format!("#B,2\n{text}")).as_deref(), Ok(ROWS));
+    assert_refused(&declared, "meter_id,kw\nA,1\n# a,\"b\nB,2\nC\",3\n", "line 3");
+    assert_eq!(read(TABLE, "#7\nmeter_id,kw\n#7,1\n").as_deref(), Ok("#7,1.000\n"));
+}
+
+#[test]
+fn what_stands_above_the_header_may_come_again_with_it() {
+    for title in ["Load report\n", "Site,North\n"] {
+        assert_eq!(read(TABLE, format!("{title}{CLEAN}").repeat(2)), Ok(ROWS.repeat(2)));
+    }
+    let block = |kind: &str, kw: &str| format!("#group,true,false\n#datatype,string,{kind}\n,meter_id,kw\n,A,{kw}\n\n");
+    assert_eq!(read(TABLE, block("double", "1.5") + &block("long", "2")).as_deref(), Ok("A,1.500\nA,2.000\n"));
+}
+
+#[test]
+fn columns_are_taken_by_position_where_that_is_declared() {
+    let [none, ignored] = ["none", "ignored"].map(|header| format!("{TABLE} WITH (header = '{header}')"));
+    assert_refused(TABLE, "A,1.5\n", "declare header = 'none'");
+    for text in ["A,1.5\nCafé,\n", "\nA;1.5;\rCafé;;\r", "A\t1,500e0\nCafé\t\n".replace(',', ".").as_str(), CLEAN] {
+        assert_eq!(read(&none, text).as_deref(), Ok(ROWS), "{text:?}");
+    }
+    assert_eq!(read(&none, "A,\nB,1\n").as_deref(), Ok("A,\nB,1.000\n"));
+    assert_eq!(read(&none, "kw,meter_id\n1,2\n").as_deref(), Ok("2,1.000\n"));
+    assert_refused(&none, "A;1,5\n", "declare delimiter");
+    assert_refused(&none, "A,1,5\n", "does not have 2 cells");
+    assert_refused(&none, "A,1\nB,x\n", "line 2, column \"kw\"");
+
+    assert_refused("(v VARCHAR)", "v,v\n", "declare header = 'ignored'");
+    assert_eq!(read(&ignored, "Title,\nv,v\nA,1.5\nv,v\nCafé,\n").as_deref(), Ok(ROWS));
+    assert_refused(&ignored, "A,1.5\nB,2\n", "it is a row of data");
+}
+
+#[test]
+fn an_empty_last_cell_with_no_line_end_is_refused_only_where_it_suggests_a_cut() {
+    assert_eq!(read(TABLE, "meter_id,kw,remark\nA,1.5,checked\nCafé,,").as_deref(), Ok(ROWS));
+    assert_refused(TABLE, format!("meter_id,kw,flag\n{}A,1,", "A,1,ok\n".repeat(5)), "trust_last_line = true");
+    assert_refused(TABLE, CLEAN.trim_end(), "trust_last_line = true");
+    assert_eq!(read(&format!("{TABLE} WITH (trust_last_line = true)"), CLEAN.trim_end()).as_deref(), Ok(ROWS));
+}
+
+#[test]
 fn a_file_cut_anywhere_inside_a_line_is_refused() {
     let text = format!("meter_id,kw\n{}", many_rows(40_000));
     // The second range lies around the end of the reader's first block.

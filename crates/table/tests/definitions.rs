@@ -20,12 +20,23 @@ fn every_type_and_option_survives_the_canonical_text() {
         "CREATE TABLE t (a BOOLEAN, b TINYINT, c SMALLINT, d INT, e BIGINT, f REAL, g DOUBLE, h DOUBLE PRECISION, \
          i DECIMAL, j DATE, k TIME, l TIMESTAMP, m TIMESTAMP WITH TIME ZONE) WITH (timestamp_format = '%s', \
          date_format = '%d.%m.%Y', time_format = '%H%M', repeated_hour = 'later', decimal_mark = ',', \
-         thousands_mark = '''', delimiter = '\\t', encoding = 'latin1', require_line_end = true, time_column = 'M')",
+         thousands_mark = '''', delimiter = '\\t', encoding = 'latin1', require_line_end = true, time_column = 'M', \
+         skipped_hour = 'filler', series = ('b', 'C'), sub_microsecond = 'round', timestamp_columns = ('Day', 'At'), \
+         interval_end_seconds = 900, header = false, comment = '#', footer = ('It''s', 'Total'))",
     )
     .unwrap();
     let again = Table::parse(table.definition()).unwrap();
     assert_eq!(format!("{again:?}"), format!("{table:?}"));
     assert_eq!(table.time_column(), Some(12));
+}
+
+#[test]
+fn a_definition_that_0_3_0_stored_keeps_its_text() {
+    let stored = "CREATE TABLE \"t\" (\"ts\" TIMESTAMP) WITH (null = '-999', null = '?', timestamp_format = '%s', \
+        date_format = '%d.%m.%Y', time_format = '%H%M', time_zone = 'US/Eastern', repeated_hour = 'earlier', \
+        decimal_mark = ',', thousands_mark = '''', delimiter = ';', encoding = 'windows-1252', window_seconds = '60', \
+        require_line_end = 'true', lookup = 'true', time_column = 'ts')";
+    assert_eq!(Table::parse(stored).unwrap().definition(), stored);
 }
 
 #[test]
@@ -59,6 +70,12 @@ fn what_cannot_be_honoured_is_refused() {
         ("t (a INT) WITH (timestamp_format = '%F %T %Z')", "%Z is ambiguous"),
         ("t (a INT) WITH (thousands_mark = '.')", "same as decimal_mark"),
         ("t (a INT) WITH (time_column = 'a')", "no TIMESTAMP column"),
+        ("t (a INT) WITH (header = 'no')", "expected 'none' or 'ignored'"),
+        ("t (a INT) WITH (series = 'b')", "there is no column \"b\""),
+        ("t (a INT) WITH (interval_end_seconds = 900)", "need one TIMESTAMP column"),
+        ("t (a TIMESTAMP) WITH (timestamp_columns = 'date')", "the date's column and the time's"),
+        ("t (a INT) WITH (require_line_end = true, trust_last_line = true)", "contradict"),
+        ("t (a INT", "table definition: expected ',' or ')'"),
         (&chain, "over the limit of 64 words"),
         (&nested, "table definition"),
         (&nested_type, "table definition"),

@@ -5,13 +5,13 @@ mod common;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanArray, Date32Array, Decimal128Array, DurationSecondArray, Float64Array, Int64Array, RecordBatch,
-    StringArray, Time64MicrosecondArray, TimestampMillisecondArray, TimestampNanosecondArray,
+    ArrayRef, BooleanArray, Date32Array, Decimal128Array, DurationSecondArray, Float32Array, Float64Array, Int64Array,
+    RecordBatch, StringArray, Time64MicrosecondArray, TimestampMillisecondArray, TimestampNanosecondArray,
 };
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use common::{assert_refused, read};
-use xorcast_table::{ParquetWriter, write_csv_rows};
+use xorcast_table::{ParquetWriter, Table, write_csv_rows};
 
 fn file(batches: impl IntoIterator<Item = RecordBatch>) -> Vec<u8> {
     let mut batches = batches.into_iter().peekable();
@@ -100,6 +100,108 @@ fn dates_and_times_that_csv_would_refuse_are_refused() {
     }
     for time_us in [-1, 90_000_000_000] {
         assert_refused("(v TIME)", one_column(Time64MicrosecondArray::from(vec![0, time_us])), "row 2");
+    }
+}
+
+#[test]
+fn a_null_marker_is_known_in_every_type() {
+    let files = [
+        one_column(Float64Array::from(vec![-999.9, 2.0])),
+        one_column(Float32Array::from(vec![-999.9, 2.0])),
+        one_column(Decimal128Array::from(vec![-999_900, 2000]).with_precision_and_scale(9, 3).unwrap()),
+    ];
+    for (kind, two) in [("DECIMAL(9, 3)", "2.000"), ("INT", "2"), ("DOUBLE", "2.0"), ("REAL", "2.0")] {
+        let table = format!("(v {kind}) WITH (null = '-999,9', decimal_mark = ',')");
+        files.iter().for_each(|file| assert_eq!(read(&table, file), Ok(format!("\"\"\n{two}\n"))));
+    }
+    assert_eq!(read("(v VARCHAR) WITH (null = '-999.90')", &files[0]).as_deref(), Ok("\"\"\n2\n"));
+    let table =
+        |kind| format!("(v {kind}) WITH (null = '1.1.1970', date_format = '%d.%m.%Y', timestamp_format = '%d.%m.%Y')");
+    assert_eq!(read(&table("DATE"), one_column(Date32Array::from(vec![0, 1]))).as_deref(), Ok("\"\"\n1970-01-02\n"));
+    let times = one_column(TimestampMillisecondArray::from(vec![0, 1000]).with_timezone_utc());
+    assert_eq!(read(&table("TIMESTAMP"), &times).as_deref(), Ok("\"\"\n1970-01-01T00:00:01Z\n"));
+    assert_refused("(v TIMESTAMP NOT NULL) WITH (null = '1970-01-01')", &times, "row 1, column \"v\": the value is");
+}
+
+#[test]
+fn an_id_is_spelled_as_in_csv() {
+    let table = "(v VARCHAR)";
+    assert_eq!(
+        read(table, one_column(Float64Array::from(vec![1001.0, 1e15, 1.5]))).as_deref(),
+        Ok("1001\n1000000000000000\n1.5\n")
+    );
+    assert_eq!(read(table, one_column(Float32Array::from(vec![1001.0]))).as_deref(), Ok("1001\n"));
+    assert_refused(table, one_column(Float64Array::from(vec![5.4e17])), "has lost its last digits");
+    assert_eq!(read(table, one_column(StringArray::from(vec!["=\"054\"", "=1"]))).as_deref(), Ok("054\n=1\n"));
+    let ids = include_bytes!("files/ids.parquet");
+    assert_eq!(
+        read("(uuid VARCHAR, code VARCHAR)", ids).as_deref(),
+        Ok("00112233-4455-6677-8899-aabbccddeeff,M007\n,\n")
+    );
+}
+
+#[test]
+fn a_floats_noise_is_taken_off() {
+    assert_eq!(read("(v DECIMAL(5, 2))", one_column(Float64Array::from(vec![0.1 + 0.2]))).as_deref(), Ok("0.30\n"));
+    assert_eq!(read("(v DECIMAL(5, 2))", one_column(Float32Array::from(vec![0.3 + 0.4]))).as_deref(), Ok("0.70\n"));
+    assert_refused("(v DECIMAL(5, 2))", one_column(Float32Array::from(vec![0.70001])), "more decimal places");
+}
+
+#[test]
+fn int96_is_utc_in_every_year_and_to_the_nanosecond() {
+    let file = include_bytes!("files/int96.parquet");
+    let rows = "0001-01-01T00:00:00Z\n2026-07-01T10:00:00.000001Z\n\"\"\n9999-12-31T23:59:59.999999Z\n";
+    assert_eq!(read("(wide TIMESTAMP) WITH (time_zone = 'Europe/Paris')", file).as_deref(), Ok(rows));
+    assert_refused("(wide TIMESTAMP, fine TIMESTAMP)", file, "row 2, column \"fine\": \"1969-12-31 23:59:59.999999400");
+    let rows = read("(fine TIMESTAMP) WITH (sub_microsecond = 'round')", file).unwrap();
+    assert_eq!(rows, "1970-01-01T00:00:00Z\n1969-12-31T23:59:59.999999Z\n\"\"\n1970-01-01T00:00:00.000002Z\n");
+}
+
+#[test]
+fn a_date_and_a_time_make_a_timestamp() {
+    let columns: [(_, ArrayRef); 2] = [
+        ("day", Arc::new(Date32Array::from(vec![Some(0), Some(0), None]))),
+        ("at", Arc::new(Time64MicrosecondArray::from(vec![Some(7_200_000_000), Some(86_400_000_000), None]))),
+    ];
+    let file = file([RecordBatch::try_from_iter(columns).unwrap()]);
+    let table = "(ts TIMESTAMP, at TIME) WITH (timestamp_columns = ('day', 'at'), time_zone = 'Europe/Paris')";
+    assert_eq!(read(table, file).as_deref(), Ok("1970-01-01T01:00:00Z,02:00:00\n1970-01-01T23:00:00Z,24:00:00\n,\n"));
+}
+
+#[test]
+fn a_tables_options_are_not_applied_to_its_own_stored_rows() {
+    let table = "(ts TIMESTAMP, id VARCHAR) WITH (interval_end_seconds = 60, timestamp_columns = ('day', 'at'))";
+    let columns: [(_, ArrayRef); 2] = [
+        ("ts", Arc::new(TimestampMillisecondArray::from(vec![60_000]))),
+        ("id", Arc::new(StringArray::from(vec!["=\"7\""]))),
+    ];
+    let rows = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = ParquetWriter::new(&rows.schema()).unwrap();
+    writer.mark_as_stored(&Table::parse(&format!("CREATE TABLE t {table}")).unwrap());
+    let stored = [writer.write(&rows).unwrap(), writer.finish().unwrap()].concat();
+    assert_eq!(read(table, stored).as_deref(), Ok("1970-01-01T00:01:00Z,\"=\"\"7\"\"\"\n"));
+    assert_eq!(read(table, file([rows])).as_deref(), Ok("1970-01-01T00:00:00Z,7\n"));
+}
+
+#[test]
+fn a_page_must_match_its_checksum() {
+    let mut file = include_bytes!("files/checksums.parquet").to_vec();
+    assert_eq!(read("(kw DOUBLE)", &file).as_deref(), Ok("1.5\n2.5\n3.5\n"));
+    let at = file.windows(8).position(|bytes| bytes == 2.5f64.to_le_bytes()).unwrap();
+    file[at + 7] ^= 1;
+    assert_refused("(kw DOUBLE)", file, "in: it is damaged: a page fails its checksum");
+}
+
+#[test]
+fn no_count_in_the_footer_can_change_the_rows() {
+    let file = one_column(Int64Array::from_iter_values(0..37));
+    // Thrift writes a field that holds 37 as these two bytes.
+    let counts = Vec::from_iter((1..file.len()).filter(|&at| file[at - 1..=at] == [0x16, 74]));
+    assert_eq!(counts.len(), 3);
+    for (at, count) in counts.into_iter().flat_map(|at| [(at, 0), (at, 36), (at, 38)]) {
+        let mut wrong = file.clone();
+        wrong[at] = count * 2;
+        assert_refused("(v INT)", wrong, "its footer gives a row count of");
     }
 }
 

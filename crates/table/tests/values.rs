@@ -62,6 +62,98 @@ fn missing_values_are_empty_or_declared() {
 }
 
 #[test]
+fn a_null_marker_is_known_by_its_value() {
+    for kind in ["TINYINT", "INT", "DECIMAL(2, 1)", "DECIMAL(9, 3)", "REAL", "DOUBLE"] {
+        let spellings = ["-999.000", "-9.99e2", "\u{2212}999", "-0999", "-999.0000000000001", "nan"];
+        check(kind, "null = ('-999', 'NaN')", &spellings.map(|cell| (cell, "")));
+        check(kind, "null = '-9999,9'", &[("-9999.90", ""), ("-9999.900390625", "")]);
+    }
+    check(
+        "DECIMAL(9, 3)",
+        "null = '-999.0'",
+        &[("-999", ""), ("-999,00", ""), ("-999.001", "-999.001"), ("999", "999.000")],
+    );
+    check("DECIMAL(9, 3)", "null = '-9,999'", &[("-9.999", "-9.999")]);
+    check("INT", "null = '-9.999', decimal_mark = ',', thousands_mark = '.'", &[("-9999", "")]);
+    check("BIGINT", "null = '9223372036854775807'", &[("9223372036854775806", "9223372036854775806")]);
+    check("VARCHAR", "null = '0'", &[("000", "000"), ("=\"0\"", "")]);
+    check("BOOLEAN", "null = '0'", &[("false", "False")]);
+    check("DATE", "null = '1900-01-01', date_format = '%d/%m/%Y'", &[("1/1/1900", ""), ("1900-01-01 00:00", "")]);
+    check("TIME", "null = '0:00'", &[("00:00:00", ""), ("24:00", "24:00:00")]);
+    let tokyo = "null = '0001-01-01', time_zone = 'Asia/Tokyo'";
+    check("TIMESTAMP", tokyo, &[("0001-01-01T00:00:00.0000000", ""), ("0001-01-01T00:00Z", "")]);
+    check("TIMESTAMP", "null = '0', timestamp_format = '%s'", &[("0.0", ""), ("1970-01-01 00:00", "")]);
+}
+
+#[test]
+fn advice_spells_a_marker_as_it_would_be_typed() {
+    check("INT", "", &[("—", "!\"—\" is not a valid INTEGER; if it marks a missing value, declare null = '—'")]);
+    check("DATE", "", &[("n'a", "!null = 'n''a'"), ("\\N", "!null = '\\N'"), ("нет данных", "!null = 'нет данных'")]);
+    check("INT", "", &[("1\u{1b}2", "!\"1␛2\" is not")]);
+    assert_refused("(v INT)", b"v\n\x97\n", "is not UTF-8; declare the file's encoding");
+}
+
+#[test]
+fn a_floats_noise_is_taken_off_but_real_digits_are_not() {
+    let noisy = [
+        ("0.30000000000000004", "0.300"),
+        ("-2.6999999999999997", "-2.700"),
+        ("3.000000000000000444e-01", "0.300"),
+        ("0.0009999999999999998", "0.001"),
+        ("999.9999999999999", "1000.000"),
+        ("123456789.12300001", "123456789.123"),
+    ];
+    check("DECIMAL(18, 3)", "", &noisy);
+    let real = ["0.3004", "0.300000000001", "0.30000000000001", "1000000000000.0004", "1e-17", "0.3333333333333333"];
+    check("DECIMAL(18, 3)", "", &real.map(|cell| (cell, "!more decimal places")));
+    check("DECIMAL(38, 3)", "", &[("100000000000000000000.000001", "!more decimal places")]);
+    check("DECIMAL(4, 1)", "", &[("999.9999999999999", "!out of range")]);
+    check("INT", "", &[("434.99999999999994", "435")]);
+}
+
+#[test]
+fn a_spreadsheets_guard_is_not_part_of_the_value() {
+    check("VARCHAR", "", &[("=\"0054\"", "0054"), ("\"=\"\"0054\"\"\"", "0054"), ("=\"\"", ""), ("=A1", "=A1")]);
+    check("BIGINT", "", &[("=\"0054\"", "54"), ("\"=\"\"0054\"\"\"", "54")]);
+    check("DATE", "", &[("=\"2027-01-05\"", "2027-01-05")]);
+}
+
+#[test]
+fn a_day_may_end_at_24_00() {
+    let next_day = "2027-01-01T00:00:00Z";
+    check("TIMESTAMP", "timestamp_format = '%m/%d/%Y %H:%M'", &[("12/31/2026 24:00", next_day)]);
+    check("TIMESTAMP", "timestamp_format = '%m/%d/%Y %H:%M'", &[("12/31/2026 24:15", "!not a valid")]);
+    check("TIMESTAMP", "timestamp_format = '%Y%m%d%H'", &[("2026123124", next_day)]);
+    check("TIMESTAMP", "timestamp_format = '%T %d.%m.%Y'", &[("24:00:00 31.12.2026", next_day)]);
+    check("TIME", "", &[("24:00", "24:00:00")]);
+    check("TIME", "time_format = '%H%M'", &[("2400", "24:00:00"), ("2401", "!not a valid")]);
+}
+
+#[test]
+fn what_is_finer_than_a_microsecond_needs_a_declared_rule() {
+    for (kind, format, cell, truncated, rounded) in [
+        ("TIME", "", "10:00:00.0666667", "10:00:00.066666", "10:00:00.066667"),
+        ("TIME", "", "10:00:00.0000000001", "10:00:00", "10:00:00"),
+        ("TIMESTAMP", "", "2026-12-31 23:59:59.9999999", "2026-12-31T23:59:59.999999Z", "2027-01-01T00:00:00Z"),
+        ("TIMESTAMP", "%D %T%.f", "01/05/27 10:00:00.0000005", "2027-01-05T10:00:00Z", "2027-01-05T10:00:00.000001Z"),
+        ("TIMESTAMP", "%s", "1799143200.0000007", "2027-01-05T10:00:00Z", "2027-01-05T10:00:00.000001Z"),
+    ] {
+        let format = if format.is_empty() { "null = ''".into() } else { format!("timestamp_format = '{format}'") };
+        check(kind, &format, &[(cell, "!declare sub_microsecond")]);
+        check(kind, &format!("{format}, sub_microsecond = 'truncate'"), &[(cell, truncated)]);
+        check(kind, &format!("{format}, sub_microsecond = 'round'"), &[(cell, rounded)]);
+    }
+}
+
+#[test]
+fn a_unix_time_may_have_a_fraction() {
+    let cases = [("1799143200.0", "2027-01-05T10:00:00Z"), ("-1.25", "1969-12-31T23:59:58.750000Z")];
+    check("TIMESTAMP", "timestamp_format = '%s'", &cases);
+    check("TIMESTAMP", "timestamp_format = '%s%.f'", &cases);
+    check("TIMESTAMP", "timestamp_format = 'unix_ms'", &[("1799143200000.5", "2027-01-05T10:00:00.000500Z")]);
+}
+
+#[test]
 fn iso_times_need_no_declaring() {
     for cell in [
         "2027-01-05T10:15:00Z",
@@ -78,7 +170,7 @@ fn iso_times_need_no_declaring() {
     check("TIMESTAMP", "", &[("2027-01-05 10:15:00.0000001", "!more precise"), ("2027-02-29", "!not a valid")]);
     check("TIMESTAMP", "", &[("2027-01-05 10:15 CET", "!not a valid"), ("2016-12-31 23:59:60", "!not a valid")]);
     check("DATE", "", &[("2027-01-05 00:00:00", "2027-01-05"), ("2027-01-05 10:00", "!more precise")]);
-    check("TIME", "", &[("7:05", "07:05:00"), ("12:30:01.25 AM", "00:30:01.250000"), ("24:00", "!not a valid")]);
+    check("TIME", "", &[("7:05", "07:05:00"), ("12:30:01.25 AM", "00:30:01.250000"), ("24:01", "!not a valid")]);
 }
 
 #[test]

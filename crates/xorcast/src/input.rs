@@ -1,44 +1,108 @@
 //! An input folder: which box receives which file.
 
+use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use xorcast_model::NodeId;
 
 use crate::exit::{bad_file, bad_input};
-use crate::files::{list, name_of};
+use crate::files::{list, name_of, sha256_of};
+
+/// What Spark and Hadoop write beside their data.
+const NOT_DATA: [&str; 3] = ["_SUCCESS", "_metadata", "_common_metadata"];
+/// This also ends a loop of links.
+const FOLDER_DEPTH_MAX: usize = 16;
+const TWINS_SHOWN_MAX: usize = 10;
 
 #[derive(Clone, Debug)]
 pub struct InputFile {
     /// `None` if any box may receive it.
     pub owner: Option<NodeId>,
     pub path: PathBuf,
-    /// Its path from the input folder, which no other file of the input has.
+    /// Its path from the input folder, which no other file of the input has. The reader finds values in it.
     pub name: String,
     pub bytes: u64,
 }
 
-/// The files of a folder and of its box folders in name order, or the one file that stands in its place.
+/// The files of a folder, of its box folders and of folders such as `day=2027-01-05`, in name order, or the one file
+/// that stands in its place.
 pub fn scan(input: &Path) -> Result<Vec<InputFile>> {
+    // Such folders give values, also where the input itself lies in one.
+    let whole = std::path::absolute(input).map_err(bad_file(input))?;
+    let above = whole.ancestors().skip(usize::from(!input.is_dir())).map(name_of).take_while(|it| it.contains('='));
+    let prefix = above.fold(String::new(), |below, folder| format!("{folder}/{below}"));
     if !input.is_dir() {
-        return Ok(vec![InputFile::new(None, input, name_of(input))?]);
+        return Ok(vec![InputFile::new(None, input, prefix + &name_of(input))?]);
     }
     let mut files = Vec::new();
-    for path in list(input)? {
+    scan_folder(input, &prefix, None, 0, &mut files)?;
+    Ok(files)
+}
+
+fn scan_folder(
+    dir: &Path,
+    prefix: &str,
+    owner: Option<NodeId>,
+    depth: usize,
+    files: &mut Vec<InputFile>,
+) -> Result<()> {
+    if depth > FOLDER_DEPTH_MAX {
+        return Err(bad_file(dir)(format!("folders are over the limit of {FOLDER_DEPTH_MAX} deep")));
+    }
+    for path in list(dir)? {
         let name = name_of(&path);
         if !path.is_dir() {
-            files.push(InputFile::new(None, &path, name)?);
+            if !NOT_DATA.contains(&name.as_str()) {
+                files.push(InputFile::new(owner, &path, format!("{prefix}{name}"))?);
+            }
             continue;
         }
-        let owner = name.strip_prefix('n').and_then(|number| number.parse().ok()).map(NodeId);
-        let Some(owner) = owner.filter(|owner| owner.to_string() == name && owner.0 < u16::MAX) else {
-            return Err(bad_file(&path)("a folder in the input must be named after a box, such as n007"));
-        };
-        for path in list(&path)? {
-            files.push(InputFile::new(Some(owner), &path, format!("{name}/{}", name_of(&path)))?);
+        let node = name.strip_prefix('n').and_then(|number| number.parse().ok()).map(NodeId);
+        let node = node.filter(|node| depth == 0 && node.to_string() == name && node.0 < u16::MAX);
+        if node.is_none() && !name.contains('=') {
+            return Err(bad_file(&path)(
+                "a folder in the input must be named after a box, such as n007, or a value, such as day=2027-01-05",
+            ));
+        }
+        scan_folder(&path, &format!("{prefix}{name}/"), node.or(owner), depth + 1, files)?;
+    }
+    Ok(())
+}
+
+/// Says on standard error which of a table's files have the same bytes, as when one download was saved twice.
+pub fn note_twins(files: &[InputFile]) -> Result<()> {
+    let head = |file: &InputFile| -> Result<_> {
+        let mut bytes = Vec::new();
+        let file_start = std::fs::File::open(&file.path).map_err(bad_file(&file.path))?;
+        file_start.take(4096).read_to_end(&mut bytes).map_err(bad_file(&file.path))?;
+        Ok(bytes)
+    };
+    // Each test is dearer than the last, and few files pass the first.
+    let groups = alike(vec![files.iter().collect()], |file| Ok(file.bytes))?;
+    let groups = alike(alike(groups, head)?, |file| sha256_of(&file.path))?;
+    for group in groups.iter().take(TWINS_SHOWN_MAX) {
+        let names = group.iter().take(TWINS_SHOWN_MAX).map(|file| &*file.name).collect::<Vec<_>>().join(" and ");
+        let more = group.len().saturating_sub(TWINS_SHOWN_MAX);
+        let more = if more > 0 { format!(" and {more} more") } else { String::new() };
+        eprintln!("warning: {names}{more} have the same bytes, and each counts; if they are copies, keep only one");
+    }
+    if groups.len() > TWINS_SHOWN_MAX {
+        eprintln!("warning: so do {} more sets of files", groups.len() - TWINS_SHOWN_MAX);
+    }
+    Ok(())
+}
+
+/// Splits each group by `key`, and keeps the parts that have several files.
+fn alike<K: Ord>(groups: Vec<Vec<&InputFile>>, key: impl Fn(&InputFile) -> Result<K>) -> Result<Vec<Vec<&InputFile>>> {
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    for (index, group) in groups.into_iter().enumerate() {
+        for file in group {
+            parts.entry((index, key(file)?)).or_default().push(file);
         }
     }
-    Ok(files)
+    Ok(parts.into_values().filter(|part| part.len() > 1).collect())
 }
 
 /// How many boxes a grid needs for these files.

@@ -11,12 +11,13 @@ use arrow::datatypes::{
 };
 use rustc_hash::FxBuildHasher;
 
+use super::advice::{MISSING, NOT_UTF8, explain};
+use super::markers::Markers;
 use super::number::Numbers;
 use super::rows::{self, Span};
-use super::time::Times;
-use crate::definition::type_name;
-use crate::excerpt;
+use super::time::{Reading, Times};
 use crate::options::Options;
+use crate::{DAY_US, excerpt};
 
 /// Every `width`th span, from `position` on.
 #[derive(Clone, Copy)]
@@ -58,47 +59,107 @@ pub enum Misfit {
     Malformed,
     OutOfRange,
     TooPrecise,
-    SkippedHour,
-    RepeatedHour,
+    SubMicrosecond,
 }
 
-pub const MISSING: &str = "the value is missing, but the column is NOT NULL";
+pub struct Converted {
+    pub array: ArrayRef,
+    /// Which timestamps are still local times. It is empty unless the table has a zone.
+    pub is_local: Vec<bool>,
+}
 
-pub fn convert(cells: Cells, field: &Field, options: &Options) -> Result<ArrayRef, BadCell> {
-    let column = Column { cells, field, options };
-    let (numbers, mut times) = (Numbers::new(options), Times::new(options));
-    match *field.data_type() {
-        DataType::Int8 => column.primitive::<Int8Type>(|cell| numbers.integer(cell)),
-        DataType::Int16 => column.primitive::<Int16Type>(|cell| numbers.integer(cell)),
-        DataType::Int32 => column.primitive::<Int32Type>(|cell| numbers.integer(cell)),
-        DataType::Int64 => column.primitive::<Int64Type>(|cell| numbers.integer(cell)),
-        DataType::Float32 => column.primitive::<Float32Type>(|cell| numbers.float(cell)),
-        DataType::Float64 => column.primitive::<Float64Type>(|cell| numbers.float(cell)),
-        DataType::Decimal128(precision, scale) => {
-            let limit = 10u128.pow(precision.into());
-            column.primitive::<Decimal128Type>(|cell| numbers.decimal(cell, scale as usize, limit))
-        }
-        DataType::Date32 => column.primitive::<Date32Type>(remembered(|cell| times.date(cell))),
-        DataType::Time64(_) => column.primitive::<Time64MicrosecondType>(|cell| times.time(cell)),
-        DataType::Timestamp(..) if options.timestamp_format.is_some() || options.time_zone.is_some() => {
-            column.primitive::<TimestampMicrosecondType>(remembered(|cell| times.timestamp(cell)))
-        }
-        DataType::Timestamp(..) => column.primitive::<TimestampMicrosecondType>(|cell| times.timestamp(cell)),
-        DataType::Boolean => {
-            let (values, nulls) = column.values(boolean)?;
-            Ok(Arc::new(BooleanArray::new(values.into(), nulls)))
-        }
-        _ => column.text(),
+impl From<ArrayRef> for Converted {
+    fn from(array: ArrayRef) -> Self {
+        Self { array, is_local: Vec::new() }
     }
 }
 
-struct Column<'a> {
-    cells: Cells<'a>,
-    field: &'a Field,
-    options: &'a Options,
+impl Converted {
+    pub fn timestamps(readings: &[Reading], nulls: Option<NullBuffer>, field: &Field, options: &Options) -> Self {
+        let instants = readings.iter().map(|reading| reading.instant_us()).collect();
+        let array = PrimitiveArray::<TimestampMicrosecondType>::new(instants, nulls);
+        let is_local = options.time_zone.map(|_| readings.iter().map(|reading| reading.offset_s.is_none()).collect());
+        Self {
+            array: Arc::new(array.with_data_type(field.data_type().clone())),
+            is_local: is_local.unwrap_or_default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Column<'a> {
+    pub cells: Cells<'a>,
+    pub field: &'a Field,
+    pub options: &'a Options,
+    pub numbers: Numbers,
+    pub markers: &'a Markers,
 }
 
 impl<'a> Column<'a> {
+    pub fn convert(&self) -> Result<Converted, BadCell> {
+        let Self { field, options, numbers, .. } = *self;
+        let mut times = Times::new(options);
+        let array = match *field.data_type() {
+            DataType::Int8 => self.primitive::<Int8Type>(|cell| numbers.integer(cell)),
+            DataType::Int16 => self.primitive::<Int16Type>(|cell| numbers.integer(cell)),
+            DataType::Int32 => self.primitive::<Int32Type>(|cell| numbers.integer(cell)),
+            DataType::Int64 => self.primitive::<Int64Type>(|cell| numbers.integer(cell)),
+            DataType::Float32 => self.primitive::<Float32Type>(|cell| numbers.float(cell)),
+            DataType::Float64 => self.primitive::<Float64Type>(|cell| numbers.float(cell)),
+            DataType::Decimal128(precision, scale) => {
+                let limit = 10u128.pow(precision.into());
+                self.primitive::<Decimal128Type>(|cell| numbers.decimal(cell, scale as usize, limit))
+            }
+            DataType::Date32 => self.primitive::<Date32Type>(remembered(|cell| times.date(cell))),
+            DataType::Time64(_) => self.primitive::<Time64MicrosecondType>(|cell| times.time(cell)),
+            DataType::Timestamp(..) if options.timestamp_format.is_some() || options.time_zone.is_some() => {
+                let (readings, nulls) = self.values(remembered(|cell| times.timestamp(cell)))?;
+                return Ok(Converted::timestamps(&readings, nulls, field, options));
+            }
+            DataType::Timestamp(..) => {
+                self.primitive::<TimestampMicrosecondType>(|cell| times.timestamp(cell).map(Reading::instant_us))
+            }
+            DataType::Boolean => {
+                let (values, nulls) = self.values(boolean)?;
+                Ok(Arc::new(BooleanArray::new(values.into(), nulls)) as ArrayRef)
+            }
+            _ => self.text(),
+        };
+        array.map(Converted::from)
+    }
+
+    /// Takes these cells for the dates of timestamps, and `times_of_day` for the rest.
+    pub fn convert_with_times(&self, times_of_day: Cells<'a>) -> Result<Converted, BadCell> {
+        let Self { field, options, .. } = *self;
+        let times = Times::new(options);
+        let mut day_of = remembered(|cell| times.date(cell));
+        let (mut readings, mut null_rows) = (Vec::new(), Vec::new());
+        let pairs = self.cells.iter().map(rows::content).zip(times_of_day.iter().map(rows::content));
+        for (row, (date, time)) in pairs.enumerate() {
+            let joined = || [date, time].join(&b' ');
+            let bad = |misfit, cell: &[u8], data_type: &DataType| BadCell {
+                row,
+                problem: explain(misfit, cell, data_type, options),
+            };
+            let reading = if self.is_null(date) {
+                None
+            } else if options.timestamp_format.is_some() {
+                let reading = times.reading(&joined(), &options.timestamp_format);
+                Some(reading.map_err(|misfit| bad(misfit, &joined(), field.data_type()))?)
+            } else {
+                let day = day_of(date).map_err(|misfit| bad(misfit, date, &DataType::Date32))?;
+                let reading = times.time_with_offset(time);
+                let reading = reading.map_err(|misfit| bad(misfit, time, &Time64MicrosecondType::DATA_TYPE))?;
+                Some(Reading { clock_us: i64::from(day) * DAY_US + reading.clock_us, ..reading })
+            };
+            let reading = reading.filter(|&reading| !self.markers.has_timestamp(reading));
+            null_rows.extend(reading.is_none().then_some(row));
+            let reading = reading.unwrap_or_default().checked();
+            readings.push(reading.map_err(|misfit| bad(misfit, &joined(), field.data_type()))?);
+        }
+        Ok(Converted::timestamps(&readings, self.nulls(&null_rows)?, field, options))
+    }
+
     fn primitive<T: ArrowPrimitiveType>(
         &self,
         parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
@@ -126,7 +187,8 @@ impl<'a> Column<'a> {
                     Ok(value) => value,
                     Err(misfit) => {
                         self.nulls(&null_rows)?;
-                        return Err(BadCell { row, problem: explain(misfit, cell, self.field, self.options) });
+                        let problem = explain(misfit, cell, self.field.data_type(), self.options);
+                        return Err(BadCell { row, problem });
                     }
                 }
             });
@@ -147,7 +209,7 @@ impl<'a> Column<'a> {
         for (row, span) in self.cells.spans().enumerate() {
             let (cell, start) = (span.of(text), bytes.len());
             match text[span.start as usize..].first_chunk::<STRIDE>() {
-                Some(wide) if cell.len() <= STRIDE && wide[0] > b'"' && quoting == Quoting::Csv => {
+                Some(wide) if cell.len() <= STRIDE && wide[0] > b'"' && wide[0] != b'=' && quoting == Quoting::Csv => {
                     bytes.extend_from_slice(wide);
                     bytes.truncate(start + cell.len());
                 }
@@ -175,15 +237,14 @@ impl<'a> Column<'a> {
         let (row, cell) = self.cells.iter().enumerate().find(is_binary).unwrap_or_default();
         let problem = match cell.contains(&0) {
             true => "has a zero byte, so the file is damaged",
-            false => "is not UTF-8; declare the file's encoding, such as encoding = 'windows-1252'",
+            false => NOT_UTF8,
         };
         BadCell { row, problem: format!("{} {problem}", excerpt(cell)) }
     }
 
     #[inline]
     fn is_null(&self, cell: &[u8]) -> bool {
-        let markers = &self.options.nulls;
-        cell.is_empty() || (!markers.is_empty() && markers.iter().any(|marker| marker.as_bytes() == cell))
+        cell.is_empty() || (!self.markers.is_empty() && self.markers.has(cell, self.numbers, self.options))
     }
 
     fn nulls(&self, null_rows: &[usize]) -> Result<Option<NullBuffer>, BadCell> {
@@ -198,7 +259,7 @@ impl<'a> Column<'a> {
     }
 }
 
-/// Patterns and zones are slow to apply, but neighbouring rows share a few times, so recent results are kept.
+/// Patterns are slow to apply, but neighbouring rows share a few times, so recent results are kept.
 fn remembered<'a, T: Copy>(
     mut parse: impl FnMut(&[u8]) -> Result<T, Misfit>,
 ) -> impl FnMut(&'a [u8]) -> Result<T, Misfit> {
@@ -215,15 +276,21 @@ fn remembered<'a, T: Copy>(
 /// Appends a text cell's value, unless its quotes are broken.
 fn unquote(cell: &[u8], quoting: Quoting, out: &mut Vec<u8>) -> Option<()> {
     if !cell.trim_ascii_start().starts_with(b"\"") {
-        out.extend_from_slice(if quoting == Quoting::PaddedCsv { cell.trim_ascii() } else { cell });
+        let text = if quoting == Quoting::PaddedCsv { cell.trim_ascii() } else { cell };
+        out.extend_from_slice(rows::unguarded(cell.trim_ascii()).unwrap_or(text));
         return Some(());
     }
+    let start = out.len();
     let mut rest = rows::between_quotes(cell)?;
     while let Some(at) = memchr::memchr(b'"', rest) {
         out.extend_from_slice(&rest[..=at]);
         rest = rest[at + 1..].strip_prefix(b"\"")?;
     }
     out.extend_from_slice(rest);
+    if rows::unguarded(&out[start..]).is_some() {
+        out.pop();
+        out.drain(start..start + 2);
+    }
     Some(())
 }
 
@@ -231,45 +298,4 @@ fn boolean(cell: &[u8]) -> Result<bool, Misfit> {
     let is_any = |words: [&str; 5]| words.iter().any(|word| word.as_bytes().eq_ignore_ascii_case(cell));
     let is_true = is_any(["true", "t", "yes", "y", "1"]);
     if is_true || is_any(["false", "f", "no", "n", "0"]) { Ok(is_true) } else { Err(Misfit::Malformed) }
-}
-
-#[cold]
-pub fn explain(misfit: Misfit, cell: &[u8], field: &Field, options: &Options) -> String {
-    let (value, kind) = (excerpt(cell), type_name(field.data_type()));
-    let zone = options.time_zone.map_or("UTC", |zone| zone.name());
-    match misfit {
-        Misfit::OutOfRange => format!("{value} is out of range for {kind}"),
-        Misfit::TooPrecise if field.data_type().is_numeric() => format!(
-            "{value} has more decimal places than {kind} holds; declare a DECIMAL with more, or DOUBLE{}",
-            if cell.len() > 4 && !cell[cell.len() - 4].is_ascii_digit() { ", or else thousands_mark" } else { "" }
-        ),
-        Misfit::TooPrecise => format!("{value} is more precise than {kind} holds"),
-        Misfit::SkippedHour => format!("{value} never happened in {zone}, as the clocks went forward; check time_zone"),
-        Misfit::RepeatedHour => format!(
-            "{value} happened twice in {zone}, as the clocks went back; write its UTC offset in the file, or declare \
-             repeated_hour = 'earlier' or 'later'"
-        ),
-        Misfit::Malformed => format!("{value} is not a valid {kind}{}", cure(cell, field, options)),
-    }
-}
-
-fn cure(cell: &[u8], field: &Field, options: &Options) -> String {
-    let (option, format, example) = match field.data_type() {
-        _ if !cell.iter().any(u8::is_ascii_digit) && cell.len() <= 16 => {
-            return format!("; if it marks a missing value, declare null = '{}'", cell.escape_ascii());
-        }
-        DataType::Date32 => ("date_format", &options.date_format, "'%d/%m/%Y' or '%m/%d/%Y'"),
-        DataType::Time64(_) => ("time_format", &options.time_format, "'%I:%M %p'"),
-        DataType::Timestamp(..) => {
-            ("timestamp_format", &options.timestamp_format, "'%d/%m/%Y %H:%M', '%m/%d/%Y %H:%M' or '%s'")
-        }
-        number if number.is_numeric() && cell.iter().any(|byte| b",.' \xa0\xaf".contains(byte)) => {
-            return "; if that is how the file writes numbers, declare decimal_mark or thousands_mark".into();
-        }
-        _ => return String::new(),
-    };
-    match format {
-        Some(format) => format!(" in {option} = '{}'", format.text),
-        None => format!(" in ISO 8601; for another form declare {option}, such as {example}"),
-    }
 }

@@ -4,63 +4,90 @@ use std::io::Read;
 use std::ops::ControlFlow;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::DataType;
 use itertools::Itertools;
 
+use super::assemble::{self, Assembler, BadValue};
 use super::blocks::Text;
-use super::column::{self, BadCell, Cells, Quoting};
-use super::ending;
+use super::column::{Cells, Column, Converted, Quoting};
 use super::header::{self, Header};
+use super::number::{self, Numbers};
+use super::origin::Origin;
 use super::rows::{self, Span};
-use super::{Fault, number};
-use crate::options::Options;
+use super::sieve::{self, Misfit, Sieve};
+use super::{Fault, advice, ending};
+use crate::limits::FOOTER_LINES_MAX;
+use crate::options::{Headless, Options};
 use crate::{Table, excerpt};
 
 pub struct CsvFile {
     text: Text,
-    schema: SchemaRef,
+    /// The table's, and the decimal mark once the file has shown it.
     options: Options,
     header: Header,
-    header_first_byte: u8,
-    /// The cells in the first row. It differs from the header's if just one of them ends in a delimiter.
-    row_width: Option<usize>,
+    sieve: Sieve,
+    assembler: Assembler,
     cells: Vec<Span>,
 }
 
 impl CsvFile {
-    pub fn open(table: &Table, source: Box<dyn Read + Send>) -> Result<Self, Fault> {
+    pub fn open(table: &Table, source: Box<dyn Read + Send>, name: &str) -> Result<Self, Fault> {
         let mut text = Text::new(source);
         let header = loop {
             text.read_block()?;
-            if let Some(header) = header::find(table, text.ready(), text.is_all_read)? {
+            if let Some(header) = header::find(table, text.ready(), text.is_all_read, name)? {
                 break header;
             }
         };
-        let header_end = header.span.end as usize;
-        if matches!(text.bytes[header_end..], [b'\r', next, ..] if next != b'\n' && next != b'\r') {
+        let Span { start, end } = header.span;
+        if matches!(text.bytes[end as usize..], [b'\r', next, ..] if next != b'\n' && next != b'\r') {
             text.line_end = b'\r';
         }
-        let header_first_byte = text.bytes[header.span.start as usize];
-        let (schema, options) = (table.schema(), table.options.clone());
-        let mut file = Self { text, schema, options, header, header_first_byte, row_width: None, cells: Vec::new() };
-        file.check_titles()?;
-        file.text.discard(header_end);
+        let has_header = header.headless != Some(Headless::Absent);
+        let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
+        let (options, assembler) = (table.options.clone(), Assembler::new(table));
+        let mut file = Self { text, options, header, sieve, assembler, cells: Vec::new() };
+        if has_header {
+            file.note_titles()?;
+        }
+        file.text.discard(if has_header { end } else { start } as usize);
         Ok(file)
     }
 
-    /// Lines above the header are skipped, so none of them may be a row.
-    fn check_titles(&mut self) -> Result<(), Fault> {
-        let titles = &self.text.bytes[..self.header.span.start as usize];
+    /// Lines above the header are skipped, so none of them may be a row. Nor may a header whose names are ignored.
+    fn note_titles(&mut self) -> Result<(), Fault> {
+        let (text, header) = (&self.text.bytes, &self.header);
+        let titles = &text[..header.span.start as usize];
         for start in header::line_starts(titles) {
-            self.cells = header::row_at(titles, start, self.header.delimiter).unwrap_or_default();
-            if self.cells.len() == self.header.keys.len()
-                && let Ok(row) = self.convert()
-                && row.columns().iter().any(|value| value.is_valid(0) && *value.data_type() != DataType::Utf8)
-            {
+            let Some(row) = header::row_at(titles, start, header.delimiter) else { continue };
+            let (line, first_cell) = (&text[start..row[row.len() - 1].end as usize], row[0].of(text));
+            if sieve::begins_with_any(line, &self.options.comments) {
+                continue;
+            }
+            if self.is_data(&row) {
                 return Err(Fault::at(self.text.line_at(start as u32), "a row of data stands above the header"));
             }
+            if header.keys[0].is_empty() && first_cell.starts_with(b"#") {
+                self.sieve.add_annotation(first_cell);
+            } else if row.len() != header.keys.len() || self.convert(&row).is_err() {
+                self.sieve.add_title(line);
+            }
+        }
+        let names = header::row_at(text, header.span.start as usize, header.delimiter).unwrap_or_default();
+        if header.headless.is_some() && self.is_data(&names) {
+            let problem = "it is a row of data, not a header to ignore; declare header = 'none'";
+            return Err(Fault::at(self.text.line_at(header.span.start), problem));
         }
         Ok(())
+    }
+
+    /// Whether a line fits the table, and has more than text.
+    fn is_data(&self, row: &[Span]) -> bool {
+        let is_typed = |(Converted { array, .. }, origin): (&Converted, &Origin)| {
+            array.is_valid(0) && *array.data_type() != DataType::Utf8 && !matches!(origin, Origin::Folder(_))
+        };
+        row.len() == self.header.keys.len()
+            && self.convert(row).is_ok_and(|columns| columns.iter().zip(&self.header.origins).any(is_typed))
     }
 
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
@@ -72,7 +99,9 @@ impl CsvFile {
             if self.text.is_all_read && used == self.text.bytes.len() {
                 self.check_ending()?;
             }
-            let batch = self.convert()?;
+            let batch = self.convert(&self.cells).and_then(|columns| self.assembler.assemble(columns));
+            let batch = batch.map_err(|bad| self.refuse(bad))?;
+            self.check_footer()?;
             if let Some(fault) = misfit {
                 return Err(fault);
             }
@@ -82,7 +111,7 @@ impl CsvFile {
             } else if !self.text.bytes.is_empty() {
                 return Err(Fault::at(self.text.line_at(0), "a quote is never closed; the file may be cut short"));
             } else if batch.num_rows() == 0 {
-                return Ok(None);
+                return self.assembler.finish().map(|()| None);
             }
             if batch.num_rows() > 0 {
                 return Ok(Some(batch));
@@ -90,39 +119,40 @@ impl CsvFile {
         }
     }
 
-    /// Fills `cells` with whole rows, up to the first one of the wrong width. Returns the bytes that they took.
+    /// Fills `cells` with whole rows, up to the first line that does not fit. Returns the bytes that they took.
     fn find_rows(&mut self) -> (usize, Option<Fault>) {
         let (text, header) = (self.text.ready(), &self.header);
-        let mut misfit = None;
+        let mut stop = None;
         self.cells.clear();
         let used = rows::scan(text, header.delimiter, &mut self.cells, |cells, first| {
-            let first_byte = text[cells[first].start as usize];
-            let is_usual = first_byte.is_ascii_alphanumeric() && first_byte != self.header_first_byte;
-            if is_usual && cells.len() - first == header.keys.len() && self.row_width == Some(header.keys.len()) {
-                return ControlFlow::Continue(());
-            }
-            if !tidy_row(text, header, &mut self.row_width, cells, first) {
-                misfit = Some((cells[first].start, cells.len() - first));
-                cells.truncate(first);
-                return ControlFlow::Break(());
-            }
-            ControlFlow::Continue(())
+            let Err(misfit) = self.sieve.sift(text, header, cells, first) else { return ControlFlow::Continue(()) };
+            stop = Some((misfit, cells[first], cells.len() - first));
+            cells.truncate(first);
+            ControlFlow::Break(())
         });
-        let fault = misfit.map(|(start, count)| {
+        let fault = stop.map(|(misfit, first_cell, count)| {
             let width = header.keys.len();
             let cause = match header.keys.get(count) {
                 None if count == width => "the rows above have another number".into(),
                 Some(key) => format!("it ends before column {}, so it may be cut short", excerpt(key.as_bytes())),
-                None => format!("a value with {:?} in it needs quotes", char::from(header.delimiter)),
+                None => format!("a value with {} in it needs quotes", advice::delimiter_name(header.delimiter)),
             };
-            Fault::at(self.text.line_at(start), format!("the header has {width} cells and this row {count}: {cause}"))
+            let model = if header.headless == Some(Headless::Absent) { "table" } else { "header" };
+            let problem = match misfit {
+                Misfit::Width => format!(
+                    "the {model} has {width} cells and this row {count}: {cause}{}",
+                    self.skipping_advice(first_cell)
+                ),
+                Misfit::LongFooter => format!("the footer is over the limit of {FOOTER_LINES_MAX} lines"),
+            };
+            Fault::at(self.text.line_at(first_cell.start), problem)
         });
         (used, fault)
     }
 
-    fn column(&self, position: usize) -> Cells<'_> {
+    fn column<'a>(&'a self, spans: &'a [Span], position: usize) -> Cells<'a> {
         let quoting = if self.header.is_padded { Quoting::PaddedCsv } else { Quoting::Csv };
-        Cells { text: &self.text.bytes, spans: &self.cells, position, width: self.header.keys.len(), quoting }
+        Cells { text: &self.text.bytes, spans, position, width: self.header.keys.len(), quoting }
     }
 
     /// The first block that has marks in its numbers settles the decimal mark for the file.
@@ -130,78 +160,103 @@ impl CsvFile {
         if self.options.thousands_mark.is_some() {
             return Some('.');
         }
-        let columns = self.schema.fields().iter().zip(&self.header.positions);
-        let fractional = columns.filter(|(field, _)| field.data_type().is_numeric() && !field.data_type().is_integer());
-        number::decimal_mark_shown(fractional.flat_map(|(_, &position)| self.column(position).iter()))
+        let columns = self.assembler.columns().map(|(field, _)| field.data_type()).zip(&self.header.origins);
+        let fractional = columns.filter(|(data_type, _)| data_type.is_numeric() && !data_type.is_integer());
+        let cells =
+            fractional.flat_map(|(_, origin)| origin.positions()).flat_map(|at| self.column(&self.cells, at).iter());
+        // A marker such as -999.9 may have a point among readings with commas.
+        let is_marker = |cell: &[u8]| self.options.nulls.iter().any(|it| it.as_bytes() == cell && it.contains('.'));
+        number::decimal_mark_shown(cells.filter(|cell| !is_marker(cell)))
     }
 
     fn check_ending(&self) -> Result<(), Fault> {
         const CUT: &str =
             "the file stops in the middle of a line, so it looks cut short; if it is whole, end that line";
-        const TOTAL: &str = "the last row looks like a total, which would be counted twice; remove it";
         let (text, width) = (&self.text, self.header.keys.len());
         let last_row = &self.cells[self.cells.len().saturating_sub(width)..];
         let stops_in_row = last_row.last().is_some_and(|span| span.end as usize + 1 == text.bytes.len());
-        let looks_cut = || stops_in_row && ending::looks_cut(&self.column(width - 1).iter().collect_vec());
-        if text.is_end_added && (self.options.requires_line_end || looks_cut()) {
-            return Err(Fault::at(text.line_at(text.bytes.len() as u32 - 1), CUT));
+        let is_read = self.header.origins.iter().any(|origin| origin.positions().contains(&(width - 1)));
+        let looks_cut = || ending::looks_cut(&self.column(&self.cells, width - 1).iter().collect_vec(), is_read);
+        let last_line = || text.line_at(text.bytes.len() as u32 - 1);
+        if text.is_end_added && self.options.requires_line_end {
+            return Err(Fault::at(last_line(), CUT));
         }
-        if ending::looks_like_total(last_row.iter().map(|span| span.of(&text.bytes)), self.column(0).iter()) {
-            return Err(Fault::at(text.line_at(last_row[0].start), TOTAL));
+        if text.is_end_added && stops_in_row && !self.options.trusts_last_line && looks_cut() {
+            let cures = format!(", or declare trust_last_line = true{}", self.footer_advice(last_row));
+            return Err(Fault::at(last_line(), format!("{CUT}{cures}")));
+        }
+        let first_column = self.column(&self.cells, 0).iter();
+        if ending::looks_like_total(last_row.iter().map(|span| span.of(&text.bytes)), first_column) {
+            let problem = "the last row looks like a total, which would be counted twice";
+            let cure = advice::skipping(last_row[0].of(&text.bytes));
+            return Err(Fault::at(text.line_at(last_row[0].start), format!("{problem}{cure}")));
+        }
+        let prose = &self.cells[self.cells.len() - width * ending::prose_rows(&text.bytes, &self.cells, width)..];
+        if let Some(first_cell) = prose.first().filter(|cell| self.follows_blank_line(**cell)) {
+            let problem = "it stands apart and has only words, which would be counted as a row";
+            let cure = advice::skipping(first_cell.of(&text.bytes));
+            return Err(Fault::at(text.line_at(first_cell.start), format!("{problem}{cure}")));
         }
         Ok(())
     }
 
-    fn convert(&self) -> Result<RecordBatch, Fault> {
-        let (arrays, bad): (Vec<_>, Vec<_>) = (self.schema.fields().iter().zip(&self.header.positions))
-            .map(|(field, &position)| {
-                column::convert(self.column(position), field, &self.options).map_err(|bad| (bad, position, field))
-            })
-            .partition_result();
-        if let Some((BadCell { row, problem }, position, field)) = bad.into_iter().min_by_key(|(bad, ..)| bad.row) {
-            let cells = &self.cells[row * self.header.keys.len()..][..self.header.keys.len()];
-            let line = self.text.line_at(cells[position].start);
-            let has_digit = cells.iter().any(|cell| cell.of(&self.text.bytes).iter().any(u8::is_ascii_digit));
-            let may_be_units = row == 0 && !has_digit && cells.len() > 2;
-            let hint = if may_be_units { "; if this row gives units, remove it" } else { "" };
-            return Err(Fault::at(format!("{line}, column {:?}", field.name()), format!("{problem}{hint}")));
+    fn check_footer(&mut self) -> Result<(), Fault> {
+        let cells = std::mem::take(&mut self.sieve.footer_cells);
+        match cells.chunks_exact(self.header.keys.len()).find(|row| self.is_data(row)) {
+            Some(row) => Err(Fault::at(self.text.line_at(row[0].start), "a row of data stands below the footer")),
+            None => Ok(()),
         }
-        Ok(RecordBatch::try_new(self.schema.clone(), arrays).expect("the columns were built for this schema"))
     }
-}
 
-/// Drops a blank row or a repeated header, and evens out delimiters at the line's end. Says whether the row fits.
-fn tidy_row(
-    text: &[u8],
-    header: &Header,
-    usual_width: &mut Option<usize>,
-    cells: &mut Vec<Span>,
-    first: usize,
-) -> bool {
-    let row = &cells[first..];
-    let filled = row.iter().rposition(|cell| !rows::content(cell.of(text)).is_empty()).map_or(0, |last| last + 1);
-    let named = header.keys.iter().rposition(|key| !key.is_empty()).map_or(0, |last| last + 1);
-    let is_header = filled == named && row.iter().zip(&header.keys).all(|(cell, key)| is_name(cell.of(text), key));
-    if filled == 0 || is_header {
-        cells.truncate(first);
-        return true;
+    fn convert(&self, spans: &[Span]) -> Result<Vec<Converted>, BadValue> {
+        let (options, numbers) = (&self.options, Numbers::new(&self.options));
+        let columns = self.assembler.columns().zip(&self.header.origins).map(|((field, markers), origin)| {
+            let column = |position| Column { cells: self.column(spans, position), field, options, numbers, markers };
+            match origin {
+                Origin::Column(position) => column(*position).convert(),
+                Origin::DateAndTime(date, time) => column(*date).convert_with_times(self.column(spans, *time)),
+                Origin::Folder(value) => {
+                    assemble::constant(value, spans.len() / self.header.keys.len(), field, markers, options)
+                }
+            }
+        });
+        assemble::all_or_first_bad(columns)
     }
-    // One row with an empty cell too many may have had its values pushed along by an unquoted delimiter.
-    let usual = *usual_width.get_or_insert(row.len());
-    let fits = row.len() == usual && row.len() >= named && filled <= header.keys.len();
-    if fits {
-        let end = row[row.len() - 1].end;
-        cells.resize(first + header.keys.len(), Span { start: end, end });
-    }
-    fits
-}
 
-fn is_name(cell: &[u8], key: &str) -> bool {
-    let content = rows::content(cell);
-    // Most cells differ in their first byte or their length, which spares making their key.
-    let may_be = !content.is_ascii() || content.len() >= key.len();
-    let starts_alike = content
-        .first()
-        .is_none_or(|&byte| !byte.is_ascii() || key.as_bytes().first() == Some(&byte.to_ascii_lowercase()));
-    may_be && starts_alike && header::cell_key(cell) == key
+    fn refuse(&self, BadValue { column, cell }: BadValue) -> Fault {
+        let (text, width) = (&self.text.bytes, self.header.keys.len());
+        let row = &self.cells[cell.row * width..][..width];
+        let position = self.header.origins[column].positions().first().copied();
+        let has_digit = row.iter().any(|cell| cell.of(text).iter().any(u8::is_ascii_digit));
+        let hint = match position {
+            _ if cell.row == 0 && !has_digit && width > 2 && !row[0].of(text).starts_with(b"#") => {
+                "; if this row gives units, remove it".into()
+            }
+            Some(0) if cell.problem.contains("is not a valid") => self.skipping_advice(row[0]),
+            _ => self.footer_advice(row),
+        };
+        let line = self.text.line_at(row[position.unwrap_or(0)].start);
+        Fault::at(format!("{line}, {}", self.assembler.column_name(column)), format!("{}{hint}", cell.problem))
+    }
+
+    /// For a line of the right width, whose first cell may be an ID.
+    fn footer_advice(&self, row: &[Span]) -> String {
+        let first_cell = rows::content(row[0].of(&self.text.bytes));
+        let stands_out = first_cell.starts_with(b"#") || self.follows_blank_line(row[0]);
+        if stands_out { self.skipping_advice(row[0]) } else { String::new() }
+    }
+
+    fn skipping_advice(&self, first_cell: Span) -> String {
+        let text = &self.text.bytes;
+        let lines_below = header::line_starts(&text[first_cell.start as usize..]).take(FOOTER_LINES_MAX + 1).count();
+        let is_skippable = first_cell.of(text).starts_with(b"#") || lines_below <= FOOTER_LINES_MAX;
+        if is_skippable { advice::skipping(first_cell.of(text)) } else { String::new() }
+    }
+
+    fn follows_blank_line(&self, first_cell: Span) -> bool {
+        let above = self.text.bytes[..first_cell.start as usize].iter().rev();
+        let blank =
+            above.take_while(|&&byte| byte.is_ascii_whitespace() || byte == b'"' || byte == self.header.delimiter);
+        blank.filter(|&&byte| byte == self.text.line_end).count() > 1
+    }
 }

@@ -1,17 +1,19 @@
-//! Two endings that are well-formed CSV, but that would give a wrong answer.
+//! Endings that are well-formed CSV, but that would give a wrong answer.
 
 use itertools::Itertools;
 
-use super::rows::content;
+use super::rows::{Span, content};
 
 /// Fewer cells than this have the same width by chance.
 const WITNESSES_MIN: usize = 5;
 
 /// A last line with no end is legal, but it is also what a cut leaves. Judges its last cell by those above it.
-pub fn looks_cut(last_column: &[&[u8]]) -> bool {
+/// `is_read` says whether the table has that column, so that a cut would change the row.
+pub fn looks_cut(last_column: &[&[u8]], is_read: bool) -> bool {
     let Some((last, above)) = last_column.split_last() else { return false };
     if last.is_empty() {
-        return above.last().is_some_and(|cell| !cell.is_empty());
+        let filled = above.iter().rev().take_while(|cell| !cell.is_empty()).count();
+        return if is_read { filled > 0 } else { filled == above.len() && filled >= WITNESSES_MIN };
     }
     // What a program that writes fixed widths keeps constant: the places of a number, or else the whole length.
     let is_mark = |byte: &u8| matches!(byte, b'.' | b',');
@@ -35,4 +37,13 @@ pub fn looks_like_total<'a>(
     last_row.next().is_some_and(is_word)
         && last_row.any(|cell| content(cell).is_empty())
         && first_column.filter(|cell| is_word(cell)).count() == 1
+}
+
+/// How many of the last rows have nothing but words in their first cell, where the rows above have one-word IDs.
+pub fn prose_rows(text: &[u8], cells: &[Span], width: usize) -> usize {
+    let has_words = |row: &[Span]| content(row[0].of(text)).contains(&b' ');
+    let is_prose = |row: &&[Span]| has_words(row) && row[1..].iter().all(|cell| content(cell.of(text)).is_empty());
+    let rows = cells.chunks_exact(width).rev();
+    let count = rows.clone().take_while(is_prose).count();
+    if width > 1 && (1..rows.len()).contains(&count) && !rows.skip(count).any(has_words) { count } else { 0 }
 }

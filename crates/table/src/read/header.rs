@@ -2,58 +2,103 @@
 
 use std::ops::ControlFlow;
 
-use arrow::datatypes::Schema;
 use itertools::Itertools;
 
-use super::Fault;
+use super::origin::{self, Origin};
 use super::rows::{self, Span};
+use super::{Fault, sieve};
 use crate::definition::match_key;
 use crate::limits::HEADER_LINES_MAX;
+use crate::options::Headless;
 use crate::{Table, excerpt};
 
 pub struct Header {
     pub delimiter: u8,
     /// The match key of each of the file's columns.
     pub keys: Vec<String>,
-    /// Where each of the table's columns is among them.
-    pub positions: Vec<usize>,
+    /// Where each of the table's columns comes from.
+    pub origins: Vec<Origin>,
     /// Its names have spaces around them, so the spaces around text below are padding too.
     pub is_padded: bool,
+    /// The header's line or, if there is none, the first row.
     pub span: Span,
+    /// `None` if the line names the table's columns.
+    pub headless: Option<Headless>,
+}
+
+/// A line, as one delimiter cuts it.
+struct Line {
+    number: usize,
+    delimiter: u8,
+    cells: Vec<Span>,
+    keys: Vec<String>,
+}
+
+impl Line {
+    fn span(&self) -> Span {
+        Span { start: self.cells[0].start, end: self.cells[self.cells.len() - 1].end }
+    }
+
+    /// Its cells up to the last that is not empty.
+    fn filled(&self) -> usize {
+        self.keys.iter().rposition(|key| !key.is_empty()).map_or(0, |last| last + 1)
+    }
+
+    fn refuse(&self, problem: String) -> Fault {
+        Fault::at(format!("line {}", self.number), problem)
+    }
+
+    fn into_header(self, text: &[u8], origins: Vec<Origin>, headless: Option<Headless>) -> Header {
+        let names = self.cells.iter().map(|cell| cell.of(text));
+        let is_padded = names.filter(|name| name.trim_ascii() != *name).count() * 2 >= self.cells.len();
+        Header { delimiter: self.delimiter, span: self.span(), keys: self.keys, origins, is_padded, headless }
+    }
 }
 
 pub fn cell_key(cell: &[u8]) -> String {
     match_key(&String::from_utf8_lossy(rows::content(cell)).replace("\"\"", "\""))
 }
 
-/// Takes the first line that names all the table's columns. Gives `None` if `text` is too short to tell.
-pub fn find(table: &Table, text: &[u8], is_all: bool) -> Result<Option<Header>, Fault> {
-    let schema = table.schema();
-    let wanted = schema.fields().iter().map(|field| match_key(field.name())).collect_vec();
+/// Gives `None` if `text`, the start of the file `name`, is too short to tell.
+pub fn find(table: &Table, text: &[u8], is_all: bool, name: &str) -> Result<Option<Header>, Fault> {
+    let (options, wanted) = (&table.options, origin::keys_in_order(table));
     // The order matters only to a header with one column.
-    let delimiters = match table.options.delimiter {
+    let delimiters = match options.delimiter {
         Some(delimiter) => vec![delimiter],
-        None if table.options.decimal_mark == Some(',') => b";,\t|".to_vec(),
+        None if options.decimal_mark == Some(',') => b";,\t|".to_vec(),
         None => b",;\t|".to_vec(),
     };
-    let mut closest: Option<(usize, usize, Vec<String>, Span)> = None;
+    let mut closest: Option<(usize, Line)> = None;
     let mut line_count = 0;
-    for (line, start) in line_starts(text).take(HEADER_LINES_MAX).enumerate() {
+    for start in line_starts(text).take(HEADER_LINES_MAX) {
         line_count += 1;
-        for &delimiter in &delimiters {
-            let Some(cells) = row_at(text, start, delimiter) else { continue };
-            let keys = cells.iter().map(|cell| cell_key(cell.of(text))).collect_vec();
-            let span = Span { start: cells[0].start, end: cells[cells.len() - 1].end };
-            let found = wanted.iter().filter(|key| keys.contains(key)).count();
-            if found == wanted.len() {
-                let positions =
-                    locate(&schema, &keys).map_err(|problem| Fault::at(format!("line {}", line + 1), problem))?;
-                let names = cells.iter().map(|cell| cell.of(text));
-                let is_padded = names.filter(|name| name.trim_ascii() != *name).count() * 2 >= cells.len();
-                return Ok(Some(Header { delimiter, keys, positions, is_padded, span }));
+        let cut = |&delimiter: &u8| {
+            let cells = row_at(text, start, delimiter)?;
+            let keys = cells.iter().map(|cell| cell_key(cell.of(text))).collect();
+            Some(Line { number: line_count, delimiter, cells, keys })
+        };
+        let cuts = delimiters.iter().filter_map(cut).collect_vec();
+        if options.header.is_some() {
+            if sieve::begins_with_any(&text[start..], &options.comments) || cuts.iter().any(|it| it.filled() == 0) {
+                continue;
             }
-            if closest.as_ref().is_none_or(|(most, ..)| found > *most) {
-                closest = Some((found, line + 1, keys, span));
+            match by_position(table, text, cuts, &wanted)? {
+                Some(header) => return Ok(Some(header)),
+                None => continue,
+            }
+        }
+        for line in cuts {
+            match origin::locate(table, &line.keys, name) {
+                Ok(origins) => return Ok(Some(line.into_header(text, origins, None))),
+                Err(mismatch) if mismatch.is_ambiguous => {
+                    let cure = "to take the columns by position, declare header = 'ignored'";
+                    return Err(line.refuse(format!("{}; {cure}", mismatch.problem)));
+                }
+                Err(_) => {}
+            }
+            let found = wanted.iter().filter(|key| line.keys.contains(key)).count();
+            if closest.as_ref().is_none_or(|(most, _)| found > *most) {
+                closest = Some((found, line));
             }
         }
     }
@@ -66,35 +111,56 @@ pub fn find(table: &Table, text: &[u8], is_all: bool) -> Result<Option<Header>, 
     if !is_all && line_count < HEADER_LINES_MAX {
         return Ok(None);
     }
-    let Some((found, line, keys, span)) = closest.filter(|_| !text.trim_ascii().is_empty()) else {
-        return Err(Fault::whole("it is empty or cut short: a file needs a header, even if it has no rows"));
+    let Some((found, line)) = closest.filter(|_| !text.trim_ascii().is_empty()) else {
+        return Err(Fault::whole(match options.header {
+            Some(_) => format!("it is empty or cut short, or no line has the table's {} columns", wanted.len()),
+            None => "it is empty or cut short: a file needs a header, even if it has no rows".into(),
+        }));
     };
-    let (missing, seen) = (locate(&schema, &keys).err().unwrap_or_default(), excerpt(span.of(text)));
+    let missing = origin::locate(table, &line.keys, name).err().map(|mismatch| mismatch.problem).unwrap_or_default();
+    let seen = excerpt(line.span().of(text));
     Err(match found {
-        0 => Fault::whole(format!("it is not a table with a header: {missing}; line {line} is {seen}")),
-        _ if str::from_utf8(span.of(text)).is_err() => {
-            Fault::at(format!("line {line}"), format!("{missing}; it is not UTF-8, so declare encoding"))
+        0 => Fault::whole(format!(
+            "it is not a table with a header: {missing}; line {} is {seen}; to take the columns by position, declare \
+             header = 'none', or header = 'ignored' if it has other names",
+            line.number
+        )),
+        _ if str::from_utf8(line.span().of(text)).is_err() => {
+            line.refuse(format!("{missing}; it is not UTF-8, so declare encoding"))
         }
-        _ => Fault::at(format!("line {line}"), format!("{missing}; the header is {seen}")),
+        _ => line.refuse(format!("{missing}; the header is {seen}")),
     })
 }
 
-/// The place of each of the table's columns among a file's match keys.
-pub fn locate(schema: &Schema, keys: &[String]) -> Result<Vec<usize>, String> {
-    let (mut positions, mut missing) = (Vec::new(), Vec::new());
-    for field in schema.fields() {
-        let wanted = match_key(field.name());
-        match keys.iter().positions(|key| *key == wanted).at_most_one() {
-            Ok(Some(position)) => positions.push(position),
-            Ok(None) => missing.push(field.name()),
-            Err(_) => return Err(format!("two columns are named {:?}", field.name())),
+/// Takes a line that has as many cells as the table has columns. Gives `None` for a title above an ignored header.
+fn by_position(table: &Table, text: &[u8], mut cuts: Vec<Line>, wanted: &[String]) -> Result<Option<Header>, Fault> {
+    let (width, headless) = (wanted.len(), table.options.header);
+    let is_absent = headless == Some(Headless::Absent);
+    let Some(seen) = cuts.first().map(|line| (line.number, excerpt(line.span().of(text)))) else { return Ok(None) };
+    let refuse = |problem| Fault::at(format!("line {}", seen.0), format!("{} {problem}", seen.1));
+    // A line that names every column is no row, whatever was declared.
+    let named = cuts.iter().enumerate().find_map(|(at, line)| Some((at, origin::locate(table, &line.keys, "").ok()?)));
+    if let Some((at, origins)) = named.filter(|_| is_absent) {
+        return Ok(Some(cuts.swap_remove(at).into_header(text, origins, None)));
+    }
+    cuts.truncate(if width == 1 { 1 } else { usize::MAX });
+    cuts.retain(|line| line.filled() == width || (is_absent && line.filled() < width && line.cells.len() >= width));
+    let mut line = match cuts.into_iter().at_most_one() {
+        Ok(Some(line)) => line,
+        Ok(None) if !is_absent => return Ok(None),
+        Ok(None) => {
+            return Err(refuse(format!(
+                "does not have {width} cells; with header = 'none' the table declares every column, and lines that \
+                 are not rows need comment"
+            )));
         }
+        Err(_) => return Err(refuse("can be cut into cells in more than one way; declare delimiter".into())),
+    };
+    if is_absent {
+        line.keys = wanted.to_vec();
     }
-    match missing.len() {
-        0 => Ok(positions),
-        1..=8 => Err(format!("no column is named {:?}", missing.iter().format(" or "))),
-        count => Err(format!("{count} columns are missing, the first being {:?}", missing[0])),
-    }
+    let origins = origin::locate(table, wanted, "").map_err(|mismatch| Fault::whole(mismatch.problem))?;
+    Ok(Some(line.into_header(text, origins, headless)))
 }
 
 pub fn line_starts(text: &[u8]) -> impl Iterator<Item = usize> {

@@ -1,13 +1,20 @@
 //! From a file to batches of a table's rows, in bounded memory.
 
+mod advice;
+mod assemble;
 mod blocks;
 mod column;
 mod csv;
 mod ending;
 mod header;
+mod local_time;
+mod markers;
 mod number;
+mod origin;
 mod parquet;
+mod parquet_column;
 mod rows;
+mod sieve;
 mod time;
 
 use std::fmt::Display;
@@ -35,9 +42,10 @@ enum Source {
 }
 
 impl Table {
-    /// Opens CSV (plain, gzip or zstd) or Parquet, going by the content. Errors call the file `name`.
+    /// Opens CSV (plain, gzip or zstd) or Parquet, going by the content. Errors call the file `name`, and folders
+    /// in that name such as `day=2027-01-05/` give the columns that the file lacks.
     pub fn read(&self, path: &Path, name: &str) -> engine::Result<Reader> {
-        let source = open(self, path).map_err(|fault| fault.in_file(name))?;
+        let source = open(self, path, name).map_err(|fault| fault.in_file(name))?;
         Ok(Reader { name: name.into(), source: Some(source) })
     }
 }
@@ -57,14 +65,15 @@ impl Iterator for Reader {
     }
 }
 
-fn open(table: &Table, path: &Path) -> Result<Source, Fault> {
+fn open(table: &Table, path: &Path, name: &str) -> Result<Source, Fault> {
     let mut file = File::open(path)?;
     check_size(file.metadata()?.len())?;
     let mut magic = Vec::new();
     file.by_ref().take(4).read_to_end(&mut magic)?;
     let whole = |file| Cursor::new(magic.clone()).chain(file);
     let bytes: Box<dyn Read + Send> = match magic.as_slice() {
-        b"PAR1" => return Ok(Source::Parquet(Box::new(parquet::ParquetFile::open(table, file)?))),
+        b"PAR1" => return Ok(Source::Parquet(Box::new(parquet::ParquetFile::open(table, file, name)?))),
+        b"PARE" => return Err(Fault::whole("it is encrypted Parquet; write it without encryption")),
         [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(whole(file))),
         // The second is a skippable frame, which parallel compressors put first.
         [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => Box::new(zstd::Decoder::new(whole(file))?),
@@ -79,7 +88,7 @@ fn open(table: &Table, path: &Path) -> Result<Source, Fault> {
         .utf8_passthru(true)
         .strip_bom(true)
         .build(bytes);
-    Ok(Source::Csv(Box::new(csv::CsvFile::open(table, Box::new(text))?)))
+    Ok(Source::Csv(Box::new(csv::CsvFile::open(table, Box::new(text), name)?)))
 }
 
 fn check_size(bytes: u64) -> Result<(), Fault> {
@@ -106,7 +115,7 @@ impl Fault {
     }
 
     fn damaged(cause: impl Display) -> Self {
-        Self::whole(format!("it is cut short or damaged ({cause})"))
+        Self::whole(format!("it is cut short or damaged: {cause}"))
     }
 
     fn in_file(self, name: &str) -> EngineError {
@@ -124,7 +133,7 @@ impl From<io::Error> for Fault {
                 Self::whole(error)
             }
             _ if error.raw_os_error().is_some() => Self::Disk(error),
-            _ => Self::damaged(error),
+            _ => Self::damaged("it cannot be decompressed"),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Reads numbers exactly. Only a float is ever rounded, to the nearest one.
+//! Reads numbers exactly. A float is rounded to the nearest one, and a float's noise is taken off a decimal.
 
 use std::str::FromStr;
 
@@ -15,15 +15,28 @@ const POWERS_OF_TEN: [i64; 19] = {
     powers
 };
 
+/// How far a little arithmetic in floats leaves a result from the true one, in units of their relative precision.
+const NOISE_EPSILONS: f64 = 4.0;
+/// A double has no digits to spare beyond this many units.
+const NOISY_UNITS_MAX: u128 = 10u128.pow(15);
+
 #[derive(Clone, Copy)]
 pub struct Numbers {
     decimal_mark: u8,
     thousands_mark: Option<char>,
+    /// The relative precision of the floats that may have been printed.
+    epsilon: f64,
 }
 
 impl Numbers {
+    pub const PLAIN: Self = Self { decimal_mark: b'.', thousands_mark: None, epsilon: f64::EPSILON };
+    /// For text that is known to have been printed from 32-bit floats.
+    pub const OF_REALS: Self = Self { epsilon: f32::EPSILON as f64, ..Self::PLAIN };
+    pub const WITH_COMMA: Self = Self { decimal_mark: b',', ..Self::PLAIN };
+
     pub fn new(options: &Options) -> Self {
-        Self { decimal_mark: options.decimal_mark.unwrap_or('.') as u8, thousands_mark: options.thousands_mark }
+        let decimal_mark = options.decimal_mark.unwrap_or('.') as u8;
+        Self { decimal_mark, thousands_mark: options.thousands_mark, ..Self::PLAIN }
     }
 
     #[inline]
@@ -78,9 +91,27 @@ impl Numbers {
             return Ok(0);
         }
         let shift = scale as i64 + i64::from(exponent) + whole.len() as i64 - significant.len() as i64;
-        let shift = u32::try_from(shift).map_err(|_| Misfit::TooPrecise)?;
-        let units = significant.parse::<i128>().ok().and_then(|units| units.checked_mul(10i128.checked_pow(shift)?));
-        units.map(|units| if mantissa.starts_with('-') { -units } else { units }).ok_or(Misfit::OutOfRange)
+        let units = match u32::try_from(shift) {
+            Ok(shift) => (significant.parse::<i128>().ok())
+                .and_then(|units| units.checked_mul(10i128.checked_pow(shift)?))
+                .ok_or(Misfit::OutOfRange)?,
+            Err(_) if shift > 0 => return Err(Misfit::OutOfRange),
+            Err(_) => self.without_noise(significant, shift.unsigned_abs()).ok_or(Misfit::TooPrecise)?,
+        };
+        Ok(if mantissa.starts_with('-') { -units } else { units })
+    }
+
+    /// The whole units in `digits`, if the last `excess` of them are only what computing in floats leaves behind.
+    fn without_noise(self, digits: &str, excess: u64) -> Option<i128> {
+        let (kept, dropped) = digits.split_at(digits.len().checked_sub(usize::try_from(excess).ok()?)?);
+        let carry = match dropped.get(..2)? {
+            "00" => 0,
+            "99" => 1,
+            _ => return None,
+        };
+        let units = format!("0{kept}").parse::<u128>().ok().filter(|&units| units < NOISY_UNITS_MAX)? + carry;
+        let written: f64 = format!("0{kept}.{dropped}").parse().ok()?;
+        (units > 0 && is_within_noise(written, units as f64, self.epsilon)).then_some(units as i128)
     }
 
     #[inline]
@@ -113,6 +144,10 @@ impl Numbers {
         let whole = whole.replace(mark, "");
         (!whole.contains('.')).then(|| whole + &fraction)
     }
+}
+
+pub fn is_within_noise(written: f64, meant: f64, epsilon: f64) -> bool {
+    written == meant || (meant.is_finite() && (written - meant).abs() <= NOISE_EPSILONS * epsilon * meant.abs())
 }
 
 fn is_digits(text: &str) -> bool {

@@ -1,185 +1,188 @@
-//! Reads Parquet. A column of another type than the table's is converted only if no value changes.
+//! Opens a Parquet file, checks it against itself, and reads the table's columns from it.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray, TimestampMicrosecondArray};
-use arrow::compute::{cast, cast_with_options};
-use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Field, Int64Type, Time64MicrosecondType, TimeUnit};
-use arrow::error::ArrowError;
-use arrow::util::display::{ArrayFormatter, FormatOptions, array_value_to_string};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::{LogicalType, Type};
+use parquet::file::metadata::ParquetMetaData;
 
-use super::column::{self, BadCell, Cells, Misfit, Quoting};
-use super::rows::Span;
-use super::{Fault, check_size, header, time};
+use super::assemble::{self, Assembler, BadValue};
+use super::origin::{self, Origin};
+use super::parquet_column::{self, Target};
+use super::{Fault, check_size};
 use crate::definition::{match_key, type_name};
-use crate::options::Options;
-use crate::{CHECKED_CAST, DAY_US, Table};
+use crate::{STORED_ROWS_KEY, Table, excerpt};
 
 const BATCH_ROWS_MAX: u64 = 8192;
 const BATCH_BYTES: u64 = 1 << 20;
 
 pub struct ParquetFile {
     batches: ParquetRecordBatchReader,
+    /// The INT96 columns once more. No Arrow unit holds both their range and their precision, so `batches` has them in
+    /// nanoseconds, which may wrap round, and this in milliseconds.
+    int96_batches: Option<ParquetRecordBatchReader>,
     table: Table,
-    /// Where each of the table's columns is in a batch.
-    positions: Vec<usize>,
+    assembler: Assembler,
+    origins: Vec<Origin>,
+    /// The file's columns that are read, in its order.
+    columns: Vec<(usize, Storage)>,
+    /// The file is an export of this table's stored rows.
+    is_stored: bool,
     rows_read: usize,
     rows_promised: i64,
 }
 
+/// What a column's Arrow type does not tell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Storage {
+    Int96,
+    Uuid,
+    Other,
+}
+
 impl ParquetFile {
-    pub fn open(table: &Table, file: File) -> Result<Self, Fault> {
+    pub fn open(table: &Table, file: File, name: &str) -> Result<Self, Fault> {
         // Without the writer's Arrow schema, each Parquet type has one Arrow type.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let builder = guarded(|| ParquetRecordBatchReaderBuilder::try_new_with_options(file, options))?;
-        let found = builder.schema().clone();
-        let keys = found.fields().iter().map(|field| match_key(field.name())).collect_vec();
-        let roots = header::locate(&table.schema(), &keys).map_err(Fault::whole)?;
-        for (field, &root) in table.schema().fields().iter().zip(&roots) {
-            if found.field(root).data_type().is_nested() {
+        let found = guarded("its footer", || ArrowReaderMetadata::load(&file, options))?;
+        let (metadata, fields) = (found.metadata(), found.schema().fields());
+        let is_stored = (metadata.file_metadata().key_value_metadata().into_iter().flatten())
+            .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref() == Some(table.definition()));
+        let table = if is_stored { table.without_options() } else { table.clone() };
+        let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
+        let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;
+        for (field, origin) in table.schema().fields().iter().zip(&origins) {
+            if origin.positions().iter().any(|&root| fields[root].data_type().is_nested()) {
                 let problem = format!("it holds lists or records, not {}", type_name(field.data_type()));
-                return Err(Fault::at(format!("column {:?}", field.name()), problem));
+                return Err(Fault::at(format!("column {}", excerpt(field.name().as_bytes())), problem));
             }
         }
-        let rows_promised = builder.metadata().file_metadata().num_rows();
-        let sizes = builder.metadata().row_groups().iter().map(|group| group.total_byte_size().unsigned_abs());
+        let rows_promised = row_count(metadata)?;
+        let sizes = metadata.row_groups().iter().map(|group| group.total_byte_size().unsigned_abs());
         let bytes = sizes.fold(0, u64::saturating_add);
         check_size(bytes)?;
         let row_bytes = bytes / rows_promised.unsigned_abs().max(1) + 1;
         let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX) as usize;
-        let mask = ProjectionMask::roots(builder.parquet_schema(), roots.iter().copied());
-        let batches = guarded(|| builder.with_projection(mask).with_batch_size(batch_rows).build())?;
-        let positions = roots.iter().map(|root| roots.iter().filter(|other| *other < root).count()).collect();
-        Ok(Self { batches, table: table.clone(), positions, rows_read: 0, rows_promised })
+        let reader = |found: ArrowReaderMetadata, roots: Vec<usize>| {
+            let mask = ProjectionMask::roots(found.parquet_schema(), roots);
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, found);
+            guarded("its footer", || builder.with_projection(mask).with_batch_size(batch_rows).build())
+        };
+        let roots = origins.iter().flat_map(Origin::positions).sorted().dedup().collect_vec();
+        let columns = roots.iter().map(|&root| (root, storage(&found, root))).collect_vec();
+        let int96_roots = columns.iter().filter(|it| it.1 == Storage::Int96).map(|it| it.0).collect_vec();
+        let int96_batches = match int96_roots.is_empty() {
+            true => None,
+            false => Some(reader(in_milliseconds(&found, &int96_roots)?, int96_roots)?),
+        };
+        let (batches, assembler) = (reader(found, roots)?, Assembler::new(&table));
+        Ok(Self { batches, int96_batches, table, assembler, origins, columns, is_stored, rows_read: 0, rows_promised })
     }
 
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
-        let Some(batch) = guarded(|| self.batches.next().transpose())? else {
-            let is_whole = self.rows_read as i64 == self.rows_promised;
-            return if is_whole { Ok(None) } else { Err(Fault::damaged("its footer has another row count")) };
+        let next = |batches: &mut ParquetRecordBatchReader| guarded("a page", || batches.next().transpose());
+        let Some(batch) = next(&mut self.batches)? else {
+            if self.rows_read as i64 != self.rows_promised {
+                return Err(wrong_row_count(self.rows_promised, self.rows_read));
+            }
+            return self.assembler.finish().map(|()| None);
         };
-        let schema = self.table.schema();
-        let columns = schema.fields().iter().zip(&self.positions).map(|(field, &position)| {
-            convert(batch.column(position), field, &self.table.options).map_err(|BadCell { row, problem }| {
-                Fault::at(format!("row {}, column {:?}", self.rows_read + row + 1, field.name()), problem)
-            })
-        });
-        let columns = columns.try_collect()?;
-        self.rows_read += batch.num_rows();
-        RecordBatch::try_new(schema, columns).map(Some).map_err(Fault::damaged)
-    }
-}
-
-/// The Parquet library panics on some damaged files.
-fn guarded<T, E: std::fmt::Display>(decode: impl FnOnce() -> Result<T, E>) -> Result<T, Fault> {
-    catch_unwind(AssertUnwindSafe(decode)).map_err(|_| Fault::damaged("it cannot be decoded"))?.map_err(Fault::damaged)
-}
-
-fn convert(array: &ArrayRef, field: &Field, options: &Options) -> Result<ArrayRef, BadCell> {
-    let converted = match (array.data_type(), field.data_type()) {
-        (DataType::Timestamp(unit, zone), DataType::Timestamp(..)) => {
-            timestamps(array, *unit, zone.is_some(), field, options)?
-        }
-        (DataType::Utf8 | DataType::Binary, DataType::Utf8) => texts(array, options)?,
-        (DataType::Decimal128(..), DataType::Decimal128(precision, _))
-            if array.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision).is_err() =>
-        {
-            through_text(array, field, options)?
-        }
-        _ if has_impossible_date_or_time(array) => through_text(array, field, options)?,
-        (from, to) if is_lossless(from, to) && !(from.is_numeric() && options.has_numeric_null()) => {
-            // The slow way finds the row that is out of range.
-            cast_with_options(array, to, &CHECKED_CAST).or_else(|_| through_text(array, field, options))?
-        }
-        _ => through_text(array, field, options)?,
-    };
-    match converted.nulls().filter(|nulls| nulls.null_count() > 0 && !field.is_nullable()) {
-        Some(nulls) => {
-            Err(BadCell { row: nulls.iter().take_while(|is_valid| *is_valid).count(), problem: column::MISSING.into() })
-        }
-        None => Ok(converted),
-    }
-}
-
-fn has_impossible_date_or_time(array: &ArrayRef) -> bool {
-    let is_impossible = |day: i32| time::in_range(i64::from(day).saturating_mul(DAY_US)).is_err();
-    let (days, times) = (array.as_primitive_opt::<Date32Type>(), array.as_primitive_opt::<Time64MicrosecondType>());
-    days.into_iter().flatten().flatten().any(is_impossible)
-        || times.into_iter().flatten().flatten().any(|time_us| !(0..DAY_US).contains(&time_us))
-}
-
-/// Whether Arrow's cast keeps every value that it does not refuse.
-fn is_lossless(from: &DataType, to: &DataType) -> bool {
-    match (from, to) {
-        (DataType::Decimal128(_, from_scale), DataType::Decimal128(_, to_scale)) => from_scale <= to_scale,
-        (DataType::Float32, DataType::Float64) => true,
-        _ => from == to || (from.is_integer() && (to.is_integer() || matches!(to, DataType::Decimal128(..)))),
-    }
-}
-
-fn unreadable(error: ArrowError) -> BadCell {
-    BadCell { row: 0, problem: format!("this row or one soon after it cannot be read ({error})") }
-}
-
-fn texts(array: &ArrayRef, options: &Options) -> Result<ArrayRef, BadCell> {
-    let texts = cast_with_options(array, &DataType::Utf8, &CHECKED_CAST).map_err(unreadable)?;
-    if options.nulls.is_empty() {
-        return Ok(texts);
-    }
-    let kept = texts.as_string::<i32>().iter().map(|text| text.filter(|text| !options.nulls.contains(*text)));
-    Ok(Arc::new(kept.collect::<StringArray>()))
-}
-
-fn timestamps(
-    array: &ArrayRef,
-    unit: TimeUnit,
-    is_utc: bool,
-    field: &Field,
-    options: &Options,
-) -> Result<ArrayRef, BadCell> {
-    let convert = |count: i64| {
-        let clock_us = match unit {
-            TimeUnit::Second => count.saturating_mul(1_000_000),
-            TimeUnit::Millisecond => count.saturating_mul(1000),
-            TimeUnit::Microsecond => count,
-            TimeUnit::Nanosecond if count % 1000 == 0 => count / 1000,
-            TimeUnit::Nanosecond => return Err(Misfit::TooPrecise),
-        };
-        if is_utc { time::in_range(clock_us) } else { time::local_to_utc(clock_us, options) }
-    };
-    let counts = cast(array, &DataType::Int64).map_err(unreadable)?;
-    let counts = counts.as_primitive::<Int64Type>();
-    let instants: TimestampMicrosecondArray =
-        counts.try_unary(|count| convert(count).map_err(|misfit| (count, misfit))).map_err(|(count, misfit)| {
-            let row = counts.iter().take_while(|other| *other != Some(count)).count();
-            let value = array_value_to_string(array, row).unwrap_or_default();
-            BadCell { row, problem: column::explain(misfit, value.as_bytes(), field, options) }
+        let int96 = self.int96_batches.as_mut().map(next).transpose()?.flatten();
+        let rows = self.convert(&batch, int96).map_err(|BadValue { column, cell }| {
+            let place = format!("row {}, {}", self.rows_read + cell.row + 1, self.assembler.column_name(column));
+            Fault::at(place, cell.problem)
         })?;
-    Ok(Arc::new(instants.with_data_type(field.data_type().clone())))
+        self.rows_read += batch.num_rows();
+        Ok(Some(rows))
+    }
+
+    fn convert(&mut self, batch: &RecordBatch, int96: Option<RecordBatch>) -> Result<RecordBatch, BadValue> {
+        let options = &self.table.options;
+        let array = |root: usize| {
+            let before = || self.columns.iter().take_while(|(other, _)| *other < root);
+            let (array, storage) = (batch.column(before().count()), self.columns[before().count()].1);
+            match (storage, &int96) {
+                (Storage::Uuid, _) => Ok(parquet_column::uuids(array)),
+                (Storage::Int96, Some(int96)) => {
+                    let milliseconds = int96.column(before().filter(|it| it.1 == Storage::Int96).count());
+                    parquet_column::int96_instants(milliseconds, array, options)
+                }
+                _ => Ok(array.clone()),
+            }
+        };
+        let columns = self.assembler.columns().zip(&self.origins).map(|((field, markers), origin)| {
+            let target = Target { field, options, markers, keeps_guards: self.is_stored };
+            match origin {
+                Origin::Column(root) => target.convert(&array(*root)?),
+                Origin::DateAndTime(date, time) => target.convert_date_and_time(&array(*date)?, &array(*time)?),
+                Origin::Folder(value) => assemble::constant(value, batch.num_rows(), field, markers, options),
+            }
+        });
+        let columns = assemble::all_or_first_bad(columns)?;
+        self.assembler.assemble(columns)
+    }
 }
 
-/// Reads the values' text as CSV cells, so that both formats accept and refuse the same.
-fn through_text(array: &ArrayRef, field: &Field, options: &Options) -> Result<ArrayRef, BadCell> {
-    let array = if *array.data_type() == DataType::Binary { &texts(array, options)? } else { array };
-    let formatter = ArrayFormatter::try_new(array, &FormatOptions::new()).map_err(unreadable)?;
-    let (mut text, mut spans) = (String::new(), Vec::with_capacity(array.len()));
-    for row in 0..array.len() {
-        let start = text.len() as u32;
-        formatter.value(row).write(&mut text).map_err(|error| BadCell { row, problem: error.to_string() })?;
-        spans.push(Span { start, end: text.len() as u32 });
+/// The footer counts the rows three times: in all, by row group and by column. The library trusts the first.
+fn row_count(metadata: &ParquetMetaData) -> Result<i64, Fault> {
+    let (promised, groups) = (metadata.file_metadata().num_rows(), metadata.row_groups());
+    let in_groups = groups.iter().map(|group| group.num_rows()).fold(0, i64::saturating_add);
+    if promised != in_groups {
+        return Err(wrong_row_count(promised, in_groups));
     }
-    let mut options = options.clone();
-    if *array.data_type() != DataType::Utf8 {
-        (options.decimal_mark, options.thousands_mark) = (None, None);
+    for group in groups {
+        let mut flat = group.columns().iter().filter(|column| column.column_descr().max_rep_level() == 0);
+        if let Some(column) = flat.find(|column| column.num_values() != group.num_rows()) {
+            return Err(wrong_row_count(group.num_rows(), column.num_values()));
+        }
     }
-    if array.data_type().is_temporal() {
-        (options.timestamp_format, options.date_format, options.time_format) = (None, None, None);
+    Ok(promised)
+}
+
+fn wrong_row_count(promised: i64, found: impl Display) -> Fault {
+    Fault::damaged(format!("its footer gives a row count of {promised} where there are {found} rows"))
+}
+
+fn storage(found: &ArrowReaderMetadata, root: usize) -> Storage {
+    let column = &found.parquet_schema().root_schema().get_fields()[root];
+    match column.get_basic_info().logical_type_ref() {
+        Some(LogicalType::Uuid) => Storage::Uuid,
+        None if column.is_primitive() && column.get_physical_type() == Type::INT96 => Storage::Int96,
+        _ => Storage::Other,
     }
-    let cells = Cells { text: text.as_bytes(), spans: &spans, position: 0, width: 1, quoting: Quoting::Csv };
-    column::convert(cells, field, &options)
+}
+
+fn in_milliseconds(found: &ArrowReaderMetadata, roots: &[usize]) -> Result<ArrowReaderMetadata, Fault> {
+    let fields = found.schema().fields().iter().enumerate().map(|(root, field)| match roots.contains(&root) {
+        true => Field::clone(field).with_data_type(DataType::Timestamp(TimeUnit::Millisecond, None)),
+        false => Field::clone(field),
+    });
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields.collect_vec())));
+    guarded("its footer", || ArrowReaderMetadata::try_new(found.metadata().clone(), options))
+}
+
+/// The Parquet library panics on some damaged files, and its errors differ only in their text.
+fn guarded<T, E: Display>(part: &str, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Fault> {
+    let cause = match catch_unwind(AssertUnwindSafe(decode)) {
+        Ok(Ok(decoded)) => return Ok(decoded),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => String::new(),
+    };
+    Err(match cause.to_lowercase() {
+        cause if cause.contains("checksum") => Fault::whole("it is damaged: a page fails its checksum"),
+        cause if cause.contains("utf-8") => Fault::whole("it is damaged: it has text that is not UTF-8"),
+        cause if cause.contains("nyi:") => {
+            Fault::whole("it uses a compression or an encoding that is not supported; write it with Snappy or zstd")
+        }
+        _ => Fault::damaged(format!("{part} cannot be read")),
+    })
 }

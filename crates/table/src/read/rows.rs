@@ -85,8 +85,17 @@ pub fn between_quotes(cell: &[u8]) -> Option<&[u8]> {
     cell.trim_ascii().strip_prefix(b"\"")?.strip_suffix(b"\"")
 }
 
-/// A cell without its quotes and padding.
+/// What stands in `="5400"`, which portals write so that a spreadsheet keeps an ID's digits.
+pub fn unguarded(value: &[u8]) -> Option<&[u8]> {
+    value.strip_prefix(b"=\"")?.strip_suffix(b"\"").filter(|inner| !inner.contains(&b'"'))
+}
+
+/// A cell without its quotes, guard and padding.
 pub fn content(cell: &[u8]) -> &[u8] {
-    let inner = between_quotes(cell).unwrap_or(cell).trim_ascii();
+    let inner = match between_quotes(cell) {
+        Some(inner) => inner.strip_prefix(b"=\"\"").and_then(|rest| rest.strip_suffix(b"\"\"")).unwrap_or(inner),
+        None => unguarded(cell.trim_ascii()).unwrap_or(cell),
+    };
+    let inner = inner.trim_ascii();
     if inner.is_ascii() { inner } else { str::from_utf8(inner).map_or(inner, |text| text.trim().as_bytes()) }
 }

@@ -1,10 +1,11 @@
 //! Reads dates and times: ISO 8601, or a declared pattern. The order of day and month is never guessed.
 
-use chrono::format::{Parsed, parse};
-use chrono::{DateTime, Datelike, LocalResult, NaiveDate, NaiveTime, TimeZone, Timelike};
+use chrono::format::{Item, Numeric, Parsed, parse, parse_and_remainder};
+use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
 
 use super::column::Misfit;
-use crate::options::{Options, RepeatedHour, TimeFormat};
+use super::number::Numbers;
+use crate::options::{Options, SubMicrosecond, TimeFormat};
 use crate::{DAY_US, SECOND_US};
 
 /// The years 1 to 9999, which all of the output formats can show.
@@ -17,9 +18,23 @@ pub struct Times<'a> {
 }
 
 /// A clock's reading, in microseconds since 1970, and how far that clock is ahead of UTC, if the text says.
-struct Reading {
-    clock_us: i64,
-    offset_s: Option<i64>,
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    pub clock_us: i64,
+    pub offset_s: Option<i32>,
+}
+
+impl Reading {
+    /// Without an offset it is the clock's reading, to which the table's zone has yet to be applied.
+    #[inline]
+    pub fn instant_us(self) -> i64 {
+        self.clock_us.saturating_sub(i64::from(self.offset_s.unwrap_or(0)) * SECOND_US)
+    }
+
+    #[inline]
+    pub fn checked(self) -> Result<Self, Misfit> {
+        in_range(self.instant_us()).map(|_| self)
+    }
 }
 
 impl<'a> Times<'a> {
@@ -28,47 +43,58 @@ impl<'a> Times<'a> {
     }
 
     #[inline(always)]
-    pub fn timestamp(&mut self, cell: &[u8]) -> Result<i64, Misfit> {
-        let reading = match (&self.options.timestamp_format, self.last_minute, cell.split_first_chunk()) {
+    pub fn timestamp(&mut self, cell: &[u8]) -> Result<Reading, Misfit> {
+        match (&self.options.timestamp_format, self.last_minute, cell.split_first_chunk()) {
             (None, Some((minute, minute_us)), Some((head, [b':', tens, ones, zone @ ..])))
                 if *head == minute && matches!((tens, ones, zone), (b'0'..=b'5', b'0'..=b'9', [] | b"Z")) =>
             {
                 let second = i64::from((tens - b'0') * 10 + (ones - b'0'));
-                Reading { clock_us: minute_us + second * SECOND_US, offset_s: (!zone.is_empty()).then_some(0) }
+                Ok(Reading { clock_us: minute_us + second * SECOND_US, offset_s: (!zone.is_empty()).then_some(0) })
             }
-            _ => self.any_timestamp(cell)?,
-        };
-        match reading.offset_s {
-            Some(offset_s) => in_range(reading.clock_us - offset_s * SECOND_US),
-            None => local_to_utc(reading.clock_us, self.options),
+            _ => self.new_minute(cell),
         }
     }
 
     #[inline(never)]
-    fn any_timestamp(&mut self, cell: &[u8]) -> Result<Reading, Misfit> {
-        let reading = read(cell, &self.options.timestamp_format, patterned_timestamp, iso_timestamp)?;
+    fn new_minute(&mut self, cell: &[u8]) -> Result<Reading, Misfit> {
+        let reading = self.reading(cell, &self.options.timestamp_format)?.checked()?;
         if let Some((head, [b':', ..])) = cell.split_first_chunk::<16>()
             && matches!(head[10..], [b'T' | b' ', b'0'..=b'2', b'0'..=b'9', b':', _, _])
             && head[11..13] != *b"24"
             && self.last_minute.is_none_or(|(minute, _)| minute != *head)
         {
-            self.last_minute = iso_timestamp(head).ok().map(|minute| (*head, minute.clock_us));
+            let minute = iso_timestamp(head, None).and_then(Reading::checked);
+            self.last_minute = minute.ok().map(|minute| (*head, minute.clock_us));
         }
         Ok(reading)
     }
 
+    pub fn reading(&self, cell: &[u8], format: &Option<TimeFormat>) -> Result<Reading, Misfit> {
+        let finer = self.options.sub_microsecond;
+        read(cell, format, |cell, format| patterned_timestamp(cell, format, finer), |cell| iso_timestamp(cell, finer))
+    }
+
     pub fn date(&self, cell: &[u8]) -> Result<i32, Misfit> {
         // Spreadsheets and data frames write a date as its midnight.
-        let Reading { clock_us, .. } = read(cell, &self.options.date_format, patterned_timestamp, iso_timestamp)?;
+        let Reading { clock_us, .. } = self.reading(cell, &self.options.date_format)?;
         if in_range(clock_us)? % DAY_US == 0 { Ok((clock_us / DAY_US) as i32) } else { Err(Misfit::TooPrecise) }
     }
 
+    /// From 00:00 to 24:00.
     pub fn time(&self, cell: &[u8]) -> Result<i64, Misfit> {
-        let patterned = |cell: &str, format: &TimeFormat| patterned_time(&mut fields(cell, format)?);
+        let Reading { clock_us, offset_s } = self.time_with_offset(cell)?;
+        if offset_s.is_none() || self.options.time_format.is_some() { Ok(clock_us) } else { Err(Misfit::Malformed) }
+    }
+
+    pub fn time_with_offset(&self, cell: &[u8]) -> Result<Reading, Misfit> {
+        let finer = self.options.sub_microsecond;
+        let patterned = |cell: &str, format: &TimeFormat| {
+            let mut fields = Fields::parse(cell, format)?;
+            Ok(Reading { clock_us: fields.time_us(finer)?, offset_s: fields.parsed.offset() })
+        };
         read(cell, &self.options.time_format, patterned, |cell| {
             let mut rest = Scanner(cell);
-            let time_us = rest.time()?;
-            if rest.0.is_empty() && time_us < DAY_US { Ok(time_us) } else { Err(Misfit::Malformed) }
+            Ok(Reading { clock_us: rest.time(finer)?, offset_s: rest.offset_s()? })
         })
     }
 }
@@ -91,72 +117,101 @@ pub fn in_range(instant_us: i64) -> Result<i64, Misfit> {
     if INSTANTS_US.contains(&instant_us) { Ok(instant_us) } else { Err(Misfit::OutOfRange) }
 }
 
-#[inline]
-pub fn local_to_utc(clock_us: i64, options: &Options) -> Result<i64, Misfit> {
-    let Some(zone) = options.time_zone else { return in_range(clock_us) };
-    let clock = DateTime::from_timestamp_micros(in_range(clock_us)?).ok_or(Misfit::OutOfRange)?.naive_utc();
-    match (zone.from_local_datetime(&clock), options.repeated_hour) {
-        (LocalResult::Single(instant), _)
-        | (LocalResult::Ambiguous(instant, _), Some(RepeatedHour::Earlier))
-        | (LocalResult::Ambiguous(_, instant), Some(RepeatedHour::Later)) => in_range(instant.timestamp_micros()),
-        (LocalResult::Ambiguous(..), None) => Err(Misfit::RepeatedHour),
-        (LocalResult::None, _) => Err(Misfit::SkippedHour),
+/// A count of which `per_us` make a microsecond, in microseconds.
+pub fn whole_microseconds(count: i128, per_us: i128, finer: Option<SubMicrosecond>) -> Result<i64, Misfit> {
+    let count = match finer {
+        Some(SubMicrosecond::Round) => count.saturating_add(per_us / 2),
+        None if count % per_us != 0 => return Err(Misfit::SubMicrosecond),
+        _ => count,
+    };
+    count.div_euclid(per_us).try_into().map_err(|_| Misfit::OutOfRange)
+}
+
+/// What a pattern found in a cell.
+struct Fields {
+    parsed: Parsed,
+    /// The hour was 24, which `parsed` cannot hold, and has 0 for.
+    is_end_of_day: bool,
+}
+
+impl Fields {
+    fn parse(cell: &str, format: &TimeFormat) -> Result<Self, Misfit> {
+        let mut parsed = Parsed::new();
+        match parse(&mut parsed, cell, format.items.iter()) {
+            Ok(()) => Ok(Self { parsed, is_end_of_day: false }),
+            Err(_) => Self::with_hour_24(cell, &format.items).ok_or(Misfit::Malformed),
+        }
+    }
+
+    fn with_hour_24(cell: &str, items: &[Item]) -> Option<Self> {
+        let hour = items.iter().position(|item| matches!(item, Item::Numeric(Numeric::Hour, _)))?;
+        let mut parsed = Parsed::new();
+        let rest = parse_and_remainder(&mut parsed, cell, items[..hour].iter()).ok()?;
+        parse(&mut parsed, rest.trim_start().strip_prefix("24")?, items[hour + 1..].iter()).ok()?;
+        parsed.set_hour(0).ok()?;
+        Some(Self { parsed, is_end_of_day: true })
+    }
+
+    fn time_us(&mut self, finer: Option<SubMicrosecond>) -> Result<i64, Misfit> {
+        if self.parsed.minute().is_none() {
+            self.parsed.set_minute(0).map_err(|_| Misfit::Malformed)?;
+        }
+        let time = self.parsed.to_naive_time().map_err(|_| Misfit::Malformed)?;
+        match time.nanosecond() {
+            _ if self.is_end_of_day => (time == NaiveTime::MIN).then_some(DAY_US).ok_or(Misfit::Malformed),
+            // This is how chrono shows a leap second.
+            1_000_000_000.. => Err(Misfit::OutOfRange),
+            nanoseconds => Ok(i64::from(time.num_seconds_from_midnight()) * SECOND_US
+                + whole_microseconds(nanoseconds.into(), 1000, finer)?),
+        }
     }
 }
 
-fn fields(cell: &str, format: &TimeFormat) -> Result<Parsed, Misfit> {
-    let mut parsed = Parsed::new();
-    parse(&mut parsed, cell, format.items.iter()).map_err(|_| Misfit::Malformed)?;
-    Ok(parsed)
+/// A count since 1970, whose fraction has `places_us` places down to the microsecond.
+fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Result<Reading, Misfit> {
+    const FURTHER_PLACES: u32 = 18;
+    let count = |places| Numbers::PLAIN.decimal(cell.as_bytes(), places, u128::MAX);
+    let clock_us = match count(places_us) {
+        Err(Misfit::TooPrecise) => {
+            whole_microseconds(count(places_us + FURTHER_PLACES as usize)?, 10i128.pow(FURTHER_PLACES), finer)?
+        }
+        count_us => count_us?.try_into().map_err(|_| Misfit::OutOfRange)?,
+    };
+    Ok(Reading { clock_us, offset_s: Some(0) })
 }
 
-fn patterned_timestamp(cell: &str, format: &TimeFormat) -> Result<Reading, Misfit> {
-    if format.text == TimeFormat::UNIX_MS {
-        let unix_ms: i64 = cell.parse().map_err(|_| Misfit::Malformed)?;
-        return Ok(Reading { clock_us: unix_ms.saturating_mul(1000), offset_s: Some(0) });
+fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrosecond>) -> Result<Reading, Misfit> {
+    match format.text.as_str() {
+        "%s" | "%s%.f" | "%s.%f" => return unix_time(cell, 6, finer),
+        TimeFormat::UNIX_MS => return unix_time(cell, 3, finer),
+        _ => {}
     }
-    let mut parsed = fields(cell, format)?;
+    let mut fields = Fields::parse(cell, format)?;
+    let parsed = &fields.parsed;
     if let Some(unix_s) = parsed.timestamp() {
-        let fraction_us = whole_microseconds(parsed.nanosecond().unwrap_or(0))?;
+        let fraction_us = whole_microseconds(parsed.nanosecond().unwrap_or(0).into(), 1000, finer)?;
         return Ok(Reading { clock_us: in_range(unix_s.saturating_mul(SECOND_US))? + fraction_us, offset_s: Some(0) });
     }
     // %Y would take 24 for the year 24.
     let date = parsed.to_naive_date().ok().filter(|_| parsed.year().is_none_or(|year| (1000..10_000).contains(&year)));
-    let midnight_us = midnight_us(date.ok_or(Misfit::Malformed)?);
+    let (midnight_us, offset_s) = (midnight_us(date.ok_or(Misfit::Malformed)?), parsed.offset());
     let has_time = parsed.hour_mod_12().or(parsed.minute()).or(parsed.second()).is_some();
-    let time_us = if has_time { patterned_time(&mut parsed)? } else { 0 };
-    Ok(Reading { clock_us: midnight_us + time_us, offset_s: parsed.offset().map(i64::from) })
-}
-
-fn patterned_time(parsed: &mut Parsed) -> Result<i64, Misfit> {
-    if parsed.minute().is_none() {
-        parsed.set_minute(0).map_err(|_| Misfit::Malformed)?;
-    }
-    let time = parsed.to_naive_time().map_err(|_| Misfit::Malformed)?;
-    Ok(i64::from(time.num_seconds_from_midnight()) * SECOND_US + whole_microseconds(time.nanosecond())?)
-}
-
-fn whole_microseconds(nanoseconds: u32) -> Result<i64, Misfit> {
-    match nanoseconds {
-        // This is how chrono shows a leap second.
-        1_000_000_000.. => Err(Misfit::OutOfRange),
-        _ if nanoseconds.is_multiple_of(1000) => Ok(i64::from(nanoseconds / 1000)),
-        _ => Err(Misfit::TooPrecise),
-    }
+    let time_us = if has_time { fields.time_us(finer)? } else { 0 };
+    Ok(Reading { clock_us: midnight_us + time_us, offset_s })
 }
 
 fn midnight_us(date: NaiveDate) -> i64 {
     date.and_time(NaiveTime::MIN).and_utc().timestamp() * SECOND_US
 }
 
-fn iso_timestamp(cell: &[u8]) -> Result<Reading, Misfit> {
+fn iso_timestamp(cell: &[u8], finer: Option<SubMicrosecond>) -> Result<Reading, Misfit> {
     let mut rest = Scanner(cell);
     let midnight_us = midnight_us(rest.date()?);
     if rest.0.is_empty() {
         return Ok(Reading { clock_us: midnight_us, offset_s: None });
     }
     rest.expect(b"Tt ")?;
-    Ok(Reading { clock_us: midnight_us + rest.time()?, offset_s: rest.offset_s()? })
+    Ok(Reading { clock_us: midnight_us + rest.time(finer)?, offset_s: rest.offset_s()? })
 }
 
 /// The text that is still to be read.
@@ -198,7 +253,7 @@ impl Scanner<'_> {
     }
 
     /// Up to 24:00, which interval meters write for the end of the day.
-    fn time(&mut self) -> Result<i64, Misfit> {
+    fn time(&mut self, finer: Option<SubMicrosecond>) -> Result<i64, Misfit> {
         let mut hour = self.number(1, 2, 24)?;
         self.expect(b":")?;
         let minute = self.number(2, 2, 59)?;
@@ -207,12 +262,12 @@ impl Scanner<'_> {
             second = self.number(2, 2, 59)?;
             if self.expect(b".,").is_ok() {
                 let length = self.0.len();
-                fraction_us = self.number(1, 6, u32::MAX)? * 10u32.pow((6 - (length - self.0.len())) as u32);
+                let mut nanoseconds = self.number(1, 9, u32::MAX)? * 10u32.pow((9 - (length - self.0.len())) as u32);
                 while let Ok(digit) = self.expect(b"0123456789") {
-                    if digit != b'0' {
-                        return Err(Misfit::TooPrecise);
-                    }
+                    // All that matters of further digits is whether they are zeros.
+                    nanoseconds |= u32::from(digit != b'0');
                 }
+                fraction_us = whole_microseconds(nanoseconds.into(), 1000, finer)?;
             }
         }
         if let [half @ (b'A' | b'a' | b'P' | b'p'), b'M' | b'm', rest @ ..] = self.0.trim_ascii_start()
@@ -221,11 +276,11 @@ impl Scanner<'_> {
             hour = hour % 12 + if half.eq_ignore_ascii_case(&b'p') { 12 } else { 0 };
             self.0 = rest;
         }
-        let time_us = i64::from((hour * 60 + minute) * 60 + second) * SECOND_US + i64::from(fraction_us);
+        let time_us = i64::from((hour * 60 + minute) * 60 + second) * SECOND_US + fraction_us;
         if time_us <= DAY_US { Ok(time_us) } else { Err(Misfit::Malformed) }
     }
 
-    fn offset_s(mut self) -> Result<Option<i64>, Misfit> {
+    fn offset_s(mut self) -> Result<Option<i32>, Misfit> {
         self.0 = self.0.trim_ascii_start();
         match self.0 {
             [] => return Ok(None),
@@ -235,6 +290,6 @@ impl Scanner<'_> {
         let sign = if self.expect(b"+-")? == b'-' { -1 } else { 1 };
         let hours = self.number(2, 2, 18)?;
         let minutes = if self.expect(b":").is_ok() || !self.0.is_empty() { self.number(2, 2, 59)? } else { 0 };
-        if self.0.is_empty() { Ok(Some(sign * i64::from(hours * 60 + minutes) * 60)) } else { Err(Misfit::Malformed) }
+        if self.0.is_empty() { Ok(Some(sign * (hours * 60 + minutes) as i32 * 60)) } else { Err(Misfit::Malformed) }
     }
 }

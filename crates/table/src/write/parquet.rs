@@ -8,11 +8,12 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use xorcast_model::engine::Result;
 
 use super::{plain_type, text, unwritable};
-use crate::CHECKED_CAST;
+use crate::{CHECKED_CAST, STORED_ROWS_KEY, Table};
 
 /// The encoder cuts pages where its input is cut, so it always gets this many rows at once.
 const STEP_ROWS: usize = 1024;
@@ -38,6 +39,11 @@ impl ParquetWriter {
         let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
         let encoder = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
         Ok(Self { schema, encoder, waiting: Vec::new(), waiting_rows: 0 })
+    }
+
+    /// Says in the file that it holds stored rows of `table`, so that the table's options are not applied to them twice.
+    pub fn mark_as_stored(&mut self, table: &Table) {
+        self.encoder.append_key_value_metadata(KeyValue::new(STORED_ROWS_KEY.into(), table.definition().to_owned()));
     }
 
     /// Returns the file's next bytes, which are often none.

@@ -1,0 +1,121 @@
+//! Makes a table's rows from converted columns. The rules that need a whole row, or the rows before it, are here.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{filter, take};
+use arrow::datatypes::{Field, SchemaRef, TimestampMicrosecondType};
+use itertools::Itertools;
+
+use super::column::{BadCell, Cells, Column, Converted, Quoting};
+use super::local_time::LocalTimes;
+use super::markers::Markers;
+use super::number::Numbers;
+use super::rows::Span;
+use super::{Fault, advice, time};
+use crate::options::{Options, SkippedHour};
+use crate::{SECOND_US, Table, excerpt};
+
+pub struct Assembler {
+    schema: SchemaRef,
+    /// What each column is converted to, and its null markers.
+    columns: Vec<(Field, Markers)>,
+    local_times: Option<LocalTimes>,
+    /// The column whose times mark the ends of intervals, and their length.
+    interval_end: Option<(usize, i64)>,
+}
+
+/// A bad cell, and the table's column that it is in.
+pub struct BadValue {
+    pub column: usize,
+    pub cell: BadCell,
+}
+
+impl Assembler {
+    pub fn new(table: &Table) -> Self {
+        let (schema, options) = (table.schema(), &table.options);
+        // NOT NULL does not bind a row that will be dropped.
+        let drops_rows = matches!(options.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop));
+        let columns = schema.fields().iter().map(|field| {
+            let is_nullable = field.is_nullable() || drops_rows;
+            (Field::clone(field).with_nullable(is_nullable), Markers::new(options, field.data_type()))
+        });
+        Self {
+            columns: columns.collect(),
+            local_times: LocalTimes::new(table),
+            interval_end: table.time_column().zip(options.interval_end_s.map(|it| i64::from(it) * SECOND_US)),
+            schema,
+        }
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = (&Field, &Markers)> {
+        self.columns.iter().map(|(field, markers)| (field, markers))
+    }
+
+    pub fn column_name(&self, column: usize) -> String {
+        format!("column {}", excerpt(self.schema.field(column).name().as_bytes()))
+    }
+
+    pub fn assemble(&mut self, columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
+        let (mut arrays, dropped) = match &mut self.local_times {
+            Some(local_times) => local_times.settle(columns)?,
+            None => (columns.into_iter().map(|column| column.array).collect(), Vec::new()),
+        };
+        let is_kept = |row: &usize| dropped.binary_search(row).is_err();
+        for (column, (array, field)) in arrays.iter().zip(self.schema.fields()).enumerate() {
+            if !field.is_nullable()
+                && array.null_count() > 0
+                && let Some(row) = (0..array.len()).filter(|&row| array.is_null(row)).find(is_kept)
+            {
+                return Err(BadValue { column, cell: BadCell { row, problem: advice::MISSING.into() } });
+            }
+        }
+        if let Some((column, length_us)) = self.interval_end {
+            arrays[column] = interval_starts(&arrays[column], length_us).map_err(|cell| BadValue { column, cell })?;
+        }
+        if !dropped.is_empty() {
+            let kept: BooleanArray = (0..arrays[0].len()).map(|row| Some(is_kept(&row))).collect();
+            arrays = arrays.iter().map(|array| filter(array, &kept).expect("the lengths are equal")).collect();
+        }
+        Ok(RecordBatch::try_new(self.schema.clone(), arrays).expect("the columns were built for this schema"))
+    }
+
+    /// After the last batch.
+    pub fn finish(&self) -> Result<(), Fault> {
+        let unsettled = self.local_times.as_ref().and_then(LocalTimes::unsettled);
+        unsettled.map_or(Ok(()), |(column, problem)| Err(Fault::at(self.column_name(column), problem)))
+    }
+}
+
+fn interval_starts(ends: &ArrayRef, length_us: i64) -> Result<ArrayRef, BadCell> {
+    let ends = ends.as_primitive::<TimestampMicrosecondType>();
+    let is_too_early = |end_us: i64| time::in_range(end_us - length_us).is_err();
+    if let Some(row) = ends.iter().position(|end_us| end_us.is_some_and(is_too_early)) {
+        return Err(BadCell { row, problem: "its interval starts before the year 1".into() });
+    }
+    let starts = ends.unary::<_, TimestampMicrosecondType>(|end_us| end_us.wrapping_sub(length_us));
+    Ok(Arc::new(starts.with_data_type(ends.data_type().clone())))
+}
+
+/// Every column, or the bad cell in the earliest row.
+pub fn all_or_first_bad(columns: impl Iterator<Item = Result<Converted, BadCell>>) -> Result<Vec<Converted>, BadValue> {
+    let (good, bad): (Vec<_>, Vec<_>) =
+        columns.enumerate().map(|(column, it)| it.map_err(|cell| BadValue { column, cell })).partition_result();
+    bad.into_iter().min_by_key(|bad: &BadValue| bad.cell.row).map_or(Ok(good), Err)
+}
+
+/// A column that has one value, from a folder's name, in every row.
+pub fn constant(
+    value: &str,
+    row_count: usize,
+    field: &Field,
+    markers: &Markers,
+    options: &Options,
+) -> Result<Converted, BadCell> {
+    let spans = &[Span { start: 0, end: value.len() as u32 }][..row_count.min(1)];
+    let cells = Cells { text: value.as_bytes(), spans, position: 0, width: 1, quoting: Quoting::Csv };
+    let one = Column { cells, field, options, numbers: Numbers::PLAIN, markers }.convert();
+    let one = one.map_err(|bad| BadCell { problem: format!("in its folder's name, {}", bad.problem), ..bad })?;
+    let array = take(&one.array, &UInt32Array::from(vec![0; row_count]), None).expect("the one row is there");
+    Ok(Converted { array, is_local: one.is_local.repeat(row_count) })
+}

@@ -1,0 +1,238 @@
+//! Turns local times into instants, also on the nights when the clocks change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::util::display::array_value_to_string;
+use chrono::{DateTime, LocalResult, NaiveDateTime, Offset, TimeZone};
+use itertools::Itertools;
+use rustc_hash::FxBuildHasher;
+
+use super::assemble::BadValue;
+use super::column::{BadCell, Converted};
+use super::time;
+use crate::definition::match_key;
+use crate::limits::REPEATED_HOUR_ENTRIES_MAX;
+use crate::options::{RepeatedHour, SkippedHour};
+use crate::{DAY_US, SECOND_US, Table};
+
+const OFFSETS_OR_SERIES: &str =
+    "write UTC offsets in the file or, if these rows are of different meters, name their ID in series = ('meter_id')";
+
+pub struct LocalTimes {
+    zone: Tz,
+    repeated_hour: Option<RepeatedHour>,
+    skipped_hour: Option<SkippedHour>,
+    /// The column that says when a row happened: the time column, or else the first TIMESTAMP.
+    main_column: usize,
+    marks_end: bool,
+    series_columns: Vec<usize>,
+    reading_columns: Vec<usize>,
+    /// A zone's rules are slow to search, but neighbouring rows share a few times.
+    recent: [Option<(i64, LocalResult<i64>)>; 64],
+    /// The main column's last instant outside a repeated hour.
+    previous_us: Option<i64>,
+    /// Each series and local time in a repeated hour, where that is mapped one way.
+    seen: BTreeSet<(u64, i64)>,
+    /// By column, night and series, where a repeated hour is read in order.
+    passes: BTreeMap<(usize, i64, u64), Pass>,
+}
+
+/// How far a series has come through a repeated hour.
+struct Pass {
+    clock_us: i64,
+    instant_us: i64,
+    has_gone_back: bool,
+}
+
+struct Cell<'a> {
+    arrays: &'a [ArrayRef],
+    column: usize,
+    row: usize,
+    clock_us: i64,
+}
+
+impl LocalTimes {
+    pub fn new(table: &Table) -> Option<Self> {
+        let (schema, options) = (table.schema(), &table.options);
+        let fields = schema.fields();
+        let first_timestamp = fields.iter().position(|field| matches!(field.data_type(), DataType::Timestamp(..)));
+        // Where a table has fractional numbers, those are its readings, and its integers are IDs and revisions.
+        let has_fractions = fields.iter().any(|it| it.data_type().is_numeric() && !it.data_type().is_integer());
+        let series_columns = fields.iter().positions(|field| match options.series.is_empty() {
+            true => *field.data_type() == DataType::Utf8 || (field.data_type().is_integer() && has_fractions),
+            false => options.series.contains(&match_key(field.name())),
+        });
+        let series_columns = series_columns.collect_vec();
+        let numeric_columns = fields.iter().positions(|field| field.data_type().is_numeric());
+        Some(Self {
+            zone: options.time_zone?,
+            repeated_hour: options.repeated_hour,
+            skipped_hour: options.skipped_hour,
+            main_column: table.time_column().or(first_timestamp)?,
+            marks_end: options.interval_end_s.is_some(),
+            reading_columns: numeric_columns.filter(|column| !series_columns.contains(column)).collect(),
+            series_columns,
+            recent: [None; 64],
+            previous_us: None,
+            seen: BTreeSet::new(),
+            passes: BTreeMap::new(),
+        })
+    }
+
+    /// Gives the columns with instants in place of local times, and the rows to drop, in order.
+    pub fn settle(&mut self, columns: Vec<Converted>) -> Result<(Vec<ArrayRef>, Vec<usize>), BadValue> {
+        let arrays = columns.iter().map(|column| column.array.clone()).collect_vec();
+        let (mut settled, mut dropped) = (arrays.clone(), Vec::new());
+        for (column, Converted { array, is_local }) in columns.iter().enumerate() {
+            let Some(clocks) = array.as_primitive_opt::<TimestampMicrosecondType>() else { continue };
+            let mut instants = clocks.values().to_vec();
+            for row in (0..is_local.len()).filter(|&row| is_local[row] && clocks.is_valid(row)) {
+                let cell = Cell { arrays: &arrays, column, row, clock_us: instants[row] };
+                let bad = |problem| {
+                    let problem = format!("\"{}\" {problem}", clock(cell.clock_us));
+                    BadValue { column, cell: BadCell { row, problem } }
+                };
+                match self.instant(&cell).map_err(bad)? {
+                    Some(instant_us) => {
+                        instants[row] = time::in_range(instant_us).map_err(|_| bad("is out of range".into()))?;
+                    }
+                    None => dropped.push(row),
+                }
+            }
+            let instants = TimestampMicrosecondArray::new(instants.into(), clocks.nulls().cloned());
+            settled[column] = Arc::new(instants.with_data_type(array.data_type().clone()));
+        }
+        Ok((settled, dropped))
+    }
+
+    /// A series that showed only one pass of a repeated hour, so that nothing says which it was.
+    pub fn unsettled(&self) -> Option<(usize, String)> {
+        let (&(column, ..), pass) = self.passes.iter().find(|(_, pass)| !pass.has_gone_back)?;
+        let problem = format!(
+            "\"{}\" happened twice in {}, but its series has only one pass of that hour, so order cannot tell which; \
+             write UTC offsets in the file or, if other columns than the meter's ID vary, name that ID in \
+             series = ('meter_id')",
+            clock(pass.clock_us),
+            self.zone
+        );
+        Some((column, problem))
+    }
+
+    /// `None` if the row is to be dropped.
+    fn instant(&mut self, cell: &Cell) -> Result<Option<i64>, String> {
+        let is_main = cell.column == self.main_column;
+        let mut instants = self.instants(cell.clock_us);
+        if self.marks_end && is_main {
+            // An interval that ends just as the clocks change may be stamped by the old clock or by the new.
+            let by_old_clock = self.instants(cell.clock_us - 1).map(|instant_us| instant_us + 1);
+            instants = match (by_old_clock, instants) {
+                (LocalResult::None, _) if self.drops(cell, SkippedHour::Filler) => return Ok(None),
+                (LocalResult::None, by_new_clock) => by_new_clock,
+                (_, both @ LocalResult::Ambiguous(..)) if self.repeated_hour == Some(RepeatedHour::InOrder) => both,
+                _ => by_old_clock,
+            };
+        }
+        match instants {
+            LocalResult::Single(instant_us) => {
+                self.previous_us = if is_main { Some(instant_us) } else { self.previous_us };
+                Ok(Some(instant_us))
+            }
+            LocalResult::Ambiguous(earlier_us, later_us) => self.repeated(cell, earlier_us, later_us).map(Some),
+            LocalResult::None => self.skipped(cell),
+        }
+    }
+
+    fn instants(&mut self, clock_us: i64) -> LocalResult<i64> {
+        let slot = &mut self.recent[FxBuildHasher.hash_one(clock_us) as usize % 64];
+        match *slot {
+            Some((known_us, instants)) if known_us == clock_us => instants,
+            _ => {
+                let instants = self.zone.from_local_datetime(&clock(clock_us)).map(|it| it.timestamp_micros());
+                slot.insert((clock_us, instants)).1
+            }
+        }
+    }
+
+    /// Whether a table that drops rows drops this one under `rule`.
+    fn drops(&self, cell: &Cell, rule: SkippedHour) -> bool {
+        let is_nothing = |&column: &usize| cell.text(column).parse().map_or(true, |value: f64| value == 0.0);
+        matches!(self.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop))
+            && (rule == SkippedHour::Drop || self.reading_columns.iter().all(is_nothing))
+    }
+
+    fn skipped(&self, cell: &Cell) -> Result<Option<i64>, String> {
+        let cure = match self.skipped_hour {
+            None => "declare skipped_hour = 'filler' if the file has rows without readings for that hour",
+            Some(rule) if rule == SkippedHour::Shift || cell.column != self.main_column => {
+                let offset_before = self.zone.offset_from_utc_datetime(&clock(cell.clock_us - DAY_US)).fix();
+                return Ok(Some(cell.clock_us - i64::from(offset_before.local_minus_utc()) * SECOND_US));
+            }
+            Some(rule) if self.drops(cell, rule) => return Ok(None),
+            Some(_) => "as this row has a reading, declare skipped_hour = 'drop' or 'shift'",
+        };
+        Err(format!("never happened in {}, as the clocks went forward; check time_zone or {cure}", self.zone))
+    }
+
+    fn repeated(&mut self, cell: &Cell, earlier_us: i64, later_us: i64) -> Result<i64, String> {
+        let outcome = match self.repeated_hour {
+            None => {
+                Err("write its UTC offset in the file, or declare repeated_hour = 'in_order' if the file has both \
+                         passes in order, or 'earlier' or 'later' if it has only that one"
+                    .into())
+            }
+            Some(_) if self.seen.len() + self.passes.len() >= REPEATED_HOUR_ENTRIES_MAX => Err(format!(
+                "the file is over the limit of {REPEATED_HOUR_ENTRIES_MAX} such rows, so split it or write UTC offsets"
+            )),
+            Some(RepeatedHour::InOrder) => self.in_order(cell, earlier_us, later_us),
+            Some(_) if cell.column == self.main_column && !self.seen.insert((self.series(cell), cell.clock_us)) => {
+                Err(format!(
+                    "the file has it twice, and both passes would get the same time; declare repeated_hour = \
+                     'in_order', {OFFSETS_OR_SERIES}"
+                ))
+            }
+            Some(RepeatedHour::Earlier) => Ok(earlier_us),
+            Some(RepeatedHour::Later) => Ok(later_us),
+        };
+        outcome.map_err(|problem| format!("happened twice in {}, as the clocks went back; {problem}", self.zone))
+    }
+
+    /// Within each pass a series' clock only goes forward, so the one place where it does not is the change.
+    fn in_order(&mut self, cell: &Cell, earlier_us: i64, later_us: i64) -> Result<i64, String> {
+        let disorder = || format!("the rows of its series are not in order of time; {OFFSETS_OR_SERIES}");
+        let clock_us = cell.clock_us;
+        // Some zones repeat the hour around midnight, and none the one around noon.
+        let key = (cell.column, (clock_us + DAY_US / 2).div_euclid(DAY_US), self.series(cell));
+        let Some(pass) = self.passes.get_mut(&key) else {
+            if cell.column == self.main_column && self.previous_us.is_some_and(|previous_us| previous_us > later_us) {
+                return Err(disorder());
+            }
+            self.passes.insert(key, Pass { clock_us, instant_us: earlier_us, has_gone_back: false });
+            return Ok(earlier_us);
+        };
+        let instant_us = [earlier_us, later_us].into_iter().find(|&it| it > pass.instant_us).ok_or_else(disorder)?;
+        *pass = Pass { clock_us, instant_us, has_gone_back: instant_us == later_us };
+        Ok(instant_us)
+    }
+
+    fn series(&self, cell: &Cell) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.series_columns.iter().for_each(|&column| cell.text(column).hash(&mut hasher));
+        hasher.finish()
+    }
+}
+
+impl Cell<'_> {
+    /// Another column's value in the same row, which is empty for NULL.
+    fn text(&self, column: usize) -> String {
+        array_value_to_string(&self.arrays[column], self.row).unwrap_or_default()
+    }
+}
+
+fn clock(clock_us: i64) -> NaiveDateTime {
+    DateTime::from_timestamp_micros(clock_us).expect("times are within a day of the years 1 to 9999").naive_utc()
+}

@@ -1,0 +1,133 @@
+//! Tells a CSV file's rows from its other lines: blank ones, repeated headers and titles, comments and the footer.
+
+use super::header::{self, Header};
+use super::rows::{self, Span};
+use crate::limits::FOOTER_LINES_MAX;
+use crate::options::Options;
+
+pub struct Sieve {
+    /// The first bytes of lines that may be no rows.
+    is_suspect: [bool; 256],
+    /// A line of this many cells is a row, unless its first byte is suspect. It is 0 while every line needs a look.
+    plain_width: usize,
+    /// The cells in the first row. It differs from the header's if just one of them ends in a delimiter.
+    row_width: Option<usize>,
+    /// Lines above the header that cannot be rows. Joined files have them again.
+    titles: Vec<Vec<u8>>,
+    /// The first cells of InfluxDB's lines above a header, such as `#datatype`. They differ from block to block.
+    annotations: Vec<Vec<u8>>,
+    comments: Vec<String>,
+    footers: Vec<String>,
+    /// The lines of the footer so far. A repeated header ends it.
+    footer_lines: usize,
+    /// The cells of lines below the footer's first that are as wide as rows, for the caller to check and clear.
+    pub footer_cells: Vec<Span>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Misfit {
+    Width,
+    LongFooter,
+}
+
+impl Sieve {
+    pub fn new(options: &Options, header_line: &[u8]) -> Self {
+        let mut is_suspect = std::array::from_fn(|byte| !(byte as u8).is_ascii_alphanumeric());
+        let starts = options.comments.iter().chain(&options.footers).map(String::as_bytes).chain([header_line]);
+        starts.filter_map(|start| start.first()).for_each(|&byte| is_suspect[usize::from(byte)] = true);
+        Self {
+            is_suspect,
+            plain_width: 0,
+            row_width: None,
+            titles: Vec::new(),
+            annotations: Vec::new(),
+            comments: options.comments.clone(),
+            footers: options.footers.clone(),
+            footer_lines: 0,
+            footer_cells: Vec::new(),
+        }
+    }
+
+    pub fn add_title(&mut self, line: &[u8]) {
+        self.is_suspect[usize::from(line[0])] = true;
+        self.titles.push(line.to_vec());
+    }
+
+    pub fn add_annotation(&mut self, first_cell: &[u8]) {
+        self.annotations.push(first_cell.to_vec());
+    }
+
+    /// Leaves the line whose cells start at `first` as a row of the header's width, or drops it.
+    #[inline]
+    pub fn sift(&mut self, text: &[u8], header: &Header, cells: &mut Vec<Span>, first: usize) -> Result<(), Misfit> {
+        if cells.len() - first == self.plain_width && !self.is_suspect[usize::from(text[cells[first].start as usize])] {
+            return Ok(());
+        }
+        let outcome = self.look_closely(text, header, cells, first);
+        let is_plain = self.row_width == Some(header.keys.len()) && self.footer_lines == 0;
+        self.plain_width = if is_plain { header.keys.len() } else { 0 };
+        outcome
+    }
+
+    fn look_closely(
+        &mut self,
+        text: &[u8],
+        header: &Header,
+        cells: &mut Vec<Span>,
+        first: usize,
+    ) -> Result<(), Misfit> {
+        let (row, width) = (&cells[first..], header.keys.len());
+        let end = row[row.len() - 1].end;
+        let line = Span { start: row[0].start, end }.of(text);
+        let filled = row.iter().rposition(|cell| !rows::content(cell.of(text)).is_empty()).map_or(0, |last| last + 1);
+        let named = header.keys.iter().rposition(|key| !key.is_empty()).map_or(0, |last| last + 1);
+        let has_row_width = |usual| row.len() == usual && row.len() >= named && filled <= width;
+        let padding = Span { start: end, end };
+        if filled == named && row.iter().zip(&header.keys).all(|(cell, key)| is_name(cell.of(text), key)) {
+            self.footer_lines = 0;
+        } else if filled == 0 || self.is_remark(line, row[0].of(text)) {
+        } else if self.footer_lines > 0 || begins_with_any(line, &self.footers) {
+            self.footer_lines += 1;
+            if self.footer_lines > FOOTER_LINES_MAX {
+                return Err(Misfit::LongFooter);
+            }
+            if has_row_width(self.row_width.unwrap_or(width)) && !begins_with_any(line, &self.footers) {
+                self.footer_cells.extend(row.iter().copied().chain(std::iter::repeat(padding)).take(width));
+            }
+        } else {
+            // One row with an empty cell too many may have had its values pushed along by an unquoted delimiter.
+            if !has_row_width(*self.row_width.get_or_insert(row.len())) {
+                return Err(Misfit::Width);
+            }
+            cells.resize(first + width, padding);
+            return Ok(());
+        }
+        cells.truncate(first);
+        Ok(())
+    }
+
+    fn is_remark(&self, line: &[u8], first_cell: &[u8]) -> bool {
+        let is_remark = begins_with_any(line, &self.comments)
+            || self.annotations.iter().any(|annotation| annotation == first_cell)
+            || self.titles.iter().any(|title| title == line);
+        // A quote that a comment leaves open would take rows with it.
+        is_remark && memchr::memchr2(b'\n', b'\r', line).is_none()
+    }
+}
+
+pub fn begins_with_any(line: &[u8], starts: &[String]) -> bool {
+    starts.iter().any(|start| {
+        let line = &line[line.iter().take_while(|&&byte| byte == b' ').count()..];
+        [line, line.strip_prefix(b"\"").unwrap_or(line)].iter().any(|line| line.starts_with(start.as_bytes()))
+    })
+}
+
+fn is_name(cell: &[u8], key: &str) -> bool {
+    let content = rows::content(cell);
+    // Most cells differ in their first byte or their length, which spares making their key.
+    let may_be = !content.is_ascii() || content.len() >= key.len();
+    let starts_alike = content
+        .first()
+        .is_none_or(|&byte| !byte.is_ascii() || key.as_bytes().first() == Some(&byte.to_ascii_lowercase()));
+    may_be && starts_alike && header::cell_key(cell) == key
+}

@@ -1,0 +1,127 @@
+//! Times that take more than their own cell to read: clock changes, interval ends, and a date beside a time.
+
+mod common;
+
+use common::{assert_refused, read};
+
+fn new_york(options: &str) -> String {
+    format!("(ts TIMESTAMP, id VARCHAR, kw DECIMAL(3, 1) NOT NULL) WITH (time_zone = 'America/New_York', {options})")
+}
+
+/// Each row is `HH:MM`, then perhaps `,ID` and `,KW`.
+fn file(day: &str, rows: &str) -> String {
+    let row = |row: &str| format!("{day} {row}{}\n", [",A,1", ",1", ""][row.matches(',').count()]);
+    format!("ts,id,kw\n{}", rows.split(' ').map(row).collect::<String>())
+}
+
+/// The UTC times of day.
+#[track_caller]
+fn times(options: &str, day: &str, rows: &str) -> String {
+    let rows = read(&new_york(options), file(day, rows)).unwrap();
+    rows.lines().map(|row| &row[11..16]).collect::<Vec<_>>().join(" ")
+}
+
+const AUTUMN: &str = "2026-11-01";
+const SPRING: &str = "2026-03-08";
+const IN_ORDER: &str = "repeated_hour = 'in_order'";
+
+#[test]
+fn both_passes_of_the_repeated_hour_are_read_in_order() {
+    for (rows, instants) in [
+        ("00:30 01:00 01:30 01:00 01:30 02:00", "04:30 05:00 05:30 06:00 06:30 07:00"),
+        ("01:00 01:00", "05:00 06:00"),
+        ("01:15 01:45 01:30", "05:15 05:45 06:30"),
+        ("01:00,A 01:00,B 01:00,A 01:00,B", "05:00 05:00 06:00 06:00"),
+        ("01:00,A 01:00,A 02:00,A 00:00,B 01:00,B 01:00,B", "05:00 06:00 07:00 04:00 05:00 06:00"),
+    ] {
+        assert_eq!(times(IN_ORDER, AUTUMN, rows), instants);
+    }
+}
+
+#[test]
+fn the_order_holds_from_block_to_block_and_from_year_to_year() {
+    let pass = |day: &str| (0..20_000).map(|id| format!("{day} 01:00,M{id},1\n")).collect::<String>();
+    let text = format!("ts,id,kw\n{}{}", pass("2025-11-02").repeat(2), pass(AUTUMN).repeat(2));
+    let rows = read(&new_york(IN_ORDER), text).unwrap();
+    for hour in ["2025-11-02T05", "2025-11-02T06", "2026-11-01T05", "2026-11-01T06"] {
+        assert_eq!(rows.matches(hour).count(), 20_000);
+    }
+}
+
+#[test]
+fn an_order_that_does_not_tell_the_passes_apart_is_refused() {
+    for (rows, words) in [
+        ("01:00 01:30 02:00", "only one pass"),
+        ("01:00,A 01:00,A 01:00,B", "only one pass"),
+        ("01:00 01:00 01:30 01:30", "line 5, column \"ts\": \"2026-11-01 01:30:00\" happened twice"),
+        ("02:00 01:00 01:00 00:00", "not in order"),
+    ] {
+        assert_refused(&new_york(IN_ORDER), file(AUTUMN, rows), words);
+    }
+}
+
+#[test]
+fn one_pass_is_mapped_as_declared_but_two_are_not_merged() {
+    assert_eq!(times("repeated_hour = 'later'", AUTUMN, "01:30,A 01:00,A 01:00,B"), "06:30 06:00 06:00");
+    for choice in ["earlier", "later"] {
+        let table = new_york(&format!("repeated_hour = '{choice}'"));
+        assert_refused(&table, file(AUTUMN, "01:00 01:30 01:00 01:30"), "declare repeated_hour = 'in_order'");
+    }
+}
+
+#[test]
+fn a_series_is_told_by_its_ids_or_by_the_declared_columns() {
+    let text = file(AUTUMN, "01:00,7,1 01:00,8,2 01:00,7,3 01:00,8,4");
+    let hours = |columns: &str, series: &str| {
+        let table = format!("(ts TIMESTAMP, {columns}) WITH (time_zone = 'America/New_York', {IN_ORDER}{series})");
+        read(&table, &text).map(|rows| rows.lines().map(|row| &row[12..13]).collect::<String>())
+    };
+    assert_eq!(hours("id INT, kw DOUBLE", "").as_deref(), Ok("5566"));
+    assert_eq!(hours("id VARCHAR, kw INT", "").as_deref(), Ok("5566"));
+    assert!(hours("id INT, kw INT", "").unwrap_err().contains("series = "));
+    assert_eq!(hours("id INT, kw INT", ", series = 'id'").as_deref(), Ok("5566"));
+}
+
+#[test]
+fn a_row_in_the_skipped_hour_goes_as_declared() {
+    let (fillers, reading) = ("01:00 02:00,A, 02:30,A,0 03:00", "01:00 02:30 03:00");
+    assert_refused(&new_york("null = ''"), file(SPRING, reading), "declare skipped_hour = 'filler'");
+    assert_eq!(times("skipped_hour = 'filler'", SPRING, fillers), "06:00 07:00");
+    assert_refused(&new_york("skipped_hour = 'filler'"), file(SPRING, reading), "this row has a reading");
+    assert_refused(&new_york("skipped_hour = 'filler'"), file(SPRING, "02:00,A, 03:00,A,"), "line 3, column \"kw\"");
+    assert_eq!(times("skipped_hour = 'drop'", SPRING, reading), "06:00 07:00");
+    assert_eq!(times("skipped_hour = 'shift'", SPRING, reading), "06:00 07:30 07:00");
+    assert_eq!(times("skipped_hour = 'filler'", SPRING, "02:00,A,"), "");
+}
+
+#[test]
+fn an_intervals_end_is_stored_as_its_start() {
+    let hourly = "interval_end_seconds = 3600";
+    assert_eq!(times(hourly, "2027-01-05", "01:00 24:00 12:00Z"), "05:00 04:00 11:00");
+    // Meters stamp the end that falls on a change by the old clock, or by the new.
+    for rows in ["01:00 02:00 04:00", "01:00 03:00 04:00"] {
+        assert_eq!(times(hourly, SPRING, rows), "05:00 06:00 07:00");
+    }
+    let with_filler = format!("{hourly}, skipped_hour = 'filler'");
+    assert_eq!(times(&with_filler, SPRING, "01:00 02:00 03:00,A, 04:00"), "05:00 06:00 07:00");
+    for rows in ["01:00 02:00 02:00 03:00", "01:00 01:00 02:00 03:00"] {
+        assert_eq!(times(&format!("{hourly}, {IN_ORDER}"), AUTUMN, rows), "04:00 05:00 06:00 07:00");
+    }
+}
+
+#[test]
+fn a_date_and_a_time_in_separate_columns_make_the_timestamp() {
+    let table = |options: &str| format!("(ts TIMESTAMP, n INT) WITH (timestamp_columns = ('Date', 'Time'), {options})");
+    let (text, rows) = (
+        "Time;n;Date\n7:15;1;31/12/2026\n24:00;2;31/12/2026\n;3;\n",
+        "2026-12-31T07:15:00Z,1\n2027-01-01T00:00:00Z,2\n,3\n",
+    );
+    for options in ["date_format = '%d/%m/%Y'", "timestamp_format = '%d/%m/%Y %H:%M'"] {
+        assert_eq!(read(&table(options), text).as_deref(), Ok(rows));
+    }
+    assert_refused("(ts TIMESTAMP, n INT)", text, "declare timestamp_columns");
+    assert_refused(&table("null = ''"), text, "line 2, column \"ts\": \"31/12/2026\" is not a valid DATE");
+    assert_refused(&table("null = ''"), "date,time,n\n2027-01-05,,1\n", "is not a valid TIME");
+    let hours = table("header = 'none', time_format = '%H', time_zone = 'Asia/Tokyo'");
+    assert_eq!(read(&hours, "2027-01-05,24,1\n").as_deref(), Ok("2027-01-05T15:00:00Z,1\n"));
+}
