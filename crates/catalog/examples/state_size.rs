@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use xorcast_catalog::{Command, File, Stamp, State, Submission};
+use xorcast_catalog::{Command, Delivery, File, Intake, Source, Stamp, State, Submission};
 use xorcast_model::*;
 
 fn main() {
@@ -15,11 +15,31 @@ fn main() {
     for minute in 0..24 * 60 {
         for node in 0..400 {
             let window = Window { start_unix_s: minute / 15 * 900 };
-            let command = Command::AddFile { table: "t".into(), window, file: file(node, minute), unix_ms: minute };
-            log_bytes += wire::encode(&command).len();
-            let applying = Instant::now();
-            state.apply(command).unwrap();
-            slowest = slowest.max(applying.elapsed());
+            let (source, part) = (Source::new(NodeId(node), Source::SPOOL), file(node, minute));
+            let sha256 = |minute| Digest::of(&file(node, minute).content.0);
+            let deliver = Intake::Deliver(Delivery {
+                source: source.clone(),
+                sha256: sha256(minute),
+                blake3: part.content,
+                window_s: 900,
+                arrived_in: window,
+                parts: vec![(window, part)],
+                is_complete: true,
+                set_aside_rows: 0,
+                stored_after: 1,
+                replaces: Default::default(),
+            });
+            let receipt = (minute % 15 == 14).then(|| {
+                let files = (minute - 14..=minute).map(|it| (sha256(it), format!("{it}.csv"))).collect();
+                Intake::Receipt { source, window, window_s: 900, files }
+            });
+            for intake in [deliver].into_iter().chain(receipt) {
+                let command = Command::Intake { table: "t".into(), intake };
+                log_bytes += wire::encode(&command).len();
+                let applying = Instant::now();
+                state.apply(command).unwrap();
+                slowest = slowest.max(applying.elapsed());
+            }
         }
     }
     println!(

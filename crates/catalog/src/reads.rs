@@ -42,7 +42,7 @@ macro_rules! reads {
 reads! {
     fn table(name: String) -> Option<Table> = |state| state.table(&name);
     fn tables() -> Vec<Table> = |state| state.tables();
-    fn feeds(table: String) -> BTreeMap<NodeId, Feed> = |state| state.feeds(&table);
+    fn feeds(table: String, before: Window) -> Vec<Feed> = |state| state.feeds(&table, before);
     fn lookup_versions(table: String) -> BTreeMap<Position, LookupVersion> = |state| state.lookup_versions(&table);
     fn windows(table: String, before: Option<Window>, limit: usize) -> Vec<WindowSummary> =
         |state| state.windows(&table, before, limit);
@@ -58,8 +58,7 @@ reads! {
     fn setting(name: String) -> Option<Setting> = |state| state.setting(&name);
     fn audit(before: Option<Position>, limit: usize) -> Vec<AuditEntry> = |state| state.audit(before, limit);
     fn unlisted(ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
-    fn feed(table: String, node: NodeId) -> Option<Feed> = |state| state.feeds(&table).remove(&node);
     fn results(schedule: String, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> =
         |state| state.results(&schedule, through, only_final, limit);
-    fn feed_gaps(table: String) -> BTreeMap<NodeId, Vec<FeedGap>> = |state| state.feed_gaps(&table);
+    fn position() -> Position = |state| state.position();
 }

@@ -1,7 +1,8 @@
 //! Seeds for the catalog's target.
 
 use xorcast_catalog::fuzz::SEPARATOR;
-use xorcast_catalog::{Command, File, Owner, Span, SpoolLife, Stamp, Submission};
+use xorcast_catalog::v1::{self, Span, SpoolLife};
+use xorcast_catalog::{Command, Delivery, File, Intake, Owner, Rejection, Source, Stamp, Submission};
 use xorcast_model::{
     Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, wire,
 };
@@ -21,6 +22,21 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (windows, tables) = ([window].into(), [name("t"), name("l")].into());
         Command::Submit(Submission { id: name("j"), windows, tables, ..Submission::default() })
     };
+    let intake = |intake| Command::Intake { table: name("t"), intake };
+    let deliver = |source, id: u64| {
+        intake(Intake::Deliver(Delivery {
+            source: Source::new(node, source),
+            sha256: Digest([!id as u8; 16]),
+            blake3: file(id).content,
+            window_s: 9,
+            arrived_in: window,
+            parts: vec![(window, file(id))],
+            is_complete: true,
+            set_aside_rows: 1,
+            stored_after: 99,
+            replaces: [ObjectId(id)].into(),
+        }))
+    };
     let spans = vec![Span { seconds: 1..3, silence_s_max: [1, 1] }];
     let output = Output { parts: vec![OutputPart { object: object(5), bytes: 1 }] };
     let commands = [
@@ -28,7 +44,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Command::CreateTable { name: name("l"), definition: name("l"), is_lookup: true, by: by() },
         Command::LoadLookup { table: name("l"), files: vec![file(1)], by: by() },
         Command::AddFile { table: name("t"), window, file: file(2), unix_ms: 0 },
-        submit(),
+        Command::SubmitV1(v1::Submission {
+            id: name("old"),
+            windows: [window].into(),
+            tables: [name("t")].into(),
+            ..Default::default()
+        }),
         Command::StartFeeding { table: name("t"), node, from: window },
         Command::OpenSpool {
             table: name("t"),
@@ -44,11 +65,39 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Command::Mark { table: name("t"), node, through: window, refused: Vec::new(), unix_ms: 0 },
         Command::DeclareLost { table: name("t"), node, window: None, by: by() },
         Command::LoadLookup { table: name("l"), files: vec![file(3)], by: by() },
+        intake(Intake::OpenSpool {
+            node,
+            folders: [name("a")].into(),
+            holds_files: true,
+            grid: vec![node..=NodeId(1)],
+        }),
+        intake(Intake::RollCall { presumed: [].into(), without: [NodeId(1)].into() }),
+        deliver(Source::INGEST, 7),
+        deliver(Source::SPOOL, 7),
+        deliver("a", 4),
+        intake(Intake::Receipt {
+            source: Source::new(node, "a"),
+            window,
+            window_s: 9,
+            files: vec![(Digest([8; 16]), name("8"))],
+        }),
+        intake(Intake::Reject {
+            source: Source::new(node, "a"),
+            sha256: Digest([8; 16]),
+            rejection: Rejection { name: name("8"), reason: name(""), windows: [window].into() },
+        }),
+        intake(Intake::Dismiss { window, by: by() }),
+        intake(Intake::Withdraw { node, window, file: name("4"), by: by() }),
+        intake(Intake::DeclareLost { node, source: None, window: Some(window), before: window, by: by() }),
+        submit(),
         Command::Fail { job: name("j"), attempt: 1, error: JobError::Query(name("")), unix_ms: 0 },
         submit(),
         Command::Commit { job: name("j"), attempt: 2, output, stats: Default::default(), unix_ms: 0 },
         Command::ReplaceObject { owner: Owner::Output { job: name("j") }, old: object(5), new: object(6) },
         Command::Expire { now_unix_ms: 5_000, default_retention_s: 1 },
+        intake(Intake::StopFeeding { node, source: None, by: by() }),
+        Command::Age { agreed_unix_ms: 0, default_retention_s: None },
+        Command::Age { agreed_unix_ms: 50_000, default_retention_s: Some(1) },
         Command::DropTable { name: name("t"), by: by() },
     ];
     vec![commands.map(|command| wire::encode(&command).to_vec()).join(&SEPARATOR)]

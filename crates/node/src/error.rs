@@ -67,6 +67,7 @@ impl From<Refusal> for Error {
             Refusal::NoTable(_) | Refusal::NoJob(_) => ErrorKind::NotFound,
             Refusal::JobIdTaken(_) => ErrorKind::IdTaken,
             Refusal::EmptyWindow(_)
+            | Refusal::WindowExpired(_)
             | Refusal::Incomplete(_)
             | Refusal::NotLoaded(_)
             | Refusal::InputExpired(_)

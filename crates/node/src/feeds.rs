@@ -1,50 +1,90 @@
-//! The boxes that feed a table, and an operator's word on readings that will never come.
+//! A table's sources, and an operator's word on readings that will never come or should not have.
 
-use xorcast_catalog::{Command, FeedGap};
+use std::collections::BTreeSet;
+
+use xorcast_catalog::{Feed, Intake, Shortfall, Source};
 use xorcast_model::{NodeId, Window};
 
 use crate::{Error, ErrorKind, Node, Result, api};
 
+/// A receipt is not missed until its window has been closed this long.
+const RECEIPT_DELAY_S: i64 = 3;
+
+/// Receipts are due for the windows that start before this.
+pub(crate) fn due_before(now_unix_ms: i64, window_s: u32) -> Window {
+    Window { start_unix_s: now_unix_ms / 1000 - i64::from(window_s) - RECEIPT_DELAY_S + 1 }
+}
+
 impl Node {
     pub async fn feeds(&self, table: &str) -> Result<Vec<api::Feed>> {
-        let (table, grid) = (self.table(table).await?.name, self.link.grid());
-        let feeds = self.catalog.feeds(table.clone(), self.deadline()).await?;
-        let mut gaps = self.catalog.feed_gaps(table, self.deadline()).await?;
-        let time = |start_unix_s| Window { start_unix_s }.to_string();
-        let gap =
-            |FeedGap { seconds, is_initial }| api::Gap { from: time(seconds.start), to: time(seconds.end), is_initial };
-        let view = |(node, feed): (_, xorcast_catalog::Feed)| api::Feed {
-            node: grid.name(node),
-            marked_through: feed.last_mark().map(|window| window.to_string()),
-            gaps: gaps.remove(&node).into_iter().flatten().map(gap).collect(),
+        let (table, grid) = (self.table_info(self.table(table).await?.definition).await?, self.link.grid());
+        let before = due_before(self.grid_unix_ms().await?, table.window_s);
+        let view = |feed: Feed| {
+            let gap = |(window, shortfall): &(Window, Shortfall)| api::Gap {
+                from: window.to_string(),
+                to: Window { start_unix_s: window.close_unix_ms(table.window_s) / 1000 }.to_string(),
+                is_initial: feed.is_before_its_time(*window, shortfall),
+                reason: shortfall.to_string(),
+            };
+            api::Feed {
+                node: grid.name(feed.source.node),
+                source: feed.source.name.clone(),
+                marked_through: feed.receipts.map(|(_, last)| last.to_string()),
+                gaps: feed.shortfalls.iter().rev().map(gap).collect(),
+            }
         };
-        Ok(feeds.into_iter().map(view).collect())
+        Ok(self.catalog.feeds(table.name.clone(), before, self.deadline()).await?.into_iter().map(view).collect())
     }
 
-    /// Results are final without this box from now on. If it comes back with its spool folder, it feeds again.
+    /// Results are final without this source from now on. If it is heard from again, it feeds again.
     pub async fn stop_feeding(&self, who: &str, request: api::StopFeeding) -> Result<()> {
         let (table, node) = self.feeder(&request.table, &request.node).await?;
-        self.propose(Command::StopFeeding { table, node, by: self.stamp(who) }).await.map(drop)
+        self.take_in(&table, Intake::StopFeeding { node, source: request.source, by: self.stamp(who) }).await.map(drop)
     }
 
-    /// Windows may be final with the gaps that this box has now. Later gaps count again.
+    /// Stands in for receipts. What comes later must be named by one again.
     pub async fn declare_lost(&self, who: &str, request: api::DeclareLost) -> Result<()> {
         let (table, node) = self.feeder(&request.table, &request.node).await?;
         let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
-        self.propose(Command::DeclareLost { table, node, window, by: self.stamp(who) }).await.map(drop)
+        let window_s = self.table_info(self.table(&table).await?.definition).await?.window_s;
+        let (before, by) = (Window::containing(self.grid_unix_ms().await? / 1000, window_s), self.stamp(who));
+        self.take_in(&table, Intake::DeclareLost { node, source: request.source, window, before, by }).await.map(drop)
     }
 
-    async fn feeder(&self, table: &str, name: &str) -> Result<(String, NodeId)> {
-        let (table, grid) = (self.table(table).await?.name, self.link.grid());
-        // A box that has left the grid may still be owed.
-        let feeds = self.catalog.feeds(table.clone(), self.deadline()).await?;
-        let node = grid.find(name).or_else(|| feeds.into_keys().find(|&it| grid.name(it) == name));
-        Ok((table, node.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("there is no box {name:?}")))?))
+    pub async fn withdraw(&self, who: &str, request: api::Withdraw) -> Result<()> {
+        let (table, node) = self.feeder(&request.table, &request.node).await?;
+        let window = request.window.parse().map_err(Error::invalid)?;
+        self.take_in(&table, Intake::Withdraw { node, window, file: request.file, by: self.stamp(who) }).await.map(drop)
     }
 
     /// The window may be final without its refused files.
     pub async fn dismiss_refusals(&self, who: &str, request: api::DismissRefusals) -> Result<()> {
         let (table, window) = (self.table(&request.table).await?.name, request.window.parse().map_err(Error::invalid)?);
-        self.propose(Command::DismissRefusals { table, window, by: self.stamp(who) }).await.map(drop)
+        self.take_in(&table, Intake::Dismiss { window, by: self.stamp(who) }).await.map(drop)
+    }
+
+    async fn feeder(&self, table: &str, name: &str) -> Result<(String, NodeId)> {
+        let (table, grid) = (self.table(table).await?.name, self.link.grid());
+        // A box that has left the grid may still be owed.
+        let feeds = self.catalog.feeds(table.clone(), Window::EARLIEST, self.deadline()).await?;
+        let owing: BTreeSet<_> = feeds.into_iter().map(|feed| feed.source.node).collect();
+        let node = grid.find(name).or_else(|| owing.into_iter().find(|&it| grid.name(it) == name));
+        Ok((table, node.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("there is no box {name:?}")))?))
+    }
+
+    pub(crate) fn view_shortfalls(&self, gaps: &xorcast_catalog::Gaps) -> Vec<api::MissingSource> {
+        let grid = self.link.grid();
+        let mut missing = Vec::new();
+        for shortfalls in &gaps.shortfalls {
+            missing.extend(shortfalls.sources.iter().map(|(Source { node, name }, shortfall)| api::MissingSource {
+                table: shortfalls.table.clone(),
+                window: shortfalls.window.to_string(),
+                node: grid.name(*node),
+                source: name.clone(),
+                lacks_receipt: shortfall.lacks_receipt,
+                reason: shortfall.to_string(),
+            }));
+        }
+        missing
     }
 }

@@ -4,19 +4,21 @@
 //! log lists them. Only that entry makes any of it count, so a file that fails at its last line leaves nothing but
 //! orphans for the sweep.
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Refusal, Table};
-use xorcast_model::engine::EngineError;
-use xorcast_model::{Blob, Digest, Object, Scratch, Window};
-use xorcast_vault::{BROADCAST_BYTES_MAX, OBJECT_CHUNKS_MAX, Purpose, VaultError};
+use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
+use xorcast_model::engine::{EngineError, TableInfo};
+use xorcast_model::{Blob, Digest, Object, Scratch, SegmentId, Window};
+use xorcast_vault::{BROADCAST_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, VaultError};
 
 use crate::api::Acknowledged;
+use crate::listing::Digests;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
@@ -33,7 +35,7 @@ const LOOKUP_WINDOW: Window = Window { start_unix_s: 0 };
 pub struct Delivery {
     pub name: String,
     pub path: PathBuf,
-    /// Without it, the file at `path` is hashed.
+    /// Stands for the digests of a file that is not on a disk.
     pub content: Option<Digest>,
 }
 
@@ -50,7 +52,7 @@ impl Node {
         if let Some(odd) = deliveries.iter().find(|it| !(1..=NAME_BYTES_MAX).contains(&it.name.len())) {
             return Err(Error::invalid(format!("{:?}: a file's name must have 1 to {NAME_BYTES_MAX} bytes", odd.name)));
         }
-        let table = &self.table(table).await?;
+        let table = &self.table_info(self.table(table).await?.definition).await?;
         if table.is_lookup {
             return self.load_lookup(who, table, deliveries).await;
         }
@@ -64,57 +66,100 @@ impl Node {
         all_or_refusals(verdicts.try_collect().await?)
     }
 
-    async fn add_file(&self, table: &Table, window: Window, delivery: Delivery) -> Result<Acknowledged> {
+    async fn add_file(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<Acknowledged> {
         let _turn = self.ingesting.acquire().await;
-        let (node, name) = (self.link.id(), delivery.name.clone());
-        let listed = self.catalog.file(table.name.clone(), window, node, name.clone(), self.deadline());
-        let (listed, content) = tokio::join!(listed, self.content_of(&delivery));
-        let content = content?;
-        match listed? {
-            Some(file) if file.content == content => return Ok(Acknowledged { name, rows: file.rows, is_new: false }),
-            Some(_) => return Err(Refusal::FileDiffers { node, window, name }.into()),
-            None => {}
-        }
-        let file = self.store(table, window, delivery, content).await?;
+        let (node, name, deadline) = (self.link.id(), delivery.name.clone(), self.deadline());
+        let listed = self.catalog.file(table.name.clone(), window, node, name.clone(), deadline);
+        let (stored_after, listed) = tokio::try_join!(self.catalog.position(deadline), listed)?;
+        let (file, digests) = match listed {
+            None => self.store(table, window, delivery).await?,
+            Some(file) => match self.digests_of(&delivery).await? {
+                digests if digests.blake3 != file.content => {
+                    return Err(Refusal::FileDiffers { node, window, name }.into());
+                }
+                digests if self.vault.is_confirmed(&file.objects, Protection::Shards).await => (file, digests),
+                _ => self.store(table, window, delivery).await?,
+            },
+        };
         let rows = file.rows;
-        let command = Command::AddFile { table: table.name.clone(), window, file, unix_ms: (self.clock)() };
-        Ok(Acknowledged { name, rows, is_new: self.propose(command).await? == Applied::Changed })
+        let delivery = xorcast_catalog::Delivery {
+            source: Source::new(node, Source::INGEST),
+            sha256: digests.sha256,
+            blake3: digests.blake3,
+            window_s: table.window_s,
+            arrived_in: window,
+            parts: vec![(window, file)],
+            is_complete: true,
+            set_aside_rows: 0,
+            stored_after,
+            replaces: BTreeSet::new(),
+        };
+        let delivered = self.list(&table.name, delivery).await?;
+        Ok(Acknowledged { name, rows, is_new: delivered.is_new, same_as: delivered.twin })
     }
 
-    async fn load_lookup(&self, who: &str, table: &Table, deliveries: Vec<Delivery>) -> Result<Vec<Acknowledged>> {
+    async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Delivery>) -> Result<Vec<Acknowledged>> {
         let store = |delivery: Delivery| async move {
             let _turn = self.ingesting.acquire().await;
-            let content = self.content_of(&delivery).await?;
-            self.store(table, LOOKUP_WINDOW, delivery, content).await
+            self.store(table, LOOKUP_WINDOW, delivery).await.map(|(file, _)| file)
         };
         let files: Vec<File> = stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         let command = Command::LoadLookup { table: table.name.clone(), files: files.clone(), by: self.stamp(who) };
         let is_new = self.propose(command).await? == Applied::Changed;
-        Ok(files.into_iter().map(|File { name, rows, .. }| Acknowledged { name, rows, is_new }).collect())
+        if !is_new {
+            self.restore_lookup(&table.name, &files).await?;
+        }
+        let acknowledge = |(index, file): (usize, &File)| {
+            let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
+            Acknowledged { name: file.name.clone(), rows: file.rows, is_new, same_as }
+        };
+        Ok(files.iter().enumerate().map(acknowledge).collect())
     }
 
-    async fn content_of(&self, delivery: &Delivery) -> Result<Digest> {
+    /// The current version has these files' bytes. If its keepers have lost it, their objects take its place.
+    async fn restore_lookup(&self, table: &str, files: &[File]) -> Result<()> {
+        let Some((version, loaded)) = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.pop_last()
+        else {
+            return Ok(());
+        };
+        let old: Vec<_> = loaded.files.into_iter().flat_map(|file| file.objects).collect();
+        if !self.vault.is_confirmed(&old, Protection::Shards).await {
+            for (old, new) in old.into_iter().zip(files.iter().flat_map(|file| file.objects.clone())) {
+                let owner = Owner::Lookup { table: table.to_owned(), version };
+                self.propose(Command::ReplaceObject { owner, old, new }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn digests_of(&self, delivery: &Delivery) -> Result<Digests> {
         let Delivery { name, path, content } = delivery.clone();
         if let Some(content) = content {
-            return Ok(content);
+            return Ok(Digests { sha256: content, blake3: content });
         }
-        self.cpu.heavy(move || hash(&path)).await.map_err(|error| Error::invalid(format!("{name}: {error}")))
+        let hash = self.cpu.heavy(move || Digests::of(std::fs::File::open(path)?));
+        hash.await.map_err(|error| Error::invalid(format!("{name}: {error}")))
     }
 
-    async fn store(&self, table: &Table, window: Window, delivery: Delivery, content: Digest) -> Result<File> {
+    async fn store(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<(File, Digests)> {
         let (sender, filled) = self.turn_to_parse().await;
         let mut packer = Packer::new(self.scratch.for_job(), window, sender);
-        let (engine, definition, name) = (self.engine.clone(), table.definition.clone(), delivery.name.clone());
+        let (engine, definition, Delivery { name, path, .. }) =
+            (self.engine.clone(), table.definition.clone(), delivery.clone());
         let parse = self.cpu.heavy(move || {
-            let rows =
-                engine.read_file(&definition, &delivery.path, &delivery.name, &mut |chunk| packer.push(chunk))?;
+            let rows = engine.read_file(&definition, &path, &name, &mut |chunk| packer.push(chunk))?;
             packer.flush().map(|()| rows)
         });
         let objects = filled.map(|(window, chunks)| self.put(chunks, window)).buffered(PUTS_AT_ONCE_MAX).try_collect();
-        let (rows, objects) = futures::try_join!(async { Ok(parse.await?) }, objects)?;
-        let (node, grid) = (self.link.id(), self.link.grid());
-        let segment = grid.segment_of(node).ok_or_else(|| Error::unavailable("this box has left the grid"))?;
-        Ok(File { node, segment, name, content, rows, objects })
+        // The hashing comes after the parsing, so that it hides behind the broadcast.
+        let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
+        let ((rows, digests), objects) = futures::try_join!(read, objects)?;
+        let (node, segment) = (self.link.id(), self.segment()?);
+        Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests))
+    }
+
+    pub(crate) fn segment(&self) -> Result<SegmentId> {
+        self.link.grid().segment_of(self.link.id()).ok_or_else(|| Error::unavailable("this box has left the grid"))
     }
 
     /// The queue from a file's parser to its puts. The next file waits until it has been emptied: a large file takes over
@@ -177,10 +222,6 @@ impl Packer {
         let sent = self.sender.unbounded_send((self.window, std::mem::take(&mut self.chunks)));
         sent.map_err(|_| EngineError::Local("the ingest was abandoned".into()))
     }
-}
-
-pub(crate) fn hash(path: &Path) -> std::io::Result<Digest> {
-    Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
 }
 
 /// One error that names every refused file.

@@ -110,6 +110,7 @@ impl Node {
             kind: event.kind,
             detail: event.detail,
         });
+        let missing_sources = self.view_shortfalls(&job.pin.gaps);
         let refused_files = job.pin.gaps.refused_files.into_iter().map(|file| api::RefusedFile {
             node: self.link.grid().name(file.node),
             window: file.window.to_string(),
@@ -135,6 +136,11 @@ impl Node {
             missing_boxes: self.names(&job.pin.gaps.missing_boxes),
             refused_files: refused_files.collect(),
             left_out_segments: job.pin.gaps.left_out.iter().map(|segment| segment.0).collect(),
+            missing_sources,
+            tables_without_sources: job.pin.gaps.sourceless.into_iter().collect(),
+            expired_windows: job.pin.gaps.expired.iter().map(Window::to_string).collect(),
+            later_rows: job.later_rows,
+            set_aside_rows: job.pin.set_aside_rows,
             schedule: job.schedule,
             output_bytes,
             output_copies,

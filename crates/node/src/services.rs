@@ -6,6 +6,5 @@ pub const PHASE: Service = Service(64);
 pub const TIME: Service = Service(65);
 pub const HAS_FOLDER: Service = Service(66);
 pub const IS_STALLING: Service = Service(67);
-pub const KNOWS_DOUBTS: Service = Service(68);
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);

@@ -55,6 +55,6 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
     }
     let snapshot = replica.to_snapshot();
     let restored = Replica::from_snapshot(&snapshot).unwrap();
-    assert!(restored.to_snapshot() == snapshot && restored.state.continuities == replica.state.continuities);
+    assert!(restored.to_snapshot() == snapshot);
     restored.state
 }

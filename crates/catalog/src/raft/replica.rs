@@ -8,9 +8,12 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::wire;
 
 use super::SnapshotMeta;
-use crate::state::{Continuities, Verdict};
-use crate::{Applied, Command, State};
+use crate::state::Verdict;
+use crate::state::v1::StoredState;
+use crate::{Applied, Command, State, Submission, v1};
 
+/// Older snapshots start with 0 or 1, so neither program takes the other's for its own.
+const VERSION_3: [u8; 2] = [0xff, 3];
 /// Retries come within seconds. The commands that come by the thousand are not counted: they are idempotent anyway.
 const REMEMBERED_PROPOSALS_MAX: usize = 4_096;
 
@@ -24,18 +27,16 @@ pub struct Replica {
 
 impl Replica {
     pub(super) fn to_snapshot(&self) -> Bytes {
-        let mut content = Vec::from(wire::encode(self));
-        content.extend(self.state.continuities.encode());
-        content.into()
+        wire::encode(&(VERSION_3, self))
     }
 
     pub(super) fn from_snapshot(content: &[u8]) -> io::Result<Self> {
-        let invalid = |error| io::Error::new(io::ErrorKind::InvalidData, error);
-        let (mut replica, rest) = wire::decode_front::<Self>(content).map_err(invalid)?;
-        if !rest.is_empty() {
-            replica.state.continuities = Continuities::decode(rest).map_err(invalid)?;
-        }
-        Ok(replica)
+        let migrate = || {
+            let ((meta, state, verdicts, verdict_order), tail) = wire::decode_front(content)?;
+            Ok(Self { meta, state: StoredState::migrate(state, tail)?, verdicts, verdict_order })
+        };
+        let replica = content.strip_prefix(&VERSION_3).map_or_else(migrate, wire::decode);
+        replica.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 
     /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
@@ -46,10 +47,12 @@ impl Replica {
             | Command::NoteMarker { .. }
             | Command::Mark { .. }
             | Command::ReplaceObject { .. }
+            | Command::Age { .. }
             | Command::Condemn { .. } => {
                 return self.state.apply(command);
             }
-            Command::Submit(submission) => Some(submission.id.clone()),
+            Command::Intake { intake, .. } if intake.is_idempotent() => return self.state.apply(command),
+            Command::Submit(Submission { id, .. }) | Command::SubmitV1(v1::Submission { id, .. }) => Some(id.clone()),
             Command::Commit { job, .. } | Command::Fail { job, .. } | Command::Cancel { job, .. } => Some(job.clone()),
             _ => None,
         };
@@ -63,40 +66,5 @@ impl Replica {
             self.verdict_order.pop_front().and_then(|oldest| self.verdicts.remove(&oldest));
         }
         verdict.map(|it| job.and_then(|id| self.state.job(&id)).map_or(it, |job| Applied::Job(Box::new(job))))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use xorcast_model::NodeId;
-
-    use super::*;
-    use crate::{SpoolLife, Stamp};
-
-    #[test]
-    fn a_snapshot_keeps_what_boxes_have_covered_and_one_without_that_still_opens() {
-        let (mut replica, table, by) = (Replica::default(), String::from("t"), Stamp::default());
-        let create = Command::CreateTable { name: table.clone(), definition: table.clone(), is_lookup: false, by };
-        replica.apply_once(0, create).unwrap();
-        assert_eq!(Replica::from_snapshot(&wire::encode(&replica)).unwrap().state, replica.state);
-        let (life, by) = (SpoolLife::UNRECORDED, Stamp::default());
-        replica.apply_once(1, Command::OpenSpool { table, node: NodeId(0), window_s: 900, life, by }).unwrap();
-        assert_eq!(Replica::from_snapshot(&replica.to_snapshot()).unwrap().state, replica.state);
-        assert_ne!(Replica::from_snapshot(&wire::encode(&replica)).unwrap().state, replica.state);
-    }
-
-    #[test]
-    fn a_snapshot_is_as_0_2_0_wrote_it_until_it_has_doubts_and_then_0_2_0_refuses_it() {
-        let (mut replica, table, by) = (Replica::default(), || String::from("t"), Stamp::default);
-        let open = |node, id| {
-            let life = SpoolLife { id, ..SpoolLife::UNRECORDED };
-            Command::OpenSpool { table: table(), node: NodeId(node), window_s: 900, life, by: by() }
-        };
-        let create = Command::CreateTable { name: table(), definition: table(), is_lookup: false, by: by() };
-        [create, open(0, 1), open(1, 1)].into_iter().for_each(|it| _ = replica.state.apply(it).unwrap());
-        assert_eq!(replica.to_snapshot(), wire::encode(&(&replica, &replica.state.continuities)));
-        [Command::AdoptDoubts, open(1, 2), open(2, 1)].into_iter().for_each(|it| _ = replica.state.apply(it).unwrap());
-        assert_eq!(Replica::from_snapshot(&replica.to_snapshot()).unwrap().state, replica.state);
-        assert!(wire::decode::<(Replica, Continuities)>(&replica.to_snapshot()).is_err());
     }
 }

@@ -60,7 +60,7 @@ async fn a_snapshot_covers_what_was_applied_when_it_was_asked_for_and_is_install
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_has_the_whole_state_on_disk_and_on_another_box() {
-    let (table, by, life) = (|| "t".into(), crate::Stamp::default, crate::SpoolLife::UNRECORDED);
+    let (table, by, life) = (|| "t".into(), crate::Stamp::default, crate::v1::SpoolLife::UNRECORDED);
     let commands = [
         Command::CreateTable { name: table(), definition: String::new(), is_lookup: false, by: by() },
         Command::OpenSpool { table: table(), node: NodeId(0), window_s: 900, life, by: by() },
@@ -73,7 +73,7 @@ async fn a_snapshot_has_the_whole_state_on_disk_and_on_another_box() {
     let mut other = open_machine(&MemoryDisk::new(0)).await;
     other.install_snapshot(&meta, snapshot).await.unwrap();
     let state = machine.replica.borrow().state.clone();
-    assert_ne!(state.continuities, Default::default());
+    assert!(state.has_marks());
     for copy in [other, open_machine(&disk).await] {
         assert_eq!(copy.replica.borrow().state, state);
     }

@@ -1,13 +1,17 @@
 //! What can be written to the log, and what comes of it.
 //!
-//! These types are a stored format: add variants at the end, and never reorder fields.
+//! These types are a stored format: add variants at the end, and never reorder fields. Commands marked "Old" are in
+//! logs of 0.3.0 and earlier. They are replayed by [`super::v1`], and never written.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, JobStats, NodeId, Object, ObjectId, Output, Window};
 
-use super::{File, Gaps, Job, Owner, RecoveryChange, RefusedFile, Schedule, Span, SpoolLife, Submission};
+use super::v1::{self, Span, SpoolLife};
+use super::{
+    Delivered, File, Gaps, Intake, Job, Owner, RecoveryChange, RefusedFile, Schedule, ScheduleChange, Submission,
+};
 
 /// Who asked, and when by the clock of the box that they asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +34,7 @@ pub enum Command {
         name: String,
         by: Stamp,
     },
-    /// The same box, name and content again is [`Applied::Unchanged`]. So is a retry, whose objects are listed:
-    /// only `State::unlisted` says what may be deleted.
+    /// Old.
     AddFile {
         table: String,
         window: Window,
@@ -50,8 +53,8 @@ pub enum Command {
         old: Object,
         new: Object,
     },
-    /// Pins a new job's input, returns the job that has this ID, or tries a failed or cancelled one again.
-    Submit(Submission),
+    /// Old.
+    SubmitV1(v1::Submission),
     /// The first commit is the only one. A later one gets the first one's job.
     Commit {
         job: String,
@@ -71,18 +74,19 @@ pub enum Command {
         job: String,
         by: Stamp,
     },
-    /// From window `from` on, no result is final without this box's mark. Logs from before `OpenSpool` have it.
+    /// Old.
     StartFeeding {
         table: String,
         node: NodeId,
         from: Window,
     },
+    /// Old.
     StopFeeding {
         table: String,
         node: NodeId,
         by: Stamp,
     },
-    /// The box has delivered all that it has for every window that starts at or before `through`, but for `refused`.
+    /// Old.
     Mark {
         table: String,
         node: NodeId,
@@ -90,7 +94,7 @@ pub enum Command {
         refused: Vec<RefusedFile>,
         unix_ms: i64,
     },
-    /// A refused file keeps its window from being final until a file of its name is added, or until this.
+    /// Old.
     DismissRefusals {
         table: String,
         window: Window,
@@ -108,8 +112,7 @@ pub enum Command {
         retention_s: Option<u64>,
         by: Stamp,
     },
-    /// Drops each window that has had no new file for its table's retention, and each lookup version that was
-    /// replaced that long ago, unless a running job reads it.
+    /// Old.
     Expire {
         now_unix_ms: i64,
         default_retention_s: u64,
@@ -131,13 +134,13 @@ pub enum Command {
     Condemn {
         ids: Vec<ObjectId>,
     },
-    /// All of a refused file has now been added, so it no longer counts against any window.
+    /// Old.
     Mended {
         table: String,
         node: NodeId,
         name: String,
     },
-    /// A box begins or goes on feeding a table, and from now on its readings must have no gaps.
+    /// Old.
     OpenSpool {
         table: String,
         node: NodeId,
@@ -145,7 +148,7 @@ pub enum Command {
         life: SpoolLife,
         by: Stamp,
     },
-    /// As `AddFile`, with the time that its rows cover.
+    /// Old.
     AddSpooledFile {
         table: String,
         window: Window,
@@ -153,28 +156,50 @@ pub enum Command {
         spans: Vec<Span>,
         unix_ms: i64,
     },
-    /// The box's collector says that this window has no gap, and all its files have been added.
+    /// Old.
     NoteMarker {
         table: String,
         node: NodeId,
         window: Window,
     },
-    /// The gaps that a box has now, or their parts in one window, no longer keep results from being final.
+    /// Old.
     DeclareLost {
         table: String,
         node: NodeId,
         window: Option<Window>,
         by: Stamp,
     },
-    /// Of the boxes that have not been heard from, those `without` a folder do not feed the table, and the rest do.
+    /// Old.
     RollCall {
         table: String,
         presumed: BTreeSet<NodeId>,
         without: BTreeSet<NodeId>,
     },
-    /// From here on, a lost spool puts in doubt every second that it had not vouched for. 0.2.0 cannot read this entry.
+    /// Old.
     AdoptDoubts,
     Recovery(RecoveryChange),
+    Schedules(ScheduleChange),
+    Intake {
+        table: String,
+        intake: Intake,
+    },
+    /// Pins a new job's input, returns the job that has this ID, or tries a failed or cancelled one again.
+    Submit(Submission),
+    /// Dates the input that has come since the last such command. With a retention, it also drops each window that has
+    /// had nothing new for that long, and each lookup version that was replaced that long ago, unless a job needs it.
+    Age {
+        agreed_unix_ms: i64,
+        default_retention_s: Option<u64>,
+    },
+}
+
+impl Command {
+    pub(super) fn is_since_receipts(&self) -> bool {
+        matches!(
+            self,
+            Self::Recovery(_) | Self::Schedules(_) | Self::Intake { .. } | Self::Submit(_) | Self::Age { .. }
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,6 +210,7 @@ pub enum Applied {
     /// The job after a `Submit`, `Commit`, `Fail` or `Cancel`.
     Job(Box<Job>),
     Condemned(Vec<ObjectId>),
+    Delivered(Delivered),
 }
 
 impl Applied {
@@ -217,8 +243,9 @@ pub enum Refusal {
     ObjectMoved,
     #[error("window {0} is empty")]
     EmptyWindow(Window),
-    #[error("the input is not complete: {0}")]
-    Incomplete(Gaps),
+    /// Old snapshots remember it for retries.
+    #[error("the input is not complete")]
+    IncompleteV1(v1::Gaps),
     #[error("job ID {0:?} is taken by a different job")]
     JobIdTaken(String),
     #[error("there is no job {0:?}")]
@@ -233,4 +260,10 @@ pub enum Refusal {
     Invalid(String),
     #[error("it was stored too long ago and has been swept: store it again")]
     Swept,
+    #[error("the input is not complete: {0}")]
+    Incomplete(Box<Gaps>),
+    #[error("the input of window {0} has expired")]
+    WindowExpired(Window),
+    #[error("an operator has withdrawn a file with these bytes")]
+    Withdrawn,
 }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -45,6 +46,12 @@ impl Totals {
         self.bytes = file.objects.iter().fold(self.bytes, |sum, object| sum.saturating_add(object.bytes));
     }
 
+    fn subtract(&mut self, file: &File) {
+        let one = Self::of([file]);
+        self.files -= 1;
+        (self.rows, self.bytes) = (self.rows.saturating_sub(one.rows), self.bytes.saturating_sub(one.bytes));
+    }
+
     pub(super) fn of<'a>(files: impl IntoIterator<Item = &'a File>) -> Self {
         let mut totals = Self::default();
         files.into_iter().for_each(|file| totals.add(file));
@@ -63,29 +70,105 @@ pub(super) type FileMap = BTreeMap<(NodeId, String), Listed>;
 /// A day of a large grid is over half a million files. Neighbouring files have nearly the same keepers, so a window
 /// that is no longer changing is kept compressed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Shelf {
+pub(super) enum Shelf {
     Open(Arc<FileMap>),
     Packed(Bytes),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+impl Default for Shelf {
+    fn default() -> Self {
+        Self::Open(Arc::default())
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct WindowFiles {
-    shelf: Shelf,
+    pub shelf: Shelf,
+    /// Of the files that are not withdrawn.
     pub totals: Totals,
-    pub refused: BTreeMap<(NodeId, String), String>,
+    /// These stay listed for the jobs that pinned them.
+    pub withdrawn_at: BTreeMap<(NodeId, String), Position>,
+    pub set_aside_rows: BTreeMap<(NodeId, String), u64>,
     pub opened_at: Position,
-    pub newest_unix_ms: i64,
+    /// When a file was last added or withdrawn.
+    pub changed_at: Position,
+    /// Retention counts from this time, once the leader has dated the window's last change.
+    pub keep_from_unix_ms: i64,
+    pub is_dated: bool,
 }
 
 impl WindowFiles {
-    pub fn new(unix_ms: i64) -> Self {
-        Self {
-            shelf: Shelf::Open(Arc::default()),
-            totals: Totals::default(),
-            refused: BTreeMap::new(),
-            opened_at: 0,
-            newest_unix_ms: unix_ms,
+    pub fn dated(unix_ms: i64) -> Self {
+        Self { keep_from_unix_ms: unix_ms, is_dated: true, ..Self::default() }
+    }
+
+    pub fn add(&mut self, file: File, now: Position) {
+        self.totals.add(&file);
+        self.changed_at = now;
+        self.open(now).insert((file.node, file.name.clone()), Listed { added_at: now, file });
+    }
+
+    pub fn add_with_strays(&mut self, file: File, set_aside_rows: u64, now: Position) {
+        self.set_aside_rows.extend((set_aside_rows > 0).then(|| ((file.node, file.name.clone()), set_aside_rows)));
+        self.add(file, now);
+    }
+
+    /// Puts the same rows, stored anew, in the place of a listing.
+    pub fn replace(&mut self, file: File, now: Position) {
+        self.totals.add(&file);
+        let listed = self.open(now).get_mut(&(file.node, file.name.clone())).expect("it is listed");
+        let old = std::mem::replace(&mut listed.file, file);
+        self.totals.subtract(&old);
+    }
+
+    /// The listing takes another name, so that a mended file may have its own.
+    pub fn withdraw(&mut self, node: NodeId, name: &str, now: Position) {
+        let (old, new) = ((node, name.to_owned()), (node, format!("{name} (withdrawn at {now})")));
+        let mut listed = self.open(now).remove(&old).expect("it is listed");
+        self.totals.subtract(&listed.file);
+        self.changed_at = now;
+        listed.file.name.clone_from(&new.1);
+        let set_aside_rows = self.set_aside_rows.remove(&old);
+        self.set_aside_rows.extend(set_aside_rows.map(|rows| (new.clone(), rows)));
+        self.withdrawn_at.insert(new.clone(), now);
+        self.open(now).insert(new, listed);
+    }
+
+    pub fn has_withdrawn(&self) -> bool {
+        !self.withdrawn_at.is_empty()
+    }
+
+    /// Gives the files that counted just `before` a position, each with the number of its rows that were set aside.
+    pub fn visit(&self, before: Position, mut visit: impl FnMut(&File, u64)) {
+        for (key, listed) in self.files().iter() {
+            if listed.added_at < before && self.withdrawn_at.get(key).is_none_or(|&at| at >= before) {
+                visit(&listed.file, self.set_aside_rows.get(key).copied().unwrap_or(0));
+            }
         }
+    }
+
+    /// Those that count now, in order of box and name, while `is_wanted` holds.
+    pub fn page(&self, from: Bound<(NodeId, String)>, limit: usize, is_wanted: impl Fn(&File) -> bool) -> Vec<File> {
+        let files = self.files();
+        let later = files.range((from, Bound::Unbounded)).filter(|(key, _)| !self.withdrawn_at.contains_key(key));
+        later.map(|(_, listed)| &listed.file).take_while(|file| is_wanted(file)).take(limit).cloned().collect()
+    }
+
+    pub fn of_box(&self, node: NodeId) -> Vec<File> {
+        self.page(Bound::Included((node, String::new())), usize::MAX, |file| file.node == node)
+    }
+
+    pub fn get(&self, node: NodeId, name: &str) -> Option<File> {
+        self.files().get(&(node, name.to_owned())).map(|listed| listed.file.clone())
+    }
+
+    pub fn rows_since(&self, position: Position) -> u64 {
+        if self.changed_at < position {
+            return 0;
+        }
+        let files = self.files();
+        let later = files.iter().filter(|(key, it)| it.added_at >= position && !self.withdrawn_at.contains_key(key));
+        later.fold(0, |rows, (_, listed)| rows.saturating_add(listed.file.rows))
     }
 
     pub fn files(&self) -> Cow<'_, FileMap> {
@@ -115,14 +198,5 @@ impl WindowFiles {
 
     pub fn pack(&mut self) {
         self.shelf = Shelf::Packed(wire::encode_compressed(&self.files().values().collect::<Vec<_>>()));
-    }
-
-    pub fn refused_files(&self, window: Window) -> impl Iterator<Item = RefusedFile> {
-        self.refused.iter().map(move |((node, name), reason)| RefusedFile {
-            window,
-            node: *node,
-            name: name.clone(),
-            reason: reason.clone(),
-        })
     }
 }

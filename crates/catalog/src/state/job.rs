@@ -1,13 +1,12 @@
 //! What a job is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{OutputFormat, Query, QueryTable};
-use xorcast_model::{JobError, JobStats, NodeId, Object, Output, SegmentId, Shuffle, Window};
+use xorcast_model::{JobError, JobStats, Object, Output, SegmentId, Shuffle, Window};
 
-use super::{File, Position, RefusedFile, Stamp, Totals};
+use super::{File, Gaps, Position, Stamp, Totals};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submission {
@@ -16,6 +15,8 @@ pub struct Submission {
     pub windows: BTreeSet<Window>,
     /// The tables that the SQL reads.
     pub tables: BTreeSet<String>,
+    /// The versions to read of some lookup tables. The others are read as they are now.
+    pub lookups: BTreeMap<String, Position>,
     pub format: OutputFormat,
     pub options: JobOptions,
     /// Accepts a result with [`Gaps`].
@@ -51,6 +52,8 @@ pub struct Job {
     pub attempt: u32,
     pub options: JobOptions,
     pub state: JobState,
+    /// Acknowledged for its windows since the pin, when the job was read.
+    pub later_rows: u64,
 }
 
 /// ```text
@@ -91,7 +94,7 @@ pub struct Cancelled {
     pub by: Stamp,
 }
 
-/// A job's input is every file of its tables and windows that was listed before `position`.
+/// A job's input is every file of its tables and windows that was listed, and not withdrawn, before `position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     pub position: Position,
@@ -99,43 +102,15 @@ pub struct Pin {
     /// The version of each lookup table.
     pub versions: BTreeMap<String, Position>,
     pub gaps: Gaps,
+    /// Rows of the pinned files that belong to no window.
+    pub set_aside_rows: u64,
 }
 
 impl Pin {
     /// Lookup tables aside.
-    pub(super) fn window_rows(&self) -> u64 {
+    pub fn window_rows(&self) -> u64 {
         let windowed = self.tables.iter().filter(|(table, _)| !self.versions.contains_key(*table));
         windowed.fold(0, |rows, (_, totals)| rows.saturating_add(totals.rows))
-    }
-}
-
-/// What is known to be missing from a job's input.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gaps {
-    /// Boxes that had not marked a window's end, or whose files were left out.
-    pub missing_boxes: BTreeSet<NodeId>,
-    pub refused_files: Vec<RefusedFile>,
-    pub left_out: BTreeSet<SegmentId>,
-}
-
-impl Gaps {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-}
-
-impl fmt::Display for Gaps {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const NAMED_MAX: usize = 20;
-        let boxes = self.missing_boxes.iter().map(|node| format!("{node} has not finished delivering"));
-        let files = self.refused_files.iter().map(|it| format!("{} refused {:?} ({})", it.node, it.name, it.reason));
-        let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
-        let mut gaps = segments.chain(boxes).chain(files);
-        f.write_str(&gaps.by_ref().take(NAMED_MAX).collect::<Vec<_>>().join(", "))?;
-        match gaps.count() {
-            0 => Ok(()),
-            more => write!(f, ", and {more} more"),
-        }
     }
 }
 

@@ -15,10 +15,12 @@ const RECENT_JOBS_MAX: usize = 1_000;
 /// Results are kept for ever, and a schedule adds 70,000 a year. So a job is packed when it ends, and shares its SQL.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Page {
-    /// Snapshots of 0.2.0 also have their recent jobs so.
     Open(Arc<Job>),
     /// While the job is recent, its statistics follow it in `rest`, compressed.
-    Packed { sql: Digest, rest: Bytes },
+    Packed {
+        sql: Digest,
+        rest: Bytes,
+    },
 }
 
 /// Jobs go by the positions of their pins.
@@ -28,7 +30,7 @@ pub(super) struct JobBook {
     pages: BTreeMap<Position, Page>,
     sql: BTreeMap<Digest, Arc<str>>,
     running: BTreeSet<Position>,
-    ended: VecDeque<Position>,
+    pub ended: VecDeque<Position>,
     scheduled: BTreeMap<String, BTreeSet<(Window, Position)>>,
 }
 
@@ -76,7 +78,15 @@ impl JobBook {
         keys.rev().map(|(_, position)| self.read(&self.pages[position]))
     }
 
+    /// The jobs of any schedule, even one that was removed, for these windows.
+    pub fn scheduled_in<'a>(&'a self, windows: &'a BTreeSet<Window>) -> impl Iterator<Item = Cow<'a, Job>> {
+        let in_window =
+            |keys: &'a BTreeSet<_>| windows.iter().flat_map(|&it| keys.range((it, 0)..=(it, Position::MAX)));
+        self.scheduled.values().flat_map(in_window).map(|(_, position)| self.read(&self.pages[position]))
+    }
+
     pub fn put(&mut self, job: Job) {
+        let job = Job { later_rows: 0, ..job };
         let position = job.pin.position;
         if let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) {
             self.scheduled.entry(schedule.clone()).or_default().insert((window, position));

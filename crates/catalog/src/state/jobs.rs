@@ -16,7 +16,19 @@ const RUNNING_JOBS_MAX: usize = 10_000;
 
 impl State {
     pub fn job(&self, id: &str) -> Option<Job> {
-        self.jobs.get(id).map(|job| self.jobs.with_stats(job.pin.position))
+        self.jobs.get(id).map(|job| self.read_job(job.pin.position))
+    }
+
+    pub(super) fn read_job(&self, position: Position) -> Job {
+        let job = self.jobs.with_stats(position);
+        let tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
+        let windows = tables.flat_map(|data| job.windows.iter().filter_map(|window| data.windows.get(window)));
+        let listed = windows.fold(0u64, |rows, files| rows.saturating_add(files.rows_since(position)));
+        // Once the window has expired, only its later jobs show what came.
+        let revisions = job.schedule.iter().zip(job.windows.last()).flat_map(|(name, &it)| self.revisions(name, it));
+        let later = revisions.take_while(|other| other.pin.position > position).filter(|other| other.sql == job.sql);
+        let pinned = later.map(|other| other.pin.window_rows()).max().unwrap_or(0);
+        Job { later_rows: listed.max(pinned.saturating_sub(job.pin.window_rows())), ..job }
     }
 
     pub fn is_running(&self, id: &str) -> bool {
@@ -32,30 +44,12 @@ impl State {
             &mut self.jobs.before(before)
         };
         let page = older.filter(|job| filter.takes(job)).take(limit.min(PAGE_ITEMS_MAX));
-        page.map(|job| self.jobs.with_stats(job.pin.position)).collect()
+        page.map(|job| self.read_job(job.pin.position)).collect()
     }
 
     /// In the order of their first submission.
     pub fn running_jobs(&self) -> impl Iterator<Item = &Job> {
         self.jobs.running()
-    }
-
-    /// What a job over these tables and windows would lack now.
-    pub fn gaps(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>) -> Gaps {
-        let mut gaps = Gaps::default();
-        for (name, data) in tables.iter().filter_map(|name| self.tables.get_key_value(name)) {
-            for &window in windows {
-                gaps.missing_boxes.extend(self.missing_boxes(name, window));
-                // Another of the job's tables may keep its input for longer.
-                if data.has_expired(window) && !data.windows.contains_key(&window) {
-                    gaps.missing_boxes
-                        .extend(self.continuities.of_feeds.get(name).into_iter().flat_map(BTreeMap::keys));
-                }
-                gaps.refused_files
-                    .extend(data.windows.get(&window).into_iter().flat_map(|it| it.refused_files(window)));
-            }
-        }
-        gaps
     }
 
     pub fn pinned_input(&self, id: &str) -> Result<PinnedInput, Refusal> {
@@ -65,13 +59,14 @@ impl State {
         for (name, totals) in &job.pin.tables {
             let data = self.tables.get(name).filter(|it| it.table.created_at < job.pin.position).ok_or_else(expired)?;
             let mut pinned = Vec::new();
-            visit_files(data, &job.windows, job.pin.position, |file| {
+            let version = job.pin.versions.get(name);
+            visit_files(data, version, &job.windows, job.pin.position, |file, _| {
                 if data.table.is_lookup || !job.pin.gaps.left_out.contains(&file.segment) {
                     pinned.push(file.clone());
                 }
             });
             // Files from before the pin can go, but none can come, so equal totals mean the same files.
-            if Totals::of(&pinned) != *totals || job.pin.versions.get(name) != version_at(data, job.pin.position) {
+            if Totals::of(&pinned) != *totals || version.is_some_and(|it| !data.versions.contains_key(it)) {
                 return Err(expired());
             }
             let definition = data.table.definition.clone();
@@ -81,7 +76,7 @@ impl State {
         Ok(PinnedInput::new(&job, tables, files))
     }
 
-    pub(super) fn submit(&mut self, submission: Submission) -> Verdict {
+    pub(super) fn submit(&mut self, submission: Submission, gaps: Gaps) -> Verdict {
         check_name("a job's ID", &submission.id)?;
         let running = JobState::Running(Running { since_unix_ms: submission.by.unix_ms });
         let job = match self.job(&submission.id) {
@@ -90,7 +85,7 @@ impl State {
                     return Err(Refusal::JobIdTaken(submission.id));
                 }
                 if job.is_provisional() && !submission.provisional {
-                    return Err(Refusal::Incomplete(job.pin.gaps.clone()));
+                    return Err(Refusal::Incomplete(Box::new(job.pin.gaps)));
                 }
                 if matches!(job.state, JobState::Running(_) | JobState::Committed(_)) {
                     return Ok(Applied::Job(Box::new(job)));
@@ -99,7 +94,7 @@ impl State {
                 Job { attempt: job.attempt + 1, options: submission.options, state: running, ..job }
             }
             None => Job {
-                pin: self.pin(&submission)?,
+                pin: self.pin(&submission, gaps)?,
                 id: submission.id,
                 sql: submission.sql,
                 windows: submission.windows,
@@ -109,6 +104,7 @@ impl State {
                 attempt: 1,
                 options: submission.options,
                 state: running,
+                later_rows: 0,
             },
         };
         if self.jobs.running_count() >= RUNNING_JOBS_MAX {
@@ -119,25 +115,33 @@ impl State {
         Ok(Applied::Job(Box::new(job)))
     }
 
-    fn pin(&self, submission: &Submission) -> Result<Pin, Refusal> {
+    fn pin(&self, submission: &Submission, gaps: Gaps) -> Result<Pin, Refusal> {
         let Submission { tables, windows, leave_out, .. } = submission;
-        let gaps = Gaps { left_out: leave_out.clone(), ..self.gaps(tables, windows) };
-        let mut pin = Pin { position: self.position, tables: BTreeMap::new(), versions: BTreeMap::new(), gaps };
+        let (position, gaps) = (self.position, Gaps { left_out: leave_out.clone(), ..gaps });
+        let mut pin = Pin { position, tables: BTreeMap::new(), versions: BTreeMap::new(), gaps, set_aside_rows: 0 };
         let mut windowed = Vec::new();
         for name in tables {
             let data = self.tables.get(name).ok_or_else(|| Refusal::NoTable(name.clone()))?;
             if data.table.is_lookup {
-                let version = version_at(data, self.position).ok_or_else(|| Refusal::NotLoaded(name.clone()))?;
+                let version = submission.lookups.get(name).or(data.versions.keys().next_back());
+                let version = version.ok_or_else(|| Refusal::NotLoaded(name.clone()))?;
+                if !data.versions.contains_key(version) {
+                    return Err(Refusal::InputExpired(submission.id.clone()));
+                }
                 pin.versions.insert(name.clone(), *version);
             } else {
                 windowed.push(data);
             }
-            let totals = pin.tables.entry(name.clone()).or_default();
-            visit_files(data, windows, self.position, |file| {
+            let (totals, mut with_strays) = (pin.tables.entry(name.clone()).or_default(), BTreeSet::new());
+            visit_files(data, pin.versions.get(name), windows, position, |file, set_aside_rows| {
                 if !data.table.is_lookup && leave_out.contains(&file.segment) {
                     pin.gaps.missing_boxes.insert(file.node);
                 } else {
                     totals.add(file);
+                    // A file with rows in several of the windows counts once.
+                    if set_aside_rows > 0 && with_strays.insert((file.node, file.content)) {
+                        pin.set_aside_rows = pin.set_aside_rows.saturating_add(set_aside_rows);
+                    }
                 }
             });
         }
@@ -145,13 +149,17 @@ impl State {
             if windows.is_empty() {
                 return Err(Refusal::Invalid("the job names no window".into()));
             }
-            let has_files =
-                |window| windowed.iter().any(|it| it.windows.get(window).is_some_and(|w| w.totals.files > 0));
+            let has_files = |window| windowed.iter().any(|it| it.windows.get(window).is_some_and(|w| w.changed_at > 0));
             if let Some(&empty) = windows.iter().find(|window| !has_files(window)) {
-                return Err(Refusal::EmptyWindow(empty));
+                let has_expired = pin.gaps.expired.contains(&empty);
+                return Err(if has_expired { Refusal::WindowExpired(empty) } else { Refusal::EmptyWindow(empty) });
             }
         }
-        if pin.gaps.is_empty() || submission.provisional { Ok(pin) } else { Err(Refusal::Incomplete(pin.gaps)) }
+        if pin.gaps.is_empty() || submission.provisional {
+            Ok(pin)
+        } else {
+            Err(Refusal::Incomplete(Box::new(pin.gaps)))
+        }
     }
 
     /// Ends the job if it is running, and on the given attempt if there is one. Returns the job either way.
@@ -174,15 +182,14 @@ impl State {
     }
 }
 
-fn version_at(data: &TableData, position: Position) -> Option<&Position> {
-    data.versions.range(..position).next_back().map(|(version, _)| version)
-}
-
-fn visit_files(data: &TableData, windows: &BTreeSet<Window>, before: Position, mut visit: impl FnMut(&File)) {
-    if let Some(version) = version_at(data, before) {
-        data.versions[version].files.iter().for_each(&mut visit);
-    }
-    for files in windows.iter().filter_map(|window| data.windows.get(window)) {
-        files.files().values().filter(|listed| listed.added_at < before).for_each(|listed| visit(&listed.file));
-    }
+/// Gives each file with the number of its rows that were set aside.
+fn visit_files(
+    data: &TableData,
+    version: Option<&Position>,
+    windows: &BTreeSet<Window>,
+    before: Position,
+    mut visit: impl FnMut(&File, u64),
+) {
+    version.and_then(|it| data.versions.get(it)).into_iter().flat_map(|it| &it.files).for_each(|file| visit(file, 0));
+    windows.iter().filter_map(|window| data.windows.get(window)).for_each(|files| files.visit(before, &mut visit));
 }

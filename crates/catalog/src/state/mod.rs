@@ -1,34 +1,42 @@
 //! The state machine. It is a pure function of the commands applied to it, and knows nothing of Raft.
 
+mod box_ledger;
 mod command;
-mod continuity;
-mod doubts;
-mod feeds;
+mod delivery;
+mod digest_map;
 mod files;
+mod gaps;
+mod intake;
 mod job;
 mod job_book;
 mod jobs;
+mod label;
+mod ledger;
 mod objects;
 mod recovery;
 mod results;
-mod seconds;
+mod retention;
+mod schedules;
 mod tables;
+pub mod v1;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 pub use command::{Applied, Command, Refusal, Stamp};
-pub use continuity::{Span, SpoolLife};
-pub use feeds::{Continuities, Feed, FeedGap};
+pub use delivery::{Delivered, Delivery};
 pub use files::{File, RefusedFile, Totals};
+pub use gaps::{Gaps, Shortfall, WindowShortfalls};
+pub use intake::{Intake, RECEIPT_FILES_MAX};
 pub use job::{
-    Cancelled, Committed, Failed, Gaps, Job, JobFilter, JobOptions, JobState, Pin, PinnedInput, Running, Submission,
+    Cancelled, Committed, Failed, Job, JobFilter, JobOptions, JobState, Pin, PinnedInput, Running, Submission,
 };
+pub use label::Label;
+pub use ledger::{Feed, Rejection, Source};
 pub use objects::Owner;
 pub use recovery::*;
+pub use schedules::*;
 use serde::{Deserialize, Serialize};
 pub use tables::{LookupVersion, Table, WindowSummary};
-use xorcast_model::Window;
-use xorcast_model::engine::OutputFormat;
 
 /// The most items in one page of a listing.
 pub const PAGE_ITEMS_MAX: usize = 1_000;
@@ -39,29 +47,6 @@ const AUDIT_ENTRIES_MAX: usize = 20_000;
 pub type Position = u64;
 
 pub(crate) type Verdict = Result<Applied, Refusal>;
-
-/// A named query that runs after every window.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Schedule {
-    pub sql: String,
-    pub tables: BTreeSet<String>,
-    pub format: OutputFormat,
-    pub options: JobOptions,
-    /// The first window that it covers, and the length of each.
-    pub from: Window,
-    pub window_s: u32,
-    /// How long after a window's close it waits for marks.
-    pub grace_ms: u32,
-    pub coverage: Option<Coverage>,
-}
-
-/// The columns of a schedule's output by which results are compared, to judge what a provisional one lacks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coverage {
-    pub key: String,
-    /// The number of input rows behind a row of output.
-    pub count: String,
-}
 
 /// Bytes that mean nothing to the catalog, such as the inventory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,20 +73,14 @@ pub struct State {
     schedules: BTreeMap<String, Schedule>,
     settings: BTreeMap<String, Setting>,
     audit: VecDeque<AuditEntry>,
-    /// A snapshot has these after all the rest, or not at all if it is older than they are.
-    #[serde(skip)]
-    pub(crate) continuities: Continuities,
-    #[serde(skip)]
+    marks: v1::Marks,
+    schedule_book: schedules::ScheduleBook,
     recovery: recovery::Recovery,
 }
 
 impl State {
     pub fn position(&self) -> Position {
         self.position
-    }
-
-    pub fn schedules(&self) -> BTreeMap<String, Schedule> {
-        self.schedules.clone()
     }
 
     pub fn setting(&self, name: &str) -> Option<Setting> {
@@ -125,13 +104,13 @@ impl State {
     }
 
     fn execute(&mut self, command: Command) -> Verdict {
+        if command.is_since_receipts() && self.has_marks() {
+            self.adopt_marks();
+        }
         match command {
             Command::CreateTable { name, definition, is_lookup, .. } => self.create_table(name, definition, is_lookup),
             Command::DropTable { name, .. } => self.drop_table(name),
-            Command::AddFile { table, window, file, unix_ms } => {
-                self.condemned.check(&file.objects)?;
-                self.add_file(&table, window, file, unix_ms)
-            }
+            Command::Intake { table, intake } => self.take_in(&table, intake),
             Command::LoadLookup { table, files, by } => {
                 self.condemned.check(files.iter().flat_map(|file| &file.objects))?;
                 self.load_lookup(&table, files, by)
@@ -140,7 +119,10 @@ impl State {
                 self.condemned.check([&new])?;
                 self.replace_object(owner, old, new)
             }
-            Command::Submit(submission) => self.submit(submission),
+            Command::Submit(submission) => {
+                let gaps = self.gaps_of(&submission.tables, &submission.windows, submission.schedule.is_some());
+                self.submit(submission, gaps)
+            }
             Command::Commit { job, attempt, output, stats, unix_ms } => {
                 self.end_job(&job, Some(attempt), JobState::Committed(Committed { output, stats, unix_ms }))
             }
@@ -148,40 +130,30 @@ impl State {
                 self.end_job(&job, Some(attempt), JobState::Failed(Failed { error, unix_ms }))
             }
             Command::Cancel { job, by } => self.end_job(&job, None, JobState::Cancelled(Cancelled { by })),
-            Command::StartFeeding { table, node, from } => self.start_feeding(&table, node, from),
-            Command::StopFeeding { table, node, .. } => self.stop_feeding(&table, node),
-            Command::Mark { table, node, through, refused, unix_ms } => {
-                self.mark(&table, node, through, refused, unix_ms)
-            }
-            Command::DismissRefusals { table, window, .. } => self.dismiss_refusals(&table, window),
             Command::SetSchedule { name, schedule, .. } => self.set_schedule(name, schedule),
+            Command::Schedules(change) => self.change_schedules(change),
             Command::SetRetention { table, retention_s, .. } => {
                 changed(std::mem::replace(&mut self.table_mut(&table)?.table.retention_s, retention_s) != retention_s)
             }
-            Command::Expire { now_unix_ms, default_retention_s } => self.expire(now_unix_ms, default_retention_s),
+            Command::Age { agreed_unix_ms, default_retention_s } => self.age(agreed_unix_ms, default_retention_s),
             Command::SetSetting { name, replaces_version, value, .. } => self.set(name, replaces_version, value),
             Command::Note { .. } => Ok(Applied::Changed),
-            Command::Mended { table, node, name } => self.mended(&table, node, name),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
-            Command::OpenSpool { table, node, window_s, life, by } => self.open_spool(&table, node, window_s, life, by),
-            Command::AddSpooledFile { table, window, file, spans, unix_ms } => {
-                self.condemned.check(&file.objects)?;
-                self.add_spooled_file(&table, window, file, spans, unix_ms)
-            }
-            Command::RollCall { table, presumed, without } => self.roll_call(&table, presumed, without),
-            Command::NoteMarker { table, node, window } => self.note_marker(&table, node, window),
-            Command::DeclareLost { table, node, window, .. } => self.declare_lost(&table, node, window),
-            Command::AdoptDoubts => self.adopt_doubts(),
             Command::Recovery(change) => self.change_recovery(change),
-        }
-    }
-
-    fn set_schedule(&mut self, name: String, schedule: Option<Schedule>) -> Verdict {
-        check_name("a schedule's name", &name)?;
-        match schedule {
-            Some(Schedule { window_s: 0, .. }) => Err(Refusal::Invalid("a window cannot last 0 seconds".into())),
-            Some(schedule) => changed(self.schedules.insert(name, schedule.clone()) != Some(schedule)),
-            None => changed(self.schedules.remove(&name).is_some()),
+            old @ (Command::AddFile { .. }
+            | Command::SubmitV1(_)
+            | Command::StartFeeding { .. }
+            | Command::StopFeeding { .. }
+            | Command::Mark { .. }
+            | Command::DismissRefusals { .. }
+            | Command::Expire { .. }
+            | Command::Mended { .. }
+            | Command::OpenSpool { .. }
+            | Command::AddSpooledFile { .. }
+            | Command::NoteMarker { .. }
+            | Command::DeclareLost { .. }
+            | Command::RollCall { .. }
+            | Command::AdoptDoubts) => self.replay(old),
         }
     }
 
@@ -224,6 +196,7 @@ fn describe(command: &Command) -> Option<(Stamp, String)> {
             (by, format!("set the retention of table {table:?} to {retention}"))
         }
         Command::SetSetting { name, by, .. } => (by, format!("changed {name:?}")),
+        Command::Intake { table, intake } => return intake.describe(table),
         Command::Note { what, by } => (by, what.clone()),
         _ => return None,
     };

@@ -36,7 +36,7 @@ impl ObjectIndex {
     }
 }
 
-/// The latest objects that were swept without ever being listed.
+/// The latest objects that were swept without ever being listed, or that were of an expired lookup version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Condemned {
     ids: BTreeSet<ObjectId>,
@@ -50,7 +50,7 @@ impl Condemned {
         if objects.into_iter().any(|object| self.ids.contains(&object.id)) { Err(Refusal::Swept) } else { Ok(()) }
     }
 
-    fn add(&mut self, id: ObjectId) {
+    pub fn add(&mut self, id: ObjectId) {
         if self.ids.insert(id) {
             self.order.push_back(id);
         }

@@ -26,7 +26,7 @@ impl State {
             .into_iter()
             .filter_map(|(_, jobs)| jobs.max_by_key(|job| (job.pin.window_rows(), job.pin.position)));
         let given = fullest.filter(|job| !(only_final && job.is_provisional())).take(limit.min(PAGE_ITEMS_MAX));
-        given.map(|job| self.jobs.with_stats(job.pin.position)).collect()
+        given.map(|job| self.read_job(job.pin.position)).collect()
     }
 
     /// Whether its schedule has yet to give any result for this job's window or a later one.

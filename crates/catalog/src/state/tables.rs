@@ -1,15 +1,17 @@
 //! Tables, with their windows and versions.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::Bound;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
-use super::files::{Listed, WindowFiles};
-use super::{
-    Applied, Feed, File, PAGE_ITEMS_MAX, Position, Refusal, Stamp, State, Totals, Verdict, changed, check_name,
-};
+use super::box_ledger::BoxLedger;
+use super::files::WindowFiles;
+use super::ledger::Ledger;
+use super::retention::{Part, Tombstones};
+use super::{Applied, File, PAGE_ITEMS_MAX, Position, Refusal, Source, Stamp, State, Totals, Verdict, check_name};
 
 /// Past this, the windows that changed longest ago are packed. An open file takes about half a kilobyte.
 const OPEN_FILES_MAX: u64 = 25_000;
@@ -28,9 +30,10 @@ pub struct WindowSummary {
     pub window: Window,
     pub totals: Totals,
     pub refused_files: u64,
-    /// Boxes that feed the table and have not marked this window's end, or have a gap in it.
+    /// Boxes with a source whose receipts and files for this window do not agree.
     pub missing_boxes: Vec<NodeId>,
-    pub newest_unix_ms: i64,
+    /// When a file was last added or withdrawn.
+    pub changed_at: Position,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,33 +47,46 @@ pub(super) struct TableData {
     pub table: Table,
     pub windows: BTreeMap<Window, WindowFiles>,
     pub versions: BTreeMap<Position, LookupVersion>,
-    pub feeds: BTreeMap<NodeId, Feed>,
-    /// The span of the windows that expired while boxes fed the table.
-    expired: Option<RangeInclusive<Window>>,
+    /// When the leader first saw each version.
+    pub version_dates: BTreeMap<Position, i64>,
+    pub ledger: Ledger,
+    pub tombstones: Tombstones,
+    /// When a window last expired, or a file was withdrawn.
+    pub last_removal: Position,
+    /// As its boxes read it from the definition. It is 0 until the first file.
+    pub window_s: u32,
 }
 
 impl TableData {
-    pub fn has_expired(&self, window: Window) -> bool {
-        self.expired.as_ref().is_some_and(|expired| expired.contains(&window))
+    pub fn new(table: Table) -> Self {
+        let (windows, versions, version_dates, ledger, tombstones) = Default::default();
+        Self { table, windows, versions, version_dates, ledger, tombstones, last_removal: 0, window_s: 0 }
     }
 
-    /// Every box has long since marked an expired window, so a straggler that reopens it would pass for all of it.
-    pub fn window_mut(&mut self, window: Window, node: NodeId, unix_ms: i64) -> &mut WindowFiles {
-        let has_expired = self.has_expired(window);
-        self.windows.entry(window).or_insert_with(|| {
-            let mut files = WindowFiles::new(unix_ms);
-            if has_expired {
-                files.refused.insert((node, String::new()), "the window's earlier files have expired".into());
+    /// Retention starts again. For a window that goes by the time, it does not start before the close.
+    pub fn touch(&mut self, window: Window, window_s: u32, is_by_time: bool) -> &mut WindowFiles {
+        self.window_s = window_s;
+        let files = self.windows.entry(window).or_default();
+        files.is_dated = false;
+        if is_by_time {
+            files.keep_from_unix_ms = files.keep_from_unix_ms.max(window.close_unix_ms(window_s));
+        }
+        files
+    }
+
+    pub fn check_sources<'a>(
+        &self,
+        node: NodeId,
+        names: impl IntoIterator<Item = &'a String> + Clone,
+    ) -> Result<(), Refusal> {
+        for name in names.clone() {
+            check_name("a source's name", name)?;
+            if name.starts_with('.') && ![Source::SPOOL, Source::INGEST].contains(&name.as_str()) {
+                return Err(Refusal::Invalid("a source's name cannot start with a dot".into()));
             }
-            files
-        })
+        }
+        self.ledger.of(node).unwrap_or(&BoxLedger::default()).check_room(names)
     }
-}
-
-/// A window or a lookup version.
-enum Part {
-    Window(Window),
-    Version(Position),
 }
 
 impl State {
@@ -89,33 +105,32 @@ impl State {
     /// Newest first.
     pub fn windows(&self, table: &str, before: Option<Window>, limit: usize) -> Vec<WindowSummary> {
         let Some(data) = self.tables.get(table) else { return Vec::new() };
+        let needs_receipts = self.needs_receipts(table);
         let summary = |(&window, files): (&Window, &WindowFiles)| WindowSummary {
             window,
             totals: files.totals,
-            refused_files: files.refused.len() as u64,
-            missing_boxes: self.missing_boxes(table, window).into_iter().collect(),
-            newest_unix_ms: files.newest_unix_ms,
+            refused_files: data.ledger.refused_files(window).count() as u64,
+            missing_boxes: data
+                .ledger
+                .shortfalls(window)
+                .filter(|_| needs_receipts)
+                .map(|it| it.0.node)
+                .dedup()
+                .collect(),
+            changed_at: files.changed_at,
         };
         let older = data.windows.range((Bound::Unbounded, before.map_or(Bound::Unbounded, Bound::Excluded)));
         older.rev().take(limit.min(PAGE_ITEMS_MAX)).map(summary).collect()
     }
 
     pub fn file(&self, table: &str, window: Window, node: NodeId, name: &str) -> Option<File> {
-        let files = self.tables.get(table)?.windows.get(&window)?.files();
-        files.get(&(node, name.to_owned())).map(|listed| listed.file.clone())
+        self.tables.get(table)?.windows.get(&window)?.get(node, name)
     }
 
     /// In order of box and name.
     pub fn files(&self, table: &str, window: Window, after: Option<(NodeId, String)>, limit: usize) -> Vec<File> {
         let Some(files) = self.tables.get(table).and_then(|data| data.windows.get(&window)) else { return Vec::new() };
-        let files = files.files();
-        let later = files.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        later.take(limit.min(PAGE_ITEMS_MAX)).map(|(_, listed)| listed.file.clone()).collect()
-    }
-
-    /// Whether `Command::Expire` would drop anything.
-    pub fn has_expired_input(&self, now_unix_ms: i64, default_retention_s: u64) -> bool {
-        !self.expired(now_unix_ms, default_retention_s).is_empty()
+        files.page(after.map_or(Bound::Unbounded, Bound::Excluded), limit.min(PAGE_ITEMS_MAX), |_| true)
     }
 
     pub(super) fn create_table(&mut self, name: String, definition: String, is_lookup: bool) -> Verdict {
@@ -126,8 +141,7 @@ impl State {
             None => {
                 let table =
                     Table { name: name.clone(), definition, is_lookup, created_at: self.position, retention_s: None };
-                let (windows, versions, feeds) = Default::default();
-                self.tables.insert(name, TableData { table, windows, versions, feeds, expired: None });
+                self.tables.insert(name, TableData::new(table));
                 Ok(Applied::Changed)
             }
         }
@@ -143,30 +157,8 @@ impl State {
             self.drop_part(&name, part);
         }
         self.tables.remove(&name);
-        self.continuities.of_feeds.remove(&name);
-        self.continuities.excused.remove(&name);
+        self.marks.tables.remove(&name);
         Ok(Applied::Changed)
-    }
-
-    pub(super) fn add_file(&mut self, table: &str, window: Window, file: File, unix_ms: i64) -> Verdict {
-        check_name("a file's name", &file.name)?;
-        let position = self.position;
-        let files = self.windowed_mut(table)?.window_mut(window, file.node, unix_ms);
-        let key = (file.node, file.name.clone());
-        let verdict = match files.open(position).get(&key) {
-            Some(listed) if listed.file.content == file.content => Ok(Applied::Unchanged),
-            Some(_) => Err(Refusal::FileDiffers { node: file.node, window, name: file.name }),
-            None => {
-                files.totals.add(&file);
-                files.refused.remove(&key);
-                files.newest_unix_ms = files.newest_unix_ms.max(unix_ms);
-                files.open(position).insert(key, Listed { added_at: position, file: file.clone() });
-                self.objects.list(&file.objects);
-                Ok(Applied::Changed)
-            }
-        };
-        self.pack_idle_windows();
-        verdict
     }
 
     pub(super) fn load_lookup(&mut self, table: &str, files: Vec<File>, loaded: Stamp) -> Verdict {
@@ -182,60 +174,6 @@ impl State {
         data.versions.insert(position, LookupVersion { loaded, files: files.clone() });
         self.objects.list(files.iter().flat_map(|file| &file.objects));
         Ok(Applied::Changed)
-    }
-
-    pub(super) fn expire(&mut self, now_unix_ms: i64, default_retention_s: u64) -> Verdict {
-        let expired = self.expired(now_unix_ms, default_retention_s);
-        let verdict = changed(!expired.is_empty());
-        for (table, part) in expired {
-            self.drop_part(&table, part);
-        }
-        verdict
-    }
-
-    fn expired(&self, now_unix_ms: i64, default_retention_s: u64) -> Vec<(String, Part)> {
-        let mut expired = Vec::new();
-        for (name, data) in &self.tables {
-            let retention_ms = data.table.retention_s.unwrap_or(default_retention_s).saturating_mul(1000);
-            let cutoff_unix_ms = now_unix_ms.saturating_sub_unsigned(retention_ms);
-            let readers = || self.running_jobs().filter(|job| job.pin.tables.contains_key(name));
-            for (window, files) in &data.windows {
-                if files.newest_unix_ms < cutoff_unix_ms && !readers().any(|job| job.windows.contains(window)) {
-                    expired.push((name.clone(), Part::Window(*window)));
-                }
-            }
-            for (&version, (&next, successor)) in data.versions.keys().zip(data.versions.iter().skip(1)) {
-                let is_read = readers().any(|job| (version..next).contains(&job.pin.position));
-                if successor.loaded.unix_ms < cutoff_unix_ms && !is_read {
-                    expired.push((name.clone(), Part::Version(version)));
-                }
-            }
-        }
-        expired
-    }
-
-    fn drop_part(&mut self, table: &str, part: Part) {
-        let Some(data) = self.tables.get_mut(table) else { return };
-        match part {
-            Part::Window(window) => {
-                if !data.feeds.is_empty() {
-                    let (first, last) = data.expired.take().map_or((window, window), RangeInclusive::into_inner);
-                    data.expired = Some(first.min(window)..=last.max(window));
-                }
-                if let Some(files) = data.windows.remove(&window) {
-                    self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
-                }
-                let oldest = data.windows.keys().next().map_or(window, |&oldest| oldest.min(window));
-                for continuity in self.continuities.of_feeds.get_mut(table).into_iter().flat_map(BTreeMap::values_mut) {
-                    continuity.forget_before(oldest.start_unix_s);
-                }
-            }
-            Part::Version(version) => {
-                if let Some(loaded) = data.versions.remove(&version) {
-                    self.objects.unlist(loaded.files.iter().flat_map(|file| &file.objects));
-                }
-            }
-        }
     }
 
     pub(super) fn pack_idle_windows(&mut self) {

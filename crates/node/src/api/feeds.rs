@@ -1,6 +1,7 @@
 //! The boxes that feed a table, what they failed to deliver, and how long the rest is kept.
 
 use serde::{Deserialize, Serialize};
+use xorcast_catalog::Source;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RefusedFile {
@@ -17,23 +18,49 @@ pub struct SetRetention {
     pub retention_s: u64,
 }
 
-/// A box that has a spool folder for a table.
+/// One source of a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Feed {
     pub node: String,
-    /// The last window whose end it has marked.
+    /// A folder inside the table's, `.` for the table's own, or `.ingest` for files that are pushed.
+    pub source: String,
+    /// The last window for which it has sent a receipt.
     pub marked_through: Option<String>,
     /// Each keeps its windows provisional.
     pub gaps: Vec<Gap>,
 }
 
-/// A time from which a box has delivered no readings, though it has gone on to later ones.
+impl Feed {
+    pub fn label(&self) -> String {
+        Source::describe(&self.node, &self.source)
+    }
+}
+
+/// A source whose receipts and files did not agree when a job was pinned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MissingSource {
+    pub table: String,
+    pub window: String,
+    pub node: String,
+    pub source: String,
+    pub lacks_receipt: bool,
+    pub reason: String,
+}
+
+impl MissingSource {
+    pub fn label(&self) -> String {
+        Source::describe(&self.node, &self.source)
+    }
+}
+
+/// A closed window for which a source's receipts and files do not agree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gap {
     pub from: String,
     pub to: String,
-    /// It is before the box's first reading, so there is nothing to mend.
+    /// It is before the source's first receipt, so there is nothing to mend.
     pub is_initial: bool,
+    pub reason: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,7 +68,9 @@ pub struct Gap {
 pub struct DeclareLost {
     pub table: String,
     pub node: String,
-    /// By default, all its gaps.
+    /// By default, all the box's sources.
+    pub source: Option<String>,
+    /// By default, every window that has closed.
     pub window: Option<String>,
 }
 
@@ -50,6 +79,27 @@ pub struct DeclareLost {
 pub struct StopFeeding {
     pub table: String,
     pub node: String,
+    /// By default, all the box's sources.
+    pub source: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Withdraw {
+    pub table: String,
+    pub node: String,
+    pub window: String,
+    /// Its name, or at least 8 digits of its SHA-256.
+    pub file: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SendReceipt {
+    pub table: String,
+    pub window: String,
+    /// The output of `sha256sum`, or `none`.
+    pub text: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

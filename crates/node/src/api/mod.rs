@@ -69,6 +69,8 @@ pub struct Acknowledged {
     pub rows: u64,
     /// False if the cluster had it already.
     pub is_new: bool,
+    /// Another file of the window that has the same bytes. Both count.
+    pub same_as: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -122,6 +124,15 @@ pub struct Job {
     pub missing_boxes: Vec<String>,
     pub refused_files: Vec<RefusedFile>,
     pub left_out_segments: Vec<u16>,
+    pub missing_sources: Vec<MissingSource>,
+    /// Nobody vouches for these.
+    pub tables_without_sources: Vec<String>,
+    /// Some of their input had expired.
+    pub expired_windows: Vec<String>,
+    /// Acknowledged for its windows since it was pinned.
+    pub later_rows: u64,
+    /// Rows of its files whose time is in no plausible window.
+    pub set_aside_rows: u64,
     pub schedule: Option<String>,
     pub output_bytes: Option<u64>,
     /// The boxes that hold the output or, if it has several parts, any of them.

@@ -1,4 +1,4 @@
-//! The routes of feeds and retention.
+//! The routes of sources, receipts and retention.
 
 use axum::extract::State;
 use axum::routing::{get, post};
@@ -13,6 +13,8 @@ pub(super) fn read_routes() -> Router<Api> {
 
 pub(super) fn admin_routes() -> Router<Api> {
     Router::new()
+        .route("/v1/receipt", post(receipt))
+        .route("/v1/table/withdraw", post(withdraw))
         .route("/v1/table/retention", post(set_retention))
         .route("/v1/table/stop-feeding", post(stop_feeding))
         .route("/v1/table/declare-lost", post(declare_lost))
@@ -21,6 +23,18 @@ pub(super) fn admin_routes() -> Router<Api> {
 
 async fn feeds(State(api): State<Api>, Params(params): Params<WindowsParams>) -> Result<Json<Vec<api::Feed>>> {
     api.node.feeds(&params.table).await.map(Json)
+}
+
+async fn receipt(State(api): State<Api>, Payload(request): Payload<api::SendReceipt>) -> Result<Json<()>> {
+    api.node.push_receipt(request).await.map(Json)
+}
+
+async fn withdraw(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::Withdraw>,
+) -> Result<Json<()>> {
+    api.node.withdraw(&caller.0, request).await.map(Json)
 }
 
 async fn set_retention(

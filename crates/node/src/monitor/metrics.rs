@@ -44,10 +44,14 @@ impl Node {
                 self.write_copies(&mut page);
                 write_jobs(&mut page, state);
                 let count = |table: &str| {
-                    state.feed_gaps(table).values().filter(|gaps| gaps.iter().any(|it| !it.is_initial)).count()
+                    let feeds = state.feeds(table, crate::feeds::due_before((self.clock)(), state.window_s(table)));
+                    let owing = feeds
+                        .iter()
+                        .filter(|it| it.shortfalls.iter().any(|(at, lack)| !it.is_before_its_time(*at, lack)));
+                    std::collections::BTreeSet::from_iter(owing.map(|feed| feed.source.node)).len()
                 };
                 let gaps = state.tables().into_iter().map(|it| (count(&it.name) as f64, it.name));
-                let help = "Boxes that have left a gap in their readings, which keeps its windows provisional.";
+                let help = "Boxes that owe a receipt or a file for a closed window, which keeps it provisional.";
                 page.family("boxes_with_gaps", help, "table", gaps.map(|(boxes, table)| (table, boxes)));
                 write_slots(&mut page, &slots::recent(state, (self.clock)()));
             })

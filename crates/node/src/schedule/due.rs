@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_catalog::{
-    Command, File, Gaps, Job, JobState, PAGE_ITEMS_MAX, Schedule, Stamp, State, Submission, Totals, WindowSummary,
+    Command, File, Gaps, Job, JobState, PAGE_ITEMS_MAX, Schedule, Stamp, State, Submission, WindowSummary,
 };
 use xorcast_model::{Grid, JobError, NodeId, SegmentId, Window};
 
@@ -72,9 +72,9 @@ impl Outlook<'_> {
 
     /// Whether a window whose input is past its time still waits for its turn, or for a segment that is cut off.
     pub fn needs_expired_input(&self) -> bool {
+        let overdue = self.state.overdue_windows(self.now_unix_ms, DEFAULT_RETENTION_S);
         let is_past_its_time = |(table, summary): (&&str, &WindowSummary)| {
-            let retention_s = self.state.table(table).and_then(|it| it.retention_s).unwrap_or(DEFAULT_RETENTION_S);
-            summary.newest_unix_ms < self.now_unix_ms.saturating_sub_unsigned(retention_s.saturating_mul(1000))
+            overdue.iter().any(|(name, window)| name == table && *window == summary.window)
         };
         let schedules = self.state.schedules();
         let mut slots = schedules.iter().flat_map(|(name, schedule)| self.slots(name, schedule));
@@ -93,7 +93,7 @@ impl Outlook<'_> {
         let first_open = Window { start_unix_s: self.now_unix_ms / 1000 - i64::from(schedule.window_s) + 1 };
         for table in &schedule.tables {
             for summary in self.state.windows(table, Some(first_open), PAGE_ITEMS_MAX) {
-                if summary.window >= schedule.from && summary.totals.files > 0 {
+                if summary.window >= schedule.from && summary.changed_at > 0 {
                     windows.entry(summary.window).or_default().insert(table.as_str(), summary);
                 }
             }
@@ -142,6 +142,7 @@ impl Outlook<'_> {
             sql: schedule.sql.clone(),
             windows,
             tables: schedule.tables.clone(),
+            lookups: BTreeMap::new(),
             format: schedule.format,
             options: schedule.options,
             provisional: true,
@@ -163,8 +164,7 @@ impl Outlook<'_> {
         }
         let pinned = &last.pin.gaps;
         let has_changed = if pinned.left_out.is_empty() {
-            let totals = |table: &str| last.pin.tables.get(table).copied().unwrap_or(Totals::default());
-            slot.input.iter().any(|(table, summary)| summary.totals != totals(table))
+            slot.input.values().any(|summary| summary.changed_at > last.pin.position)
                 || (gaps.is_empty() && !pinned.is_empty())
                 || gaps.refused_files.iter().any(|file| !pinned.refused_files.contains(file))
         } else {

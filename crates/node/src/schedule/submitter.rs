@@ -5,53 +5,47 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Command, Leadership};
+use tokio::time::{sleep, timeout};
+use xorcast_catalog::Leadership;
 
 use super::due::Outlook;
-use crate::retention::DEFAULT_RETENTION_S;
-use crate::{Node, Result};
+use crate::{Node, Result, retention};
 
 /// The log changes with every file, and a look at a day's windows takes a millisecond or two.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
 /// For a close, the end of a grace, and a change in health.
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(75);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
-/// Input that is past its time first gets the results that it is owed, unless they take this long.
-const EXPIRY_DELAY_MAX: Duration = Duration::from_secs(3600);
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(node: Node) {
-    node.catalog.while_leading(|lead| serve(&node, lead)).await;
+    let duties = async |lead: Leadership| {
+        let is_needed = |now_unix_ms| look(&node, &lead, now_unix_ms, |outlook| outlook.needs_expired_input());
+        tokio::join!(serve(&node, lead.clone()), retention::keep(&node, lead.clone(), is_needed));
+    };
+    node.catalog.while_leading(duties).await;
 }
 
 async fn serve(node: &Node, mut lead: Leadership) {
-    let (mut expiry_due, mut expiry_held_since) = (Instant::now() + EXPIRY_INTERVAL, None);
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
-        let mut outcome = if has_schedules { submit_due(node, &lead).await } else { Ok(()) };
-        if Instant::now() >= expiry_due {
-            outcome = expire(node, &lead, &mut expiry_held_since).await.and(outcome);
-            expiry_due = Instant::now() + EXPIRY_INTERVAL;
-        }
-        if let Err(error) = outcome {
+        if has_schedules && let Err(error) = submit_due(node, &lead).await {
             tracing::debug!(%error, "the schedules will try again");
             sleep(RETRY_DELAY).await;
         }
         sleep(LOOK_INTERVAL_MIN).await;
-        _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { EXPIRY_INTERVAL }, lead.changed()).await;
+        _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL }, lead.changed()).await;
     }
 }
 
-async fn look<T>(node: &Node, lead: &Leadership, read: impl FnOnce(Outlook) -> T) -> Result<T> {
-    let now_unix_ms = node.grid_unix_ms().await?;
+fn look<T>(node: &Node, lead: &Leadership, now_unix_ms: i64, read: impl FnOnce(Outlook) -> T) -> T {
     let (grid, health, faults_max) =
         (node.link.grid(), node.link.health().borrow().clone(), node.policy.faults_max.into());
-    Ok(lead.state(|state| read(Outlook { state, grid: &grid, down: &health.down, faults_max, now_unix_ms })))
+    lead.state(|state| read(Outlook { state, grid: &grid, down: &health.down, faults_max, now_unix_ms }))
 }
 
 async fn submit_due(node: &Node, lead: &Leadership) -> Result<()> {
-    let commands = look(node, lead, |outlook| outlook.commands()).await?;
+    let commands = look(node, lead, node.grid_unix_ms().await?, |outlook| outlook.commands());
     let mut outcome = Ok(());
     for command in commands {
         match lead.propose(command).await {
@@ -67,17 +61,4 @@ async fn submit_due(node: &Node, lead: &Leadership) -> Result<()> {
         }
     }
     outcome
-}
-
-async fn expire(node: &Node, lead: &Leadership, held_since: &mut Option<Instant>) -> Result<()> {
-    let read = |outlook: Outlook| {
-        let is_due = outlook.state.has_expired_input(outlook.now_unix_ms, DEFAULT_RETENTION_S);
-        (outlook.now_unix_ms, is_due, is_due && outlook.needs_expired_input())
-    };
-    let (now_unix_ms, is_due, is_needed) = look(node, lead, read).await?;
-    *held_since = is_needed.then(|| held_since.unwrap_or_else(Instant::now));
-    if is_due && held_since.is_none_or(|since| since.elapsed() > EXPIRY_DELAY_MAX) {
-        lead.propose(Command::Expire { now_unix_ms, default_retention_s: DEFAULT_RETENTION_S }).await?;
-    }
-    Ok(())
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_catalog::Command;
+use xorcast_catalog::{Command, Intake, Source};
 use xorcast_model::{Cpu, Grid, NodeId, SegmentId, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Job, JobState, Phase, SetRetention, SetSchedule, Submit};
-use xorcast_node::{ErrorKind, Node, Parts};
+use xorcast_node::{ErrorKind, Node, Parts, Receipt};
 use xorcast_toy::Row;
 
 use crate::{ingest, output, parts, start_all};
@@ -46,8 +46,10 @@ impl Site {
         };
         let nodes = start_all(&network, with_clock).await;
         let site = Self { network, nodes, cpus, started };
+        // Every box has a spool, which stands in for it as it pushes.
         for node in grid.nodes() {
-            site.propose(Command::StartFeeding { table: "t".into(), node, from: Window::EARLIEST }).await;
+            let intake = Intake::OpenSpool { node, folders: [].into(), holds_files: true, grid: Vec::new() };
+            site.propose(Command::Intake { table: "t".into(), intake }).await;
         }
         site
     }
@@ -81,8 +83,11 @@ impl Site {
     async fn deliver(&self, nodes: std::ops::Range<usize>, index: i64) {
         for node in nodes {
             self.ingest(node, index, "a").await;
-            let (node, through) = (NodeId(node as u16), window(index));
-            self.propose(Command::Mark { table: "t".into(), node, through, refused: Vec::new(), unix_ms: 0 }).await;
+            let sha256 = ring::digest::digest(&ring::digest::SHA256, xorcast_toy::file(&rows(node)).as_bytes());
+            let files = Receipt::parse(&format!("{}  a", hex::encode(sha256))).unwrap().0;
+            let source = Source::new(NodeId(node as u16), Source::SPOOL);
+            let intake = Intake::Receipt { source, window: window(index), window_s: 900, files };
+            self.propose(Command::Intake { table: "t".into(), intake }).await;
         }
     }
 
@@ -118,7 +123,7 @@ fn started_after_close_ms(job: &Job) -> i64 {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_window_that_every_box_has_marked_runs_at_its_close_and_once() {
+async fn a_window_that_every_box_has_vouched_for_runs_at_its_close_and_once() {
     let site = Site::small().await;
     site.schedule(0).await;
     site.deliver(0..5, 0).await;

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 use xorcast_model::Window;
 use xorcast_node::Error;
-use xorcast_node::api::{Acknowledged, Ingest, Upload};
+use xorcast_node::api::{Acknowledged, Ingest, SendReceipt, Upload};
 use xorcast_node::http::INBOX_FOLDER;
 
 use super::{Client, json};
@@ -35,6 +35,17 @@ impl Client {
         };
         tokio::select! {
             acknowledged = deliver => acknowledged,
+            error = self.silence_of(&node) => Err(error.into()),
+        }
+    }
+
+    pub async fn send_receipt(&self, name: &str, table: &str, window: Window, text: String) -> Result<()> {
+        let (node, request) =
+            (self.named(name)?, SendReceipt { table: table.to_owned(), window: window.to_string(), text });
+        tokio::select! {
+            answer = json(self.request(&node, Method::POST, "/v1/receipt").json(&request)) => {
+                Ok(answer.map_err(|miss| miss.into_error(&node))?)
+            }
             error = self.silence_of(&node) => Err(error.into()),
         }
     }

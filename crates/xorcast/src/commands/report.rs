@@ -41,6 +41,30 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     if job.provisional {
         print(format_args!("The result is PROVISIONAL. Missing boxes: {}", job.missing_boxes.join(" ")))?;
     }
+    for source in job.missing_sources.iter().take(KEYS_NAMED_MAX) {
+        print(format_args!(
+            "  {} {} for window {} of table {}",
+            source.label(),
+            source.reason,
+            source.window,
+            source.table
+        ))?;
+    }
+    for table in &job.tables_without_sources {
+        print(format_args!("  Table {table} has no source, so no receipt vouches for it"))?;
+    }
+    for window in &job.expired_windows {
+        print(format_args!("  Input of window {window} had expired"))?;
+    }
+    if job.later_rows > 0 {
+        print(format_args!("It lacks {} rows that were acknowledged after it was pinned", job.later_rows))?;
+    }
+    if job.set_aside_rows > 0 {
+        print(format_args!(
+            "{} rows of its files were set aside, because their time is implausible",
+            job.set_aside_rows
+        ))?;
+    }
     for file in &job.refused_files {
         print(format_args!("{} refused {:?}: {}", file.node, file.name, file.reason))?;
     }

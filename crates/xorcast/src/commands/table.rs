@@ -1,12 +1,14 @@
 //! `xorcast table` and `xorcast ingest`.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
+use xorcast_node::Receipt;
 use xorcast_node::api::{
-    CreateTable, DeclareLost, DismissRefusals, Feed, SetRetention, StopFeeding, Table, WindowTotals,
+    CreateTable, DeclareLost, DismissRefusals, Feed, SetRetention, StopFeeding, Table, WindowTotals, Withdraw,
 };
 
 use super::ClusterArg;
@@ -29,7 +31,7 @@ pub enum Command {
     List(ClusterArg),
     /// List a table's windows, newest first
     Windows(TableArg),
-    /// List the boxes that feed a table from their spools, each with its last mark and its gaps
+    /// List a table's sources, each with its last receipt and the closed windows that still wait for it
     Feeds(TableArg),
     /// Keep a window's input this long after its last file [default: a day]. Results are kept for ever
     Retention {
@@ -38,14 +40,31 @@ pub enum Command {
         #[arg(long)]
         seconds: u64,
     },
-    /// Let results be final without a box whose readings will never come
+    /// Let results be final without a source whose readings will never come
     StopFeeding {
         #[command(flatten)]
         table: TableArg,
         #[arg(long)]
         node: String,
+        #[command(flatten)]
+        source: SourceArg,
     },
-    /// Let windows be final with the gaps that a box has now, because those readings will never come
+    /// Take a wrong file out of later jobs, or strike a lost one off a receipt
+    Withdraw {
+        #[command(flatten)]
+        table: TableArg,
+        #[arg(long)]
+        node: String,
+        /// Makes no difference, since the same bytes on one box are one file
+        #[arg(long, value_name = "NAME", hide = true)]
+        source: Option<String>,
+        #[arg(long, value_name = "W")]
+        window: Window,
+        /// Its name, or at least 8 digits of its SHA-256
+        #[arg(long, value_name = "NAME")]
+        file: String,
+    },
+    /// Let closed windows be final with what a source has delivered, because the rest will never come
     DeclareLost {
         #[command(flatten)]
         table: TableArg,
@@ -54,7 +73,9 @@ pub enum Command {
         /// Every box that has a gap, as after a power cut that stopped the collectors
         #[arg(long, conflicts_with = "node")]
         all_nodes: bool,
-        /// Only the gaps in this window
+        #[command(flatten)]
+        source: SourceArg,
+        /// Only this window
         #[arg(long, value_name = "W")]
         window: Option<Window>,
     },
@@ -76,6 +97,13 @@ pub struct TableArg {
 }
 
 #[derive(Args)]
+pub struct SourceArg {
+    /// A folder inside the table's, `.` for the table's own, or `.ingest` [default: all the box's sources]
+    #[arg(long, value_name = "NAME")]
+    source: Option<String>,
+}
+
+#[derive(Args)]
 pub struct IngestArgs {
     #[command(flatten)]
     cluster: ClusterArg,
@@ -87,7 +115,10 @@ pub struct IngestArgs {
     /// The window's start, such as 2027-01-05T10:15Z. A lookup table needs none: the files are its new version
     #[arg(long, value_name = "W")]
     window: Option<Window>,
-    #[arg(required = true, value_name = "FILE")]
+    /// Vouch for the window: the output of `sha256sum` for all this box's files of it, or the line `none`
+    #[arg(long, value_name = "FILE", requires = "window")]
+    receipt: Option<PathBuf>,
+    #[arg(required_unless_present = "receipt", value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
@@ -104,28 +135,35 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::Feeds(TableArg { cluster, table }) => {
             let feeds: Vec<Feed> = cluster.client()?.get("/v1/feeds", &[("table", table)]).await?;
-            feeds.iter().try_for_each(|Feed { node, marked_through, gaps }| {
-                let gaps: String = gaps.iter().map(|gap| format!("  gap from {} to {}", gap.from, gap.to)).collect();
-                print(format_args!("{node}  {}{gaps}", marked_through.as_deref().unwrap_or("-")))
+            feeds.iter().try_for_each(|feed| {
+                print(format_args!("{}  {}", feed.label(), feed.marked_through.as_deref().unwrap_or("-")))?;
+                feed.gaps.iter().try_for_each(|gap| print(format_args!("    {}  {}", gap.from, gap.reason)))
             })
         }
         Command::Retention { table: TableArg { cluster, table }, seconds } => {
             Ok(cluster.client()?.post("/v1/table/retention", &SetRetention { table, retention_s: seconds }).await?)
         }
-        Command::StopFeeding { table: TableArg { cluster, table }, node } => {
-            Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node }).await?)
+        Command::StopFeeding { table: TableArg { cluster, table }, node, source: SourceArg { source } } => {
+            Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node, source }).await?)
         }
-        Command::DeclareLost { table: TableArg { cluster, table }, node, all_nodes, window } => {
-            let client = cluster.client()?;
-            let mut feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
-            feeds.retain(|feed| !feed.gaps.is_empty() && (all_nodes || node.as_ref() == Some(&feed.node)));
-            ensure!(
-                !feeds.is_empty(),
-                "no such box has a gap. One shows only once its box delivers later readings, or a WINDOW.end file. \
-                 For a box that never will, use `table stop-feeding`"
-            );
-            for Feed { node, .. } in feeds {
-                let request = DeclareLost { table: table.clone(), node, window: window.map(|it| it.to_string()) };
+        Command::Withdraw { table: TableArg { cluster, table }, node, window, file, .. } => {
+            let request = Withdraw { table, node, window: window.to_string(), file };
+            Ok(cluster.client()?.post("/v1/table/withdraw", &request).await?)
+        }
+        Command::DeclareLost {
+            table: TableArg { cluster, table }, node, source: SourceArg { source }, window, ..
+        } => {
+            let (client, window) = (cluster.client()?, window.map(|it| it.to_string()));
+            let mut nodes = BTreeSet::from_iter(node);
+            if nodes.is_empty() {
+                let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
+                let is_meant = |feed: &Feed| source.as_ref().is_none_or(|source| *source == feed.source);
+                nodes.extend(feeds.into_iter().filter(|it| is_meant(it) && !it.gaps.is_empty()).map(|it| it.node));
+                ensure!(!nodes.is_empty(), "no closed window waits for such a source");
+            }
+            for node in nodes {
+                let request =
+                    DeclareLost { table: table.clone(), node, source: source.clone(), window: window.clone() };
                 client.post::<()>("/v1/table/declare-lost", &request).await?;
             }
             Ok(())
@@ -154,9 +192,24 @@ pub async fn execute(command: Command) -> Result<()> {
 
 pub async fn ingest(args: IngestArgs) -> Result<()> {
     let files = args.files.iter().map(|path| InputFile::new(None, path, name_of(path))).collect::<Result<Vec<_>>>()?;
-    for file in args.cluster.client()?.ingest(&args.node, &args.table, args.window, &files).await? {
-        let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
-        print(format_args!("{}: {} rows {verdict}", file.name, file.rows))?;
+    let (client, receipt) = (args.cluster.client()?, args.receipt.as_deref().map(read_receipt).transpose()?);
+    if !files.is_empty() {
+        for file in client.ingest(&args.node, &args.table, args.window, &files).await? {
+            let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
+            let twin = file.same_as.map(|name| format!(". It has the same bytes as {name}, and both count"));
+            print(format_args!("{}: {} rows {verdict}{}", file.name, file.rows, twin.unwrap_or_default()))?;
+        }
+    }
+    if let Some((text, window)) = receipt.zip(args.window) {
+        client.send_receipt(&args.node, &args.table, window, text).await?;
+        print(format_args!("the receipt for {window} is acknowledged"))?;
     }
     Ok(())
+}
+
+/// A bad receipt is refused before any file is sent.
+fn read_receipt(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    Receipt::parse(&text).with_context(|| path.display().to_string())?;
+    Ok(text)
 }

@@ -22,7 +22,8 @@ async fn call(site: &Site, role: &str, method: &str, path: &str, body: &Value) -
 /// A router cannot list its paths, so they are read from the calls of `route` in its source.
 fn routed_paths() -> BTreeSet<String> {
     let sources = entries(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../node/src/http"));
-    let text: String = sources.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
+    let text: String =
+        sources.iter().filter(|it| it.is_file()).map(|path| std::fs::read_to_string(path).unwrap()).collect();
     let literals = text.split(".route(").skip(1).filter_map(|call| call.trim_start().strip_prefix('"'));
     literals.map(|rest| rest.split('"').next().unwrap().to_owned()).collect()
 }

@@ -2,14 +2,14 @@
 
 use std::process::Command;
 
-use crate::harness::{SUBMIT, Site, WINDOW};
+use crate::harness::{SUBMIT, Site, WINDOW, eventually};
 
 const JOBS: [&str; 3] = ["job", "lookup", "sum"];
 
-fn start_stored_cluster() -> Site {
+fn start_stored_cluster(name: &str) -> Site {
     let site = Site::new();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/cluster-format-1.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(site.path("")).status().unwrap().success());
+    let archive = format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(site.path("")).status().unwrap().success());
     // Another copy may be running on this machine.
     let address = format!("127.77.{}.{}:", rand::random_range(2..255), rand::random_range(1..255));
     site.write("c/grid.toml", &site.read("c/grid.toml").replace("127.77.1.1:", &address));
@@ -25,7 +25,7 @@ fn assert_output(site: &Site, command: &str, job: &str) {
 
 #[test]
 fn a_stored_cluster_has_its_tables_schedules_and_results() {
-    let site = start_stored_cluster();
+    let site = start_stored_cluster("cluster-format-1");
     for job in JOBS {
         assert_output(&site, &format!("job fetch --cluster c --job-id {job}"), job);
         assert_output(&site, &format!("{SUBMIT} --job-id {job} --sql {job}.sql"), job);
@@ -38,7 +38,7 @@ fn a_stored_cluster_has_its_tables_schedules_and_results() {
         ("table list", "null = '?'"),
         ("table windows --table readings", "15 files  3006 rows"),
         ("table windows --table readings", "1 refused"),
-        ("table feeds --table readings", "n000  2027-01-05T10:30Z"),
+        ("table feeds --table readings", "n000  -\n    2027-01-05T10:15Z  has sent no receipt"),
         ("schedule list", "\"key_column\": \"feeder_id\""),
         ("schedule list", "\"idle\""),
         ("job show --job-id failed", "Cannot cast string"),
@@ -52,13 +52,47 @@ fn a_stored_cluster_has_its_tables_schedules_and_results() {
 /// With r = 2, a dead pair can take the only whole copies of a chunk.
 #[test]
 fn stored_input_gives_the_same_results_from_whole_chunks_and_from_shards() {
-    let site = start_stored_cluster();
+    let site = start_stored_cluster("cluster-format-1");
     for (round, dead) in ["", "n000 n001", "n002 n003", "n004 n005"].into_iter().enumerate() {
         let fault = |action| (!dead.is_empty()).then(|| site.ok(&format!("cluster fault --cluster c {action} {dead}")));
         fault("kill");
         for job in JOBS {
-            assert_output(&site, &format!("{SUBMIT} --job-id {job}-{round} --sql {job}.sql"), job);
+            assert_output(&site, &format!("{SUBMIT} --provisional --job-id {job}-{round} --sql {job}.sql"), job);
         }
         fault("restart");
     }
+}
+
+#[test]
+fn every_job_of_0_3_0_keeps_its_bytes_and_what_it_was_called() {
+    let site = start_stored_cluster("cluster-0.3.0");
+    let jobs = site.json("expected/jobs.json");
+    // The second time, the log has entries of this release too.
+    for _ in 0..2 {
+        for stored in jobs.as_array().unwrap() {
+            let id = stored["job_id"].as_str().unwrap();
+            let job = site.ok_json(&format!("job show --cluster c --job-id {id}"));
+            stored.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&job[key], value, "{id}: {key}"));
+            let fetch = format!("job fetch --cluster c --provisional --job-id {id}");
+            assert_output(&site, &fetch, &stored["position"].to_string());
+        }
+        site.ok("schedule result --cluster c --name load --output out.csv --report report.json");
+        assert_eq!(site.json("report.json")["job_id"], "load@2027-01-05T11:30Z.2");
+        site.ok("audit verify --cluster c --job-id load@2027-01-05T10:15Z.2");
+        site.write("brief.sql", "SELECT count(*) FROM brief");
+        site.fails(&format!("{SUBMIT} --job-id late --sql brief.sql --output x"), 4, "has expired");
+        site.ok("cluster down --cluster c");
+        site.ok("cluster up --cluster c");
+    }
+    assert_output(&site, &format!("{SUBMIT} --job-id sum-3 --sql sum.sql"), &jobs[0]["position"].to_string());
+}
+
+#[test]
+fn a_window_that_0_3_0_left_provisional_becomes_final_on_an_operators_word() {
+    let site = start_stored_cluster("cluster-0.3.0");
+    let result = "schedule result --cluster c --name load --window 2027-01-05T10:30Z --output out.csv";
+    site.fails(result, 4, "no final result");
+    site.ok("table declare-lost --cluster c --table r --all-nodes --window 2027-01-05T10:30Z");
+    eventually("the window is final", || site.command(result).output().unwrap().status.success());
+    assert_eq!(site.read("out.csv"), "feeder,n,kw\nnorth,900,90000\nsouth,500,50000\n");
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use tokio::time::sleep;
 use xorcast_model::Window;
 use xorcast_node::api::{CreateTable, Feed, Schedule, SetSchedule, Table};
@@ -35,6 +36,7 @@ pub struct Collector {
     pub name: String,
     pub files: Vec<InputFile>,
     spool: PathBuf,
+    receipt: String,
 }
 
 pub struct Collectors {
@@ -47,9 +49,12 @@ impl Collectors {
     /// Returns once every box counts as feeding every table.
     pub async fn open(args: &Args, task: &Task, cluster: &Cluster, client: &Client) -> Result<Self> {
         let (table, files) = &task.tables[0];
-        let collector = |(files, name): (_, String)| Collector { files, spool: cluster.config.spool_dir(&name), name };
+        let collector = |(files, name): (Vec<_>, String)| {
+            Ok(Collector { receipt: receipt_for(&files)?, files, spool: cluster.config.spool_dir(&name), name })
+        };
         let names = cluster.state.nodes.iter().map(|node| node.name.clone());
-        let boxes: Vec<_> = deal(files, names.len())?.into_iter().zip(names).map(collector).collect();
+        let dealt: Vec<_> = deal(files, names.len())?.into_iter().zip(names).collect();
+        let boxes: Vec<_> = dealt.into_par_iter().map(collector).collect::<Result<_>>()?;
         let (count, window_s) = (i64::from(args.repeats), i64::from(args.window_seconds));
         let start_unix_s = now_unix_ms() / 1000 + SET_UP_S + count;
         let slot = |index| Slot {
@@ -81,25 +86,35 @@ impl Collectors {
         let steps = self.boxes.iter().map(|it| it.files.len()).max().unwrap_or(0);
         for slot in &self.slots {
             for steps_left in (0..steps).rev() {
-                let (mut moves, mut markers) = (Vec::new(), Vec::new());
-                for Collector { files, spool, .. } in &self.boxes {
+                let (mut moves, mut receipts) = (Vec::new(), Vec::new());
+                for Collector { files, spool, receipt, .. } in &self.boxes {
                     let file = files.iter().rev().nth(steps_left);
                     moves.extend(file.map(|it| (it.path.clone(), spool.join(&slot.name).join(name_of(&it.path)))));
-                    markers.extend((steps_left == 0).then(|| spool.join(&slot.name).join(format!("{WINDOW}.end"))));
+                    receipts.extend(
+                        (steps_left == 0).then(|| (spool.join(&slot.name).join(format!("{WINDOW}.receipt")), receipt)),
+                    );
                 }
                 let drafting = move || moves.into_iter().map(|(from, to)| Ok((draft(&from, &to)?, to))).collect();
                 let drafts: Result<Vec<_>> = tokio::task::spawn_blocking(drafting).await?;
-                for marker in &markers {
-                    fs::write(draft_path(marker), "")?;
+                for (path, receipt) in &receipts {
+                    fs::write(draft_path(path), receipt)?;
                 }
                 let due_unix_ms = slot.close_unix_ms - self.window_ms * steps_left as i64 / steps as i64;
                 sleep(Duration::from_millis((due_unix_ms - now_unix_ms()).max(0) as u64)).await;
-                let markers = markers.into_iter().map(|marker| (draft_path(&marker), marker));
-                drafts?.into_iter().chain(markers).try_for_each(|(draft, path)| fs::rename(draft, path))?;
+                let receipts = receipts.into_iter().map(|(path, _)| (draft_path(&path), path));
+                drafts?.into_iter().chain(receipts).try_for_each(|(draft, path)| fs::rename(draft, path))?;
             }
         }
         Ok(())
     }
+}
+
+fn receipt_for(files: &[InputFile]) -> Result<String> {
+    let line = |file: &InputFile| {
+        let sha256 = ring::digest::digest(&ring::digest::SHA256, &fs::read(&file.path)?);
+        Ok(format!("{}  {}\n", hex::encode(sha256), name_of(&file.path)))
+    };
+    if files.is_empty() { Ok("none\n".into()) } else { files.iter().map(line).collect() }
 }
 
 fn draft_path(path: &Path) -> PathBuf {

@@ -1,10 +1,4 @@
-//! Which stretches of time a box's readings cover.
-//!
-//! A mark says how far a box has come, not that nothing was lost on the way: a spool may be wiped, restored from an old
-//! disk, or left unfilled by a collector that was down. All of these leave a gap between the readings that did arrive.
-//! A window with a gap waits for that box, until readings fill the gap or an admin declares it lost.
-//!
-//! Spans forgive ordinary silences. Where a spool was lost that is too kind, and [`Doubts`] overrule them.
+//! Which stretches of time a box's readings covered. A window with a gap in them waited for that box.
 
 use std::ops::Range;
 
@@ -43,7 +37,7 @@ impl SpoolLife {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Continuity {
+pub(super) struct Continuity<D = Option<Doubts>> {
     window_s: u32,
     life: u64,
     /// Every window from this time on is owed whole. An earlier one is, once the box has delivered any of it.
@@ -52,9 +46,15 @@ pub(super) struct Continuity {
     spans: Vec<Span>,
     /// Only 0.2.0's rule sets this: the spool was last replaced during these seconds, so markers do not cover them.
     replaced: Range<i64>,
-    /// `None` under 0.2.0's rule, by which its logs must still replay. A snapshot has them apart.
-    #[serde(skip)]
-    pub doubts: Option<Doubts>,
+    /// `None` under 0.2.0's rule. Snapshots before version 3 have them apart, and `()` here.
+    pub doubts: D,
+}
+
+impl Continuity<()> {
+    pub fn with(self, doubts: Option<Doubts>) -> Continuity {
+        let Self { window_s, life, since_unix_s, spans, replaced, .. } = self;
+        Continuity { window_s, life, since_unix_s, spans, replaced, doubts }
+    }
 }
 
 impl Continuity {

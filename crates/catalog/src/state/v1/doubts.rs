@@ -1,10 +1,4 @@
-//! The seconds whose readings may have been lost with a spool.
-//!
-//! Files are listed in any order, so a silence between two listings may be a file that is still on its way. Only a mark or
-//! a marker from the spool that would have held that file shows otherwise. Hence the invariant:
-//!
-//! **When a spool is lost, every second that it had neither vouched for nor listed is in doubt. A second stays in doubt
-//! until a listing covers it, or an admin gives it up.** No ordinary silence, and no word of a later spool, clears it.
+//! The seconds whose readings may have been lost with a spool. Only a listing or an admin cleared them.
 
 use std::ops::Range;
 

@@ -1,82 +1,22 @@
 //! The state machine's rules, without Raft.
 
+mod commands;
+mod receipts;
+
 use std::collections::BTreeSet;
 
 use xorcast_catalog::*;
 use xorcast_model::*;
 
-const WINDOW: Window = Window { start_unix_s: 900 };
-const TABLE: &str = "readings";
-
-fn object(id: u64) -> Object {
-    let cell = Cell { members: (0..25).map(NodeId).collect(), design: Design::Subsets { r: 3 } };
-    let keepers = (0..25).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
-    let placement = Placement { cell, first_slot: id as u32, k: 10, shards: 25, keepers };
-    Object { id: ObjectId(id), digest: Digest::of(&id.to_le_bytes()), chunks: 1, bytes: 100, placement }
-}
-
-/// Box `i` is on segment `i / 10`.
-fn file(node: u16, id: u64) -> File {
-    let (content, objects) = (Digest::of(&id.to_le_bytes()), vec![object(id)]);
-    File { node: NodeId(node), segment: SegmentId(node / 10), name: format!("{id}.csv"), content, rows: 5, objects }
-}
-
-fn add(file: File) -> Command {
-    Command::AddFile { table: TABLE.into(), window: WINDOW, file, unix_ms: 1_000 }
-}
-
-fn create(name: &str, is_lookup: bool) -> Command {
-    Command::CreateTable { name: name.into(), definition: name.into(), is_lookup, by: Stamp::default() }
-}
-
-fn submission(id: &str) -> Submission {
-    let by = Stamp { who: "ops".into(), unix_ms: 7 };
-    Submission {
-        id: id.into(),
-        sql: "q".into(),
-        windows: [WINDOW].into(),
-        tables: [TABLE.into()].into(),
-        by,
-        ..Default::default()
-    }
-}
-
-fn commit(attempt: u32, id: u64) -> Command {
-    let output = Output { parts: vec![OutputPart { object: object(id), bytes: 1 }] };
-    Command::Commit { job: "j".into(), attempt, output, stats: JobStats::default(), unix_ms: 0 }
-}
-
-fn cancel() -> Command {
-    Command::Cancel { job: "j".into(), by: Stamp::default() }
-}
-
-fn expire(now_unix_ms: i64) -> Command {
-    Command::Expire { now_unix_ms, default_retention_s: 10 }
-}
-
-fn after(commands: impl IntoIterator<Item = Command>) -> State {
-    let mut state = State::default();
-    for command in [create(TABLE, false)].into_iter().chain(commands) {
-        state.apply(command).unwrap();
-    }
-    state
-}
-
-fn job(state: &mut State, command: Command) -> Job {
-    state.apply(command).unwrap().into_job().unwrap()
-}
-
-fn pinned(state: &State, job: &str, table: &str) -> Vec<u64> {
-    state.pinned_input(job).unwrap().objects(table).map(|object| object.id.0).collect()
-}
+use crate::commands::*;
 
 #[test]
 fn a_file_is_listed_once_and_its_name_keeps_its_content() {
     let mut state = after([add(file(0, 1))]);
-    assert_eq!(state.apply(add(File { objects: vec![object(2)], ..file(0, 1) })), Ok(Applied::Unchanged));
+    assert!(!is_new(&mut state, add(File { objects: vec![object(2)], ..file(0, 1) })));
     let other = File { name: "1.csv".into(), ..file(0, 3) };
     assert!(matches!(state.apply(add(other.clone())), Err(Refusal::FileDiffers { .. })));
-    assert_eq!(state.apply(add(File { node: NodeId(1), ..other })), Ok(Applied::Changed));
+    assert!(is_new(&mut state, add(File { node: NodeId(1), ..other })));
     assert_eq!(state.windows(TABLE, None, 10)[0].totals, Totals { files: 2, rows: 10, bytes: 200 });
     assert_eq!(state.unlisted(&[1, 2, 3].map(ObjectId)), [ObjectId(2)]);
 }
@@ -112,25 +52,6 @@ fn an_id_keeps_its_query_its_input_and_its_first_commit() {
 }
 
 #[test]
-fn a_result_is_final_only_when_every_feeding_box_has_delivered() {
-    let feed = |node| Command::StartFeeding { table: TABLE.into(), node: NodeId(node), from: WINDOW };
-    let mark =
-        |node, refused| Command::Mark { table: TABLE.into(), node: NodeId(node), through: WINDOW, refused, unix_ms: 0 };
-    let mut state = after([feed(0), feed(1), add(file(0, 1)), mark(0, vec![])]);
-    let refusal = state.apply(Command::Submit(submission("final"))).unwrap_err();
-    assert_eq!(refusal.to_string(), "the input is not complete: n001 has not finished delivering");
-    let early = job(&mut state, Command::Submit(Submission { provisional: true, ..submission("early") }));
-    assert_eq!(early.pin.gaps.missing_boxes, [NodeId(1)].into());
-
-    let bad = RefusedFile { window: WINDOW, node: NodeId(1), name: "2.csv".into(), reason: "line 3".into() };
-    state.apply(mark(1, vec![bad])).unwrap();
-    assert!(matches!(state.apply(Command::Submit(submission("final"))), Err(Refusal::Incomplete(_))));
-    state.apply(add(file(1, 2))).unwrap();
-    assert!(!job(&mut state, Command::Submit(submission("final"))).is_provisional());
-    assert!(matches!(state.apply(Command::Submit(submission("early"))), Err(Refusal::Incomplete(_))));
-}
-
-#[test]
 fn only_a_provisional_job_may_leave_out_a_segment() {
     let mut state = after([add(file(0, 1)), add(file(12, 2))]);
     let partial = Submission { leave_out: [SegmentId(1)].into(), ..submission("j") };
@@ -141,7 +62,7 @@ fn only_a_provisional_job_may_leave_out_a_segment() {
 
 #[test]
 fn input_expires_unless_a_running_job_reads_it_and_results_stay() {
-    let mut state = after([add(file(0, 1)), Command::Submit(submission("j"))]);
+    let mut state = after([add(file(0, 1)), expire(1_000), Command::Submit(submission("j"))]);
     assert_eq!(state.apply(expire(20_000)), Ok(Applied::Unchanged));
     state.apply(commit(1, 10)).unwrap();
     assert_eq!(state.apply(expire(11_000)), Ok(Applied::Unchanged));
@@ -152,8 +73,14 @@ fn input_expires_unless_a_running_job_reads_it_and_results_stay() {
 
 #[test]
 fn a_job_is_not_tried_again_on_a_window_that_expired_and_was_refilled() {
-    let mut state =
-        after([add(file(0, 1)), Command::Submit(submission("j")), cancel(), expire(20_000), add(file(0, 2))]);
+    let mut state = after([
+        add(file(0, 1)),
+        Command::Submit(submission("j")),
+        cancel(),
+        expire(0),
+        expire(20_000),
+        add(file(0, 2)),
+    ]);
     assert_eq!(state.apply(Command::Submit(submission("j"))), Err(Refusal::InputExpired("j".into())));
 }
 
@@ -163,7 +90,7 @@ fn a_job_keeps_the_lookup_version_that_it_pinned() {
     let submit = |id| Command::Submit(Submission { tables: [TABLE.into(), "names".into()].into(), ..submission(id) });
     let mut state = after([create("names", true), add(file(0, 1))]);
     assert_eq!(state.apply(submit("j")), Err(Refusal::NotLoaded("names".into())));
-    for command in [load(2), submit("j"), load(3), submit("k"), expire(20_000)] {
+    for command in [load(2), submit("j"), load(3), submit("k"), expire(0), expire(20_000)] {
         state.apply(command).unwrap();
     }
     assert_eq!((pinned(&state, "j", "names"), pinned(&state, "k", "names")), (vec![2], vec![3]));
@@ -201,7 +128,7 @@ fn a_condemned_object_is_never_listed() {
 fn packed_windows_read_the_same_and_take_little_room() {
     let in_window = |id: u64| {
         let window = Window { start_unix_s: WINDOW.start_unix_s + id as i64 / 6_000 };
-        Command::AddFile { table: TABLE.into(), window, file: file(id as u16 % 400, id), unix_ms: 0 }
+        push(window, file(id as u16 % 400, id))
     };
     let mut state = after((0..6_000).map(in_window).chain([Command::Submit(submission("j"))]));
     let (input, open_bytes) = (state.pinned_input("j").unwrap(), wire::encode(&state).len());
@@ -211,7 +138,7 @@ fn packed_windows_read_the_same_and_take_little_room() {
     let snapshot = wire::encode(&state);
     assert!(snapshot.len() < 11 * open_bytes, "20 windows take {} bytes, and one {open_bytes}", snapshot.len());
     assert_eq!(wire::decode::<State>(&snapshot).unwrap().pinned_input("j").unwrap(), input);
-    assert_eq!(state.apply(in_window(5)), Ok(Applied::Unchanged));
+    assert!(!is_new(&mut state, in_window(5)));
 }
 
 #[test]

@@ -1,0 +1,379 @@
+//! One box's part of a table's ledger. A file is known by its SHA-256, whichever of the box's sources brings it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, Window};
+
+use super::digest_map::DigestMap;
+use super::{File, Refusal, Rejection, Shortfall, Source};
+
+const SOURCES_PER_BOX_MAX: usize = 256;
+/// Forgetting one loses only its reason: a receipt still waits for the file.
+const REJECTIONS_MAX: usize = 1_000;
+const AWAITED_NAMES_MAX: usize = 3;
+
+/// A place in [`BoxLedger::sources`].
+pub(super) type SourceIndex = u16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct BoxLedger {
+    sources: Vec<SourceRecord>,
+    contents: DigestMap<Content>,
+    rejections: Vec<(SourceIndex, Digest, Rejection)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SourceRecord {
+    pub name: String,
+    standing: Standing,
+    pub receipts: Option<(Window, Window)>,
+    has_held_files: bool,
+    /// The files that are its own. A push of a file that a spool accounts for does not make the box a second source.
+    files: u64,
+    /// An operator has given up its receipts for earlier windows.
+    excused_before: Window,
+    accounts: BTreeMap<Window, Account>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Standing {
+    /// The box has not said whether it has a folder.
+    Presumed,
+    Feeding,
+    Stopped,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Account {
+    /// By a receipt, or by an operator in its place.
+    is_vouched_for: bool,
+    awaited: BTreeMap<Digest, String>,
+    struck_off: BTreeSet<Digest>,
+    unnamed_files: u32,
+}
+
+/// A file that has been delivered, or named by a receipt, or both.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Content {
+    pub source: SourceIndex,
+    pub progress: Progress,
+    /// Its rows went to windows by their time, as a spool puts them.
+    pub is_split: bool,
+    /// Tells its listings from the box's others in a window.
+    blake3_start: [u8; 8],
+    /// Where it is listed.
+    pub windows: Vec<Window>,
+    /// The last window whose receipt names it.
+    pub named_through: Option<Window>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Progress {
+    /// Some of its rows may be listed.
+    Awaited,
+    Acknowledged,
+    Withdrawn,
+}
+
+impl Content {
+    pub fn set_blake3(&mut self, blake3: Digest) {
+        self.blake3_start = std::array::from_fn(|index| blake3.0[index]);
+    }
+
+    pub fn is_listed_as(&self, file: &File) -> bool {
+        file.content.0.starts_with(&self.blake3_start)
+    }
+}
+
+impl SourceRecord {
+    pub fn shortfall(&self, window: Window) -> Option<Shortfall> {
+        let mut shortfall = Shortfall { lacks_receipt: !self.is_vouched_for(window), ..Shortfall::default() };
+        if let Some(account) = self.accounts.get(&window) {
+            shortfall.awaited_files = account.awaited.len() as u32;
+            shortfall.awaited_names = account.awaited.values().take(AWAITED_NAMES_MAX).cloned().collect();
+            shortfall.unnamed_files = account.unnamed_files;
+        }
+        Some(shortfall).filter(|it| *it != Shortfall::default())
+    }
+
+    fn is_vouched_for(&self, window: Window) -> bool {
+        window < self.excused_before || self.accounts.get(&window).is_some_and(|account| account.is_vouched_for)
+    }
+
+    fn is_spool(&self) -> bool {
+        self.name != Source::INGEST
+    }
+
+    fn counts(&self) -> bool {
+        self.standing != Standing::Stopped && (self.is_spool() || self.files > 0 || self.receipts.is_some())
+    }
+}
+
+impl BoxLedger {
+    /// Those that owe receipts.
+    pub fn sources(&self) -> impl Iterator<Item = &SourceRecord> {
+        self.sources.iter().filter(|source| source.counts())
+    }
+
+    pub fn has_spool(&self) -> bool {
+        self.sources.iter().any(|source| source.is_spool() && source.standing == Standing::Feeding)
+    }
+
+    pub fn has_had_receipt(&self) -> bool {
+        self.sources.iter().any(|source| source.receipts.is_some())
+    }
+
+    pub fn has_receipt(&self, window: Window) -> bool {
+        self.sources.iter().any(|source| source.accounts.get(&window).is_some_and(|account| account.is_vouched_for))
+    }
+
+    /// `None` once the box has said whether it has a folder, and until then whether it is counted on.
+    pub fn unheard(&self) -> Option<bool> {
+        self.find(Source::SPOOL)
+            .map_or(Some(false), |it| (self.sources[it].standing == Standing::Presumed).then_some(true))
+    }
+
+    fn find(&self, name: &str) -> Option<usize> {
+        self.sources.iter().position(|source| source.name == name)
+    }
+
+    fn record(&mut self, name: &str, standing: Standing) -> &mut SourceRecord {
+        let index = self.find(name).unwrap_or_else(|| {
+            self.sources.push(SourceRecord {
+                name: name.to_owned(),
+                standing,
+                receipts: None,
+                has_held_files: false,
+                files: 0,
+                excused_before: Window::EARLIEST,
+                accounts: BTreeMap::new(),
+            });
+            self.sources.len() - 1
+        });
+        &mut self.sources[index]
+    }
+
+    pub fn check_room<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> Result<(), Refusal> {
+        let is_folder = |name: &String| !name.starts_with('.');
+        let new = names.into_iter().filter(|name| is_folder(name) && self.find(name).is_none()).count();
+        if new + self.sources.iter().filter(|source| is_folder(&source.name)).count() > SOURCES_PER_BOX_MAX {
+            return Err(Refusal::Invalid(format!("a table may have {SOURCES_PER_BOX_MAX} source folders on a box")));
+        }
+        Ok(())
+    }
+
+    /// A source that is heard from feeds, even if it had been stopped.
+    pub fn hear_from(&mut self, name: &str) -> SourceIndex {
+        let source = self.record(name, Standing::Feeding);
+        (source.standing, source.has_held_files) = (Standing::Feeding, true);
+        self.find(name).expect("it was just recorded") as SourceIndex
+    }
+
+    pub fn presume(&mut self) {
+        self.record(Source::SPOOL, Standing::Presumed);
+    }
+
+    pub fn deny(&mut self) {
+        let source = self.record(Source::SPOOL, Standing::Stopped);
+        if source.standing == Standing::Presumed {
+            source.standing = Standing::Stopped;
+        }
+    }
+
+    /// The table's own folder is a source too, unless it has only ever held folders.
+    pub fn open_spool(&mut self, folders: &BTreeSet<String>, holds_files: bool) {
+        folders.iter().for_each(|name| _ = self.hear_from(name));
+        let has_held_folders = self.sources.iter().any(|source| !source.name.starts_with('.'));
+        let own = self.record(Source::SPOOL, Standing::Feeding);
+        own.has_held_files |= holds_files;
+        own.standing = if own.has_held_files || !has_held_folders { Standing::Feeding } else { Standing::Stopped };
+    }
+
+    /// Those of the box's sources that an operator means: one, or all.
+    fn chosen(&self, name: Option<&str>) -> Vec<usize> {
+        let is_meant = |source: &SourceRecord| source.counts() && name.is_none_or(|name| name == source.name);
+        (0..self.sources.len()).filter(|&index| is_meant(&self.sources[index])).collect()
+    }
+
+    /// False if there is no such source.
+    pub fn stop(&mut self, name: Option<&str>) -> bool {
+        let chosen = self.chosen(name);
+        for &index in &chosen {
+            let source = &mut self.sources[index];
+            (source.standing, source.has_held_files, source.files) = (Standing::Stopped, false, 0);
+        }
+        if name.is_none() {
+            self.deny();
+        }
+        !chosen.is_empty()
+    }
+
+    pub fn content(&self, sha256: Digest) -> Option<Content> {
+        self.contents.get(sha256)
+    }
+
+    pub fn contents(&self) -> impl Iterator<Item = (Digest, Content)> {
+        self.contents.iter()
+    }
+
+    /// Every change to a file goes through here, which keeps its source's accounts in step.
+    pub fn update(&mut self, sha256: Digest, source: SourceIndex, change: impl FnOnce(&mut Content)) {
+        let mut content = self.take(sha256).unwrap_or(Content {
+            source,
+            progress: Progress::Awaited,
+            is_split: false,
+            blake3_start: [0; 8],
+            windows: Vec::new(),
+            named_through: None,
+        });
+        let was_awaited = content.progress == Progress::Awaited && content.named_through.is_some();
+        change(&mut content);
+        if self.sources[usize::from(source)].is_spool() && !self.sources[usize::from(content.source)].is_spool() {
+            content.source = source;
+        }
+        if content.progress != Progress::Awaited {
+            self.rejections.retain(|&(_, rejected, _)| rejected != sha256);
+            let accounts = self.sources.iter_mut().filter(|_| was_awaited).flat_map(|it| it.accounts.values_mut());
+            accounts.for_each(|account| _ = account.awaited.remove(&sha256));
+        }
+        self.book(&content, 1);
+        self.contents.set(sha256, Some(content));
+    }
+
+    fn take(&mut self, sha256: Digest) -> Option<Content> {
+        let content = self.content(sha256)?;
+        self.contents.set(sha256, None);
+        self.book(&content, -1);
+        Some(content)
+    }
+
+    fn book(&mut self, content: &Content, sign: i8) {
+        let source = &mut self.sources[usize::from(content.source)];
+        if content.progress == Progress::Acknowledged {
+            source.files = source.files.saturating_add_signed(sign.into());
+        }
+        for &window in content.windows.iter().filter(|&&window| Some(window) > content.named_through) {
+            let unnamed = &mut source.accounts.entry(window).or_default().unnamed_files;
+            *unnamed = unnamed.saturating_add_signed(sign.into());
+        }
+    }
+
+    pub fn add_receipt(&mut self, name: &str, window: Window, files: Vec<(Digest, String)>) {
+        let index = self.hear_from(name);
+        let source = &mut self.sources[usize::from(index)];
+        source.receipts = Some(source.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
+        source.accounts.entry(window).or_default().is_vouched_for = true;
+        for (sha256, name) in files {
+            self.update(sha256, index, |content| content.named_through = content.named_through.max(Some(window)));
+            let is_awaited = self.content(sha256).is_some_and(|content| content.progress == Progress::Awaited);
+            let account = self.sources[usize::from(index)].accounts.entry(window).or_default();
+            if is_awaited && !account.struck_off.contains(&sha256) {
+                account.awaited.insert(sha256, name);
+            }
+        }
+    }
+
+    pub fn reject(&mut self, name: &str, sha256: Digest, rejection: Rejection) {
+        let source = self.hear_from(name);
+        self.rejections.retain(|&(_, rejected, _)| rejected != sha256);
+        if self.content(sha256).is_none_or(|content| content.progress == Progress::Awaited) {
+            self.rejections.drain(..self.rejections.len().saturating_sub(REJECTIONS_MAX - 1));
+            self.rejections.push((source, sha256, rejection));
+        }
+    }
+
+    /// Those that a receipt for the window waits for, and those that one may yet name.
+    pub fn rejections_in(&self, window: Window) -> impl Iterator<Item = (Digest, &Rejection)> {
+        self.rejections.iter().filter_map(move |(brought_by, sha256, rejection)| {
+            let holds_back = |(index, source): &(usize, &SourceRecord)| {
+                let account = source.accounts.get(&window);
+                let is_suspected = *index == usize::from(*brought_by) && rejection.windows.contains(&window);
+                account.is_some_and(|it| it.awaited.contains_key(sha256))
+                    || (is_suspected
+                        && !source.is_vouched_for(window)
+                        && account.is_none_or(|it| !it.struck_off.contains(sha256)))
+            };
+            let mut sources = self.sources.iter().enumerate().filter(|(_, source)| source.counts());
+            sources.any(|it| holds_back(&it)).then_some((*sha256, rejection))
+        })
+    }
+
+    /// The files that receipts for the window name and that have not come, each with its name.
+    pub fn awaited(&self, window: Window) -> impl Iterator<Item = (Digest, &String)> {
+        let accounts = self.sources().filter_map(move |source| source.accounts.get(&window));
+        accounts.flat_map(|account| account.awaited.iter().map(|(&sha256, name)| (sha256, name)))
+    }
+
+    /// The window no longer waits for this file. If it comes after all, it counts.
+    pub fn strike_off(&mut self, window: Window, sha256: Digest) {
+        for account in self.sources.iter_mut().map(|source| source.accounts.entry(window).or_default()) {
+            account.awaited.remove(&sha256);
+            account.struck_off.insert(sha256);
+        }
+    }
+
+    /// An operator vouches for what the sources have delivered of one window, or of all before a time. False if there
+    /// is no such source.
+    pub fn give_up(&mut self, name: Option<&str>, only: Option<Window>, before: Window) -> bool {
+        let (chosen, is_meant) = (self.chosen(name), |window: Window| only.map_or(window < before, |it| it == window));
+        for &index in &chosen {
+            let own = self.contents().filter(|(_, content)| usize::from(content.source) == index);
+            let last = |content: &Content| content.windows.iter().copied().filter(|&it| is_meant(it)).max();
+            for (sha256, window) in Vec::from_iter(own.filter_map(|(sha256, it)| Some((sha256, last(&it)?)))) {
+                self.update(sha256, index as SourceIndex, |it| it.named_through = it.named_through.max(Some(window)));
+            }
+            let source = &mut self.sources[index];
+            match only {
+                Some(window) => source.accounts.entry(window).or_default().is_vouched_for = true,
+                None => source.excused_before = source.excused_before.max(before),
+            }
+            for (_, account) in source.accounts.iter_mut().filter(|(window, _)| is_meant(**window)) {
+                account.struck_off.extend(std::mem::take(&mut account.awaited).into_keys());
+            }
+        }
+        !chosen.is_empty()
+    }
+
+    /// Forgets the windows that are not `is_kept`, and the files that only they concern.
+    pub fn retain_windows(&mut self, is_kept: impl Fn(Window) -> bool) {
+        self.sources.iter_mut().for_each(|source| source.accounts.retain(|&window, _| is_kept(window)));
+        self.rejections.retain(|(.., rejection)| rejection.windows.iter().any(|&window| is_kept(window)));
+        let awaited = self.sources.iter().flat_map(|it| it.accounts.values().flat_map(|it| it.awaited.keys()));
+        let awaited: BTreeSet<_> = awaited.collect();
+        self.contents.retain(|sha256, content| {
+            content.windows.retain(|window| is_kept(*window));
+            !content.windows.is_empty() || content.named_through.is_some_and(&is_kept) || awaited.contains(sha256)
+        });
+    }
+
+    /// Enters a listing of 0.3.0, under the only digest that it has.
+    pub fn adopt_file(&mut self, blake3: Digest, window: Window, is_spooled: bool) {
+        let name = if is_spooled { Source::SPOOL } else { Source::INGEST };
+        self.record(name, if is_spooled { Standing::Stopped } else { Standing::Feeding });
+        self.update(blake3, self.find(name).expect("it was just recorded") as SourceIndex, |content| {
+            // 0.3.0 listed a spooled file window by window, and may have stopped half way.
+            content.progress = if is_spooled { Progress::Awaited } else { Progress::Acknowledged };
+            content.set_blake3(blake3);
+            content.is_split |= is_spooled;
+            content.windows.extend((!content.windows.contains(&window)).then_some(window));
+        });
+    }
+
+    pub fn adopt_refusal(&mut self, key: Digest, rejection: Rejection) {
+        match (self.rejections.iter_mut().find(|it| it.1 == key), self.sources.iter().position(|it| it.is_spool())) {
+            (Some((.., known)), _) => known.windows.extend(rejection.windows),
+            (None, Some(source)) => self.rejections.push((source as SourceIndex, key, rejection)),
+            (None, None) => {}
+        }
+    }
+
+    /// A file that 0.3.0 listed has come again, and can now be named by a receipt.
+    pub fn learn_sha256(&mut self, blake3: Digest, sha256: Digest) {
+        if let Some(old) = self.take(blake3) {
+            self.update(sha256, old.source, |content| {
+                *content = Content { named_through: content.named_through.max(old.named_through), ..old }
+            });
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Lists a file's rows, once.
+//!
+//! In a spool a file is its content. A pushed file is its name, because a user who names two files means both. Where
+//! the same bytes come both ways they count once, in the windows where the spool puts them, whichever came first.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, NodeId, Object, ObjectId, Window};
+
+use super::box_ledger::{Content, Progress};
+use super::{Applied, File, Position, Refusal, Source, State, Verdict, check_name};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub source: Source,
+    pub sha256: Digest,
+    pub blake3: Digest,
+    pub window_s: u32,
+    /// A file without rows is remembered for as long as this window is.
+    pub arrived_in: Window,
+    /// The file's rows, by window. A pushed file has one part.
+    pub parts: Vec<(Window, File)>,
+    /// With these parts, all of the file is in. Only then is it acknowledged.
+    pub is_complete: bool,
+    /// Rows of the file that belong to no window.
+    pub set_aside_rows: u64,
+    /// A position that the log had reached before the objects were stored. It shows that this is no stale repeat of a
+    /// listing that has since been dropped, and whose objects may have been swept.
+    pub stored_after: Position,
+    /// Objects of an earlier delivery that their keepers do not confirm. The new ones take their place.
+    pub replaces: BTreeSet<ObjectId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Delivered {
+    pub is_new: bool,
+    /// The objects of earlier deliveries that stand for this one. Listed is not stored: ask their keepers.
+    pub earlier: Vec<Object>,
+    /// Another pushed file of the window that has the same bytes. Both count.
+    pub twin: Option<String>,
+}
+
+impl State {
+    pub(super) fn deliver(&mut self, table: &str, delivery: Delivery) -> Verdict {
+        let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
+        let (node, is_pushed, position) = (source.node, source.name == Source::INGEST, self.position);
+        self.check_delivery(table, &delivery)?;
+        let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
+        let index = ledger.hear_from(&source.name);
+        ledger.learn_sha256(blake3, sha256);
+        let known = ledger.content(sha256);
+        let (was_split, mut windows) =
+            known.as_ref().map_or_else(Default::default, |it| (it.is_split, it.windows.clone()));
+        let mut earlier = known.as_ref().map(|it| self.listings(table, node, it)).unwrap_or_default();
+        let was_whole = was_split && known.is_some_and(|it| it.progress == Progress::Acknowledged);
+        let shape = |listings: &[(Window, File)]| Vec::from_iter(listings.iter().map(|(at, file)| (*at, file.rows)));
+        if !is_pushed && !was_split && shape(&earlier) != shape(&delivery.parts) {
+            earlier.drain(..).for_each(|(window, file)| self.retire(table, window, node, &file.name));
+            windows.clear();
+        }
+        // A push cannot add to a file that a spool has begun to list, since it does not split its rows.
+        let is_settled = was_whole || (is_pushed && !earlier.is_empty() && was_split);
+        let mut delivered = Delivered::default();
+        let mut standing_in = if is_settled && is_pushed { earlier.clone() } else { Vec::new() };
+        for (window, file) in delivery.parts {
+            let mut in_window = earlier.iter().filter(|(at, _)| *at == window).map(|(_, listed)| listed);
+            let twin = in_window.clone().next().map(|listed| listed.name.clone());
+            match in_window.find(|listed| !is_pushed || was_split || listed.name == file.name) {
+                Some(listed) if listed.objects == file.objects => {}
+                Some(listed)
+                    if listed.objects.iter().any(|object| delivery.replaces.contains(&object.id))
+                        && (listed.rows == file.rows || !is_pushed) =>
+                {
+                    standing_in.retain(|(at, _)| *at != window);
+                    self.objects.unlist(&listed.objects);
+                    self.objects.list(&file.objects);
+                    let file = File { name: listed.name.clone(), ..file };
+                    self.windowed_mut(table)?.touch(window, window_s, false).replace(file, position);
+                }
+                Some(_) if is_settled && is_pushed => {}
+                Some(listed) => standing_in.push((window, listed.clone())),
+                None if is_settled => {}
+                None => {
+                    (delivered.is_new, delivered.twin) = (true, twin);
+                    self.objects.list(&file.objects);
+                    let files = self.windowed_mut(table)?.touch(window, window_s, !is_pushed);
+                    files.add_with_strays(file, set_aside_rows, position);
+                    windows.extend((!windows.contains(&window)).then_some(window));
+                }
+            }
+        }
+        delivered.earlier = standing_in.into_iter().flat_map(|(_, file)| file.objects).collect();
+        let (data, is_without_rows) = (self.windowed_mut(table)?, windows.is_empty() && is_complete);
+        if is_without_rows {
+            data.touch(arrived_in, window_s, true);
+        }
+        data.ledger.of_mut(node).update(sha256, index, |content| {
+            if is_without_rows {
+                content.named_through = content.named_through.max(Some(arrived_in));
+            }
+            content.set_blake3(blake3);
+            (content.windows, content.is_split) = (windows, was_split || !is_pushed);
+            if !is_settled {
+                content.progress = if is_complete { Progress::Acknowledged } else { Progress::Awaited };
+            }
+        });
+        self.pack_idle_windows();
+        Ok(Applied::Delivered(delivered))
+    }
+
+    fn check_delivery(&mut self, table: &str, delivery: &Delivery) -> Result<(), Refusal> {
+        let Delivery { source, parts, stored_after, .. } = delivery;
+        self.condemned.check(parts.iter().flat_map(|(_, file)| &file.objects))?;
+        let data = self.windowed_mut(table)?;
+        data.check_sources(source.node, [&source.name])?;
+        let ascends = parts.is_sorted_by(|a, b| a.0 < b.0);
+        if !ascends || parts.iter().any(|(_, file)| (file.node, file.content) != (source.node, delivery.blake3)) {
+            return Err(Refusal::Invalid("the parts of a delivery must be of one file, in order".into()));
+        }
+        let known = data
+            .ledger
+            .of(source.node)
+            .and_then(|ledger| ledger.content(delivery.sha256).or(ledger.content(delivery.blake3)));
+        let is_withdrawn = known.is_some_and(|content| content.progress == Progress::Withdrawn);
+        if is_withdrawn && source.name != Source::INGEST {
+            return Err(Refusal::Withdrawn);
+        }
+        for (window, file) in parts {
+            check_name("a file's name", &file.name)?;
+            let may_be_stale =
+                data.tombstones.has_had(*window) || data.windows.get(window).is_some_and(|it| it.has_withdrawn());
+            if *stored_after < if may_be_stale { data.last_removal } else { data.table.created_at } {
+                return Err(Refusal::Swept);
+            }
+            let listed = data.windows.get(window).and_then(|files| files.get(file.node, &file.name));
+            if listed.is_some_and(|listed| listed.content != file.content) {
+                return Err(Refusal::FileDiffers { node: file.node, window: *window, name: file.name.clone() });
+            }
+        }
+        Ok(())
+    }
+
+    /// A box's listings of this content, in order of window.
+    fn listings(&self, table: &str, node: NodeId, content: &Content) -> Vec<(Window, File)> {
+        let mut listings = Vec::new();
+        for window in BTreeSet::from_iter(&content.windows) {
+            let files = self.tables[table].windows.get(window).map(|files| files.of_box(node)).unwrap_or_default();
+            listings.extend(files.into_iter().filter(|file| content.is_listed_as(file)).map(|file| (*window, file)));
+        }
+        listings
+    }
+
+    /// A spooled file goes from all its windows. A pushed one may have twins, which stay.
+    pub(super) fn withdraw_listing(
+        &mut self,
+        table: &str,
+        node: NodeId,
+        sha256: Digest,
+        window: Window,
+        name: &str,
+    ) -> Result<(), Refusal> {
+        let content = self.windowed_mut(table)?.ledger.of_mut(node).content(sha256).expect("it is listed");
+        let listings = self.listings(table, node, &content).into_iter();
+        let (gone, kept): (Vec<_>, Vec<_>) =
+            listings.partition(|(at, file)| content.is_split || (*at == window && file.name == name));
+        gone.iter().for_each(|(window, file)| self.retire(table, *window, node, &file.name));
+        self.windowed_mut(table)?.ledger.of_mut(node).update(sha256, content.source, |content| {
+            let last = content.windows.iter().copied().max();
+            content.windows.retain(|window| kept.iter().any(|(at, _)| at == window));
+            if content.windows.is_empty() {
+                // It is remembered for as long as that window is.
+                content.named_through = content.named_through.max(last);
+                (content.progress, content.is_split) = (Progress::Withdrawn, false);
+            }
+        });
+        self.pack_idle_windows();
+        Ok(())
+    }
+
+    fn retire(&mut self, table: &str, window: Window, node: NodeId, name: &str) {
+        let data = self.tables.get_mut(table).expect("it has the listing");
+        data.last_removal = self.position;
+        data.windows.get_mut(&window).expect("it has the listing").withdraw(node, name, self.position);
+    }
+}

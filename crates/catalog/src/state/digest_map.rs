@@ -1,0 +1,58 @@
+//! A map from digests that takes little more memory than its encoding. A day of a large grid has 576,000 entries.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, wire};
+
+/// A box's day then has about 20 entries in each.
+const BUCKETS: u8 = 64;
+
+/// Each bucket is kept encoded, and decoded for every use.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct DigestMap<V>(BTreeMap<u8, Bytes>, PhantomData<V>);
+
+impl<V> Default for DigestMap<V> {
+    fn default() -> Self {
+        Self(BTreeMap::new(), PhantomData)
+    }
+}
+
+impl<V: Serialize + DeserializeOwned> DigestMap<V> {
+    pub fn get(&self, key: Digest) -> Option<V> {
+        self.read(key.0[0] % BUCKETS).remove(&key)
+    }
+
+    /// Inserts, or with `None` removes.
+    pub fn set(&mut self, key: Digest, value: Option<V>) {
+        self.change(key.0[0] % BUCKETS, |entries| match value {
+            Some(value) => _ = entries.insert(key, value),
+            None => _ = entries.remove(&key),
+        });
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Digest, V)> {
+        self.0.keys().flat_map(|&bucket| self.read(bucket))
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&Digest, &mut V) -> bool) {
+        (0..BUCKETS).for_each(|bucket| self.change(bucket, |entries| entries.retain(&mut keep)));
+    }
+
+    fn read(&self, bucket: u8) -> BTreeMap<Digest, V> {
+        self.0.get(&bucket).map(|bytes| wire::decode(bytes).expect("`change` wrote it")).unwrap_or_default()
+    }
+
+    fn change(&mut self, bucket: u8, change: impl FnOnce(&mut BTreeMap<Digest, V>)) {
+        let mut entries = self.read(bucket);
+        change(&mut entries);
+        match entries.is_empty() {
+            true => self.0.remove(&bucket),
+            // A copy, so that no spare capacity is kept.
+            false => self.0.insert(bucket, Bytes::copy_from_slice(&wire::encode(&entries))),
+        };
+    }
+}

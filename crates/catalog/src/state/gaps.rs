@@ -1,0 +1,121 @@
+//! What keeps a result from being final.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, SegmentId, Window};
+
+use super::{RefusedFile, Source, State};
+
+/// A job keeps its gaps for ever. `missing_boxes` is whole even so.
+const SHORTFALLS_MAX: usize = 1_000;
+
+/// What is known to be missing from a job's input, or not known to be there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gaps {
+    /// Boxes that have a shortfall, or whose files were left out.
+    pub missing_boxes: BTreeSet<NodeId>,
+    pub refused_files: Vec<RefusedFile>,
+    pub left_out: BTreeSet<SegmentId>,
+    pub shortfalls: Vec<WindowShortfalls>,
+    /// Windows of which some input has expired.
+    pub expired: BTreeSet<Window>,
+    /// Tables for which nobody vouches.
+    pub sourceless: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowShortfalls {
+    pub table: String,
+    pub window: Window,
+    pub sources: Vec<(Source, Shortfall)>,
+}
+
+/// How a source's receipts for a window differ from what it has delivered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    pub lacks_receipt: bool,
+    /// Files that a receipt names, and that are not acknowledged.
+    pub awaited_files: u32,
+    /// The first few of those.
+    pub awaited_names: Vec<String>,
+    /// Acknowledged files that no receipt names.
+    pub unnamed_files: u32,
+}
+
+impl Gaps {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.lacks_receipt {
+            return f.write_str("has sent no receipt");
+        }
+        let names = self.awaited_names.iter().map(|name| format!("{name:?}")).join(", ");
+        let awaited = match (self.awaited_files as usize).saturating_sub(self.awaited_names.len()) {
+            0 => format!("has not delivered {names}"),
+            more => format!("has not delivered {names} and {more} more"),
+        };
+        let unnamed = match self.unnamed_files {
+            1 => "has delivered a file that no receipt names".to_owned(),
+            files => format!("has delivered {files} files that no receipt names"),
+        };
+        let parts = [(self.awaited_files, awaited), (self.unnamed_files, unnamed)];
+        f.write_str(&parts.into_iter().filter(|(files, _)| *files > 0).map(|(_, text)| text).join(", and "))
+    }
+}
+
+impl fmt::Display for Gaps {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const NAMED_MAX: usize = 20;
+        let expired = self.expired.iter().map(|window| format!("input of window {window} has expired"));
+        let sourceless = self.sourceless.iter().map(|table| format!("table {table:?} has no source"));
+        let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
+        let shortfalls = || self.shortfalls.iter().flat_map(|it| it.sources.iter().map(|source| (it.window, source)));
+        let sources = shortfalls().map(|(window, (source, shortfall))| format!("for {window}, {source} {shortfall}"));
+        let explained: BTreeSet<_> = shortfalls().map(|(_, (source, _))| source.node).collect();
+        let boxes = self.missing_boxes.difference(&explained).map(|node| format!("{node} is missing"));
+        let files = self.refused_files.iter().map(|it| format!("{} refused {:?} ({})", it.node, it.name, it.reason));
+        let mut gaps = expired.chain(sourceless).chain(segments).chain(files).chain(sources).chain(boxes);
+        f.write_str(&gaps.by_ref().take(NAMED_MAX).join("; "))?;
+        match gaps.count() {
+            0 => Ok(()),
+            more => write!(f, "; and {more} more"),
+        }
+    }
+}
+
+impl State {
+    /// What a scheduled job over these tables and windows would lack now.
+    pub fn gaps(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>) -> Gaps {
+        self.gaps_of(tables, windows, true)
+    }
+
+    /// Whoever submits a job by hand vouches for it, if the table has no spool and has never had a receipt.
+    pub(super) fn gaps_of(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>, is_scheduled: bool) -> Gaps {
+        let (mut gaps, mut room) = (Gaps::default(), SHORTFALLS_MAX);
+        for (name, data) in tables.iter().filter_map(|name| self.tables.get_key_value(name)) {
+            gaps.expired.extend(windows.iter().filter(|&&window| data.tombstones.has(window)));
+            if data.table.is_lookup || !(is_scheduled || data.ledger.expects_receipts()) {
+                continue;
+            }
+            gaps.sourceless.extend((is_scheduled && !data.ledger.has_sources()).then(|| name.clone()));
+            for &window in windows {
+                let mut sources: Vec<_> = data.ledger.shortfalls(window).collect();
+                gaps.missing_boxes.extend(sources.iter().map(|(source, _)| source.node));
+                gaps.refused_files.extend(data.ledger.refused_files(window).take(room));
+                sources.truncate(room);
+                room -= sources.len();
+                if !sources.is_empty() {
+                    gaps.shortfalls.push(WindowShortfalls { table: name.clone(), window, sources });
+                }
+            }
+        }
+        gaps
+    }
+}

@@ -1,0 +1,205 @@
+//! The commands by which files and receipts come in, and operators settle what will not.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, NodeId, Window};
+
+use super::{Applied, Delivery, Label, Refusal, Rejection, Source, Stamp, State, Verdict, changed, check_name};
+
+pub const RECEIPT_FILES_MAX: usize = 10_000;
+const REASON_CHARS_MAX: usize = 500;
+/// Fewer might be a file's name.
+const DIGEST_DIGITS_MIN: usize = 8;
+
+/// A stored format: add variants at the end, and never reorder fields. Every digest is the first half of a SHA-256.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Intake {
+    /// What a box's folder for the table holds. From now on each box of the `grid` is counted on, until it has said that
+    /// it has no such folder.
+    OpenSpool {
+        node: NodeId,
+        folders: BTreeSet<String>,
+        holds_files: bool,
+        grid: Vec<RangeInclusive<NodeId>>,
+    },
+    /// Of the boxes that have not been heard from, those `without` a folder are no source, and the rest are.
+    RollCall {
+        presumed: BTreeSet<NodeId>,
+        without: BTreeSet<NodeId>,
+    },
+    Deliver(Delivery),
+    Reject {
+        source: Source,
+        sha256: Digest,
+        rejection: Rejection,
+    },
+    /// The source collected throughout the window, and these files hold its rows. Receipts add up.
+    Receipt {
+        source: Source,
+        window: Window,
+        window_s: u32,
+        files: Vec<(Digest, String)>,
+    },
+    /// Takes a file out of later jobs or, if it has not come, off the window's receipts. `file` is a name or a digest.
+    Withdraw {
+        node: NodeId,
+        window: Window,
+        file: String,
+        by: Stamp,
+    },
+    /// The window no longer waits for its refused files, nor lacks the input that expired before it was filled again.
+    Dismiss {
+        window: Window,
+        by: Stamp,
+    },
+    /// Stands in for a source's receipt for one window, or for all that start `before` a time. Without `source`, for
+    /// all the box's sources.
+    DeclareLost {
+        node: NodeId,
+        source: Option<String>,
+        window: Option<Window>,
+        before: Window,
+        by: Stamp,
+    },
+    StopFeeding {
+        node: NodeId,
+        source: Option<String>,
+        by: Stamp,
+    },
+}
+
+impl Intake {
+    /// The audit trail's line.
+    pub(super) fn describe(&self, table: &str) -> Option<(Stamp, String)> {
+        let whom = |node: &NodeId, source: &Option<String>| match source {
+            Some(source) => format!("source {source:?} of {node}"),
+            None => node.to_string(),
+        };
+        let (by, what) = match self {
+            Self::Withdraw { node, window, file, by } => {
+                (by, format!("withdrew file {file:?} of {node} from table {table:?}, window {window}"))
+            }
+            Self::Dismiss { window, by } => {
+                (by, format!("dismissed the refused files of table {table:?}, window {window}"))
+            }
+            Self::DeclareLost { node, source, window, before, by } => {
+                let when = window.map_or(format!("before {before}"), |window| format!("window {window}"));
+                (
+                    by,
+                    format!(
+                        "declared lost the readings that {} left out of table {table:?}, {when}",
+                        whom(node, source)
+                    ),
+                )
+            }
+            Self::StopFeeding { node, source, by } => {
+                (by, format!("stopped {} feeding table {table:?}", whom(node, source)))
+            }
+            _ => return None,
+        };
+        Some((by.clone(), what))
+    }
+
+    /// Whether applying it twice is the same as applying it once.
+    pub(crate) fn is_idempotent(&self) -> bool {
+        matches!(self, Self::Deliver(_) | Self::Receipt { .. } | Self::Reject { .. } | Self::RollCall { .. })
+    }
+}
+
+impl State {
+    pub(super) fn take_in(&mut self, table: &str, intake: Intake) -> Verdict {
+        let data = self.windowed_mut(table)?;
+        let not_feeding = |node| Refusal::NotFeeding { table: table.to_owned(), node };
+        match intake {
+            Intake::OpenSpool { node, folders, holds_files, grid } => {
+                data.check_sources(node, &folders)?;
+                data.ledger.of_mut(node).open_spool(&folders, holds_files);
+                for other in grid.iter().flat_map(|ids| ids.start().0..=ids.end().0).map(NodeId) {
+                    if data.ledger.of(other).is_none_or(|it| it.unheard() == Some(false)) {
+                        data.ledger.of_mut(other).presume();
+                    }
+                }
+            }
+            Intake::RollCall { presumed, without } => {
+                presumed.into_iter().for_each(|node| data.ledger.of_mut(node).presume());
+                without.into_iter().for_each(|node| data.ledger.of_mut(node).deny());
+            }
+            Intake::Deliver(delivery) => return self.deliver(table, delivery),
+            Intake::Reject { source, sha256, mut rejection } => {
+                data.check_sources(source.node, [&source.name])?;
+                rejection.reason = rejection.reason.chars().take(REASON_CHARS_MAX).collect();
+                rejection.windows.iter().for_each(|&window| _ = data.windows.entry(window).or_default());
+                data.ledger.of_mut(source.node).reject(&source.name, sha256, rejection);
+            }
+            Intake::Receipt { source, window, window_s, files } => {
+                data.check_sources(source.node, [&source.name])?;
+                data.touch(window, window_s, true);
+                data.ledger.of_mut(source.node).add_receipt(&source.name, window, files);
+            }
+            Intake::Withdraw { node, window, file, .. } => return self.withdraw(table, node, window, &file),
+            Intake::Dismiss { window, .. } => {
+                let mut did_change = data.windows.contains_key(&window) && data.tombstones.lift(window);
+                for ledger in data.ledger.all_mut() {
+                    for sha256 in Vec::from_iter(ledger.rejections_in(window).map(|(sha256, _)| sha256)) {
+                        ledger.strike_off(window, sha256);
+                        did_change = true;
+                    }
+                }
+                return changed(did_change);
+            }
+            Intake::DeclareLost { node, source, window, before, .. } => {
+                if !data.ledger.of_mut(node).give_up(source.as_deref(), window, before) {
+                    return Err(not_feeding(node));
+                }
+            }
+            Intake::StopFeeding { node, source, .. } => {
+                let did_feed = data.ledger.of_mut(node).stop(source.as_deref());
+                return if did_feed || source.is_none() { changed(did_feed) } else { Err(not_feeding(node)) };
+            }
+        }
+        Ok(Applied::Changed)
+    }
+
+    fn withdraw(&mut self, table: &str, node: NodeId, window: Window, file: &str) -> Verdict {
+        check_name("a file's name", file)?;
+        let data = self.windowed_mut(table)?;
+        let ledger = data.ledger.of(node).ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })?;
+        let digits = file.to_ascii_lowercase();
+        let is_meant = |sha256: Digest, name: &str| {
+            let known = sha256.to_string();
+            let has_digest =
+                digits.len() >= DIGEST_DIGITS_MIN && (known.starts_with(&digits) || digits.starts_with(&known));
+            has_digest || name == file || Label::bare(name) == file || Label::new(name, sha256).to_string() == file
+        };
+        let listed = data.windows.get(&window).map(|files| files.of_box(node)).unwrap_or_default();
+        // With each, the name of its listing if it has one.
+        let mut meant = BTreeSet::new();
+        for (sha256, content) in ledger.contents().filter(|(_, content)| content.windows.contains(&window)) {
+            let own = listed.iter().filter(|it| content.is_listed_as(it) && is_meant(sha256, &it.name));
+            meant.extend(own.map(|it| (sha256, Some(it.name.clone()))));
+        }
+        let refused = ledger.rejections_in(window).map(|(sha256, rejection)| (sha256, &rejection.name));
+        for (sha256, _) in ledger.awaited(window).chain(refused).filter(|(sha256, name)| is_meant(*sha256, name)) {
+            if meant.iter().all(|(known, _)| *known != sha256) {
+                meant.insert((sha256, None));
+            }
+        }
+        let digests: BTreeSet<_> = meant.iter().map(|(sha256, _)| *sha256).collect();
+        if digests.len() != 1 {
+            let why = match Vec::from_iter(digests.iter().map(Digest::to_string)) {
+                none if none.is_empty() => "has no file".to_owned(),
+                several => format!("has several files, so give one of the digests {} for", several.join(", ")),
+            };
+            return Err(Refusal::Invalid(format!("in window {window}, {node} {why} {file:?}")));
+        }
+        for (sha256, listing) in meant {
+            match listing {
+                Some(name) => self.withdraw_listing(table, node, sha256, window, &name)?,
+                None => self.windowed_mut(table)?.ledger.of_mut(node).strike_off(window, sha256),
+            }
+        }
+        Ok(Applied::Changed)
+    }
+}

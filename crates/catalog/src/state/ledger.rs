@@ -1,0 +1,162 @@
+//! A table's sources, and how what each has delivered compares with what its receipts name.
+//!
+//! Both lists only grow, so the order in which files and receipts come does not matter, and neither does any clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{NodeId, Window};
+
+use super::box_ledger::BoxLedger;
+use super::{RefusedFile, Shortfall, State};
+
+/// One collector.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Source {
+    pub node: NodeId,
+    /// A folder inside the table's folder, or one of the two names below, which no such folder has.
+    pub name: String,
+}
+
+impl Source {
+    /// The table's folder itself.
+    pub const SPOOL: &str = ".";
+    /// Whoever pushes files to the box.
+    pub const INGEST: &str = ".ingest";
+
+    pub fn new(node: NodeId, name: &str) -> Self {
+        Self { node, name: name.to_owned() }
+    }
+
+    /// As users see it, on a box that they call `node`.
+    pub fn describe(node: &str, name: &str) -> String {
+        if name == Self::SPOOL { node.to_owned() } else { format!("{node}/{name}") }
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&Self::describe(&self.node.to_string(), &self.name))
+    }
+}
+
+/// A file that a box could not take, or not all of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    pub name: String,
+    pub reason: String,
+    /// Where its rows probably belong. This only decides where it is shown until a receipt comes.
+    pub windows: BTreeSet<Window>,
+}
+
+/// A source, as an operator sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub source: Source,
+    /// The first and the last window for which it has sent a receipt.
+    pub receipts: Option<(Window, Window)>,
+    /// For the table's windows that start before the time asked for, newest first.
+    pub shortfalls: Vec<(Window, Shortfall)>,
+}
+
+impl Feed {
+    /// A source that was added later has sent nothing for earlier windows, and there is nothing to mend.
+    pub fn is_before_its_time(&self, window: Window, shortfall: &Shortfall) -> bool {
+        shortfall.unnamed_files == 0 && self.receipts.is_some_and(|(first, _)| window < first)
+    }
+}
+
+/// A clone shares each box's part until that changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Ledger {
+    boxes: BTreeMap<NodeId, Arc<BoxLedger>>,
+}
+
+impl Ledger {
+    pub fn of(&self, node: NodeId) -> Option<&BoxLedger> {
+        self.boxes.get(&node).map(Arc::as_ref)
+    }
+
+    pub fn of_mut(&mut self, node: NodeId) -> &mut BoxLedger {
+        Arc::make_mut(self.boxes.entry(node).or_default())
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut BoxLedger> {
+        self.boxes.values_mut().map(Arc::make_mut)
+    }
+
+    pub fn has_sources(&self) -> bool {
+        self.boxes.values().any(|it| it.sources().next().is_some())
+    }
+
+    pub fn has_spool(&self) -> bool {
+        self.boxes.values().any(|it| it.has_spool())
+    }
+
+    pub fn expects_receipts(&self) -> bool {
+        self.boxes.values().any(|it| it.has_spool() || it.has_had_receipt())
+    }
+
+    pub fn has_receipt(&self, window: Window) -> bool {
+        self.boxes.values().any(|it| it.has_receipt(window))
+    }
+
+    pub fn shortfalls(&self, window: Window) -> impl Iterator<Item = (Source, Shortfall)> {
+        self.boxes.iter().flat_map(move |(&node, ledger)| {
+            ledger.sources().filter_map(move |it| it.shortfall(window).map(|lack| (Source::new(node, &it.name), lack)))
+        })
+    }
+
+    pub fn refused_files(&self, window: Window) -> impl Iterator<Item = RefusedFile> {
+        self.boxes.iter().flat_map(move |(&node, ledger)| {
+            ledger.rejections_in(window).map(move |(_, it)| RefusedFile {
+                window,
+                node,
+                name: it.name.clone(),
+                reason: it.reason.clone(),
+            })
+        })
+    }
+}
+
+/// More would only repeat that a source is silent.
+const SHORTFALLS_PER_FEED_MAX: usize = 100;
+
+impl State {
+    /// Whether anything waits for this table's receipts.
+    pub fn needs_receipts(&self, table: &str) -> bool {
+        self.tables.get(table).is_some_and(|data| data.ledger.expects_receipts())
+            || self.schedules.values().any(|schedule| schedule.tables.contains(table))
+    }
+
+    /// The length of the table's windows, once a file or a receipt has come.
+    pub fn window_s(&self, table: &str) -> u32 {
+        self.tables.get(table).map_or(0, |data| data.window_s)
+    }
+
+    /// Nothing, for a table that needs no receipts.
+    pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
+        let Some(data) = self.tables.get(table).filter(|_| self.needs_receipts(table)) else { return Vec::new() };
+        let sources = data.ledger.boxes.iter().flat_map(|(&node, it)| it.sources().map(move |source| (node, source)));
+        sources
+            .map(|(node, source)| {
+                let windows = data.windows.range(..before).rev();
+                let shortfalls = windows.filter_map(|(&window, _)| Some((window, source.shortfall(window)?)));
+                Feed {
+                    source: Source::new(node, &source.name),
+                    receipts: source.receipts,
+                    shortfalls: shortfalls.take(SHORTFALLS_PER_FEED_MAX).collect(),
+                }
+            })
+            .collect()
+    }
+
+    /// Those of `boxes` that have not said whether they have a folder for the table, once any box has one. Each comes
+    /// with whether it is counted on meanwhile.
+    pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
+        let Some(data) = self.tables.get(table).filter(|data| data.ledger.has_spool()) else { return Vec::new() };
+        boxes.filter_map(|node| Some((node, data.ledger.of(node).map_or(Some(false), BoxLedger::unheard)?))).collect()
+    }
+}

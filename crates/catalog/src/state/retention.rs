@@ -1,0 +1,167 @@
+//! Expires input, by the time that the grid agrees on and by no box's own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::Window;
+
+use super::{LookupVersion, Position, State, Verdict, changed};
+
+/// A window or a lookup version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Part {
+    Window(Window),
+    Version(Position),
+}
+
+/// The windows that have expired. Without them, a straggler that reopened one would pass for all of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tombstones {
+    /// The first and the last of each run of windows.
+    runs: BTreeMap<Window, Window>,
+    /// An operator has said that these were filled again, whole.
+    lifted: BTreeSet<Window>,
+}
+
+impl Tombstones {
+    pub fn has_had(&self, window: Window) -> bool {
+        self.runs.range(..=window).next_back().is_some_and(|(_, &last)| window <= last)
+    }
+
+    pub fn has(&self, window: Window) -> bool {
+        self.has_had(window) && !self.lifted.contains(&window)
+    }
+
+    pub fn lift(&mut self, window: Window) -> bool {
+        self.has_had(window) && self.lifted.insert(window)
+    }
+
+    fn add(&mut self, window: Window, window_s: u32) {
+        self.lifted.remove(&window);
+        if self.has_had(window) {
+            return;
+        }
+        let next = |window: Window| Window { start_unix_s: window.start_unix_s.saturating_add(window_s.into()) };
+        let last = self.runs.remove(&next(window)).unwrap_or(window);
+        let joined = self.runs.range(..window).next_back().filter(|(_, last)| next(**last) == window);
+        let first = joined.map_or(window, |(&first, _)| first);
+        self.runs.retain(|other, _| !(first..=last).contains(other));
+        self.runs.insert(first, last);
+    }
+
+    pub fn adopt(&mut self, span: RangeInclusive<Window>, whole: impl IntoIterator<Item = Window>) {
+        self.runs.insert(*span.start(), *span.end());
+        self.lifted.extend(whole);
+    }
+}
+
+impl State {
+    /// Whether some input has come since the last `Command::Age`, and so has no date to expire from.
+    pub fn has_undated_input(&self) -> bool {
+        self.tables.values().any(|data| {
+            data.windows.values().any(|files| !files.is_dated)
+                || data.versions.keys().any(|version| !data.version_dates.contains_key(version))
+        })
+    }
+
+    /// The windows that `Command::Age` would drop, with their tables.
+    pub fn overdue_windows(&self, now_unix_ms: i64, default_retention_s: u64) -> Vec<(String, Window)> {
+        let overdue = self.overdue(now_unix_ms, default_retention_s, |_, _| None).into_iter();
+        overdue.filter_map(|(table, part)| if let Part::Window(it) = part { Some((table, it)) } else { None }).collect()
+    }
+
+    /// Whether `Command::Age` would drop anything.
+    pub fn has_overdue_input(&self, now_unix_ms: i64, default_retention_s: u64) -> bool {
+        !self.droppable(now_unix_ms, default_retention_s).is_empty()
+    }
+
+    pub(super) fn age(&mut self, now_unix_ms: i64, default_retention_s: Option<u64>) -> Verdict {
+        let did_date = self.has_undated_input();
+        for data in self.tables.values_mut() {
+            for files in data.windows.values_mut().filter(|files| !files.is_dated) {
+                (files.keep_from_unix_ms, files.is_dated) = (files.keep_from_unix_ms.max(now_unix_ms), true);
+            }
+            data.versions.keys().for_each(|&version| _ = data.version_dates.entry(version).or_insert(now_unix_ms));
+        }
+        let dropped = default_retention_s.map(|it| self.droppable(now_unix_ms, it)).unwrap_or_default();
+        for (table, part) in &dropped {
+            let data = self.tables.get_mut(table).expect("it has the part");
+            match *part {
+                Part::Window(window) if data.windows[&window].changed_at > 0 || data.ledger.has_receipt(window) => {
+                    data.tombstones.add(window, data.window_s);
+                    data.last_removal = self.position;
+                }
+                Part::Window(_) => {}
+                // So that a stale repeat of its loading cannot list it again.
+                Part::Version(version) => {
+                    let objects = data.versions[&version].files.iter().flat_map(|file| &file.objects);
+                    objects.for_each(|object| self.condemned.add(object.id));
+                }
+            }
+            self.drop_part(table, *part);
+        }
+        for table in BTreeSet::from_iter(dropped.iter().map(|(table, _)| table)) {
+            let data = self.tables.get_mut(table).expect("it had the part");
+            data.ledger.all_mut().for_each(|it| it.retain_windows(|window| data.windows.contains_key(&window)));
+        }
+        changed(did_date || !dropped.is_empty())
+    }
+
+    /// A window that may run again keeps the lookup versions that its scheduled jobs have read.
+    fn droppable(&self, now_unix_ms: i64, default_retention_s: u64) -> Vec<(String, Part)> {
+        let mut overdue = self.overdue(now_unix_ms, default_retention_s, |date, _| date);
+        if overdue.iter().any(|(_, part)| matches!(part, Part::Version(_))) {
+            let windows: BTreeSet<_> = self.tables.values().flat_map(|data| data.windows.keys().copied()).collect();
+            let jobs = self.jobs.scheduled_in(&windows);
+            let kept: BTreeSet<_> = jobs.flat_map(|job| job.pin.versions.clone().into_values()).collect();
+            overdue.retain(|(_, part)| !matches!(part, Part::Version(version) if kept.contains(version)));
+        }
+        overdue
+    }
+
+    /// What is past its time, and read by no running job. `replaced` says when a version's successor came.
+    pub(super) fn overdue(
+        &self,
+        now_unix_ms: i64,
+        default_retention_s: u64,
+        replaced: impl Fn(Option<i64>, &LookupVersion) -> Option<i64>,
+    ) -> Vec<(String, Part)> {
+        let mut overdue = Vec::new();
+        for (name, data) in &self.tables {
+            let retention_ms = data.table.retention_s.unwrap_or(default_retention_s).saturating_mul(1000);
+            let cutoff_unix_ms = now_unix_ms.saturating_sub_unsigned(retention_ms);
+            let readers = || self.running_jobs().filter(|job| job.pin.tables.contains_key(name));
+            for (window, files) in data.windows.iter().filter(|(_, files)| files.is_dated) {
+                if files.keep_from_unix_ms < cutoff_unix_ms && !readers().any(|job| job.windows.contains(window)) {
+                    overdue.push((name.clone(), Part::Window(*window)));
+                }
+            }
+            for (version, (next, successor)) in data.versions.keys().zip(data.versions.iter().skip(1)) {
+                let is_old =
+                    replaced(data.version_dates.get(next).copied(), successor).is_some_and(|it| it < cutoff_unix_ms);
+                if is_old && !readers().any(|job| job.pin.versions.get(name) == Some(version)) {
+                    overdue.push((name.clone(), Part::Version(*version)));
+                }
+            }
+        }
+        overdue
+    }
+
+    pub(super) fn drop_part(&mut self, table: &str, part: Part) {
+        let Some(data) = self.tables.get_mut(table) else { return };
+        match part {
+            Part::Window(window) => {
+                if let Some(files) = data.windows.remove(&window) {
+                    self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
+                }
+            }
+            Part::Version(version) => {
+                data.version_dates.remove(&version);
+                if let Some(loaded) = data.versions.remove(&version) {
+                    self.objects.unlist(loaded.files.iter().flat_map(|file| &file.objects));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Commands to build a state from.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+pub const WINDOW: Window = Window { start_unix_s: 900 };
+pub const TABLE: &str = "readings";
+
+pub fn object(id: u64) -> Object {
+    let cell = Cell { members: (0..25).map(NodeId).collect(), design: Design::Subsets { r: 3 } };
+    let keepers = (0..25).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
+    let placement = Placement { cell, first_slot: id as u32, k: 10, shards: 25, keepers };
+    Object { id: ObjectId(id), digest: Digest::of(&id.to_le_bytes()), chunks: 1, bytes: 100, placement }
+}
+
+/// Box `i` is on segment `i / 10`.
+pub fn file(node: u16, id: u64) -> File {
+    let (content, objects) = (Digest::of(&id.to_le_bytes()), vec![object(id)]);
+    File { node: NodeId(node), segment: SegmentId(node / 10), name: format!("{id}.csv"), content, rows: 5, objects }
+}
+
+pub fn delivery(source: &str, parts: Vec<(Window, File)>) -> Delivery {
+    let (node, blake3) = (parts[0].1.node, parts[0].1.content);
+    Delivery {
+        source: Source::new(node, source),
+        sha256: Digest::of(&blake3.0),
+        blake3,
+        window_s: 900,
+        arrived_in: WINDOW,
+        parts,
+        is_complete: true,
+        set_aside_rows: 0,
+        stored_after: Position::MAX,
+        replaces: Default::default(),
+    }
+}
+
+pub fn intake(intake: Intake) -> Command {
+    Command::Intake { table: TABLE.into(), intake }
+}
+
+pub fn push(window: Window, file: File) -> Command {
+    intake(Intake::Deliver(delivery(Source::INGEST, vec![(window, file)])))
+}
+
+pub fn add(file: File) -> Command {
+    push(WINDOW, file)
+}
+
+pub fn is_new(state: &mut State, command: Command) -> bool {
+    let Applied::Delivered(delivered) = state.apply(command).unwrap() else { panic!("it is no delivery") };
+    delivered.is_new
+}
+
+pub fn create(name: &str, is_lookup: bool) -> Command {
+    Command::CreateTable { name: name.into(), definition: name.into(), is_lookup, by: Stamp::default() }
+}
+
+pub fn submission(id: &str) -> Submission {
+    let by = Stamp { who: "ops".into(), unix_ms: 7 };
+    Submission {
+        id: id.into(),
+        sql: "q".into(),
+        windows: [WINDOW].into(),
+        tables: [TABLE.into()].into(),
+        by,
+        ..Default::default()
+    }
+}
+
+pub fn commit(attempt: u32, id: u64) -> Command {
+    let output = Output { parts: vec![OutputPart { object: object(id), bytes: 1 }] };
+    Command::Commit { job: "j".into(), attempt, output, stats: JobStats::default(), unix_ms: 0 }
+}
+
+pub fn cancel() -> Command {
+    Command::Cancel { job: "j".into(), by: Stamp::default() }
+}
+
+pub fn expire(now_unix_ms: i64) -> Command {
+    Command::Age { agreed_unix_ms: now_unix_ms, default_retention_s: Some(10) }
+}
+
+pub fn after(commands: impl IntoIterator<Item = Command>) -> State {
+    let mut state = State::default();
+    for command in [create(TABLE, false)].into_iter().chain(commands) {
+        state.apply(command).unwrap();
+    }
+    state
+}
+
+pub fn job(state: &mut State, command: Command) -> Job {
+    state.apply(command).unwrap().into_job().unwrap()
+}
+
+pub fn pinned(state: &State, job: &str, table: &str) -> Vec<u64> {
+    state.pinned_input(job).unwrap().objects(table).map(|object| object.id.0).collect()
+}

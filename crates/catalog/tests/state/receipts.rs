@@ -1,0 +1,247 @@
+//! What makes a result final, and what makes a file count once.
+
+use itertools::Itertools;
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+
+const NEXT: Window = Window { start_unix_s: 1_800 };
+const BOX: NodeId = NodeId(0);
+
+fn sha256(id: u64) -> Digest {
+    Digest::of(&file(0, id).content.0)
+}
+
+fn open(node: u16, folders: &[&str], holds_files: bool) -> Command {
+    let folders = folders.iter().map(|&name| name.into()).collect();
+    intake(Intake::OpenSpool { node: NodeId(node), folders, holds_files, grid: vec![BOX..=NodeId(node)] })
+}
+
+fn spooled(source: &str, id: u64, windows: &[Window]) -> Delivery {
+    let name = Label::new(&format!("{id}.csv"), sha256(id)).to_string();
+    let part = |(index, &window)| {
+        (window, File { name: name.clone(), objects: vec![object(id + 100 * index as u64)], ..file(0, id) })
+    };
+    delivery(source, windows.iter().enumerate().map(part).collect())
+}
+
+fn spool(id: u64, windows: &[Window]) -> Command {
+    intake(Intake::Deliver(spooled(Source::SPOOL, id, windows)))
+}
+
+fn receipt_of(source: Source, window: Window, ids: &[u64]) -> Command {
+    let files = ids.iter().map(|&id| (sha256(id), format!("{id}.csv"))).collect();
+    intake(Intake::Receipt { source, window, window_s: 900, files })
+}
+
+fn receipt(window: Window, ids: &[u64]) -> Command {
+    receipt_of(Source::new(BOX, Source::SPOOL), window, ids)
+}
+
+fn withdraw(file: &str) -> Command {
+    intake(Intake::Withdraw { node: BOX, window: WINDOW, file: file.into(), by: Stamp::default() })
+}
+
+fn dismiss() -> Command {
+    intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })
+}
+
+fn lacks(state: &State) -> String {
+    state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).to_string().replace(&format!("for {WINDOW}, "), "")
+}
+
+fn lacks_after(state: &mut State, command: Command) -> String {
+    state.apply(command).unwrap();
+    lacks(state)
+}
+
+fn rows(state: &State) -> Vec<u64> {
+    state.windows(TABLE, None, 10).iter().rev().map(|summary| summary.totals.rows).collect()
+}
+
+#[test]
+fn files_and_receipts_may_come_in_any_order_and_twice_and_only_the_last_of_them_makes_a_window_whole() {
+    let commands = [spool(1, &[WINDOW]), spool(2, &[WINDOW, NEXT]), receipt(WINDOW, &[1, 2]), open(0, &[], false)];
+    for order in commands.iter().permutations(commands.len()) {
+        let mut state = after([]);
+        for (done, command) in (1..).zip(&order) {
+            state.apply((*command).clone()).unwrap();
+            let is_whole = commands[..3].iter().all(|it| order[..done].contains(&it));
+            assert_eq!(lacks_after(&mut state, (*command).clone()).is_empty(), is_whole, "{order:?}");
+        }
+        assert_eq!(rows(&state), [10, 5]);
+    }
+}
+
+#[test]
+fn a_correction_waits_for_a_receipt_of_its_window_or_a_later_one() {
+    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), Command::Submit(submission("j"))]);
+    assert_eq!(lacks_after(&mut state, spool(2, &[WINDOW, NEXT])), "n000 has delivered a file that no receipt names");
+    assert_eq!(state.job("j").unwrap().later_rows, 5);
+    assert!(!lacks_after(&mut state, receipt(Window { start_unix_s: 0 }, &[2])).is_empty());
+    assert_eq!(lacks_after(&mut state, receipt(NEXT, &[2, 3])), "");
+    assert_eq!(lacks_after(&mut state, receipt(WINDOW, &[4])), "n000 has not delivered \"4.csv\"");
+}
+
+#[test]
+fn every_box_and_folder_owes_a_receipt_until_it_is_denied_or_stopped() {
+    let mut state = after([open(2, &["a", "b"], false), spool(1, &[WINDOW]), receipt(WINDOW, &[1])]);
+    let owing = |state: &State| {
+        state.feeds(TABLE, NEXT).iter().filter(|it| !it.shortfalls.is_empty()).map(|it| &it.source).join(" ")
+    };
+    assert_eq!(owing(&state), "n001 n002/a n002/b");
+    state.apply(intake(Intake::RollCall { presumed: [].into(), without: [BOX, NodeId(1)].into() })).unwrap();
+    state.apply(receipt_of(Source::new(NodeId(2), "a"), WINDOW, &[])).unwrap();
+    state.apply(open(2, &["a"], true)).unwrap();
+    assert_eq!(owing(&state), "n002/b n002");
+    let stop = |source: &str| {
+        intake(Intake::StopFeeding { node: NodeId(2), source: Some(source.into()), by: Stamp::default() })
+    };
+    assert_eq!(lacks_after(&mut state, stop(".")), "n002/b has sent no receipt");
+    assert_eq!(lacks_after(&mut state, stop("b")), "");
+    assert!(matches!(state.apply(stop("c")), Err(Refusal::NotFeeding { .. })));
+}
+
+#[test]
+fn a_table_without_receipts_is_final_by_hand_and_never_by_a_schedule() {
+    let mut state = after([add(file(0, 1))]);
+    assert!(!job(&mut state, Command::Submit(submission("j"))).is_provisional());
+    assert_eq!(lacks(&state), "n000/.ingest has sent no receipt");
+    state.apply(add(file(1, 2))).unwrap();
+    state.apply(receipt_of(Source::new(BOX, Source::INGEST), WINDOW, &[1])).unwrap();
+    let refusal = state.apply(Command::Submit(submission("k"))).unwrap_err().to_string();
+    assert!(refusal.ends_with("n001/.ingest has sent no receipt"), "{refusal}");
+    for node in [BOX, NodeId(1)] {
+        state.apply(intake(Intake::StopFeeding { node, source: None, by: Stamp::default() })).unwrap();
+    }
+    assert_eq!(lacks(&state), "table \"readings\" has no source");
+}
+
+#[test]
+fn the_same_bytes_by_both_routes_count_once_where_the_spool_puts_them() {
+    for windows in [&[WINDOW][..], &[WINDOW, NEXT]] {
+        let pushed = add(File { objects: vec![object(9)], ..file(0, 1) });
+        for order in [pushed, spool(1, windows), receipt(WINDOW, &[1])].into_iter().permutations(3) {
+            let state = after(order.iter().chain(&order).cloned());
+            assert_eq!((rows(&state), lacks(&state)), (vec![5; windows.len()], String::new()), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn two_pushed_files_with_the_same_bytes_both_count() {
+    let mut state = after([add(file(0, 1))]);
+    let twin = add(File { name: "copy".into(), objects: vec![object(2)], ..file(0, 1) });
+    let said = Delivered { is_new: true, earlier: Vec::new(), twin: Some("1.csv".into()) };
+    assert_eq!((state.apply(twin), rows(&state)), (Ok(Applied::Delivered(said)), vec![10]));
+    state.apply(withdraw("copy")).unwrap();
+    assert_eq!(rows(&state), [5]);
+}
+
+#[test]
+fn a_withdrawn_file_leaves_later_jobs_only_and_does_not_come_back_through_the_spool() {
+    let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW, NEXT]), receipt(WINDOW, &[1, 3])]);
+    state.apply(Command::Submit(Submission { provisional: true, ..submission("before") })).unwrap();
+    assert_eq!(lacks_after(&mut state, withdraw("2.csv")), "n000 has not delivered \"3.csv\"");
+    assert_eq!(lacks_after(&mut state, withdraw(&sha256(3).to_string()[..8])), "");
+    assert_eq!(lacks_after(&mut state, receipt(WINDOW, &[1, 2, 3])), "");
+    assert_eq!(state.apply(spool(2, &[WINDOW, NEXT])), Err(Refusal::Withdrawn));
+    state.apply(Command::Submit(submission("after"))).unwrap();
+    assert_eq!((pinned(&state, "before", TABLE), pinned(&state, "after", TABLE)), (vec![1, 2], vec![1]));
+    assert!(is_new(&mut state, spool(3, &[WINDOW])), "a lost file that turns up counts");
+    assert_eq!((rows(&state), lacks(&state)), (vec![10, 0], String::new()));
+    assert!(state.apply(withdraw("9.csv")).unwrap_err().to_string().contains("has no file"));
+}
+
+#[test]
+fn a_refused_file_holds_back_the_windows_whose_receipts_name_it() {
+    let reject = |id| {
+        let rejection = Rejection { name: format!("{id}.csv"), reason: "line 3".into(), windows: [NEXT].into() };
+        intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(id), rejection })
+    };
+    let mut state = after([spool(1, &[WINDOW]), reject(2), reject(3), receipt(WINDOW, &[1, 2])]);
+    assert_eq!(lacks(&state), "n000 refused \"2.csv\" (line 3); n000 has not delivered \"2.csv\"");
+    assert_eq!(lacks_after(&mut state, dismiss()), "");
+}
+
+#[test]
+fn an_operator_vouches_for_what_has_come_and_not_for_what_comes_later() {
+    let lost =
+        intake(Intake::DeclareLost { node: BOX, source: None, window: None, before: NEXT, by: Stamp::default() });
+    let mut state = after([spool(1, &[WINDOW])]);
+    assert_eq!(lacks_after(&mut state, lost), "");
+    assert!(!state.gaps(&[TABLE.into()].into(), &[NEXT].into()).is_empty());
+    assert_eq!(lacks_after(&mut state, spool(2, &[WINDOW])), "n000 has delivered a file that no receipt names");
+}
+
+#[test]
+fn a_file_that_is_listed_in_parts_is_acknowledged_with_the_last() {
+    let whole = Delivery { set_aside_rows: 3, ..spooled(Source::SPOOL, 1, &[WINDOW, NEXT]) };
+    let half = Delivery { parts: whole.parts[..1].to_vec(), is_complete: false, ..whole.clone() };
+    let mut state = after([receipt(WINDOW, &[1]), intake(Intake::Deliver(half))]);
+    assert_eq!(lacks(&state), "n000 has not delivered \"1.csv\"");
+    assert_eq!(lacks_after(&mut state, intake(Intake::Deliver(whole))), "");
+    let both = Submission { windows: [WINDOW, NEXT].into(), provisional: true, ..submission("j") };
+    assert_eq!((job(&mut state, Command::Submit(both)).pin.set_aside_rows, rows(&state)), (3, vec![5, 5]));
+}
+
+#[test]
+fn a_lost_file_that_comes_again_takes_the_place_of_its_listing() {
+    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), Command::Submit(submission("j"))]);
+    let mut again = spooled(Source::SPOOL, 1, &[WINDOW]);
+    again.parts[0].1.objects = vec![object(2)];
+    let asked = Delivered { earlier: vec![object(1)], ..Delivered::default() };
+    assert_eq!(state.apply(intake(Intake::Deliver(again.clone()))), Ok(Applied::Delivered(asked)));
+    again.replaces.insert(ObjectId(1));
+    assert_eq!(state.apply(intake(Intake::Deliver(again))), Ok(Applied::Delivered(Delivered::default())));
+    assert_eq!((pinned(&state, "j", TABLE), state.unlisted(&[1, 2].map(ObjectId))), (vec![2], vec![ObjectId(1)]));
+}
+
+#[test]
+fn an_expired_window_says_so_and_takes_no_stale_listing() {
+    let stale = Delivery { stored_after: 1, ..delivery(Source::INGEST, vec![(WINDOW, file(0, 1))]) };
+    let mut state = after([intake(Intake::Deliver(stale.clone())), expire(i64::MAX - 20_000)]);
+    assert_eq!(rows(&state), [5], "input is dated before it can expire");
+    state.apply(expire(i64::MAX)).unwrap();
+    assert_eq!(state.apply(Command::Submit(submission("j"))), Err(Refusal::WindowExpired(WINDOW)));
+    assert_eq!(state.apply(intake(Intake::Deliver(stale))), Err(Refusal::Swept));
+    state.apply(add(file(0, 2))).unwrap();
+    assert!(state.apply(Command::Submit(submission("j"))).unwrap_err().to_string().contains("has expired"));
+    state.apply(dismiss()).unwrap();
+    assert!(!job(&mut state, Command::Submit(submission("j"))).is_provisional());
+}
+
+#[test]
+fn a_file_without_rows_is_remembered_while_older_windows_expire() {
+    let empty = Delivery { parts: Vec::new(), arrived_in: NEXT, ..spooled(Source::SPOOL, 2, &[NEXT]) };
+    let mut state = after([spool(1, &[WINDOW]), intake(Intake::Deliver(empty)), expire(0), expire(2_000_000)]);
+    state.apply(receipt(NEXT, &[2])).unwrap();
+    assert!(state.gaps(&[TABLE.into()].into(), &[NEXT].into()).is_empty() && rows(&state) == [0]);
+}
+
+#[test]
+fn a_lookup_version_stays_while_a_window_that_read_it_may_run_again() {
+    let load = |id| Command::LoadLookup { table: "names".into(), files: vec![file(0, id)], by: Stamp::default() };
+    let tables = [TABLE.into(), "names".into()].into();
+    let scheduled = Submission { tables, schedule: Some("s".into()), provisional: true, ..submission("j") };
+    let mut state = after([create("names", true), load(2), spool(1, &[WINDOW])]);
+    let lookups = job(&mut state, Command::Submit(scheduled.clone())).pin.versions;
+    for command in [commit(1, 10), load(3), expire(0), expire(20_000)] {
+        state.apply(command).unwrap();
+    }
+    state.apply(Command::Submit(Submission { id: "again".into(), lookups, ..scheduled })).unwrap();
+    assert_eq!(pinned(&state, "again", "names"), [2]);
+}
+
+#[test]
+fn a_file_that_an_earlier_release_listed_counts_once_and_can_be_named_when_it_comes_again() {
+    let old = spooled(Source::SPOOL, 1, &[WINDOW]).parts.remove(0).1;
+    let old = File { name: Label::new("1.csv", old.content).to_string(), objects: vec![object(7)], ..old };
+    let mut state = after([
+        Command::StartFeeding { table: TABLE.into(), node: BOX, from: Window::EARLIEST },
+        Command::AddFile { table: TABLE.into(), window: WINDOW, file: old, unix_ms: 0 },
+    ]);
+    assert!(lacks_after(&mut state, receipt(WINDOW, &[1])).contains("a file that no receipt names"));
+    assert_eq!((lacks_after(&mut state, spool(1, &[WINDOW, NEXT])), rows(&state)), (String::new(), vec![5, 5]));
+}

@@ -1,0 +1,59 @@
+//! The last step of every ingest: the log lists a file, and only what is really stored stands for it.
+
+use std::io::{self, Read};
+
+use xorcast_catalog::{Applied, Command, Delivered, Delivery, Intake};
+use xorcast_model::Digest;
+use xorcast_vault::Protection;
+
+use crate::{Error, Node, Result};
+
+const HASH_BUFFER_BYTES: usize = 64 << 10;
+
+/// Receipts name a file by SHA-256, and listings by BLAKE3. Both are cut to 128 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Digests {
+    pub sha256: Digest,
+    pub blake3: Digest,
+}
+
+impl Digests {
+    pub fn of(mut file: impl Read) -> io::Result<Self> {
+        let (mut sha256, mut blake3) = (ring::digest::Context::new(&ring::digest::SHA256), blake3::Hasher::new());
+        let mut buffer = vec![0; HASH_BUFFER_BYTES];
+        while let length @ 1.. = file.read(&mut buffer)? {
+            sha256.update(&buffer[..length]);
+            blake3.update(&buffer[..length]);
+        }
+        let sha256 = Digest(*sha256.finish().as_ref().first_chunk().expect("it has 32 bytes"));
+        Ok(Self { sha256, blake3: blake3.finalize().into() })
+    }
+}
+
+impl Node {
+    pub(crate) async fn take_in(&self, table: &str, intake: Intake) -> Result<Applied> {
+        self.propose(Command::Intake { table: table.to_owned(), intake }).await
+    }
+
+    /// A file that comes again is often one that was lost. So an earlier delivery stands for this one only if its
+    /// keepers confirm it, and otherwise these objects take its place.
+    pub(crate) async fn list(&self, table: &str, mut delivery: Delivery) -> Result<Delivered> {
+        let mut is_new = false;
+        loop {
+            let Applied::Delivered(delivered) = self.take_in(table, Intake::Deliver(delivery.clone())).await? else {
+                return Err(Error::unavailable("the log did not say what it listed"));
+            };
+            is_new |= delivered.is_new;
+            if delivered.earlier.is_empty() || self.vault.is_confirmed(&delivered.earlier, Protection::Shards).await {
+                return Ok(Delivered { is_new, ..delivered });
+            }
+            if !delivery.replaces.is_empty() {
+                return Err(Error::unavailable(
+                    "these bytes were acknowledged before, and their keepers do not confirm them. \
+                     If they came through the box's spool, put the file there again",
+                ));
+            }
+            delivery.replaces.extend(delivered.earlier.iter().map(|object| object.id));
+        }
+    }
+}

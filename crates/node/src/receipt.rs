@@ -1,0 +1,117 @@
+//! A collector's word that it collected throughout a window, and that certain files hold the window's rows.
+
+use std::ops::RangeInclusive;
+
+use xorcast_catalog::{Intake, NAME_BYTES_MAX, RECEIPT_FILES_MAX, Source};
+use xorcast_model::engine::TableInfo;
+use xorcast_model::{Digest, Window};
+
+use crate::{Error, Node, Result, api};
+
+/// What one request may carry.
+pub const RECEIPT_BYTES_MAX: u64 = 1 << 20;
+const SHA256_DIGITS: usize = 64;
+const DAY_S: i64 = 86_400;
+const PAST_S_MAX: i64 = 366 * DAY_S;
+const FUTURE_S_MAX: i64 = DAY_S;
+
+/// Each file's SHA-256, cut to 128 bits, and its name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt(pub Vec<(Digest, String)>);
+
+impl Receipt {
+    /// Reads the output of `sha256sum`, or the one line `none`.
+    pub fn parse(text: &str) -> Result<Self> {
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        let lines: Vec<_> = lines.filter(|(_, line)| !line.trim().is_empty()).collect();
+        match lines[..] {
+            [] => Err(Error::invalid("the receipt is empty. If there was nothing to deliver, write the line `none`")),
+            [(_, line)] if line.trim() == "none" => Ok(Self(Vec::new())),
+            _ if lines.len() > RECEIPT_FILES_MAX || text.len() as u64 > RECEIPT_BYTES_MAX => Err(Self::too_large()),
+            _ => {
+                let not_a_line = |number| {
+                    Error::invalid(format!(
+                        "line {number} of the receipt is not as `sha256sum` writes it: 64 hex digits and a file's name"
+                    ))
+                };
+                lines
+                    .into_iter()
+                    .map(|(number, line)| parse_line(line).ok_or_else(|| not_a_line(number)))
+                    .collect::<Result<_>>()
+                    .map(Self)
+            }
+        }
+    }
+
+    pub(crate) fn too_large() -> Error {
+        Error::invalid(format!("a receipt may have {RECEIPT_FILES_MAX} lines and 1 MiB. Write several: they add up"))
+    }
+}
+
+fn parse_line(line: &str) -> Option<(Digest, String)> {
+    // `sha256sum` starts a line with a backslash if it has escaped the name.
+    let (digits, name) = line.strip_prefix('\\').unwrap_or(line).split_at_checked(SHA256_DIGITS)?;
+    let (sha256, name) = (hex::decode(digits).ok()?, name.strip_prefix(' ')?);
+    let name = name.strip_prefix([' ', '*']).unwrap_or(name).rsplit('/').next()?;
+    Some((Digest(*sha256.first_chunk()?), name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned()))
+}
+
+/// The windows that a row's time can plausibly be in.
+pub(crate) fn plausible_windows(now_unix_s: i64, window_s: u32) -> RangeInclusive<Window> {
+    Window::containing(now_unix_s - PAST_S_MAX, window_s)..=Window::containing(now_unix_s + FUTURE_S_MAX, window_s)
+}
+
+impl Node {
+    /// For the files that were pushed to this box.
+    pub async fn push_receipt(&self, request: api::SendReceipt) -> Result<()> {
+        let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
+        let table = self.table_info(self.table(&request.table).await?.definition).await?;
+        self.send_receipt(&table, Source::INGEST, window, receipt).await
+    }
+
+    pub(crate) async fn send_receipt(
+        &self,
+        table: &TableInfo,
+        source: &str,
+        window: Window,
+        receipt: Receipt,
+    ) -> Result<()> {
+        let (source, window_s) = (Source::new(self.link.id(), source), table.window_s);
+        self.take_in(&table.name, Intake::Receipt { source, window, window_s, files: receipt.0 }).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DIGITS: &str = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
+
+    #[test]
+    fn a_receipt_reads_the_same_however_it_was_saved() {
+        let expected = Receipt(vec![(Digest(std::array::from_fn(|it| it as u8)), "a b.csv".into())]);
+        let upper = DIGITS.to_uppercase();
+        for text in [
+            format!("{DIGITS}  a b.csv\n"),
+            format!("{DIGITS} *out/a b.csv"),
+            format!("\u{feff}{upper}  a b.csv\r\n\r\n"),
+            format!("\\{DIGITS}  a b.csv\n"),
+        ] {
+            assert_eq!(Receipt::parse(&text).unwrap(), expected, "{text:?}");
+        }
+        assert_eq!(Receipt::parse("none\n").unwrap(), Receipt(Vec::new()));
+    }
+
+    #[test]
+    fn what_is_not_a_receipt_is_refused_by_its_line() {
+        for (text, cause) in [
+            (" \n".to_owned(), "is empty"),
+            (format!("{DIGITS}  a\nnone\n"), "line 2"),
+            (format!("{DIGITS}  a\n{}", &DIGITS[..40]), "line 2"),
+            (format!("{DIGITS}{DIGITS}  sha512\n"), "line 1"),
+            (format!("{DIGITS}  a\n").repeat(RECEIPT_FILES_MAX + 1), "10000 lines"),
+        ] {
+            assert!(Receipt::parse(&text).unwrap_err().message.contains(cause), "{cause}");
+        }
+    }
+}

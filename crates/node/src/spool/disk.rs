@@ -1,0 +1,146 @@
+//! The file system that holds a spool, real or simulated.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use nix::libc;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::renames::Renames;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileKind {
+    File,
+    Folder,
+    /// Such as a symbolic link.
+    Other,
+}
+
+/// Differs after any change to a file's content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileStatus {
+    pub kind: FileKind,
+    pub inode: u64,
+    pub bytes: u64,
+    /// Of its content, as its writer says.
+    pub modified_ns: i128,
+    /// Of its content, its name or its mode.
+    pub changed_ns: i128,
+}
+
+pub trait SpoolDisk: Send + Sync {
+    fn list(&self, folder: &Path) -> io::Result<Vec<OsString>>;
+    /// Does not follow a link.
+    fn status(&self, path: &Path) -> io::Result<FileStatus>;
+    /// `None` if the system will not say.
+    fn is_open_for_writing(&self, path: &Path) -> Option<bool>;
+    /// Whether it was seen to come by a rename, and has not been written to since. Only known in a listed folder.
+    fn was_renamed_in(&self, path: &Path) -> bool;
+    /// Resolves when something may have come into a listed folder since the call. It need not notice everything.
+    fn arrival(&self) -> BoxFuture<'static, ()>;
+    fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>>;
+    /// Makes the folder of `to` if need be. It is not synced.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    /// Makes the file's folder if need be, and returns once the content is synced.
+    fn write(&self, path: &Path, pieces: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;
+    fn sync_folder(&self, folder: &Path) -> io::Result<()>;
+}
+
+pub(super) struct RealDisk {
+    renames: Option<Renames>,
+}
+
+impl RealDisk {
+    pub fn open(root: &Path) -> io::Result<Self> {
+        fs::create_dir_all(root)?;
+        // A writer that opens a file during our brief lease on it sends this signal, which would end the process.
+        drop(signal(SignalKind::io())?);
+        let warn = |error: &io::Error| tracing::warn!(%error, "cannot watch the spool, so every file waits to settle");
+        Ok(Self { renames: Renames::start().inspect_err(warn).ok() })
+    }
+}
+
+impl SpoolDisk for RealDisk {
+    fn list(&self, folder: &Path) -> io::Result<Vec<OsString>> {
+        self.renames.iter().for_each(|renames| renames.watch(folder));
+        fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect()
+    }
+
+    fn status(&self, path: &Path) -> io::Result<FileStatus> {
+        let metadata = fs::symlink_metadata(path)?;
+        let nanoseconds = |seconds: i64, rest: i64| i128::from(seconds) * 1_000_000_000 + i128::from(rest);
+        Ok(FileStatus {
+            kind: match metadata.file_type() {
+                kind if kind.is_file() => FileKind::File,
+                kind if kind.is_dir() => FileKind::Folder,
+                _ => FileKind::Other,
+            },
+            inode: metadata.ino(),
+            bytes: metadata.len(),
+            modified_ns: nanoseconds(metadata.mtime(), metadata.mtime_nsec()),
+            changed_ns: nanoseconds(metadata.ctime(), metadata.ctime_nsec()),
+        })
+    }
+
+    /// Linux refuses a read lease on a file that any process may write to. Asking takes the file's owner or `CAP_LEASE`.
+    #[expect(unsafe_code)]
+    fn is_open_for_writing(&self, path: &Path) -> Option<bool> {
+        let file = File::open(path).ok()?;
+        // NFS refuses a lease whenever it has no delegation, so its answer says nothing of writers.
+        if rustix::fs::fstatfs(&file).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC {
+            return None;
+        }
+        // SAFETY: the descriptor is open, and this command takes an integer. The lease ends when the file is closed.
+        if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) } == 0 {
+            return Some(false);
+        }
+        (io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock).then_some(true)
+    }
+
+    fn was_renamed_in(&self, path: &Path) -> bool {
+        self.renames.as_ref().is_some_and(|renames| renames.has(path))
+    }
+
+    fn arrival(&self) -> BoxFuture<'static, ()> {
+        self.renames.as_ref().map_or_else(|| Box::pin(std::future::pending()) as _, Renames::arrival)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(File::open(path)?))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, with_folder(to)?)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn write(&self, path: &Path, pieces: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()> {
+        let mut file = File::create(with_folder(path)?)?;
+        for piece in pieces {
+            file.write_all(&piece?)?;
+        }
+        file.sync_all()
+    }
+
+    fn sync_folder(&self, folder: &Path) -> io::Result<()> {
+        File::open(folder)?.sync_all()
+    }
+}
+
+/// Makes one level only, so that a source's folder that was removed stays so.
+fn with_folder(path: &Path) -> io::Result<PathBuf> {
+    match path.parent().map_or(Ok(()), fs::create_dir) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => Ok(path.to_owned()),
+    }
+}

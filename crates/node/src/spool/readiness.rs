@@ -1,0 +1,79 @@
+//! Decides when a file is whole, and may be taken. Taking one too soon costs no answer, since no receipt names it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ffi::OsStr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xorcast_catalog::RECEIPT_FILES_MAX;
+use xorcast_model::Digest;
+
+use super::disk::{FileKind, FileStatus};
+use super::folder::Entry;
+use crate::Receipt;
+
+/// For a file that was written in place, because some programs close a file between writes.
+const QUIET: Duration = Duration::from_secs(1);
+/// The same, where the system will not say whether the file is open. Longer than a collector takes over a file.
+const BLIND_QUIET: Duration = Duration::from_secs(90);
+
+pub(super) enum Verdict {
+    Whole,
+    /// It is whole if it has one of these digests, which receipts give for its name.
+    WholeIfNamed(Vec<Digest>),
+    Wait,
+}
+
+/// It goes by how long this box has seen a file unchanged, and by no clock that wrote the file's times.
+#[derive(Default)]
+pub(super) struct Readiness {
+    seen: BTreeMap<PathBuf, Sighting>,
+    /// From the latest receipts.
+    named: VecDeque<(Digest, String)>,
+}
+
+struct Sighting {
+    status: FileStatus,
+    since: Instant,
+    was_hashed: bool,
+}
+
+impl Readiness {
+    pub fn observe(&mut self, entries: &[Entry], now: Instant) {
+        let mut before = std::mem::take(&mut self.seen);
+        for entry in entries {
+            let known = before.remove(&entry.path()).filter(|it| it.status == entry.status);
+            self.seen.insert(
+                entry.path(),
+                known.unwrap_or(Sighting { status: entry.status, since: now, was_hashed: false }),
+            );
+        }
+    }
+
+    pub fn note(&mut self, receipt: Receipt) {
+        self.named.extend(receipt.0);
+        self.named.drain(..self.named.len().saturating_sub(RECEIPT_FILES_MAX));
+        self.seen.values_mut().for_each(|sighting| sighting.was_hashed = false);
+    }
+
+    pub fn judge(&mut self, entry: &Entry, now: Instant) -> Verdict {
+        let (disk, path) = (&entry.folder.disk, entry.path());
+        let Some(sighting) = self.seen.get_mut(&path) else { return Verdict::Wait };
+        // Anything else is refused when it is taken.
+        let quiet = match (entry.status.kind == FileKind::File).then(|| disk.is_open_for_writing(&path)) {
+            Some(Some(true)) => return Verdict::Wait,
+            Some(Some(false)) => QUIET,
+            Some(None) => BLIND_QUIET,
+            None => Duration::ZERO,
+        };
+        if entry.is_claimed || now - sighting.since >= quiet || disk.was_renamed_in(&path) {
+            return Verdict::Whole;
+        }
+        let named = self.named.iter().filter(|(_, name)| OsStr::new(name) == entry.name);
+        match Vec::from_iter(named.map(|&(sha256, _)| sha256)) {
+            digests if digests.is_empty() || std::mem::replace(&mut sighting.was_hashed, true) => Verdict::Wait,
+            digests => Verdict::WholeIfNamed(digests),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Takes one claimed receipt, named `WINDOW.receipt`.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io::Read;
+
+use xorcast_catalog::Label;
+use xorcast_model::Window;
+
+use super::disk::FileKind;
+use super::take::Taker;
+use crate::receipt::{RECEIPT_BYTES_MAX, plausible_windows};
+use crate::{Error, Receipt, Result};
+
+const ENDING: &str = ".receipt";
+const MARKER_REASON: &str = "a WINDOW.end file no longer vouches for its window. Have the collector write WINDOW.receipt \
+    in its place: the output of `sha256sum` for its files with rows of that window, or the line `none`";
+
+/// One that was refused may be moved back under its label.
+pub(super) fn is_receipt(name: &OsStr) -> bool {
+    Label::bare(&name.to_string_lossy()).ends_with(ENDING)
+}
+
+/// How collectors ended a window before there were receipts.
+pub(super) fn is_marker(name: &OsStr) -> bool {
+    name.to_string_lossy().strip_suffix(".end").is_some_and(|window| window.parse::<Window>().is_ok())
+}
+
+impl Taker {
+    pub async fn take_marker(&self) -> Result<()> {
+        self.set_aside(Label::new(&self.name(), self.stand_in_digest()), MARKER_REASON.to_owned()).await
+    }
+
+    /// Gives what it read at once, so that the files that it names need not wait for the log.
+    pub fn read_receipt(&self) -> Result<(Window, Receipt)> {
+        let window = self.receipt_window()?;
+        if self.entry.status.kind != FileKind::File {
+            return Err(Error::invalid("not a regular file"));
+        }
+        if self.entry.status.bytes > RECEIPT_BYTES_MAX {
+            return Err(Receipt::too_large());
+        }
+        let mut bytes = Vec::new();
+        let file = self.entry.folder.disk.open(&self.entry.path());
+        file.and_then(|file| file.take(RECEIPT_BYTES_MAX).read_to_end(&mut bytes)).map_err(Error::invalid)?;
+        Ok((window, Receipt::parse(&String::from_utf8_lossy(&bytes))?))
+    }
+
+    pub async fn take_receipt(&self, read: Result<(Window, Receipt)>) -> Result<()> {
+        self.check_unchanged()?;
+        match read {
+            Ok((window, receipt)) => {
+                self.node.send_receipt(&self.table, &self.entry.folder.source, window, receipt).await?;
+                self.remove()
+            }
+            Err(error) => {
+                self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::from_iter(self.receipt_window())).await
+            }
+        }
+    }
+
+    fn receipt_window(&self) -> Result<Window> {
+        let (name, window_s) = (Label::bare(&self.name()), self.table.window_s);
+        let window: Window = name.trim_end_matches(ENDING).parse().map_err(Error::invalid)?;
+        if window != Window::containing(window.start_unix_s, window_s) {
+            return Err(Error::invalid(format!("no window starts at {window}: they start every {window_s} s")));
+        }
+        if !plausible_windows(self.now_unix_s, window_s).contains(&window) {
+            return Err(Error::invalid(format!("window {window} is over a year ago or over a day ahead")));
+        }
+        Ok(window)
+    }
+}
