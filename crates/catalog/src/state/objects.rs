@@ -68,18 +68,28 @@ impl State {
         ids.iter().copied().filter(|id| !self.objects.0.contains_key(id)).collect()
     }
 
+    pub fn object_count(&self) -> usize {
+        self.objects.0.len()
+    }
+
     /// Outputs, then each table from its newest window back. This unpacks every window, so walk a clone of the state.
     pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
+        self.objects_since(0)
+    }
+
+    /// The same, without the windows that last changed before `since`.
+    pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
         let outputs = self.jobs.before(Position::MAX).flat_map(|job| {
             let parts = job.output().map(|output| output.parts.clone()).unwrap_or_default();
             parts.into_iter().map(move |part| (Owner::Output { job: job.id.clone() }, part.object))
         });
-        let inputs = self.tables.iter().flat_map(|(table, data)| {
+        let inputs = self.tables.iter().flat_map(move |(table, data)| {
             let lookups = data.versions.iter().flat_map(move |(&version, loaded)| {
                 let objects = loaded.files.iter().flat_map(|file| file.objects.clone());
                 objects.map(move |object| (Owner::Lookup { table: table.clone(), version }, object))
             });
-            let windows = data.windows.iter().rev().flat_map(move |(&window, files)| {
+            let changed = data.windows.iter().rev().filter(move |(_, files)| files.opened_at >= since);
+            let windows = changed.flat_map(move |(&window, files)| {
                 files.files().into_owned().into_iter().flat_map(move |((node, name), listed)| {
                     let owner = Owner::File { table: table.clone(), window, node, name };
                     listed.file.objects.into_iter().map(move |object| (owner.clone(), object))

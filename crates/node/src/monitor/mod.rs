@@ -22,7 +22,7 @@ use crate::services::{REDUNDANCY, SLOTS};
 use crate::{Error, Node, Result};
 
 /// Within the time that clients give a box. The survey goes on, and so the next one has less to ask.
-const SURVEY_WAIT_MAX: Duration = Duration::from_secs(18);
+const SURVEY_WAIT_MAX: Duration = Duration::from_secs(15);
 
 pub(crate) fn serve(node: &Node) {
     let own = node.clone();
@@ -38,7 +38,7 @@ pub(crate) fn serve(node: &Node) {
             let Some(lost) = own.if_leading(|lead| lead.lost()) else { return wire::encode(&None::<Redundancy>) };
             tokio::select! { biased;
                 () = lost => wire::encode(&None::<Redundancy>),
-                redundancy = own.copies.next() => wire::encode(&Some(redundancy)),
+                redundancy = own.copies.current(SURVEY_WAIT_MAX) => wire::encode(&redundancy),
             }
         }
     });
@@ -53,7 +53,7 @@ impl Node {
     /// Has the boxes confirm their copies now. It walks every object, so it is for operators and not for scraping.
     pub async fn redundancy(&self) -> Result<Redundancy> {
         let failure = "the leader has not finished asking the boxes for their copies";
-        self.ask_leader(REDUNDANCY, Instant::now() + SURVEY_WAIT_MAX, failure).await
+        self.ask_leader(REDUNDANCY, self.deadline() + SURVEY_WAIT_MAX, failure).await
     }
 
     fn if_leading<T>(&self, read: impl FnOnce(Leadership) -> T) -> Option<T> {

@@ -1,13 +1,14 @@
 //! Compares what the log lists with what keepers confirm. Both health and repair rest on this.
 //!
 //! A box's word holds until its generation changes. So a survey asks only about boxes whose generation is new, and
-//! about objects that are new or lacked a pack last time.
+//! about objects that are new or lacked a pack last time. While all is well and no box changes, it does not even
+//! unpack the log's old windows, which is most of its work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use xorcast_catalog::Owner;
+use xorcast_catalog::{Owner, Position, State};
 use xorcast_model::{NodeId, Object};
 use xorcast_vault::{Generation, Vault, margin, packs_of};
 
@@ -20,6 +21,8 @@ pub(super) struct Confirmed {
     pub generations: BTreeMap<NodeId, Generation>,
     /// Sorted fingerprints of the objects of which none of those boxes lacked a pack.
     objects: Vec<u64>,
+    /// The log's position, if no object had a shortfall.
+    sound_at: Option<Position>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,9 +40,12 @@ pub(super) struct Survey<'a> {
     vault: &'a Vault,
     s: u8,
     earlier: Vec<u64>,
+    /// Windows that last changed before this are known to be sound.
+    since: Position,
     confirmed: Confirmed,
     /// By the box's number, since this is read for each of millions of packs.
     standings: Vec<Standing>,
+    has_box_fallen_silent: bool,
 }
 
 /// An object that lacks a pack.
@@ -60,6 +66,7 @@ impl<'a> Survey<'a> {
     pub fn begin(
         vault: &'a Vault,
         s: u8,
+        state: &State,
         earlier: Confirmed,
         generations: BTreeMap<NodeId, Generation>,
         away: &BTreeMap<NodeId, Duration>,
@@ -71,13 +78,25 @@ impl<'a> Survey<'a> {
             None => away.get(&node).copied().map_or(Standing::Gone, Standing::Away),
         };
         let standings = (0..=last).map(NodeId).map(standing).collect();
+        // Only a walk of everything drops the fingerprints of expired objects.
+        let is_compact = earlier.objects.len() <= 2 * state.object_count();
+        let since = earlier.sound_at.filter(|_| is_compact && generations == earlier.generations);
+        let objects = if since.is_some() { earlier.objects.clone() } else { Vec::new() };
+        let confirmed = Confirmed { generations, objects, sound_at: Some(state.position()) };
         Self {
             vault,
             s,
             earlier: earlier.objects,
-            confirmed: Confirmed { generations, objects: Vec::new() },
+            since: since.unwrap_or(0),
+            confirmed,
             standings,
+            has_box_fallen_silent: false,
         }
+    }
+
+    /// For `State::objects_since`, which gives the objects to check.
+    pub fn since(&self) -> Position {
+        self.since
     }
 
     /// `away` says for how long a box that fails to answer has been doing so.
@@ -93,6 +112,7 @@ impl<'a> Survey<'a> {
         }
         let audit = self.vault.audit(doubted).await;
         for node in audit.silent {
+            self.has_box_fallen_silent = true;
             self.confirmed.generations.remove(&node);
             self.standings[usize::from(node.0)] = Standing::Away(away(node));
         }
@@ -103,13 +123,17 @@ impl<'a> Survey<'a> {
             self.confirmed.objects.extend(lacking.is_empty().then_some(fingerprint));
             shortfalls.extend(self.judge(owner, object, &lacking));
         }
+        self.confirmed.sound_at.take_if(|_| !shortfalls.is_empty());
         shortfalls
     }
 
-    /// Every listed object must have been checked.
-    pub fn end(mut self) -> Confirmed {
+    /// Also says whether the findings are complete. They are not if a box fell silent, and windows were left out.
+    pub fn end(mut self) -> (Confirmed, bool) {
+        let is_complete = self.since == 0 || !self.has_box_fallen_silent;
+        self.confirmed.sound_at.take_if(|_| self.has_box_fallen_silent);
         self.confirmed.objects.sort_unstable();
-        self.confirmed
+        self.confirmed.objects.dedup();
+        (self.confirmed, is_complete)
     }
 
     fn standing(&self, node: NodeId) -> Standing {

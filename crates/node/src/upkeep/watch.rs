@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Leadership, State};
 use xorcast_model::NodeId;
 use xorcast_vault::Look;
@@ -45,8 +45,13 @@ impl Reports {
         self.latest.borrow().clone()
     }
 
-    /// From a survey that begins after this call. It never resolves unless this box leads.
-    pub async fn next(&self) -> Redundancy {
+    /// From a survey that begins after this call. If that takes longer than `wait`, only bad news from an earlier one.
+    pub async fn current(&self, wait: Duration) -> Option<Redundancy> {
+        let bad_news = || self.latest().map(|it| it.redundancy).filter(|it| it.exposed > 0);
+        timeout(wait, self.next()).await.ok().or_else(bad_news)
+    }
+
+    async fn next(&self) -> Redundancy {
         let (asked, mut latest) = (Instant::now(), self.latest.subscribe());
         self.wanted.notify_one();
         loop {
@@ -115,8 +120,7 @@ impl Watcher<'_> {
         let (Node { vault, link, copies, .. }, mut confirmed) = (self.node, Confirmed::default());
         loop {
             let (began, grid) = (Instant::now(), link.grid());
-            let redundancy;
-            (confirmed, redundancy) = self.survey(confirmed, began).await;
+            let Some(redundancy) = self.survey(&mut confirmed, began).await else { continue };
             copies.latest.send_replace(Some(Report { began, redundancy, is_outdated: false }));
             let routine = Instant::now() + (began.elapsed() * 100).clamp(SURVEY_INTERVAL[0], SURVEY_INTERVAL[1]);
             let due = self.absences.next_limit(began).into_iter().fold(routine, Instant::min);
@@ -138,19 +142,20 @@ impl Watcher<'_> {
         }
     }
 
-    async fn survey(&self, earlier: Confirmed, began: Instant) -> (Confirmed, Redundancy) {
+    /// `None` if it must be done again.
+    async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Redundancy> {
         let Node { vault, link, policy, .. } = self.node;
         let (generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
-        self.repairs.queue.lock().begin_survey(generations != earlier.generations, Instant::now());
+        self.repairs.queue.lock().begin_survey(generations != confirmed.generations, Instant::now());
         let length = |node| self.absences.length(node, began);
         let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
-        let mut survey = Survey::begin(vault, policy.faults_max, earlier, generations, &away);
-        let mut redundancy = Redundancy { margin: policy.faults_max.into(), ..Redundancy::default() };
         let state = self.lead.state(State::clone);
-        let mut listed = state.objects().peekable();
+        let mut survey = Survey::begin(vault, policy.faults_max, &state, std::mem::take(confirmed), generations, &away);
+        let (objects, margin) = (state.object_count() as u64, policy.faults_max.into());
+        let mut redundancy = Redundancy { objects, margin, ..Redundancy::default() };
+        let mut listed = state.objects_since(survey.since()).peekable();
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
-            redundancy.objects += page.len() as u64;
             for shortfall in survey.check(page, length).await {
                 if shortfall.is_exposed {
                     redundancy.count_exposed(&shortfall.owner, shortfall.margin, shortfall.is_lost, &grid);
@@ -161,7 +166,8 @@ impl Watcher<'_> {
                 self.rest(page_began.elapsed()).await;
             }
         }
-        let confirmed = survey.end();
+        let is_complete;
+        (*confirmed, is_complete) = survey.end();
         let silent: Vec<_> = grid.nodes().filter(|node| !confirmed.generations.contains_key(node)).collect();
         self.absences.set(silent.iter().copied(), began);
         redundancy.silent_boxes = self.node.names(&silent);
@@ -169,7 +175,7 @@ impl Watcher<'_> {
         redundancy.voters_away = self.lead.voters().into_iter().filter(is_away).count() as u64;
         self.repairs.queue.lock().end_survey();
         self.repairs.surveyed.notify_one();
-        (confirmed, redundancy)
+        is_complete.then_some(redundancy)
     }
 
     fn queue(&self, Shortfall { owner, object, margin, repair, .. }: Shortfall) {

@@ -297,6 +297,20 @@ async fn elections_put_off_no_repair() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_object_that_lost_copies_on_its_way_to_the_log_is_not_taken_on_trust() {
+    let mut cluster = Cluster::start().await;
+    cluster.add_file().await;
+    let late = cluster.put(Purpose::Input { window: WINDOW }).await;
+    cluster.reimage(1).await;
+    cluster.reimage(2).await;
+    sleep(MINUTE).await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+    cluster.list("late", &late).await.unwrap();
+    let found = cluster.redundancy().await;
+    assert_eq!((found.objects, found.exposed, found.margin), (2, 1, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_box_on_an_old_disk_is_refilled() {
     let mut cluster = Cluster::start().await;
     let old = cluster.disks[3].snapshot();
