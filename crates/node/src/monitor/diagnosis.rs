@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use xorcast_catalog::Role;
 
 use crate::{Node, Result};
 
@@ -12,6 +13,8 @@ pub struct Diagnosis {
     pub version: String,
     pub unix_ms: i64,
     pub leader: Option<String>,
+    /// It is a voter, but may not vote until it has caught up with the log.
+    pub is_catching_up: bool,
     /// The boxes that it does not hear from.
     pub down: Vec<String>,
     /// Some boxes of its segment hear unicast but not multicast.
@@ -32,6 +35,7 @@ impl Node {
             version: self.engine.version(),
             unix_ms: (self.clock)(),
             leader: log.leader.map(|leader| grid.name(leader)),
+            is_catching_up: log.role == Role::Recovering,
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
             multicast_is_failing: self.link.multicast_is_failing(),
             disk_is_failing: log.disk_is_failing,

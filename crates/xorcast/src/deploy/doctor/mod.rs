@@ -111,7 +111,7 @@ impl Survey {
             ("multicast", self.multicast()),
             ("clocks", self.clocks()),
             ("disks", self.disks()),
-            ("leader", Vec::from_iter(self.those(|it| it.leader.is_none(), NO_LEADER))),
+            ("leader", self.leader()),
             ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
             ("versions", self.versions()),
             ("spools", self.spools()),
@@ -139,6 +139,12 @@ impl Survey {
         let mut unheard: BTreeSet<_> = hearing.into_iter().flat_map(unheard_by).collect();
         deaf.iter().for_each(|it| _ = unheard.remove(&it.name));
         silent.chain(cut_off).chain(about(unheard, format_args!("running, but not heard by all. {advice}"))).collect()
+    }
+
+    fn leader(&self) -> Vec<String> {
+        let text = "a voter that has yet to catch up with the log. Wait before you wipe or stop another box";
+        let catching_up = self.those(|it| it.leader.is_some() && it.is_catching_up, text);
+        self.those(|it| it.leader.is_none(), NO_LEADER).into_iter().chain(catching_up).collect()
     }
 
     fn multicast(&self) -> Vec<String> {
@@ -217,7 +223,7 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 10] = [
+        let ailments: [Ailment; 11] = [
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
@@ -227,6 +233,7 @@ mod tests {
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
             ("disks", "b: writes fail", |it| it.diagnosis.disk_is_failing = true),
             ("leader", "b: no leader", |it| it.diagnosis.leader = None),
+            ("leader", "b: a voter that has yet", |it| it.diagnosis.is_catching_up = true),
             ("versions", "b: 2, where most have 1", |it| it.diagnosis.version = "2".into()),
         ];
         for (check, start, afflict) in ailments {
