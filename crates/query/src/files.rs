@@ -5,12 +5,10 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
 use bytes::Bytes;
-use itertools::Itertools;
-use rustc_hash::FxHashMap;
 use xorcast_codec::{ChunkWriter, read_chunk};
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
@@ -22,10 +20,6 @@ const SECOND_US: i64 = 1_000_000;
 /// What a file's windows hold together before they are written out, but for the largest, which minds its own memory.
 const HELD_BYTES_MAX: usize = 32 << 20;
 const HELD_WINDOWS_MAX: usize = 1_000;
-/// Past this, the earlier half of the seconds is given out.
-const SECONDS_COUNTED_MAX: usize = 100_000;
-/// A second is fairly filled if it has the mean number of rows divided by this.
-const FAIR_SHARE_DIVISOR: u64 = 4;
 
 pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
     let (mut writer, mut rows) = (ChunkWriter::new(table.schema()), 0);
@@ -53,7 +47,7 @@ pub fn read_by_window(
         Some(Window::containing(time_us?.div_euclid(SECOND_US), table.window_s())).filter(|it| plausible.contains(it))
     };
     let mut writers = BTreeMap::new();
-    let (mut seconds, mut stray_header) = (Seconds::default(), csv_header(&table.schema()));
+    let mut stray_header = csv_header(&table.schema());
     for batch in table.read(path, name)? {
         for (window, rows) in split(canonical(batch?)?, column, window_of)? {
             let count = rows.num_rows() as u64;
@@ -64,10 +58,6 @@ pub fn read_by_window(
                 continue;
             };
             sink(Timed::Rows(window, count))?;
-            seconds.count(rows.column(column));
-            if seconds.0.len() > SECONDS_COUNTED_MAX {
-                sink(seconds.take_earliest(SECONDS_COUNTED_MAX / 2))?;
-            }
             let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(table.schema()));
             writer.push(&rows, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
         }
@@ -78,8 +68,7 @@ pub fn read_by_window(
             finish(writers.extract_if(.., |window, _| is_other(window)).collect(), sink)?;
         }
     }
-    finish(writers, sink)?;
-    sink(seconds.take_earliest(usize::MAX))
+    finish(writers, sink)
 }
 
 /// Parquet, which holds every value exactly.
@@ -133,25 +122,4 @@ fn split(
 
 fn finish(writers: BTreeMap<Window, ChunkWriter>, sink: TimedSink<'_>) -> Result<()> {
     writers.into_iter().try_for_each(|(window, writer)| writer.finish(&mut |chunk| sink(Timed::Chunk(window, chunk))))
-}
-
-/// Rows by the second of their time.
-#[derive(Default)]
-struct Seconds(FxHashMap<i64, u64>);
-
-impl Seconds {
-    fn count(&mut self, times: &ArrayRef) {
-        for time_us in times.as_primitive::<TimestampMicrosecondType>().values() {
-            *self.0.entry(time_us.div_euclid(SECOND_US)).or_default() += 1;
-        }
-    }
-
-    fn take_earliest(&mut self, limit: usize) -> Timed {
-        let (rows, seconds) = (self.0.values().sum::<u64>(), self.0.len() as u64);
-        let mut earliest = self.0.drain().sorted_unstable();
-        let fair = earliest.by_ref().take(limit).filter(|&(_, count)| count * seconds * FAIR_SHARE_DIVISOR >= rows);
-        let fair = Timed::Seconds(fair.map(|(second, _)| second).collect());
-        self.0.extend(earliest);
-        fair
-    }
 }

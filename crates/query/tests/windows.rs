@@ -14,7 +14,6 @@ struct Split {
     /// The rows that each window was said to have, and those in its chunks.
     rows: BTreeMap<i64, (u64, u64)>,
     strays: Vec<u8>,
-    seconds: Vec<i64>,
 }
 
 fn split(table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
@@ -23,14 +22,13 @@ fn split(table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
     let (mut split, schema) = (Split::default(), Table::parse(table)?.schema());
     let plausible = Window { start_unix_s: 10 }..=LAST_PLAUSIBLE;
     xorcast_query::engine().read_by_window(table, file.path(), "in", plausible, &mut |piece| {
-        match piece {
-            Timed::Rows(window, rows) => split.rows.entry(window.start_unix_s).or_default().0 += rows,
-            Timed::Chunk(window, chunk) => {
-                let rows = xorcast_codec::read_chunk(&schema, &chunk, &[1])?.num_rows();
-                split.rows.get_mut(&window.start_unix_s).unwrap().1 += rows as u64;
-            }
-            Timed::Strays(_, csv) => split.strays.extend(csv),
-            Timed::Seconds(seconds) => split.seconds.extend(seconds),
+        if let Timed::Rows(window, rows) = piece {
+            split.rows.entry(window.start_unix_s).or_default().0 += rows;
+        } else if let Timed::Chunk(window, chunk) = piece {
+            let rows = xorcast_codec::read_chunk(&schema, &chunk, &[1])?.num_rows();
+            split.rows.get_mut(&window.start_unix_s).unwrap().1 += rows as u64;
+        } else if let Timed::Strays(_, csv) = piece {
+            split.strays.extend(csv);
         }
         Ok(())
     })?;
@@ -48,12 +46,6 @@ fn a_window_has_its_start_and_not_its_close() {
 fn no_row_is_lost_among_more_windows_than_are_held_at_once() {
     let split = split(TABLE, (0..90_000).map(|row| 10 + row % 3_000 * 10)).unwrap();
     assert!(split.rows.len() == 3_000 && split.rows.values().all(|&rows| rows == (30, 30)));
-}
-
-#[test]
-fn a_few_rows_from_the_future_do_not_extend_a_files_reach() {
-    assert_eq!(split(TABLE, (0..6_000).map(|row| row % 60).chain(300..360)).unwrap().seconds, Vec::from_iter(10..60));
-    assert!(split(TABLE, []).unwrap().seconds.is_empty());
 }
 
 #[test]

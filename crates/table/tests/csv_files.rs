@@ -145,6 +145,7 @@ fn columns_are_taken_by_position_where_that_is_declared() {
     assert_eq!(read(&none, "A,\nB,1\n").as_deref(), Ok("A,\nB,1.000\n"));
     assert_eq!(read(&none, "kw,meter_id\n1,2\n").as_deref(), Ok("2,1.000\n"));
     assert_refused(&none, "A;1,5\n", "declare delimiter");
+    assert_refused(&none, "Load report,\nA,1\n", "if it is a title, declare comment");
     assert_refused(&none, "A,1,5\n", "does not have 2 cells");
     assert_refused(&none, "A,1\nB,x\n", "line 2, column \"kw\"");
 

@@ -90,6 +90,11 @@ fn advice_spells_a_marker_as_it_would_be_typed() {
     check("INT", "", &[("—", "!\"—\" is not a valid INTEGER; if it marks a missing value, declare null = '—'")]);
     check("DATE", "", &[("n'a", "!null = 'n''a'"), ("\\N", "!null = '\\N'"), ("нет данных", "!null = 'нет данных'")]);
     check("INT", "", &[("1\u{1b}2", "!\"1␛2\" is not")]);
+    check(
+        "INT",
+        "",
+        &[("#DIV/0!", "!null = '#DIV/0!'"), ("(3)", "!minus sign"), ("3 kW", "!alone"), ("３", "!0 to 9")],
+    );
     assert_refused("(v INT)", b"v\n\x97\n", "is not UTF-8; declare the file's encoding");
 }
 

@@ -34,14 +34,21 @@ pub fn explain(misfit: Misfit, cell: &[u8], data_type: &DataType, options: &Opti
 fn cure(cell: &str, data_type: &DataType, options: &Options) -> String {
     const MARKER_CHARS_MAX: usize = 16;
     let may_be_marker = (1..=MARKER_CHARS_MAX).contains(&cell.chars().count())
-        && cell.chars().all(|character| !character.is_ascii_digit() && visible(character) == character);
+        && (cell.starts_with('#') || !cell.contains(char::is_numeric))
+        && cell.chars().all(|character| visible(character) == character);
+    let has_other_sign = cell.ends_with('-') || (cell.starts_with('(') && cell.ends_with(')'));
     let (option, format, example) = match data_type {
         _ if may_be_marker => return format!("; if it marks a missing value, declare null = {}", literal(cell)),
-        _ if !cell.contains(|character: char| character.is_ascii_digit()) => return String::new(),
+        _ if !cell.contains(char::is_numeric) => return String::new(),
+        _ if !cell.contains(|character: char| character.is_ascii_digit()) => return "; write the digits 0 to 9".into(),
         DataType::Date32 => ("date_format", &options.date_format, "'%d/%m/%Y' or '%m/%d/%Y'"),
         DataType::Time64(_) => ("time_format", &options.time_format, "'%I:%M %p'"),
         DataType::Timestamp(..) => {
             ("timestamp_format", &options.timestamp_format, "'%d/%m/%Y %H:%M', '%m/%d/%Y %H:%M' or '%s'")
+        }
+        number if number.is_numeric() && has_other_sign => return "; write a minus sign before the digits".into(),
+        number if number.is_numeric() && cell.contains(char::is_alphabetic) => {
+            return "; write the number alone, without words or a unit".into();
         }
         number if number.is_numeric() && cell.contains([',', '.', '\'', ' ', '\u{a0}', '\u{202f}']) => {
             return "; if that is how the file writes numbers, declare decimal_mark or thousands_mark".into();

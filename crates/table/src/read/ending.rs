@@ -39,9 +39,14 @@ pub fn looks_like_total<'a>(
         && first_column.filter(|cell| is_word(cell)).count() == 1
 }
 
+pub fn is_words(cell: &[u8]) -> bool {
+    let text = content(cell);
+    text.contains(&b' ') && !text[0].is_ascii_digit()
+}
+
 /// How many of the last rows have nothing but words in their first cell, where the rows above have one-word IDs.
 pub fn prose_rows(text: &[u8], cells: &[Span], width: usize) -> usize {
-    let has_words = |row: &[Span]| content(row[0].of(text)).contains(&b' ');
+    let has_words = |row: &[Span]| is_words(row[0].of(text));
     let is_prose = |row: &&[Span]| has_words(row) && row[1..].iter().all(|cell| content(cell.of(text)).is_empty());
     let rows = cells.chunks_exact(width).rev();
     let count = rows.clone().take_while(is_prose).count();

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use itertools::Itertools;
 
+use super::ending::is_words;
 use super::origin::{self, Origin};
 use super::rows::{self, Span};
 use super::{Fault, sieve};
@@ -157,6 +158,11 @@ fn by_position(table: &Table, text: &[u8], mut cuts: Vec<Line>, wanted: &[String
         Err(_) => return Err(refuse("can be cut into cells in more than one way; declare delimiter".into())),
     };
     if is_absent {
+        if width > 1 && line.filled() == 1 && is_words(line.cells[0].of(text)) {
+            return Err(refuse(
+                "has only words, and would be counted as a row; if it is a title, declare comment".into(),
+            ));
+        }
         line.keys = wanted.to_vec();
     }
     let origins = origin::locate(table, wanted, "").map_err(|mismatch| Fault::whole(mismatch.problem))?;
