@@ -74,6 +74,7 @@ fn a_null_marker_is_known_by_its_value() {
         &[("-999", ""), ("-999,00", ""), ("-999.001", "-999.001"), ("999", "999.000")],
     );
     check("DECIMAL(9, 3)", "null = '-9,999'", &[("-9.999", "-9.999")]);
+    assert_eq!(read("(n INT, v DECIMAL) WITH (null = '-9,999')", "n;v\n1;0,5\n2;-9,999\n").unwrap(), "1,0.500\n2,\n");
     check("INT", "null = '-9.999', decimal_mark = ',', thousands_mark = '.'", &[("-9999", "")]);
     check("BIGINT", "null = '9223372036854775807'", &[("9223372036854775806", "9223372036854775806")]);
     check("VARCHAR", "null = '0'", &[("000", "000"), ("=\"0\"", "")]);
@@ -217,6 +218,22 @@ fn a_time_does_not_depend_on_the_row_above() {
 }
 
 proptest! {
+    #[test]
+    fn a_bare_number_reads_as_it_does_in_quotes(
+        cells in prop::collection::vec("-?[0-9]{0,9}([.,][0-9]{0,8})?|[-+.,/:0-9é]{1,9}", 12),
+        scale in 0..9,
+        mark in "[.,]",
+    ) {
+        // Bare cells take a short cut that quoted ones do not.
+        for kind in [format!("DECIMAL(8, {scale})"), "SMALLINT".into()] {
+            let table = format!("(n INT, v {kind}) WITH (decimal_mark = '{mark}')");
+            for cell in &cells {
+                let [bare, quoted] = ["", "\""].map(|quote| read(&table, format!("n;v\n1;{quote}{cell}{quote}\n")));
+                prop_assert_eq!(bare, quoted);
+            }
+        }
+    }
+
     #[test]
     fn a_decimal_reads_as_the_digits_it_was_made_from(bits: i128, shift in 2..127u32, scale in 1..20usize) {
         let units = bits >> shift;

@@ -100,27 +100,28 @@ impl<'a> Column<'a> {
         let Self { field, options, numbers, .. } = *self;
         let mut times = Times::new(options);
         let array = match *field.data_type() {
-            DataType::Int8 => self.primitive::<Int8Type>(|cell| numbers.integer(cell)),
-            DataType::Int16 => self.primitive::<Int16Type>(|cell| numbers.integer(cell)),
-            DataType::Int32 => self.primitive::<Int32Type>(|cell| numbers.integer(cell)),
-            DataType::Int64 => self.primitive::<Int64Type>(|cell| numbers.integer(cell)),
-            DataType::Float32 => self.primitive::<Float32Type>(|cell| numbers.float(cell)),
-            DataType::Float64 => self.primitive::<Float64Type>(|cell| numbers.float(cell)),
+            DataType::Int8 => self.integers::<Int8Type>(),
+            DataType::Int16 => self.integers::<Int16Type>(),
+            DataType::Int32 => self.integers::<Int32Type>(),
+            DataType::Int64 => self.integers::<Int64Type>(),
+            DataType::Float32 => self.primitive::<Float32Type>(|_| None, |cell| numbers.float(cell)),
+            DataType::Float64 => self.primitive::<Float64Type>(|_| None, |cell| numbers.float(cell)),
             DataType::Decimal128(precision, scale) => {
                 let limit = 10u128.pow(precision.into());
-                self.primitive::<Decimal128Type>(|cell| numbers.decimal(cell, scale as usize, limit))
+                let (text, shape) = (self.cells.text, numbers.usual_shape(scale as usize));
+                let usual = |span| shape?.read(text, span).map(i128::from).filter(|it| it.unsigned_abs() < limit);
+                self.primitive::<Decimal128Type>(usual, |cell| numbers.decimal(cell, scale as usize, limit))
             }
-            DataType::Date32 => self.primitive::<Date32Type>(remembered(|cell| times.date(cell))),
-            DataType::Time64(_) => self.primitive::<Time64MicrosecondType>(|cell| times.time(cell)),
+            DataType::Date32 => self.primitive::<Date32Type>(|_| None, remembered(|cell| times.date(cell))),
+            DataType::Time64(_) => self.primitive::<Time64MicrosecondType>(|_| None, |cell| times.time(cell)),
             DataType::Timestamp(..) if options.timestamp_format.is_some() || options.time_zone.is_some() => {
-                let (readings, nulls) = self.values(remembered(|cell| times.timestamp(cell)))?;
+                let (readings, nulls) = self.values(|_| None, remembered(|cell| times.timestamp(cell)))?;
                 return Ok(Converted::timestamps(&readings, nulls, field, options));
             }
-            DataType::Timestamp(..) => {
-                self.primitive::<TimestampMicrosecondType>(|cell| times.timestamp(cell).map(Reading::instant_us))
-            }
+            DataType::Timestamp(..) => self
+                .primitive::<TimestampMicrosecondType>(|_| None, |cell| times.timestamp(cell).map(Reading::instant_us)),
             DataType::Boolean => {
-                let (values, nulls) = self.values(boolean)?;
+                let (values, nulls) = self.values(|_| None, boolean)?;
                 Ok(Arc::new(BooleanArray::new(values.into(), nulls)) as ArrayRef)
             }
             _ => self.text(),
@@ -160,40 +161,54 @@ impl<'a> Column<'a> {
         Ok(Converted::timestamps(&readings, self.nulls(&null_rows)?, field, options))
     }
 
+    fn integers<T: ArrowPrimitiveType<Native: TryFrom<i64> + TryFrom<i128>>>(&self) -> Result<ArrayRef, BadCell> {
+        let (text, shape) = (self.cells.text, self.numbers.usual_shape(0));
+        self.primitive::<T>(|span| shape?.read(text, span)?.try_into().ok(), |cell| self.numbers.integer(cell))
+    }
+
     fn primitive<T: ArrowPrimitiveType>(
         &self,
+        usual: impl FnMut(Span) -> Option<T::Native>,
         parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
     ) -> Result<ArrayRef, BadCell> {
-        let (values, nulls) = self.values(parse)?;
+        let (values, nulls) = self.values(usual, parse)?;
         Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.field.data_type().clone())))
     }
 
+    /// `usual` is a short cut for cells as programs write them. It gives what `parse` would, or nothing.
     #[inline(never)]
     fn values<T: Default>(
         &self,
+        mut usual: impl FnMut(Span) -> Option<T>,
         mut parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
     ) -> Result<(Vec<T>, Option<NullBuffer>), BadCell> {
-        let mut values = Vec::with_capacity(self.cells.iter().len());
-        let mut null_rows = Vec::new();
-        for (row, cell) in self.cells.iter().enumerate() {
+        let (mut null_rows, mut first_bad) = (Vec::new(), None);
+        let may_be_marker = !self.markers.is_empty();
+        let values = self.cells.spans().enumerate().map(|(row, span)| {
+            if !may_be_marker && let Some(value) = usual(span) {
+                return value;
+            }
+            let cell = span.of(self.cells.text);
             let is_bare = |byte: &u8| (b'#'..=b'z').contains(byte);
             let is_bare = cell.first().is_some_and(is_bare) && cell.last().is_some_and(is_bare);
             let cell = if is_bare { cell } else { rows::content(cell) };
-            values.push(if self.is_null(cell) {
-                null_rows.push(row);
+            if self.is_null(cell) {
+                null_rows.extend(first_bad.is_none().then_some(row));
+                return T::default();
+            }
+            parse(cell).unwrap_or_else(|misfit| {
+                first_bad.get_or_insert((row, cell, misfit));
                 T::default()
-            } else {
-                match parse(cell) {
-                    Ok(value) => value,
-                    Err(misfit) => {
-                        self.nulls(&null_rows)?;
-                        let problem = explain(misfit, cell, self.field.data_type(), self.options);
-                        return Err(BadCell { row, problem });
-                    }
-                }
-            });
+            })
+        });
+        // A loop with no early exit fills the vector without checking its capacity.
+        let (values, nulls) = (values.collect(), self.nulls(&null_rows)?);
+        match first_bad {
+            None => Ok((values, nulls)),
+            Some((row, cell, misfit)) => {
+                Err(BadCell { row, problem: explain(misfit, cell, self.field.data_type(), self.options) })
+            }
         }
-        Ok((values, self.nulls(&null_rows)?))
     }
 
     #[inline(never)]
@@ -202,28 +217,33 @@ impl<'a> Column<'a> {
         const STRIDE: usize = 16;
         let Cells { text, quoting, .. } = self.cells;
         let byte_count: u32 = self.cells.spans().map(|span| span.end - span.start).sum();
-        let mut bytes = Vec::with_capacity(byte_count as usize + STRIDE);
-        let mut offsets = Vec::with_capacity(self.cells.spans().len() + 1);
-        let mut null_rows = Vec::new();
-        offsets.push(0);
-        for (row, span) in self.cells.spans().enumerate() {
-            let (cell, start) = (span.of(text), bytes.len());
+        let (mut bytes, mut end) = (vec![0; byte_count as usize + STRIDE], 0);
+        let mut offsets = vec![0; self.cells.spans().len() + 1];
+        let (mut null_rows, mut unquoted) = (Vec::new(), Vec::new());
+        let is_plain = quoting == Quoting::Csv && self.markers.is_empty();
+        for (row, (span, offset)) in self.cells.spans().zip(&mut offsets[1..]).enumerate() {
+            let length = (span.end - span.start) as usize;
             match text[span.start as usize..].first_chunk::<STRIDE>() {
-                Some(wide) if cell.len() <= STRIDE && wide[0] > b'"' && wide[0] != b'=' && quoting == Quoting::Csv => {
-                    bytes.extend_from_slice(wide);
-                    bytes.truncate(start + cell.len());
+                Some(wide) if is_plain && (1..=STRIDE).contains(&length) && wide[0] > b'"' && wide[0] != b'=' => {
+                    bytes[end..][..STRIDE].copy_from_slice(wide);
+                    end += length;
                 }
-                _ => unquote(cell, quoting, &mut bytes).ok_or_else(|| BadCell {
-                    row,
-                    problem: format!("{} has a stray quote; double those inside quotes", excerpt(cell)),
-                })?,
+                _ => {
+                    let value = unquote(span.of(text), quoting, &mut unquoted).ok_or_else(|| BadCell {
+                        row,
+                        problem: format!("{} has a stray quote; double those inside quotes", excerpt(span.of(text))),
+                    })?;
+                    if self.is_null(value) {
+                        null_rows.push(row);
+                    } else {
+                        bytes[end..][..value.len()].copy_from_slice(value);
+                        end += value.len();
+                    }
+                }
             }
-            if self.is_null(&bytes[start..]) {
-                bytes.truncate(start);
-                null_rows.push(row);
-            }
-            offsets.push(bytes.len() as i32);
+            *offset = end as i32;
         }
+        bytes.truncate(end);
         let nulls = self.nulls(&null_rows)?;
         let has_zero = memchr::memchr(0, &bytes).is_some();
         match StringArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls) {
@@ -273,25 +293,23 @@ fn remembered<'a, T: Copy>(
     }
 }
 
-/// Appends a text cell's value, unless its quotes are broken.
-fn unquote(cell: &[u8], quoting: Quoting, out: &mut Vec<u8>) -> Option<()> {
-    if !cell.trim_ascii_start().starts_with(b"\"") {
-        let text = if quoting == Quoting::PaddedCsv { cell.trim_ascii() } else { cell };
-        out.extend_from_slice(rows::unguarded(cell.trim_ascii()).unwrap_or(text));
-        return Some(());
+/// A text cell's value, unless its quotes are broken. `buffer` holds it if it has doubled quotes.
+fn unquote<'a>(cell: &'a [u8], quoting: Quoting, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    let trimmed = cell.trim_ascii();
+    if !trimmed.starts_with(b"\"") {
+        return Some(rows::unguarded(trimmed).unwrap_or(if quoting == Quoting::PaddedCsv { trimmed } else { cell }));
     }
-    let start = out.len();
     let mut rest = rows::between_quotes(cell)?;
+    buffer.clear();
     while let Some(at) = memchr::memchr(b'"', rest) {
-        out.extend_from_slice(&rest[..=at]);
+        buffer.extend_from_slice(&rest[..=at]);
         rest = rest[at + 1..].strip_prefix(b"\"")?;
     }
-    out.extend_from_slice(rest);
-    if rows::unguarded(&out[start..]).is_some() {
-        out.pop();
-        out.drain(start..start + 2);
+    if buffer.is_empty() {
+        return Some(rest);
     }
-    Some(())
+    buffer.extend_from_slice(rest);
+    Some(rows::unguarded(buffer).unwrap_or(buffer))
 }
 
 fn boolean(cell: &[u8]) -> Result<bool, Misfit> {

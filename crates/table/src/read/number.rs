@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use super::column::Misfit;
-use super::rows;
+use super::rows::{self, Span};
 use crate::options::Options;
 
 const POWERS_OF_TEN: [i64; 19] = {
@@ -37,6 +37,19 @@ impl Numbers {
     pub fn new(options: &Options) -> Self {
         let decimal_mark = options.decimal_mark.unwrap_or('.') as u8;
         Self { decimal_mark, thousands_mark: options.thousands_mark, ..Self::PLAIN }
+    }
+
+    pub fn usual_shape(self, scale: usize) -> Option<Shape> {
+        let mark_byte = u64::MAX.checked_shl(8 * (7usize.checked_sub(scale)? as u32))? ^ !(u64::MAX >> (8 * scale));
+        Some(match scale {
+            0 => Shape { zeros: every_byte(b'0'), mark_byte: 0, whole_bytes: 0, length_min: 1 },
+            _ => Shape {
+                zeros: every_byte(b'0') & !mark_byte | every_byte(self.decimal_mark) & mark_byte,
+                mark_byte,
+                whole_bytes: (u64::MAX >> (8 * scale)) & !mark_byte,
+                length_min: scale + 1,
+            },
+        })
     }
 
     #[inline]
@@ -144,6 +157,46 @@ impl Numbers {
         let whole = whole.replace(mark, "");
         (!whole.contains('.')).then(|| whole + &fraction)
     }
+}
+
+/// A number of up to eight bytes after its sign, with exactly its column's places. It is read as one word, without
+/// branches on its length or sign, which no processor can predict.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    /// The number 0 in this shape.
+    zeros: u64,
+    mark_byte: u64,
+    /// The bytes before the mark, if there is one.
+    whole_bytes: u64,
+    length_min: usize,
+}
+
+impl Shape {
+    /// The value in units of its last place.
+    #[inline(always)]
+    pub fn read(self, text: &[u8], cell: Span) -> Option<i64> {
+        let word = u64::from_le_bytes(*text.get(..cell.end as usize)?.last_chunk()?);
+        let is_negative = *text.get(cell.start as usize)? == b'-';
+        let length = ((cell.end - cell.start) as usize).wrapping_sub(usize::from(is_negative));
+        if !(self.length_min..=8).contains(&length) {
+            return None;
+        }
+        let digits = (word ^ self.zeros) & (u64::MAX << (64 - 8 * length));
+        let is_over_9 = (digits.wrapping_add(every_byte(0x76)) | digits) & every_byte(0x80);
+        if is_over_9 | (digits & self.mark_byte) != 0 {
+            return None;
+        }
+        let digits = (digits & self.whole_bytes) << 8 | digits & !self.whole_bytes;
+        // Neighbours join: digits into pairs, pairs into fours, and fours into the whole.
+        let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
+        let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
+        let units = (fours.wrapping_mul(10_000 << 32 | 1) >> 32) as i64;
+        Some(if is_negative { -units } else { units })
+    }
+}
+
+const fn every_byte(byte: u8) -> u64 {
+    u64::from_le_bytes([byte; 8])
 }
 
 pub fn is_within_noise(written: f64, meant: f64, epsilon: f64) -> bool {
