@@ -135,6 +135,8 @@ pub struct StageSpec {
     pub semantics: u32,
     pub zone_rules: Option<String>,
     pub job: Digest,
+    /// It must not hold up another job that starts while it runs.
+    pub is_background: bool,
     pub query: Query,
     pub info: StageInfo,
     pub sides: Vec<Vec<Bytes>>,

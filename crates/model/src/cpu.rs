@@ -1,45 +1,49 @@
 //! Where blocking work runs, so that it never holds up the network task.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 
 /// Heavy work yields to the link and the log, or load would look like failure.
 const HEAVY_NICENESS: i32 = 10;
+/// Beside heavy work, background work gets an eighth of a core.
+const BACKGROUND_NICENESS: i32 = 19;
 /// Query plans are walked recursively.
 pub const STACK_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
-pub struct Cpu(Arc<Kind>);
+pub struct Cpu {
+    kind: Arc<Kind>,
+    is_background: bool,
+}
 
 enum Kind {
     Threads {
         brief: rayon::ThreadPool,
         heavy: rayon::ThreadPool,
+        /// Started when it is first used.
+        background: OnceLock<rayon::ThreadPool>,
     },
     /// The costs are of brief work and of heavy.
-    Simulated {
-        threads: usize,
-        costs_us: [AtomicU64; 2],
-    },
+    Simulated { threads: usize, costs_us: [AtomicU64; 2] },
 }
 
 impl Cpu {
     pub fn with_threads(threads: usize) -> Self {
-        let pool = |name: &'static str, niceness| {
-            rayon::ThreadPoolBuilder::new()
-                .num_threads(threads)
-                .stack_size(STACK_BYTES)
-                .thread_name(move |_| name.to_owned())
-                // On Linux niceness belongs to the thread. Failing to raise it costs only speed.
-                .start_handler(move |_| _ = rustix::process::nice(niceness))
-                .build()
-                .expect("threads can be started at start-up")
-        };
-        Self(Arc::new(Kind::Threads { brief: pool("brief", 0), heavy: pool("heavy", HEAVY_NICENESS) }))
+        let (brief, heavy) = (pool("brief", threads, 0), pool("heavy", threads, HEAVY_NICENESS));
+        Self { kind: Arc::new(Kind::Threads { brief, heavy, background: OnceLock::new() }), is_background: false }
+    }
+
+    /// Its heavy work has threads of its own, so no other work queues behind it, and it yields to all other work.
+    pub fn in_background(&self) -> Self {
+        Self { kind: self.kind.clone(), is_background: true }
+    }
+
+    pub fn is_background(&self) -> bool {
+        self.is_background
     }
 
     /// Runs work on the caller's thread, in an order that a seed fixes.
@@ -48,7 +52,7 @@ impl Cpu {
     }
 
     pub fn simulated_with_threads(threads: usize) -> Self {
-        Self(Arc::new(Kind::Simulated { threads, costs_us: Default::default() }))
+        Self { kind: Arc::new(Kind::Simulated { threads, costs_us: Default::default() }), is_background: false }
     }
 
     /// Makes each piece of simulated work take this long.
@@ -57,7 +61,7 @@ impl Cpu {
     }
 
     pub fn set_simulated_costs(&self, brief: Duration, heavy: Duration) {
-        if let Kind::Simulated { costs_us, .. } = &*self.0 {
+        if let Kind::Simulated { costs_us, .. } = &*self.kind {
             costs_us
                 .iter()
                 .zip([brief, heavy])
@@ -66,7 +70,7 @@ impl Cpu {
     }
 
     pub fn threads(&self) -> usize {
-        match &*self.0 {
+        match &*self.kind {
             Kind::Threads { heavy, .. } => heavy.current_num_threads(),
             Kind::Simulated { threads, .. } => *threads,
         }
@@ -83,7 +87,7 @@ impl Cpu {
     }
 
     async fn run<T: Send + 'static>(&self, is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
-        match &*self.0 {
+        match &*self.kind {
             Kind::Simulated { costs_us, .. } => {
                 let cost_us = costs_us[usize::from(is_heavy)].load(Ordering::Relaxed);
                 if cost_us > 0 {
@@ -91,9 +95,14 @@ impl Cpu {
                 }
                 work()
             }
-            Kind::Threads { brief, heavy } => {
+            Kind::Threads { brief, heavy, background } => {
+                let threads = match (is_heavy, self.is_background) {
+                    (false, _) => brief,
+                    (true, false) => heavy,
+                    (true, true) => background.get_or_init(|| pool("background", self.threads(), BACKGROUND_NICENESS)),
+                };
                 let (done, result) = oneshot::channel();
-                if is_heavy { heavy } else { brief }.spawn_fifo(move || {
+                threads.spawn_fifo(move || {
                     if !done.is_closed() {
                         drop(done.send(catch_unwind(AssertUnwindSafe(work))));
                     }
@@ -101,5 +110,30 @@ impl Cpu {
                 result.await.expect("the pool outlives its callers").unwrap_or_else(|panic| resume_unwind(panic))
             }
         }
+    }
+}
+
+fn pool(name: &'static str, threads: usize, niceness: i32) -> rayon::ThreadPool {
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(threads)
+        .stack_size(STACK_BYTES)
+        .thread_name(move |_| name.to_owned())
+        // On Linux niceness belongs to the thread. Failing to raise it costs only speed.
+        .start_handler(move |_| _ = rustix::process::nice(niceness))
+        .build()
+        .expect("threads can be started")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn heavy_work_does_not_queue_behind_background_work() {
+        let (cpu, (release, released)) = (Cpu::with_threads(1), std::sync::mpsc::channel());
+        let background = cpu.in_background();
+        let stuck = background.heavy(move || released.recv_timeout(Duration::from_secs(60)));
+        let (stuck, sent) = tokio::join!(biased; stuck, cpu.heavy(move || release.send(())));
+        assert!(stuck.is_ok() && sent.is_ok());
     }
 }

@@ -50,8 +50,7 @@ struct Run<'a> {
     timeline: Timeline<'a>,
 }
 
-pub async fn run(worker: &Arc<Shared>, mut job: JobSpec) -> Outcome<(Output, JobStats)> {
-    let env = &worker.env;
+pub async fn run(worker: &Arc<Shared>, env: &Env, mut job: JobSpec) -> Outcome<(Output, JobStats)> {
     let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
     let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
     let timeline = Timeline::begin(&worker.desk, job.key);
@@ -169,12 +168,19 @@ impl Run<'_> {
         self.timeline.enter(Phase::Output);
         let mut inputs = Vec::new();
         for source in &sources {
+            self.until_resumed().await;
             inputs.push(self.collect(source).await?);
         }
         let (resources, mut file) = (self.env.resources.clone(), Results::new(self.scratch.clone()));
         let write =
             move || plan.finish(&sources, inputs, &resources, &mut |piece| file.push_output(&piece)).map(|()| file);
-        self.env.cpu.heavy(write).await?.store(self.env, Purpose::Output).await
+        let file = self.env.cpu.heavy(write).await?;
+        self.until_resumed().await;
+        file.store(self.env, Purpose::Output).await
+    }
+
+    async fn until_resumed(&mut self) {
+        _ = self.job.is_suspended.wait_for(|&it| !it).await;
     }
 
     async fn join_parts(&mut self, plan: &dyn Plan, outputs: Vec<ledger::Kept>) -> Outcome<Vec<OutputPart>> {

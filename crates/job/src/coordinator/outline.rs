@@ -41,6 +41,7 @@ pub fn outline(env: &Env, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Bytes>
         semantics: STAGE_SEMANTICS,
         zone_rules: env.engine.zone_rules().map(str::to_owned),
         job: job.key,
+        is_background: env.cpu.is_background(),
         query: job.query.clone(),
         info: info.clone(),
         sides,

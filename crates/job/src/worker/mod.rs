@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use xorcast_model::{Digest, JobError, JobStats, NodeId, Output, wire};
+use xorcast_model::{Cpu, Digest, JobError, JobStats, NodeId, Output, wire};
 use xorcast_net::Class;
 
 use self::stage::StageState;
@@ -40,7 +40,7 @@ const SILENCE_BEFORE_EVICTION: Duration = Duration::from_secs(1);
 const REDUCES_AT_ONCE_MAX: usize = 4;
 
 #[derive(Clone)]
-pub struct Worker(Arc<Shared>);
+pub struct Worker(Arc<Shared>, Cpu);
 
 pub(crate) struct Shared {
     pub env: Env,
@@ -52,7 +52,8 @@ pub(crate) struct Shared {
     waves: Waves,
     /// Transmissions leave in wave order, so that the earlier wave can be reduced while the later one is sent.
     sending: tokio::sync::Mutex<()>,
-    reducing: Arc<Semaphore>,
+    /// For ordinary jobs, and for those in the background.
+    reducing: [Arc<Semaphore>; 2],
     stop: CancellationToken,
 }
 
@@ -70,7 +71,7 @@ impl Worker {
             describing: Default::default(),
             waves: Waves::default(),
             sending: Default::default(),
-            reducing: Arc::new(Semaphore::new(reduces_at_once)),
+            reducing: std::array::from_fn(|_| Arc::new(Semaphore::new(reduces_at_once))),
             stop,
         });
         shared.serve(|worker, _, request| lead::prepare_cell(worker, request));
@@ -100,13 +101,21 @@ impl Worker {
         });
         let worker = shared.clone();
         shared.env.link.on_spray(PACKETS, move |from, packet| worker.waves.deliver(from, &packet));
-        Self(shared)
+        let cpu = shared.env.cpu.clone();
+        Self(shared, cpu)
+    }
+
+    /// The jobs that this handle coordinates map and reduce on threads of their own, which yield to all others. A map
+    /// cannot be interrupted, so suspending a job does not free the threads that it has.
+    pub fn in_background(&self) -> Self {
+        Self(self.0.clone(), self.1.in_background())
     }
 
     /// Runs a job from this box, and returns once its output is durable. Dropping the future abandons the attempt.
     /// What the boxes have finished is kept for the next attempt, here or on another box, until [`Self::release`].
     pub async fn coordinate(&self, job: JobSpec) -> Result<(Output, JobStats), JobError> {
-        coordinator::run(&self.0, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+        let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
+        coordinator::run(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
     /// How far a job that this box coordinates has come.

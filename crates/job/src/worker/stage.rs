@@ -96,6 +96,8 @@ pub struct Unit {
     chunks: Vec<(u32, u32)>,
     pub bytes: u64,
     mapped: OnceCell<Arc<dyn Mapped>>,
+    /// Set by the thread that maps, so that a map which outlasts a suspension is not lost with its request.
+    output: Arc<OnceLock<Arc<dyn Mapped>>>,
     failed_fetch: Mutex<Option<(Instant, Failure)>>,
 }
 
@@ -145,9 +147,10 @@ impl StageState {
             }
             _ = sides.set(given.into_iter().map(keep).collect::<Result<_, _>>()?);
         }
+        let cpu = if spec.is_background { env.cpu.in_background() } else { env.cpu.clone() };
         Ok(Self {
             sides,
-            env: Env { resources, ..env.clone() },
+            env: Env { resources, cpu, ..env.clone() },
             key: named.key,
             began: Instant::now(),
             stop,
@@ -248,6 +251,9 @@ impl StageState {
     }
 
     async fn map_unit(&self, stage: &Arc<dyn Stage>, input: &CellInput, unit: &Unit) -> Outcome<Arc<dyn Mapped>> {
+        if let Some(output) = unit.output.get() {
+            return Ok(output.clone());
+        }
         if let Some((at, failure)) = &*unit.failed_fetch.lock()
             && at.elapsed() < FAILURE_SHARING_TIME
         {
@@ -260,8 +266,12 @@ impl StageState {
         }
         let Env { vault, cpu, .. } = &self.env;
         let (reader, objects, wanted) = (self.reader.clone(), input.objects.clone(), unit.chunks.clone());
-        let (stage, number) = (stage.clone(), unit.input.into());
-        let map = move |chunks: Vec<Option<Bytes>>| stage.map(number, &Vec::from_iter(chunks.into_iter().flatten()));
+        let (stage, number, output) = (stage.clone(), unit.input.into(), unit.output.clone());
+        let map = move |chunks: Vec<Option<Bytes>>| match output.get() {
+            Some(output) => Ok(output.clone()),
+            None => (stage.map(number, &Vec::from_iter(chunks.into_iter().flatten())))
+                .map(|mapped| output.get_or_init(|| mapped).clone()),
+        };
         // One piece of work, as each hand-over between threads wakes two, and the chunks leave the cache.
         let read_and_map = move || {
             let read = |&(object, chunk): &(u32, u32)| reader.read(&objects[object as usize].1, chunk);

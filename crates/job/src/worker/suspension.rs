@@ -27,8 +27,10 @@ pub struct Suspensions {
     ordinary: Scratch,
     frugal: Scratch,
     by_job: Mutex<BTreeMap<Digest, Suspended>>,
-    /// For the task that goes on. A box that reduces one task at a time has no room for it.
+    /// For the task that goes on.
     long_task: Arc<Semaphore>,
+    /// Without one, a task may go on only in the background.
+    has_spare_thread: bool,
     stop: CancellationToken,
 }
 
@@ -46,8 +48,9 @@ impl Suspensions {
     pub fn new(ordinary: &Scratch, reduces_at_once: usize, stop: CancellationToken) -> Self {
         let budget = MemoryBudget::new(ordinary.budget().limit_bytes() / BUDGET_DIVISOR);
         let frugal = Scratch::new(budget, ordinary.dir().to_owned());
-        let long_task = Arc::new(Semaphore::new((reduces_at_once > 1).into()));
-        Self { ordinary: ordinary.clone(), frugal, by_job: Mutex::default(), long_task, stop }
+        let long_task = Arc::new(Semaphore::new(1));
+        let has_spare_thread = reduces_at_once > 1;
+        Self { ordinary: ordinary.clone(), frugal, by_job: Mutex::default(), long_task, has_spare_thread, stop }
     }
 
     pub fn keep(&self, stage: &StageState) {
@@ -81,7 +84,7 @@ impl Suspensions {
     ) -> Outcome<T> {
         let kept =
             self.by_job.lock().get(&stage.spec.job).filter(|it| it.stage == stage.key).map(|it| it.kept.0.clone());
-        let Some(kept) = kept else { return step.await };
+        let Some(kept) = kept.filter(|_| self.has_spare_thread || stage.spec.is_background) else { return step.await };
         let (stop, resumed_at, long_task) = (stage.stop.clone(), stage.began, self.long_task.clone());
         let (mut tell, told) = oneshot::channel();
         spawn_until(kept, async move {

@@ -204,7 +204,7 @@ async fn finish(
 async fn reduce(worker: &Shared, stage: &StageState, task: &TaskOrder, streams: Vec<Blob>) -> Outcome<TaskOutput> {
     let (env, engine, ranges) = (&stage.env, stage.engine().await?.clone(), task.ranges.clone());
     let (writes_output, mut results) = (stage.spec.info.writes_output, Results::new(env.resources.scratch.clone()));
-    let permit = worker.reducing.clone().acquire_owned().await;
+    let permit = worker.reducing[usize::from(stage.spec.is_background)].clone().acquire_owned().await;
     let cancel = CancelOnDrop(Arc::default());
     let cancelled = cancel.0.clone();
     let reduce = move || {
