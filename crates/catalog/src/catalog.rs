@@ -14,44 +14,16 @@ use xorcast_model::{Cpu, NodeId, wire};
 use xorcast_net::{CallError, Class, Link};
 use xorcast_store::Disk;
 
+use crate::context::Context;
+use crate::leadership::encode_proposal;
 use crate::message::{NoAnswer, Request, SERVICE};
-use crate::raft::Proposal;
+use crate::parts::Parts;
 use crate::reads::Read;
-use crate::shared::Shared;
 use crate::state::Verdict;
-use crate::{Applied, Command, Job, Leadership, Refusal, finder, founding, seat, service};
+use crate::{Applied, Command, Config, Error, Job, Leadership, Obstacle, Refusal, Result};
+use crate::{cold_start, finder, founding, service, supervisor};
 
-const COMMAND_BYTES_MAX: usize = 8 << 20;
 const RETRY: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// The faults to survive. There are 2s+1 voters.
-    pub s: u16,
-    /// Must differ each time the box starts.
-    pub seed: u64,
-    /// How long a voter may stay away. Replacing it costs a copy of the catalog on the wire.
-    pub replace_after: Duration,
-    /// The fewest entries between two snapshots, and how many are kept behind one for followers that lag.
-    pub compaction_entries: u64,
-}
-
-impl Config {
-    pub fn new(s: u16, seed: u64) -> Self {
-        Self { s, seed, replace_after: Duration::from_secs(20), compaction_entries: 2_000 }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    /// A proposal may still take effect.
-    #[error("{0}")]
-    Unavailable(String),
-}
-
-pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,38 +40,43 @@ pub enum Role {
 pub struct Status {
     pub role: Role,
     pub leader: Option<NodeId>,
-    pub term: Option<u64>,
     pub voters: BTreeSet<NodeId>,
+    /// Why there is no leader, if it is more than an election or absent voters.
+    pub obstacle: Option<Obstacle>,
     pub disk_is_failing: bool,
 }
 
 /// Its tasks stop when the last clone is dropped.
 #[derive(Clone)]
 pub struct Catalog {
-    shared: Arc<Shared>,
+    context: Arc<Context>,
+    parts: Arc<Parts>,
     _stop: Arc<DropGuard>,
 }
 
 impl Catalog {
     /// Keeps its files in the disk's folder `catalog`. The voters follow the link's grid.
     pub fn start(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
-        let shared = Arc::new(Shared::new(link, disk, cpu, config));
-        let served = shared.clone();
-        shared.link.serve(SERVICE, move |from, request| service::handle(served.clone(), from, request));
-        tokio::spawn(seat::keep(shared.clone()));
-        tokio::spawn(shared.stop.clone().run_until_cancelled_owned(finder::follow(shared.clone())));
-        tokio::spawn(shared.stop.clone().run_until_cancelled_owned(founding::found_if_new(shared.clone())));
-        Self { _stop: Arc::new(shared.stop.clone().drop_guard()), shared }
+        let context = Arc::new(Context::new(link, disk, cpu, config));
+        let parts = Arc::new(Parts::new(context.clone()));
+        let (served, watched) = (parts.clone(), parts.clone());
+        context.link.serve(SERVICE, move |from, request| service::handle(served.clone(), from, request));
+        tokio::spawn(supervisor::run(parts.clone()));
+        tokio::spawn(context.stop.clone().run_until_cancelled_owned(async move {
+            let Parts { context, witness, .. } = &*watched;
+            tokio::join!(biased; finder::follow(context), witness.meet_leaders(context), cold_start::run(&watched));
+        }));
+        Self { _stop: Arc::new(context.stop.clone().drop_guard()), context, parts }
     }
 
     pub fn shut_down(&self) {
-        self.shared.stop.cancel();
+        self.context.stop.cancel();
     }
 
     /// Returns once a majority of the voters has fsynced the command. It takes effect at most once, however often it
     /// has to be sent.
     pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
-        let proposal = encode_proposal(&self.shared, &command)?;
+        let proposal = encode_proposal(&self.context, &command)?;
         Ok(self.ask_leader::<Verdict>(Request::Propose(proposal), deadline).await??)
     }
 
@@ -116,12 +93,12 @@ impl Catalog {
 
     /// Who this box believes to lead.
     pub fn leader(&self) -> watch::Receiver<Option<NodeId>> {
-        self.shared.leader.subscribe()
+        self.context.leader.subscribe()
     }
 
     /// Resolves when this box leads and has applied the whole log.
     pub async fn lead(&self) -> Leadership {
-        let mut leadership = self.shared.leadership.subscribe();
+        let mut leadership = self.parts.serving.subscribe();
         let leadership = leadership.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         leadership.expect("`self` holds the sender")
     }
@@ -138,54 +115,59 @@ impl Catalog {
     }
 
     pub fn status(&self) -> Status {
-        let shared = &self.shared;
-        let (voter, reign, leader) = (shared.voter(), shared.reign.lock().clone(), *shared.leader.borrow());
+        let (context, voter) = (&self.context, self.parts.log.voter());
+        let leader = *context.leader.borrow();
         let by_log = voter.as_ref().map(|voter| voter.raft.voter_ids().collect::<BTreeSet<_>>());
-        let announced = reign.as_ref().map(|reign| reign.voters.clone());
-        let leads = shared.leadership.borrow().is_some();
+        let announced = context.last_leader.borrow().as_ref().map(|info| info.voters.clone());
+        let leads = self.parts.serving.borrow().is_some();
         let voters = if leader.is_some() && !leads { announced } else { by_log.or(announced) }.unwrap_or_default();
-        let role = match voters.contains(&shared.link.id()) {
+        let role = match voters.contains(&context.link.id()) {
             _ if leads => Role::Leader,
-            true if shared.standing.lock().is_proven() => Role::Follower,
+            true if context.standing.lock().is_proven() => Role::Follower,
             true => Role::Recovering,
             false => Role::Client,
         };
         Status {
             role,
             leader,
-            term: reign.map(|reign| reign.term),
             voters,
+            obstacle: context.obstacle.lock().clone().filter(|_| leader.is_none()),
             disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
         }
     }
 
-    /// An operator's word that no box that is away holds anything newer. The newest log among the boxes that answer
-    /// then needs only a majority of the voters, and wiped ones count. If that word is wrong, commits are lost.
-    /// It does nothing while there is a leader.
-    pub async fn force_recovery(&self) -> Result<()> {
-        let forced = founding::force_best(&self.shared).await;
-        forced.map_err(|cause| Error::Unavailable(format!("could not reach the box with the newest log: {cause}")))
+    /// Starts the log of a new cluster, once three quarters of its boxes answer, and returns when it serves. It is refused
+    /// if any of them has heard of a log, unless a request with the same `key` founded that.
+    pub async fn found(&self, key: Option<u64>, deadline: Instant) -> Result<()> {
+        founding::found(&self.context, key.unwrap_or_else(|| self.context.random()), deadline).await
+    }
+
+    /// An operator's word that what is out of reach may be given up. The newest log among the boxes that answer then
+    /// needs only a majority of the voters, and wiped ones count. It takes back the jobs that witnesses hold. This
+    /// does nothing while the log serves.
+    pub async fn force_recovery(&self, deadline: Instant) -> Result<()> {
+        founding::force(&self.context, deadline).await
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, read: Read, deadline: Instant) -> Result<T> {
-        let answer: Bytes = self.ask_leader(Request::Read(read), deadline).await?;
+        let answer: Bytes = self.ask_leader(Request::Read(wire::encode(&read)), deadline).await?;
         wire::decode_compressed(&answer).map_err(|error| Error::Unavailable(error.to_string()))
     }
 
     async fn ask_leader<T: DeserializeOwned>(&self, request: Request, deadline: Instant) -> Result<T> {
-        let shared = &self.shared;
-        let mut leader = shared.leader.subscribe();
+        let context = &self.context;
+        let mut leader = context.leader.subscribe();
         let ask = async {
             loop {
                 let Some(node) = leader.wait_for(Option::is_some).await.ok().and_then(|it| *it) else { continue };
                 let answer = tokio::select! { biased;
-                    answer = shared.call(node, Class::Control, &request) => answer,
+                    answer = context.call(node, Class::Control, &request) => answer,
                     _ = leader.wait_for(|now| now.is_some_and(|now| now != node)) => continue,
                 };
                 match answer {
                     Ok(answer) => return Ok(answer),
                     Err(NoAnswer::Link(error @ (CallError::TooLarge | CallError::Closed))) => return Err(error),
-                    Err(_) => finder::forget(shared, node),
+                    Err(_) => finder::forget(context, node),
                 }
                 sleep(RETRY).await;
             }
@@ -193,7 +175,7 @@ impl Catalog {
         if Instant::now() >= deadline {
             return Err(self.unavailable());
         }
-        match shared.stop.run_until_cancelled(timeout_at(deadline, ask)).await {
+        match context.stop.run_until_cancelled(timeout_at(deadline, ask)).await {
             Some(Ok(answer)) => answer.map_err(|error| Error::Unavailable(error.to_string())),
             Some(Err(_)) => Err(self.unavailable()),
             None => Err(Error::Unavailable("this box is shutting down".into())),
@@ -201,27 +183,21 @@ impl Catalog {
     }
 
     fn unavailable(&self) -> Error {
-        let (Status { leader, voters, .. }, grid) = (self.status(), self.shared.link.grid());
-        let voters = if voters.is_empty() { self.shared.founders() } else { voters };
+        let (Status { leader, voters, obstacle, .. }, grid) = (self.status(), self.context.link.grid());
+        let voters = if voters.is_empty() { self.context.founders() } else { voters };
         let away: Vec<_> =
-            voters.iter().filter(|&&node| !self.shared.link.is_up(node)).map(|&it| grid.name(it)).collect();
+            voters.iter().filter(|&&node| !self.context.link.is_up(node)).map(|&it| grid.name(it)).collect();
+        let obstacle = obstacle.filter(|obstacle| obstacle.needs_operator() || 2 * away.len() < voters.len());
+        let why = obstacle.map_or(String::new(), |obstacle| format!("; {}", obstacle.describe(&grid)));
         Error::Unavailable(match leader {
             Some(leader) => format!("the leader, {}, did not answer in time", grid.name(leader)),
-            None if away.is_empty() => "the cluster has no leader".into(),
+            None if away.is_empty() => format!("the cluster has no leader{why}"),
             None => format!(
-                "the cluster has no leader: {} of {} voters are away ({})",
+                "the cluster has no leader: {} of {} voters are away ({}){why}",
                 away.len(),
                 voters.len(),
                 away.join(", ")
             ),
         })
     }
-}
-
-pub(crate) fn encode_proposal(shared: &Shared, command: &Command) -> Result<Proposal, Refusal> {
-    let proposal = Proposal::new(command, shared.random());
-    if proposal.command.len() > COMMAND_BYTES_MAX {
-        return Err(Refusal::Invalid(format!("a catalog entry may have at most {} MiB", COMMAND_BYTES_MAX >> 20)));
-    }
-    Ok(proposal)
 }

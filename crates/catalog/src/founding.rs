@@ -1,64 +1,110 @@
-//! Starts the log of a new cluster, and never a second one.
+//! The two things that only an operator may do to a log: found it, and force its recovery.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
+use crate::cold_start::{Reports, survey_all};
+use crate::context::Context;
 use crate::message::{NoAnswer, Report, Request};
-use crate::raft::election::three_quarters;
-use crate::seat::{self, Seat};
-use crate::shared::Shared;
+use crate::parts::Parts;
+use crate::raft::election::{Mandate, three_quarters};
+use crate::raft::standing::Clearance;
+use crate::voter::Order;
+use crate::{Error, Refusal, Result, term};
 
 const RETRY: Duration = Duration::from_millis(100);
-/// Every founder would write the same first entry, so taking turns only saves traffic.
-const TURN: Duration = Duration::from_secs(1);
+/// Longer than an election takes.
+const ELECTION_WAIT: Duration = Duration::from_secs(2);
 
-/// Founds the cluster once three quarters of all boxes answer, if none of them has ever heard of one.
-pub async fn found_if_new(shared: Arc<Shared>) {
-    let Some(rank) = shared.founders().iter().position(|&node| node == shared.link.id()) else { return };
-    _ = shared.seat.subscribe().wait_for(|seat| !matches!(seat, Seat::Loading)).await;
-    sleep(TURN * rank as u32).await;
-    for attempt in 1.. {
-        let Some(own) = shared.report().ok().filter(|own| !own.knows_of_a_cluster && own.last.is_none()) else {
-            return;
+pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()> {
+    let mut leader = context.leader.subscribe();
+    loop {
+        let (reports, boxes) = (survey_all(context).await, context.boxes().len());
+        let is_ours = reports.values().any(|report| report.founding_key == Some(key));
+        let knows = reports.iter().find(|(_, report)| report.knows_of_a_log()).map(|(&node, _)| node);
+        let trouble = match (knows, best(context, &reports)) {
+            (Some(node), _) if !is_ours => {
+                let name = context.link.grid().name(node);
+                return Err(
+                    Refusal::Invalid(format!("this cluster has been founded already: {name} knows its log")).into()
+                );
+            }
+            (None, _) if reports.len() < three_quarters(boxes) => {
+                format!("founding needs {} of the {boxes} boxes, and {} answer", three_quarters(boxes), reports.len())
+            }
+            (_, founder) => {
+                if let (None, Some(founder)) = (knows, founder) {
+                    _ = context.call::<()>(founder, Class::Control, &Request::Found { key }).await;
+                }
+                if timeout(ELECTION_WAIT, leader.wait_for(Option::is_some)).await.is_ok() {
+                    return Ok(());
+                }
+                "the new log has no leader yet: most of its voters must be up".into()
+            }
         };
-        let reports = survey_all(&shared).await;
-        if reports.iter().any(|(_, report)| report.knows_of_a_cluster) {
-            return;
+        if Instant::now() >= deadline {
+            return Err(Error::Unavailable(trouble));
         }
-        let agreeing = reports.iter().filter(|(_, report)| report.founders == own.founders).count();
-        if agreeing >= three_quarters(shared.link.grid().members.len()) && found(&shared).await.is_ok() {
-            return;
-        }
-        sleep((RETRY * (attempt / 10 + 1)).min(TURN) + TURN * rank as u32).await;
+        sleep(RETRY).await;
     }
 }
 
-async fn survey_all(shared: &Shared) -> Vec<(NodeId, Report)> {
-    let nodes: Vec<_> = shared.link.grid().nodes().collect();
-    shared.survey(&nodes, &Request::Report).collect().await
+/// The box with the newest log. Among boxes without one, every caller chooses the same founder.
+fn best(context: &Context, reports: &Reports) -> Option<NodeId> {
+    let founders = context.founders();
+    let rank = |(&node, report): (&NodeId, &Report)| (report.last, report.is_voter, founders.contains(&node), node);
+    reports.iter().filter(|(_, report)| !report.disk_is_failing).map(rank).max().map(|(.., node)| node)
 }
 
-async fn found(shared: &Shared) -> Result<(), NoAnswer> {
-    seat::take(shared).await?.raft.initialize(shared.founders()).await.map_err(|_| NoAnswer::NotVoting)
-}
-
-/// Gives the operator's word to the box with the newest log among those that answer.
-pub async fn force_best(shared: &Shared) -> Result<(), NoAnswer> {
-    let (reports, founders) = (survey_all(shared).await, shared.founders());
-    if reports.iter().any(|(node, report)| report.reign.as_ref().is_some_and(|reign| reign.leader == *node)) {
-        return Ok(());
+pub fn obey_found(parts: &Parts, key: u64) -> Result<(), NoAnswer> {
+    let own = parts.report()?;
+    if own.knows_of_a_log() {
+        return Err(NoAnswer::HasLog);
     }
-    let able = reports.iter().filter(|(_, report)| !report.disk_is_failing);
-    let best = able.max_by_key(|(node, report)| (report.last, report.is_voter, founders.contains(node)));
-    shared.call(best.ok_or(NoAnswer::TooFewVoters)?.0, Class::Control, &Request::Force).await
+    *parts.founding_key.lock() = Some(key);
+    stand(parts, term::skip_from(own.term, parts.context.random()));
+    Ok(())
 }
 
-pub async fn obey_force(shared: &Shared) -> Result<(), NoAnswer> {
-    shared.standing.lock().force();
-    if shared.report()?.last.is_none() { found(shared).await } else { Ok(()) }
+/// Returns once the log has a leader that is not halted. One election may fail, so it gives the word again until then.
+pub async fn force(context: &Context, deadline: Instant) -> Result<()> {
+    let mut leader = context.leader.subscribe();
+    loop {
+        let reports = survey_all(context).await;
+        let leaders = reports.iter().filter_map(|(&node, report)| report.own_leadership(node));
+        let chosen = match leaders.max_by_key(|info| info.applied) {
+            Some(leader) if leader.halted_by.is_none() => return Ok(()),
+            Some(halted) => Some(halted.leader),
+            None => best(context, &reports),
+        };
+        if Instant::now() >= deadline {
+            let why = "no leader could be elected: most voters must be up, if only with empty disks";
+            return Err(Error::Unavailable(why.into()));
+        }
+        let entries =
+            reports.values().map(|report| report.last.max(report.witnessed).map_or(0, |it| it.leader_id.term));
+        let terms = entries.map(term::last_in_epoch_of).chain(reports.values().map(|report| report.term));
+        if let (Some(chosen), Some(after_term)) = (chosen, terms.max()) {
+            leader.mark_unchanged();
+            _ = context.call::<()>(chosen, Class::Control, &Request::Force { after_term }).await;
+        }
+        _ = timeout(ELECTION_WAIT, leader.changed()).await;
+    }
+}
+
+pub fn obey_force(parts: &Parts, after_term: u64) -> Result<(), NoAnswer> {
+    let own = parts.report()?;
+    // A repeat of the request must not upset the election that the first one began.
+    let is_repeat = own.term > after_term;
+    if !is_repeat && own.own_leadership(parts.context.link.id()).is_none_or(|info| info.halted_by.is_some()) {
+        stand(parts, term::skip_from(after_term, parts.context.random()));
+    }
+    Ok(())
+}
+
+fn stand(parts: &Parts, after_term: u64) {
+    parts.log.order(Order::Stand(Clearance { term: after_term.saturating_add(1), mandate: Mandate::Operator }));
 }

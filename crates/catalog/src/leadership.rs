@@ -1,42 +1,58 @@
 //! This box's time as leader.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use openraft::ReadPolicy;
 use openraft::raft::WriteOption;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
 
-use crate::catalog::encode_proposal;
-use crate::message::{NoAnswer, Reign, Request};
-use crate::raft::Replica;
-use crate::raft::{Proposal, Vote};
-use crate::seat::Voter;
-use crate::shared::Shared;
+use crate::context::Context;
+use crate::message::{LeaderInfo, NoAnswer, Request};
+use crate::raft::election::three_quarters;
+use crate::raft::{LogId, Proposal, Replica, Vote};
 use crate::state::Verdict;
-use crate::{Applied, Command, Error, Result, State, finder, steward};
+use crate::voter::Voter;
+use crate::{Applied, Command, Error, Owner, Refusal, Result, State};
 
-/// For boxes that missed the first announcement, and have had no reason to ask.
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
+const COMMAND_BYTES_MAX: usize = 8 << 20;
+const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Given by [`crate::Catalog::lead`]. It is of no use once lost, even if the box leads again.
 #[derive(Clone)]
 pub struct Leadership {
-    shared: Arc<Shared>,
+    context: Arc<Context>,
     voter: Arc<Voter>,
     vote: Vote,
-    term: u64,
     replica: watch::Receiver<Replica>,
-    lost: CancellationToken,
+    pub(crate) lost: CancellationToken,
+    /// For `holders`, which finds later what does not fit in here.
+    changed_results: mpsc::Sender<String>,
 }
 
 impl Leadership {
-    /// Greater than that of any earlier leadership, on any box.
-    pub fn term(&self) -> u64 {
-        self.term
+    pub(crate) fn new(
+        context: Arc<Context>,
+        voter: Arc<Voter>,
+        vote: Vote,
+        changed_results: mpsc::Sender<String>,
+    ) -> Self {
+        let replica = voter.machine.replica.subscribe();
+        Self { context, voter, vote, replica, lost: CancellationToken::new(), changed_results }
+    }
+
+    /// The same, but it can be lost sooner.
+    pub(crate) fn child(&self) -> Self {
+        Self { lost: self.lost.child_token(), ..self.clone() }
+    }
+
+    /// Greater than that of any earlier leadership, on any box. Two boxes may lead in one of openraft's terms.
+    pub fn term(&self) -> u128 {
+        u128::from(self.vote.leader_id.term) << u16::BITS | u128::from(self.vote.leader_id.node_id.0)
     }
 
     /// Everything committed so far, unless another box has taken over unnoticed. Applying waits for `read`.
@@ -60,8 +76,38 @@ impl Leadership {
 
     /// Never forwarded, so a leader that has been replaced commits nothing.
     pub async fn propose(&self, command: Command) -> Result<Applied> {
-        let verdict = self.write(encode_proposal(&self.shared, &command)?).await;
-        Ok(verdict.map_err(|_| Error::Unavailable("this box no longer leads".into()))??)
+        let verdict = self.write(encode_proposal(&self.context, &command)?).await;
+        let applied = verdict.map_err(|_| Error::Unavailable("this box no longer leads".into()))??;
+        if let Command::Commit { job, .. } | Command::ReplaceObject { owner: Owner::Output { job }, .. } = command {
+            _ = self.changed_results.try_send(job);
+        }
+        Ok(applied)
+    }
+
+    /// Has every box note a running job's ID, and an entry after its submission. A job's output follows from its
+    /// submission, so this can run beside the job, and must end before its commit.
+    ///
+    /// It returns once most of the boxes that are up have synced, and enough for any three quarters to include one.
+    pub async fn have_witnessed(&self, job: &str) -> Result<()> {
+        let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
+        let request = Request::Witness { entry: self.applied(), job: Some(job.to_owned()) };
+        let ask = async move {
+            let boxes = context.boxes();
+            let needed = || 1 + (context.boxes_up().len() / 2).max(boxes.len() - three_quarters(boxes.len()));
+            let mut replies = pin!(context.survey_within::<()>(WITNESS_WAIT_MAX, &boxes, &request));
+            let mut noted = 0;
+            while noted < needed() && replies.next().await.is_some() {
+                noted += 1;
+            }
+            _ = enough.send(noted >= needed());
+            replies.count().await;
+        };
+        // The slower boxes should note it too, after the caller has gone on.
+        tokio::spawn(self.lost.clone().run_until_cancelled_owned(ask));
+        match is_enough.await {
+            Ok(true) => Ok(()),
+            _ => Err(Error::Unavailable("too few boxes could note the job on their disks".into())),
+        }
     }
 
     /// Hands over to the up-to-date voter that answered last, if there is one. For a box that finds itself slow.
@@ -69,7 +115,7 @@ impl Leadership {
         let successor = self.voter.metrics(|metrics| {
             let (matched, heard) = (metrics.replication.as_ref()?, metrics.heartbeat.as_ref()?);
             let others = metrics.membership_config.voter_ids().filter(|&node| node != metrics.id);
-            let others = others.filter(|&node| self.shared.link.is_up(node));
+            let others = others.filter(|&node| self.context.link.is_up(node));
             others.max_by_key(|node| {
                 (matched.get(node).copied().flatten(), heard.get(node).copied().flatten().map(|at| *at))
             })
@@ -79,10 +125,23 @@ impl Leadership {
         }
     }
 
-    pub(crate) fn reign(&self) -> Reign {
+    pub(crate) fn applied(&self) -> LogId {
+        self.replica.borrow().meta.last_log_id.expect("a leadership begins once its first entry is applied")
+    }
+
+    pub(crate) fn info(&self) -> LeaderInfo {
         let voters = self.voter.metrics(|metrics| metrics.membership_config.voter_ids().collect());
-        let voters_changed_at = *self.replica.borrow().meta.last_membership.log_id();
-        Reign { leader: self.shared.link.id(), term: self.term, voters, voters_changed_at }
+        let halted_by = self.state(State::halted_by).filter(|_| !self.is_recovering());
+        LeaderInfo { leader: self.context.link.id(), voters, applied: self.applied(), halted_by }
+    }
+
+    pub(crate) fn epoch(&self) -> u64 {
+        crate::term::epoch_of(self.vote.leader_id.term)
+    }
+
+    /// Whether a forced recovery has yet to be finished.
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.state(State::opened_epoch) < self.epoch()
     }
 
     pub(crate) async fn write(&self, proposal: Proposal) -> Result<Verdict, NoAnswer> {
@@ -105,53 +164,10 @@ impl Leadership {
     }
 }
 
-/// Ends a leadership however its task ends.
-struct Abdicate<'a>(&'a Shared);
-
-impl Drop for Abdicate<'_> {
-    fn drop(&mut self) {
-        if let Some(leadership) = self.0.leadership.send_replace(None) {
-            leadership.lost.cancel();
-            finder::forget(self.0, self.0.link.id());
-        }
+pub(crate) fn encode_proposal(context: &Context, command: &Command) -> Result<Proposal, Refusal> {
+    let proposal = Proposal::new(command, context.random());
+    if proposal.command.len() > COMMAND_BYTES_MAX {
+        return Err(Refusal::Invalid(format!("a catalog entry may have at most {} MiB", COMMAND_BYTES_MAX >> 20)));
     }
-}
-
-/// Does the leader's work whenever Raft makes this box the leader.
-pub async fn serve(shared: &Arc<Shared>, voter: &Arc<Voter>) -> ! {
-    let mut vote = None;
-    loop {
-        vote = tokio::select! { biased;
-            next = voter.leading_vote_after(vote) => next,
-            never = lead(shared, voter, vote) => never,
-        };
-    }
-}
-
-async fn lead(shared: &Arc<Shared>, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
-    let Some(vote) = vote else { std::future::pending().await };
-    shared.standing.lock().won_election();
-    // Once an entry of its own is applied, so is every earlier one. That entry's index then numbers the leadership:
-    // openraft's terms do not, since two boxes may lead in one term, one after the other.
-    let mut replica = voter.machine.replica.subscribe();
-    let is_own = |replica: &Replica| replica.meta.last_log_id.is_some_and(|last| last.leader_id == vote.leader_id);
-    let term = replica.wait_for(is_own).await.ok().and_then(|it| it.meta.last_log_id).map_or(0, |last| last.index);
-    let lost = CancellationToken::new();
-    let leadership = Leadership { shared: shared.clone(), voter: voter.clone(), vote, term, replica, lost };
-    tracing::info!(term, "this box leads");
-    let _abdicate = Abdicate(shared);
-    shared.leadership.send_replace(Some(leadership.clone()));
-    tokio::select! { biased;
-        never = announce(shared, &leadership) => never,
-        never = steward::tend(shared, voter, &leadership) => never,
-    }
-}
-
-async fn announce(shared: &Shared, leadership: &Leadership) -> ! {
-    loop {
-        finder::accept(shared, leadership.reign());
-        let others: Vec<NodeId> = shared.link.grid().nodes().filter(|&node| node != shared.link.id()).collect();
-        shared.survey::<()>(&others, &Request::Announce(leadership.reign())).count().await;
-        tokio::time::sleep(ANNOUNCE_EVERY).await;
-    }
+    Ok(proposal)
 }

@@ -1,24 +1,51 @@
 //! The replicated log of tables, files, jobs and commits.
 //!
 //! Every box runs a [`Catalog`]. On 2s+1 of them, the voters, it holds a Raft log and the [`State`] that the log
-//! builds. On the others it only finds the leader and forwards.
+//! builds. The others find the leader and forward. All are witnesses: they remember how far the log has come, so that
+//! voters who have forgotten cannot go on as if nothing had happened.
+//!
+//! Each module uses only those on earlier lines:
+//!
+//! | Modules | Job |
+//! |---|---|
+//! | `state`, `config`, `error`, `voters`, `term`, `obstacle` | Values and pure rules |
+//! | `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
+//! | `finder`, `voter`, `witness`, `held_results` | A box's parts |
+//! | `leadership`, `membership`, `holders` | The leader's handle and its chores |
+//! | `parts`, `leader`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `catalog`, `reads` | The handle that the rest of a box uses |
 
 mod catalog;
+mod cold_start;
+mod config;
+mod context;
+mod error;
 mod finder;
 mod founding;
+mod held_results;
+mod holders;
+mod leader;
 mod leadership;
+mod membership;
 mod message;
+mod obstacle;
+mod parts;
 mod raft;
 mod reads;
-mod seat;
 mod service;
-mod shared;
 mod state;
-mod steward;
+mod supervisor;
+mod term;
+mod voter;
 mod voters;
+mod witness;
 
-pub use catalog::{Catalog, Config, Error, Result, Role, Status};
+pub use catalog::{Catalog, Role, Status};
+pub use config::Config;
+pub use error::{Error, Result};
 pub use leadership::Leadership;
+pub use obstacle::Obstacle;
 #[doc(hidden)]
 pub use raft::fuzz;
 pub use state::*;
+pub use witness::check_data_folder;

@@ -7,12 +7,12 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::{CallError, Service};
 
 use crate::raft::election::Support;
-use crate::raft::{LogId, Proposal, SnapshotMeta, Types, Vote};
-use crate::reads::Read;
+use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote};
+use crate::{Job, LogIdentity, Obstacle};
 
 pub const SERVICE: Service = Service(16);
 
@@ -33,15 +33,47 @@ pub enum Request {
     /// [`Report`]
     Report,
     /// `()`. The sender leads.
-    Announce(Reign),
-    /// `()`. An operator's word that the receiver's log is the best there is.
-    Force,
+    Announce(LeaderInfo),
+    /// `()`. An operator's word that the receiver's log is the best there is. No box in reach knows of a later term.
+    Force { after_term: u64 },
     /// `Verdict`
     Propose(Proposal),
-    /// The read's own answer, compressed, as `Bytes`.
-    Read(Read),
+    /// The answer to an encoded `Read`, compressed, as `Bytes`.
+    Read(Bytes),
     /// `Option<Job>`, once the job has ended, or after a while.
     WaitForJob(String),
+    /// `()`. Start the cluster's log. A repeat of one request has the same key.
+    Found { key: u64 },
+    /// `()`, once the receiver has durably noted this committed entry, and the ID of a job that starts.
+    Witness { entry: LogId, job: Option<String> },
+    /// [`Finding`]. The sender knows this entry to be committed.
+    Testify { leader: LeaderId, entry: LogId },
+    /// `()`. What the sender has of a history that a forced recovery gave up.
+    Restore { committed: Vec<Job>, started: Vec<String> },
+    /// `Option<BTreeSet<String>>`: the names of the results that the receiver holds, unless they have this digest.
+    ListResults { unless: Digest },
+    /// `()`. The log had these jobs by `entry`.
+    HoldResults { entry: LogId, keep: Vec<Job>, discard: BTreeSet<String> },
+}
+
+impl Request {
+    pub fn encode(&self, identity: LogIdentity) -> Bytes {
+        wire::encode(&(self, identity))
+    }
+
+    pub fn decode(bytes: &[u8], own: LogIdentity) -> Result<Self, NoAnswer> {
+        let (request, identity): (Self, LogIdentity) = wire::decode(bytes).map_err(|_| NoAnswer::Malformed)?;
+        if identity == own { Ok(request) } else { Err(NoAnswer::OtherLog) }
+    }
+}
+
+/// What a leader makes of a witness's entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    Contained,
+    /// The log lacks it, but an operator has since accepted that.
+    GivenUp,
+    Lacking,
 }
 
 /// Openraft's `AppendResult`, which has no encoding of its own.
@@ -89,29 +121,45 @@ pub struct SnapshotPart {
     pub is_last: bool,
 }
 
-/// One box's time as leader.
+/// What a leader says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reign {
+pub struct LeaderInfo {
     pub leader: NodeId,
-    pub term: u64,
     pub voters: BTreeSet<NodeId>,
-    /// The last change of the voters that is committed.
-    pub voters_changed_at: Option<LogId>,
+    /// A committed entry of its own term.
+    pub applied: LogId,
+    pub halted_by: Option<NodeId>,
 }
 
 /// What a box knows about the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     /// Hearsay, unless it names the box that reports.
-    pub reign: Option<Reign>,
+    pub leader: Option<LeaderInfo>,
+    /// The end of its log, and the highest term that it has heard of.
     pub last: Option<LogId>,
+    pub term: u64,
+    /// The last entry that it knows to be committed.
+    pub witnessed: Option<LogId>,
+    pub is_blank: bool,
     /// By its own log.
     pub is_voter: bool,
     pub disk_is_failing: bool,
     pub is_proven: bool,
-    pub knows_of_a_cluster: bool,
-    /// Of the voters that it would found a cluster with.
-    pub founders: Digest,
+    pub obstacle: Option<Obstacle>,
+    /// The request by which it founded the log, if it has not restarted since.
+    pub founding_key: Option<u64>,
+}
+
+impl Report {
+    /// A founder's first entry alone is a founding that did not get anywhere.
+    pub fn knows_of_a_log(&self) -> bool {
+        self.witnessed.is_some() || self.last.is_some_and(|last| last.index > 0)
+    }
+
+    pub fn own_leadership(&self, from: NodeId) -> Option<&LeaderInfo> {
+        self.leader.as_ref().filter(|info| info.leader == from)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -128,4 +176,19 @@ pub enum NoAnswer {
     Malformed,
     #[error(transparent)]
     Link(#[from] CallError),
+    #[error("it belongs to another cluster")]
+    OtherLog,
+    #[error("it has witnessed a commit that the log lacks")]
+    Disputed,
+    #[error("its disk failed")]
+    Disk,
+    #[error("it has a log already")]
+    HasLog,
+}
+
+impl From<std::io::Error> for NoAnswer {
+    fn from(error: std::io::Error) -> Self {
+        tracing::debug!(%error, "a request to the catalog failed on the disk");
+        Self::Disk
+    }
 }

@@ -1,5 +1,6 @@
 //! Answers other boxes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,26 +8,29 @@ use bytes::Bytes;
 use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest};
 use serde::Serialize;
-use xorcast_model::{NodeId, wire};
+use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::Class;
 
-use crate::message::{Appended, Ballot, NoAnswer, Request, SnapshotPart};
+use crate::message::{Appended, Ballot, Finding, NoAnswer, Request, SnapshotPart};
+use crate::parts::Parts;
 use crate::raft::election::Support;
 use crate::raft::standing::Admission;
-use crate::raft::{Snapshot, Types, Vote};
+use crate::raft::{LogId, Snapshot, Types, Vote};
 use crate::reads::Read;
-use crate::seat::{self, Seat, Voter};
-use crate::shared::Shared;
-use crate::{Job, Leadership, finder, founding};
+use crate::voter::{Order, Voter};
+use crate::{Job, Leadership, finder, founding, held_results, leader, witness};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Answer<T> = Result<T, NoAnswer>;
 
-pub async fn handle(shared: Arc<Shared>, from: NodeId, request: Bytes) -> Bytes {
-    let Ok(request) = wire::decode(&request) else { return reply::<()>(Err(NoAnswer::Malformed)) };
-    let answer = shared.stop.run_until_cancelled(dispatch(&shared, from, request)).await;
+pub async fn handle(parts: Arc<Parts>, from: NodeId, request: Bytes) -> Bytes {
+    let request = match Request::decode(&request, parts.context.config.identity) {
+        Ok(request) => request,
+        Err(refusal) => return reply::<()>(Err(refusal)),
+    };
+    let answer = parts.context.stop.run_until_cancelled(dispatch(&parts, from, request)).await;
     answer.unwrap_or_else(|| reply::<()>(Err(NoAnswer::NotVoting)))
 }
 
@@ -34,43 +38,50 @@ fn reply<T: Serialize>(answer: Answer<T>) -> Bytes {
     wire::encode(&answer)
 }
 
-async fn dispatch(shared: &Shared, from: NodeId, request: Request) -> Bytes {
+async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
     match request {
-        Request::Append(request) => reply(append(shared, from, request).await),
+        Request::Append(request) => reply(append(parts, from, request).await),
         Request::Vote { request, is_binding, wakes_blank } => {
-            reply(vote(shared, request, is_binding, wakes_blank).await)
+            reply(vote(parts, request, is_binding, wakes_blank).await)
         }
-        Request::Support => reply(Ok(shared.support())),
-        Request::Snapshot(part) => reply(receive_snapshot(shared, from, part).await),
+        Request::Support => reply(Ok(parts.context.standing.lock().support())),
+        Request::Snapshot(part) => reply(receive_snapshot(parts, from, part).await),
         Request::TransferLeader(request) => {
-            let transfer = async { shared.voter()?.raft.handle_transfer_leader(request).await.ok() };
+            let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok() };
             reply(transfer.await.ok_or(NoAnswer::NotVoting))
         }
-        Request::Admit { run } => reply(admit(shared, from, run).await),
-        Request::Report => reply(shared.report()),
-        Request::Announce(reign) => {
-            finder::accept(shared, reign);
+        Request::Admit { run } => reply(admit(parts, from, run).await),
+        Request::Report => reply(parts.report()),
+        Request::Announce(info) => {
+            finder::accept(&parts.context, info);
             reply(Ok(()))
         }
-        Request::Force => reply(founding::obey_force(shared).await),
-        Request::Propose(proposal) => reply(async { leadership(shared)?.write(proposal).await }.await),
-        Request::Read(query) => reply(read(shared, query).await),
-        Request::WaitForJob(id) => reply(wait_for_job(shared, &id).await),
+        Request::Force { after_term } => reply(founding::obey_force(parts, after_term)),
+        Request::Propose(proposal) => reply(async { leadership(parts)?.write(proposal).await }.await),
+        Request::Read(query) => reply(read(parts, &query).await),
+        Request::WaitForJob(id) => reply(wait_for_job(parts, &id).await),
+        Request::Found { key } => reply(founding::obey_found(parts, key)),
+        Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
+        Request::Testify { leader, entry } => reply(leader::hear_witness(parts, from, leader, entry)),
+        Request::Restore { committed, started } => reply(leader::restore(parts, committed, started).await),
+        Request::ListResults { unless } => reply(list_results(parts, unless).await),
+        Request::HoldResults { entry, keep, discard } => reply(hold_results(parts, entry, keep, discard).await),
     }
 }
 
-fn leadership(shared: &Shared) -> Answer<Leadership> {
-    shared.leadership.borrow().clone().ok_or(NoAnswer::NotLeader)
+fn leadership(parts: &Parts) -> Answer<Leadership> {
+    parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)
 }
 
-async fn read(shared: &Shared, query: Read) -> Answer<Bytes> {
-    let leadership = leadership(shared)?;
+async fn read(parts: &Parts, query: &[u8]) -> Answer<Bytes> {
+    let query: Read = wire::decode(query).map_err(|_| NoAnswer::Malformed)?;
+    let leadership = leadership(parts)?;
     leadership.confirm().await?;
     Ok(leadership.state(|state| query.answer(state)))
 }
 
-async fn wait_for_job(shared: &Shared, id: &str) -> Answer<Option<Job>> {
-    let mut leadership = leadership(shared)?;
+async fn wait_for_job(parts: &Parts, id: &str) -> Answer<Option<Job>> {
+    let mut leadership = leadership(parts)?;
     let lost = leadership.lost();
     let ended = async {
         while leadership.state(|state| state.is_running(id)) {
@@ -90,23 +101,55 @@ async fn wait_for_job(shared: &Shared, id: &str) -> Answer<Option<Job>> {
     Ok(leadership.state(|state| state.job(id)))
 }
 
-/// Has this box admitted by the sender, if it must be, before it takes anything from it.
-async fn follow(shared: &Shared, from: NodeId, leader: &Vote) -> Answer<Arc<Voter>> {
-    if !shared.standing.lock().may_follow(leader) {
-        let run = shared.standing.lock().run;
-        let admission = shared.call(from, Class::Control, &Request::Admit { run }).await?;
-        let mut standing = shared.standing.lock();
+async fn list_results(parts: &Parts, unless: Digest) -> Answer<Option<BTreeSet<String>>> {
+    let names = held_results::names(&*parts.context.disk).await?;
+    Ok((held_results::digest_of(&names) != unless).then_some(names))
+}
+
+/// The entry goes first, so that a log that contains a witness's entry has all of its results.
+async fn hold_results(parts: &Parts, entry: LogId, keep: Vec<Job>, discard: BTreeSet<String>) -> Answer<()> {
+    parts.witness.note(&parts.context, entry, None).await?;
+    for job in &keep {
+        held_results::keep(&*parts.context.disk, job).await?;
+    }
+    Ok(held_results::discard(&*parts.context.disk, &discard).await?)
+}
+
+/// Before this box takes anything from a leader, that leader must have all that the box knows to be committed, and must
+/// have admitted it if it has restarted.
+async fn follow(parts: &Parts, from: NodeId, leader: &Vote) -> Answer<Arc<Voter>> {
+    let context = &parts.context;
+    if !context.standing.lock().may_follow(leader) {
+        let run = context.standing.lock().run;
+        let admission = context.call(from, Class::Control, &Request::Admit { run }).await?;
+        let mut standing = context.standing.lock();
         if standing.run == run {
             standing.admit(admission);
         }
     }
-    let voter = seat::take(shared).await?;
-    shared.standing.lock().may_follow(leader).then_some(voter).ok_or(NoAnswer::NotVoting)
+    let voter = parts.log.join().await?;
+    // Raft itself turns away a leader that has been replaced, and tells it so.
+    let is_replaced = voter.log.vote().is_some_and(|vote| vote.leader_id > leader.leader_id);
+    if !is_replaced && context.standing.lock().checked_leader != Some(leader.leader_id) {
+        let ask = |entry| witness::ask_about(context, leader.leader_id, entry);
+        match tokio::try_join!(biased; ask(voter.committed()), ask(parts.witness.entry()))? {
+            (Finding::Lacking, _) | (_, Finding::Lacking) => return Err(NoAnswer::Disputed),
+            (Finding::GivenUp, _) => {
+                // Another message may have had it set aside meanwhile.
+                if parts.log.voter().is_some_and(|now| Arc::ptr_eq(&now, &voter)) {
+                    parts.log.order(Order::SetAside);
+                }
+                return Err(NoAnswer::NotVoting);
+            }
+            (Finding::Contained, _) => context.standing.lock().checked_leader = Some(leader.leader_id),
+        }
+    }
+    context.standing.lock().may_follow(leader).then_some(voter).ok_or(NoAnswer::NotVoting)
 }
 
-async fn admit(shared: &Shared, from: NodeId, run: u64) -> Answer<Admission> {
-    let voter = shared.voter().ok_or(NoAnswer::NotLeader)?;
-    let is_own = |vote: &Vote| vote.committed && vote.leader_id.node_id == shared.link.id();
+async fn admit(parts: &Parts, from: NodeId, run: u64) -> Answer<Admission> {
+    let voter = parts.log.voter().ok_or(NoAnswer::NotLeader)?;
+    let is_own = |vote: &Vote| vote.committed && vote.leader_id.node_id == parts.context.link.id();
     let leader = voter.log.vote().filter(is_own).ok_or(NoAnswer::NotLeader)?;
     // After a power cut no one can confirm the leader until it is admitted. But an election that this run of the box
     // took part in is proof enough.
@@ -119,31 +162,28 @@ async fn admit(shared: &Shared, from: NodeId, run: u64) -> Answer<Admission> {
     (voter.log.vote() == Some(leader)).then_some(Admission { leader, last }).ok_or(NoAnswer::NotLeader)
 }
 
-async fn append(shared: &Shared, from: NodeId, mut request: AppendEntriesRequest<Types>) -> Answer<Appended> {
+async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<Types>) -> Answer<Appended> {
     // Openraft would store a hole, and then search it entry by entry at every start.
     let indexes = request.entries.iter().map(|entry| entry.log_id.index);
     if !indexes.eq((request.prev_log_id.map_or(0, |prev| prev.index.saturating_add(1))..).take(request.entries.len())) {
         return Err(NoAnswer::Malformed);
     }
-    let voter = follow(shared, from, &request.vote).await?;
+    let voter = follow(parts, from, &request.vote).await?;
     // Openraft would remember a commit whose entries never arrive. If a forced recovery then gave those up, voters would
     // count their successors as applied. So it hears only of commits that this request puts in the log.
     let fits = request.prev_log_id.is_none_or(|prev| voter.log.has(prev));
     let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id).filter(|_| fits);
     request.leader_commit =
         request.leader_commit.min(last).filter(|it| last.is_some_and(|last| it.index <= last.index));
+    voter.tell_committed(request.leader_commit);
     let result = voter.raft.append_entries(request).await.map_err(|_| NoAnswer::NotVoting)?;
-    shared.standing.lock().log_reached(voter.log.last());
+    parts.context.standing.lock().log_reached(voter.log.last());
     Ok(result.into())
 }
 
-async fn receive_snapshot(
-    shared: &Shared,
-    from: NodeId,
-    part: SnapshotPart,
-) -> Answer<Option<SnapshotResponse<Types>>> {
+async fn receive_snapshot(parts: &Parts, from: NodeId, part: SnapshotPart) -> Answer<Option<SnapshotResponse<Types>>> {
     let SnapshotPart { vote, meta, offset, bytes, is_last } = part;
-    let voter = follow(shared, from, &vote).await?;
+    let voter = follow(parts, from, &vote).await?;
     let snapshot = {
         let arriving = &mut *voter.arriving_snapshot.lock();
         let earlier =
@@ -162,15 +202,16 @@ async fn receive_snapshot(
     voter.raft.install_full_snapshot(vote, snapshot).await.map(Some).map_err(|_| NoAnswer::NotVoting)
 }
 
-async fn vote(shared: &Shared, request: VoteRequest<Types>, is_binding: bool, wakes_blank: bool) -> Answer<Ballot> {
-    if !wakes_blank && shared.is_outdated(request.last_log_id) {
+async fn vote(parts: &Parts, request: VoteRequest<Types>, is_binding: bool, wakes_blank: bool) -> Answer<Ballot> {
+    // Nothing repairs a replaced voter's log, so in time a whole set of former voters could have old disks.
+    if !wakes_blank && request.last_log_id < parts.witness.entry() {
         return Err(NoAnswer::NotVoting);
     }
-    if !wakes_blank && matches!(*shared.seat.borrow(), Seat::Blank) {
+    if !wakes_blank && parts.log.is_blank() {
         return Ok(Ballot { response: None, support: Support::Blank });
     }
-    let voter = seat::take(shared).await?;
-    let support = shared.support();
+    let voter = parts.log.join().await?;
+    let support = parts.context.standing.lock().support();
     let response = if !is_binding {
         voter.raft.pre_vote(request).await
     } else if voter.was_asked_before(request.vote) {

@@ -1,13 +1,15 @@
 //! Takes one job to its commit.
 //!
-//! A commit goes in this order: the output is fsynced on max(2, s + 1) boxes, the log records it, the boxes free the
-//! job's scratch space, and any box may answer. A leader that is lost before the second step leaves a running job, which
-//! the next leader takes up on the same pinned input. A deposed leader's proposal is refused by its term.
+//! A commit goes in this order: the output is fsynced on max(2, s + 1) boxes and most boxes have witnessed the job, the
+//! log records it, the boxes free the job's scratch space, and any box may answer. A leader that is lost before the
+//! second step leaves a running job, which the next leader takes up on the same pinned input. A deposed leader's proposal
+//! is refused by its term.
 
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::try_join;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, Job, Leadership};
@@ -17,6 +19,7 @@ use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 use crate::Node;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
+const WITNESS_RETRY_DELAY: Duration = Duration::from_millis(500);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
 
 /// The same under every leader, so that the boxes' finished work is found again.
@@ -28,11 +31,12 @@ pub(crate) fn key_of(job: &Job) -> Digest {
 pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended: watch::Receiver<bool>) {
     loop {
         tracing::info!(job = ?job.id, attempt = job.attempt, "running");
-        let outcome = AssertUnwindSafe(compute(&node, &lead, &job, &is_suspended)).catch_unwind().await;
+        let work = try_join(compute(&node, &lead, &job, &is_suspended), have_witnessed(&lead, &job));
+        let outcome = AssertUnwindSafe(work).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
         let (attempt, unix_ms) = (job.attempt, (node.clock)());
         let command = match outcome {
-            Ok((output, stats)) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
+            Ok(((output, stats), ())) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
             Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },
         };
         let refusal = loop {
@@ -47,6 +51,18 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended
         node.worker.release(key_of(&job));
         sleep(RETRY_DELAY_MAX).await;
     }
+}
+
+/// Beside the job, so that it adds nothing to the time before the commit.
+async fn have_witnessed(lead: &Leadership, job: &Job) -> Result<(), JobError> {
+    let mut deadline = None;
+    while let Err(error) = lead.have_witnessed(&job.id).await {
+        if Instant::now() >= *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms)) {
+            return Err(JobError::Unavailable { reason: error.to_string(), nodes: Default::default() });
+        }
+        sleep(WITNESS_RETRY_DELAY).await;
+    }
+    Ok(())
 }
 
 /// Tries until the job's deadline, which counts from the first failure, so that a long job gets its tries too. Each try

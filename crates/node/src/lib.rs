@@ -34,4 +34,4 @@ pub use output::OutputFile;
 pub use policy::{DesignKind, Policy};
 pub use receipt::Receipt;
 pub use spool::{FileKind, FileStatus, SpoolDisk};
-pub use xorcast_catalog::Config as LogConfig;
+pub use xorcast_catalog::{Config as LogConfig, LogIdentity};

@@ -14,7 +14,7 @@ use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::{Vault, VaultConfig};
 
-use crate::{Policy, Result, ingest, placement, runner, schedule, time};
+use crate::{Error, Policy, Result, ingest, placement, runner, schedule, time};
 
 /// Long enough for an election or two. After it, a box says that it cannot reach the log.
 const LOG_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -61,6 +61,7 @@ impl Node {
     /// Does not wait for other boxes.
     pub async fn start(Parts { link, disk, cpu, engine, resources, policy, clock, log }: Parts) -> Result<Self> {
         assert_eq!(log.s, u16::from(policy.faults_max));
+        xorcast_catalog::check_data_folder(&*disk, log.identity).await.map_err(Error::invalid)?;
         let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed: log.seed };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);

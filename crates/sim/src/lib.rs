@@ -3,6 +3,7 @@
 //! A seed fixes everything: the grid, the files, the jobs, the faults and the order of every event. Clients ingest and
 //! submit while `nemesis` strikes, and `history` holds what they were told against the promises.
 
+mod amnesia;
 mod clients;
 mod engine;
 pub mod fuzz;
@@ -40,7 +41,10 @@ thread_local! {
 }
 
 pub fn run(scenario: &Scenario) -> Outcome {
-    let (mut outcome, panic) = simulate(scenario, script::windows_and_aftermath);
+    let (mut outcome, panic) = match scenario.regime {
+        Regime::Amnesia => simulate(scenario, amnesia::forget_and_recover),
+        _ => simulate(scenario, script::windows_and_aftermath),
+    };
     outcome.violation = panic.or(outcome.violation);
     outcome
 }

@@ -85,7 +85,7 @@ pub async fn strike(world: &World<'_>, images: &Images) {
         _ if fault.loses_disk() => 0.0,
         Regime::Within => 0.6,
         Regime::Storm => 0.15,
-        Regime::Beyond => 0.8,
+        Regime::Beyond | Regime::Amnesia => 0.8,
     });
     let victims = choose_victims(world, fault, stays);
     if victims.is_empty() || fault == Partition && world.faults.borrow().has_partition {
@@ -165,8 +165,7 @@ fn choose_victims(world: &World<'_>, fault: Fault, stays: bool) -> Vec<NodeId> {
             admit(&mut disk_lost, node, old_disks_max(s)) && admit(&mut lost, node, s)
         }
         Regime::Storm => !stays || admit(&mut lost, node, s),
-        // Boxes that are nearly all wiped are a new cluster.
-        Regime::Beyond => fault != Fault::Wipe || admit(&mut disk_lost, node, grid.members.len() / 2),
+        Regime::Beyond | Regime::Amnesia => true,
     };
     boxes.into_iter().filter(is_allowed).take(wanted).collect()
 }

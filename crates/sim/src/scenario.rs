@@ -12,6 +12,8 @@ use xorcast_node::{DesignKind, Policy};
 
 /// One seed in this many has the full grid.
 const FULL_GRID_EVERY: u64 = 250;
+/// It shares no factor with the above, so that the full grid meets every regime.
+const AMNESIA_EVERY: u64 = 7;
 
 /// How far the faults go, and so what the cluster owes its clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,9 @@ pub enum Regime {
     Storm,
     /// More than s boxes stay down or are wiped. Jobs may fail, but nothing may be wrong, and none may hang.
     Beyond,
+    /// The voters, and others, return with old or empty disks. The log must refuse to go on until an operator says so,
+    /// and no job ID may then give a second output.
+    Amnesia,
 }
 
 #[derive(Clone, Debug)]
@@ -55,9 +60,10 @@ impl Scenario {
         let design = r.and(pick(rng, &[None, Some(DesignKind::Subsets), Some(DesignKind::Resolvable)]));
         let policy = Policy { faults_max, r, design, ..Policy::default() };
         let micros = |rng: &mut SmallRng, choices| Duration::from_micros(pick(rng, choices));
+        let regime = pick(rng, &[Regime::Within, Regime::Within, Regime::Storm, Regime::Storm, Regime::Beyond]);
         Self {
             seed,
-            regime: pick(rng, &[Regime::Within, Regime::Within, Regime::Storm, Regime::Storm, Regime::Beyond]),
+            regime: if seed % AMNESIA_EVERY == AMNESIA_EVERY - 1 { Regime::Amnesia } else { regime },
             policy: if policy.validate(&grid).is_ok() { policy } else { Policy { design: None, ..policy } },
             grid,
             bits_per_second: if is_full { 200_000_000 } else { pick(rng, &[20_000_000, 200_000_000]) },

@@ -43,13 +43,16 @@ pub async fn play(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> O
 
 async fn acts(world: &World<'_>, story: impl AsyncFnOnce(&World<'_>)) {
     join_all(world.scenario.grid.nodes().map(|node| world.start(node))).await;
-    let create = async |node: &xorcast_node::Node| node.create_table("simulator", TABLE.into()).await;
+    let create = async |node: &xorcast_node::Node| {
+        node.found(None).await?;
+        node.create_table("simulator", TABLE.into()).await
+    };
     if let failure @ (None | Some(Err(_))) = world.ask(world.any_box(), PROGRESS_LIMIT, create).await {
         return world.history.broke(Promise::Progress, format!("a new cluster did not start: {failure:?}"));
     }
     await_recovery(world).await;
     tokio::select! { biased;
-        never = clients::count_for_ever(world) => never,
+        never = clients::count_for_ever(world), if world.scenario.regime != Regime::Amnesia => never,
         () = story(world) => {}
     }
 }
@@ -178,7 +181,7 @@ fn healthy_with_role(world: &World<'_>, role: Role) -> Option<NodeId> {
     world.with_role(role).into_iter().find(|node| healthy.contains(node))
 }
 
-async fn until(limit: Duration, is_so: impl AsyncFn() -> bool) -> bool {
+pub async fn until(limit: Duration, is_so: impl AsyncFn() -> bool) -> bool {
     let deadline = Instant::now() + limit;
     while !is_so().await {
         if Instant::now() > deadline {
@@ -189,7 +192,7 @@ async fn until(limit: Duration, is_so: impl AsyncFn() -> bool) -> bool {
     true
 }
 
-async fn log_answers(world: &World<'_>) -> bool {
+pub async fn log_answers(world: &World<'_>) -> bool {
     let tables = async |node: &xorcast_node::Node| node.tables().await.is_ok();
     world.ask(world.box_for_attempt(2), Duration::from_secs(2), tables).await == Some(true)
 }
@@ -214,7 +217,9 @@ pub async fn recover_from_outage(world: &World<'_>) {
         if may_need_operator {
             world.history.note("an operator forces recovery");
             world.history.count("forced recoveries");
-            let force = async |node: &xorcast_node::Node| node.catalog.force_recovery().await;
+            let force = async |node: &xorcast_node::Node| {
+                node.catalog.force_recovery(Instant::now() + Duration::from_secs(2)).await
+            };
             world.ask(world.box_for_attempt(2), PROGRESS_LIMIT, force).await;
         }
         false

@@ -115,6 +115,7 @@ impl<'a> World<'a> {
             policy: scenario.policy,
             clock: Arc::new(move || START_UNIX_MS + clock_error_ms + began.elapsed().as_millis() as i64),
             log: Config {
+                identity: Default::default(),
                 s: scenario.policy.faults_max.into(),
                 seed,
                 replace_after: scenario.replace_voters_after,

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use xorcast_model::Digest;
 use xorcast_net::{KeyRing, Medium, NetworkConfig};
-use xorcast_node::Policy;
 use xorcast_node::http::{Role, TokenDigest};
+use xorcast_node::{LogIdentity, Policy};
 
 use crate::deploy::{Authority, Secret};
 use crate::exit::{bad_file, bad_input};
@@ -25,6 +26,9 @@ const MEMORY_MIB_MIN: usize = 128;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     version: u32,
+    /// Of an emulated grid's log. Real boxes take theirs from the operator's key, which every box file has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    log_identity: Option<DrawnIdentity>,
     pub policy: Policy,
     pub node: NodeConfig,
     pub api: ApiConfig,
@@ -54,11 +58,15 @@ pub struct ApiConfig {
     pub tokens: Vec<TokenDigest>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+struct DrawnIdentity(#[serde(with = "hex")] [u8; 8]);
+
 impl Config {
     /// Writes a new grid's configuration and credentials into `dir`.
     pub fn create(dir: &Path, policy: Policy, node: NodeConfig, network: NetworkConfig, api_port: u16) -> Result<Self> {
         let api = ApiConfig { port: api_port, tokens: Vec::new() };
-        let mut config = Self { version: VERSION, policy, node, api, network, dir: dir.to_owned() };
+        let mut config = Self { version: VERSION, log_identity: None, policy, node, api, network, dir: dir.to_owned() };
         config.validate()?;
         for role in [Role::Admin, Role::Read] {
             config.make_token(role.name(), role)?;
@@ -66,6 +74,7 @@ impl Config {
         if !config.is_emulated() {
             return Authority::create(config.clone()).map(|()| config);
         }
+        config.log_identity = Some(DrawnIdentity(rand::random()));
         let keys = toml::to_string(&KeyRing::generate())?;
         WholeFile::create_secret(&dir.join(KEYS_FILE))?.finish_with(keys.as_bytes())?;
         config.save()?;
@@ -137,6 +146,18 @@ impl Config {
         toml::from_str(&text).map_err(|_| bad_file(&path)("not a key file"))
     }
 
+    /// Of an emulated grid. A folder from before identities has one by its keys, so that all its copies agree.
+    pub fn log_identity(&self) -> Result<LogIdentity> {
+        match self.log_identity {
+            Some(DrawnIdentity(identity)) => Ok(LogIdentity(identity)),
+            None => Ok(identity_of(toml::to_string(&self.keys()?)?.as_bytes())),
+        }
+    }
+
+    pub fn predates_founding(&self) -> bool {
+        self.is_emulated() && self.log_identity.is_none()
+    }
+
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.dir.join(&self.node.data_root).join(name)
     }
@@ -155,6 +176,11 @@ impl Config {
     pub fn is_emulated(&self) -> bool {
         self.network.segments.iter().all(|segment| matches!(segment.medium, Medium::Emulated { .. }))
     }
+}
+
+/// From something that was drawn when the cluster's folder was made. It does not give that away.
+pub fn identity_of(drawn: &[u8]) -> LogIdentity {
+    LogIdentity(*Digest::of(drawn).0.first_chunk().expect("a digest has 16 bytes"))
 }
 
 pub fn token_path(dir: &Path, role: Role) -> PathBuf {

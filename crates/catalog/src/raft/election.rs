@@ -4,6 +4,7 @@
 //! voters must grant. Each grants only if the candidate's log is at least as new as its own, and any three quarters
 //! share more than a quarter with the majority that committed an entry. So that many disks may be old. More may be,
 //! if a voter with the newest log is in reach: such a candidate waits a moment for the rest, and yields to a newer log.
+//! It also needs a [`Mandate`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +32,15 @@ impl Support {
     }
 }
 
+/// Why a candidate may win without a running majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mandate {
+    /// Three quarters of all boxes have answered, and its log contains all that they have witnessed.
+    Witnesses,
+    /// An operator founds the log, or forces its recovery. A majority will do, and blank voters count.
+    Operator,
+}
+
 pub type Supporters = BTreeMap<NodeId, Support>;
 
 pub fn three_quarters(count: usize) -> usize {
@@ -43,7 +53,7 @@ pub fn three_quarters(count: usize) -> usize {
 pub struct Tally {
     /// Two while the voters are changing.
     configurations: Vec<BTreeSet<NodeId>>,
-    is_forced: bool,
+    mandate: Option<Mandate>,
     has_waited: bool,
     has_seen_newer_log: bool,
     granted: Supporters,
@@ -51,11 +61,16 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn new(configurations: Vec<BTreeSet<NodeId>>, is_forced: bool, candidate: NodeId, own: Support) -> Self {
+    pub fn new(
+        configurations: Vec<BTreeSet<NodeId>>,
+        mandate: Option<Mandate>,
+        candidate: NodeId,
+        own: Support,
+    ) -> Self {
         let own = Supporters::from([(candidate, own)]);
         Self {
             configurations,
-            is_forced,
+            mandate,
             has_waited: false,
             has_seen_newer_log: false,
             granted: own.clone(),
@@ -83,11 +98,15 @@ impl Tally {
     }
 
     pub fn is_granted(&self) -> bool {
-        self.suffices(&self.granted)
+        self.suffices(&self.granted, self.mandate)
     }
 
     pub fn is_won(&self) -> bool {
-        self.suffices(&self.confirmed)
+        self.suffices(&self.confirmed, self.mandate)
+    }
+
+    pub fn lacks_only_a_mandate(&self) -> bool {
+        !self.is_granted() && self.suffices(&self.granted, Some(Mandate::Witnesses))
     }
 
     /// Whether this very run of `voter` was among those that won the election.
@@ -95,17 +114,23 @@ impl Tally {
         self.is_won() && self.granted.get(&voter).is_some_and(|support| support.run() == Some(run))
     }
 
-    fn suffices(&self, supporters: &Supporters) -> bool {
+    fn suffices(&self, supporters: &Supporters, mandate: Option<Mandate>) -> bool {
         let suffices = |voters: &BTreeSet<NodeId>| {
             let support = || voters.iter().filter_map(|voter| supporters.get(voter));
             let proven = support().filter(|support| matches!(support, Support::Proven { .. })).count();
             let granting = support().filter(|support| **support != Support::Blank).count();
             let is_everyone = support().count() == voters.len();
             // When every other voter is known to be blank, waiting would turn up no better log.
-            let needed =
-                if is_everyone || self.is_forced { voters.len() / 2 + 1 } else { three_quarters(voters.len()) };
+            let needed = if is_everyone || mandate == Some(Mandate::Operator) {
+                voters.len() / 2 + 1
+            } else {
+                three_quarters(voters.len())
+            };
             2 * proven > voters.len()
-                || granting >= needed && (is_everyone || self.has_waited) && !self.has_seen_newer_log
+                || mandate.is_some()
+                    && granting >= needed
+                    && (is_everyone || self.has_waited)
+                    && !self.has_seen_newer_log
         };
         !self.configurations.is_empty() && self.configurations.iter().all(suffices)
     }

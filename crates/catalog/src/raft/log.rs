@@ -20,7 +20,7 @@ use xorcast_store::Disk;
 
 use super::{Entry, LogId, Types, Vote, record};
 
-pub(super) const FILE: &str = "catalog/log";
+pub const FILE: &str = "catalog/log";
 const RETRY: Duration = Duration::from_millis(500);
 /// Keeps one replication message to about 10 ms of a segment's airtime.
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -148,6 +148,18 @@ impl Log {
         let content = &self.inner.lock().content;
         content.purged.is_some_and(|purged| id.index <= purged.index)
             || content.entries.get(content.offset(id.index)).is_some_and(|entry| entry.log_id == id)
+    }
+
+    /// Begins a log that has nothing in it. Only while Raft is not running.
+    pub fn found(&self, first: Entry) {
+        self.change([Change::Append(first)], None);
+    }
+
+    /// Only while Raft is not running.
+    pub fn raise_vote(&self, vote: Vote) {
+        if self.vote().is_none_or(|known| known.leader_id < vote.leader_id) {
+            self.change([Change::Vote(vote)], None);
+        }
     }
 
     /// Whether the last write failed. The log then acknowledges nothing, and keeps trying.

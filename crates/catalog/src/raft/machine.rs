@@ -19,7 +19,7 @@ use super::{LogId, Proposal, Replica, Snapshot, SnapshotMeta, Types, record};
 use crate::Applied;
 use crate::state::Verdict;
 
-const FILE: &str = "catalog/snapshot";
+pub const FILE: &str = "catalog/snapshot";
 const RETRY: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
@@ -102,6 +102,8 @@ impl RaftStateMachine<Types> for Machine {
                     }
                 }
                 if verdict.is_ok() {
+                    let LogId { leader_id, index } = entry.log_id;
+                    replica.state.note_entry(index, (leader_id.term, leader_id.node_id));
                     replica.meta.last_log_id = Some(entry.log_id);
                 }
             });

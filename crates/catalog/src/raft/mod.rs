@@ -32,6 +32,7 @@ openraft::declare_raft_types!(
 pub type Raft = openraft::Raft<Types, machine::Machine>;
 pub type Entry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
+pub type LeaderId = alias::LeaderIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type Metrics = openraft::RaftMetrics<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -72,6 +73,8 @@ pub fn config(compaction_entries: u64) -> openraft::Config {
         election_timeout_min: ELECTION_MS_MIN,
         election_timeout_max: ELECTION_MS_MAX,
         enable_pre_vote: Some(true),
+        // The supervisor says when.
+        enable_elect: false,
         enable_leader_restore: Some(false),
         // This only lets a leader start again with a follower whose log shrank. `standing` is what makes it safe.
         allow_log_reversion: Some(true),

@@ -20,10 +20,10 @@ use tokio::time::timeout;
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
-use super::election::{Support, Tally};
+use super::election::{Mandate, Support, Tally};
 use super::{Metrics, Snapshot, Types, Vote};
+use crate::context::Context;
 use crate::message::{Appended, Ballot, NoAnswer, Request, SnapshotPart};
-use crate::shared::Shared;
 
 /// The link notices a dead box by itself. These are for a box that is alive but stuck.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,7 +34,7 @@ const SNAPSHOT_PART_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
 pub struct Peers {
-    shared: Arc<Shared>,
+    context: Arc<Context>,
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, Metrics>>>,
     /// The latest pre-vote and the latest vote.
     campaigns: Arc<Mutex<[Option<Campaign>; 2]>>,
@@ -47,8 +47,8 @@ struct Campaign {
 }
 
 impl Peers {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, metrics: Arc::default(), campaigns: Arc::default() }
+    pub fn new(context: Arc<Context>) -> Self {
+        Self { context, metrics: Arc::default(), campaigns: Arc::default() }
     }
 
     pub fn was_elected_with(&self, leader: &Vote, voter: NodeId, run: u64) -> bool {
@@ -65,8 +65,9 @@ impl Peers {
         let campaign = latest.get_or_insert_with(|| {
             let membership = self.metrics.get().map(|metrics| metrics.borrow_watched().membership_config.clone());
             let configurations = membership.map(|it| it.membership().get_joint_config().clone()).unwrap_or_default();
-            let is_forced = self.shared.standing.lock().is_forced();
-            let tally = Tally::new(configurations, is_forced, self.shared.link.id(), self.shared.support());
+            let standing = self.context.standing.lock();
+            let mandate = standing.mandate_in(vote.leader_id.term);
+            let tally = Tally::new(configurations, mandate, self.context.link.id(), standing.support());
             Campaign { vote, asked: Vec::new(), tally: watch::Sender::new(tally) }
         });
         campaign.asked.push(voter);
@@ -89,24 +90,19 @@ pub struct Peer {
 
 impl Peer {
     async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, NoAnswer> {
-        self.peers.shared.call_within(CALL_TIMEOUT, self.node, Class::Control, &request).await
+        self.peers.context.call_within(CALL_TIMEOUT, self.node, Class::Control, &request).await
     }
 
     async fn canvass(&self, request: VoteRequest<Types>, is_binding: bool) -> Result<VoteResponse<Types>, NoAnswer> {
-        let shared = &self.peers.shared;
+        let context = &self.peers.context;
         let tally = self.peers.tally(request.vote, is_binding, self.node);
         let wait_until = async |is_reached: fn(&Tally) -> bool| {
             let mut tally = tally.subscribe();
-            let reached = shared.stop.run_until_cancelled(timeout(CALL_TIMEOUT, tally.wait_for(is_reached))).await;
+            let reached = context.stop.run_until_cancelled(timeout(CALL_TIMEOUT, tally.wait_for(is_reached))).await;
             reached.and_then(Result::ok).map(drop).ok_or(NoAnswer::TooFewVoters)
         };
         let own_last = request.last_log_id;
-        let is_forced = shared.standing.lock().is_forced();
-        if !is_forced && shared.is_outdated(own_last) {
-            return Err(NoAnswer::NotVoting);
-        }
-        // Blank boxes vote only to found the cluster, or on an operator's word.
-        let wakes_blank = own_last.is_none_or(|last| last.index == 0) || is_forced;
+        let wakes_blank = context.standing.lock().mandate_in(request.vote.leader_id.term) == Some(Mandate::Operator);
         let Ballot { response, support } = self.call(Request::Vote { request, is_binding, wakes_blank }).await?;
         if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
             if refusal.last_log_id > own_last {
@@ -115,8 +111,11 @@ impl Peer {
             return Ok(refusal.clone());
         }
         tally.send_modify(|tally| tally.grant(self.node, support));
-        if timeout(PATIENCE, wait_until(Tally::is_granted)).await.is_err() {
+        if timeout(PATIENCE, wait_until(|it| it.is_granted() || it.lacks_only_a_mandate())).await.is_err() {
             tally.send_modify(Tally::waited);
+        }
+        if tally.borrow().lacks_only_a_mandate() {
+            context.clearance_wanted.notify_waiters();
         }
         wait_until(Tally::is_granted).await?;
         if is_binding {
@@ -174,7 +173,7 @@ impl RaftNetworkV2<Types> for Peer {
                 let (bytes, is_last) = (snapshot.slice(offset..end), end == snapshot.len());
                 let part = Request::Snapshot(SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last });
                 response =
-                    self.peers.shared.call_within(SNAPSHOT_PART_TIMEOUT, self.node, Class::Repair, &part).await?;
+                    self.peers.context.call_within(SNAPSHOT_PART_TIMEOUT, self.node, Class::Repair, &part).await?;
             }
             response.ok_or(NoAnswer::Malformed)
         };

@@ -8,15 +8,17 @@
 //! 2. It is proven once its log has reached that entry, and so holds all that it may have acknowledged before.
 //! 3. Until then its vote counts only towards the larger quorum of [`super::election`].
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use super::{LogId, Vote};
+use super::election::{Mandate, Support};
+use super::{LeaderId, LogId, Vote};
 
-/// An operator's word holds for one recovery, not for whatever happens next.
-const FORCED_FOR: Duration = Duration::from_secs(10);
+/// Leave to win one election without a running majority.
+#[derive(Clone, Copy, Debug)]
+pub struct Clearance {
+    pub term: u64,
+    pub mandate: Mandate,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Admission {
@@ -30,16 +32,23 @@ pub struct Standing {
     pub run: u64,
     admission: Option<Admission>,
     is_proven: bool,
-    forced_until: Option<Instant>,
+    clearance: Option<Clearance>,
+    /// The last leader that was found to have all that this box knows to be committed.
+    pub checked_leader: Option<LeaderId>,
 }
 
 impl Standing {
     pub fn new(run: u64) -> Self {
-        Self { run, admission: None, is_proven: false, forced_until: None }
+        Self { run, admission: None, is_proven: false, clearance: None, checked_leader: None }
     }
 
     pub fn is_proven(&self) -> bool {
         self.is_proven
+    }
+
+    pub fn support(&self) -> Support {
+        let run = self.run;
+        if self.is_proven { Support::Proven { run } } else { Support::Unproven { run } }
     }
 
     pub fn may_follow(&self, leader: &Vote) -> bool {
@@ -57,14 +66,13 @@ impl Standing {
     /// The winner of an election has every committed entry.
     pub fn won_election(&mut self) {
         self.is_proven = true;
-        self.forced_until = None;
     }
 
-    pub fn force(&mut self) {
-        self.forced_until = Some(Instant::now() + FORCED_FOR);
+    pub fn clear(&mut self, clearance: Clearance) {
+        self.clearance = Some(clearance);
     }
 
-    pub fn is_forced(&self) -> bool {
-        self.forced_until.is_some_and(|until| Instant::now() < until)
+    pub fn mandate_in(&self, term: u64) -> Option<Mandate> {
+        self.clearance.filter(|clearance| clearance.term == term).map(|clearance| clearance.mandate)
     }
 }

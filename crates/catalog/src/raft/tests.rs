@@ -119,7 +119,7 @@ fn a_late_retry_does_not_undo_what_followed_it() {
 fn an_election_is_won_only_by_voters_that_granted_and_then_confirmed() {
     let proven = Support::Proven { run: 1 };
     let voters = |nodes: std::ops::Range<u16>| nodes.map(NodeId).collect();
-    let mut tally = Tally::new(vec![voters(0..3), voters(2..5)], false, NodeId(0), proven);
+    let mut tally = Tally::new(vec![voters(0..3), voters(2..5)], None, NodeId(0), proven);
     tally.grant(NodeId(2), proven);
     assert!(!tally.is_granted(), "a change of voters needs both majorities");
     [3, 4].into_iter().for_each(|node| tally.grant(NodeId(node), proven));

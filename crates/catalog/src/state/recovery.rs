@@ -1,18 +1,150 @@
-//! The log's identity, and what a forced recovery rebuilds.
+//! Which log this is, which entries it has had, and what a forced recovery takes back into it.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use xorcast_model::{JobError, NodeId};
 
-use super::{State, Verdict};
+use super::{Applied, Failed, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict, changed};
+
+/// A witness that has missed more elections than this is believed.
+const TERMS_MAX: usize = 4_096;
+const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
+
+/// Tells one cluster's log from every other's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogIdentity(pub [u8; 8]);
+
+impl fmt::Display for LogIdentity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
+/// A term, and the box that led in it.
+type Author = (u64, NodeId);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Recovery {}
+pub(super) struct Recovery {
+    identity: Option<LogIdentity>,
+    /// The latest epoch whose witnesses have handed in their results.
+    epoch: u64,
+    halted_by: Option<NodeId>,
+    /// The index of each author's first entry, oldest first. A log from before this table begins it late.
+    terms: VecDeque<(u64, Author)>,
+}
 
 /// A stored format: add variants at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum RecoveryChange {}
+pub enum RecoveryChange {
+    /// The log's first entry under this identity, or the end of a forced recovery. A later epoch ends a halt.
+    Open { identity: LogIdentity, epoch: u64 },
+    /// This box has witnessed an entry that the log lacks.
+    Halt { witness: NodeId },
+    /// Committed jobs that a forced recovery gave up, and the IDs of jobs that may have committed.
+    Restore { committed: Vec<Job>, started: Vec<String> },
+}
 
 impl State {
-    pub(super) fn change_recovery(&mut self, change: RecoveryChange) -> Verdict {
-        match change {}
+    pub(crate) fn identity(&self) -> Option<LogIdentity> {
+        self.recovery.identity
     }
+
+    pub(crate) fn opened_epoch(&self) -> u64 {
+        self.recovery.epoch
+    }
+
+    pub(crate) fn halted_by(&self) -> Option<NodeId> {
+        self.recovery.halted_by
+    }
+
+    /// For every entry of the log, in order.
+    pub(crate) fn note_entry(&mut self, index: u64, author: Author) {
+        let terms = &mut self.recovery.terms;
+        if terms.back().is_none_or(|(_, latest)| *latest != author) {
+            terms.push_back((index, author));
+        }
+        if terms.len() > TERMS_MAX {
+            terms.pop_front();
+        }
+    }
+
+    /// Whether the applied entry at `index` is by `author`, as far as that is remembered.
+    pub(crate) fn has_entry(&self, index: u64, author: Author) -> bool {
+        let terms = &self.recovery.terms;
+        match terms.partition_point(|(first, _)| *first <= index).checked_sub(1) {
+            Some(at) => terms[at].1 == author,
+            None => terms.front().is_none_or(|(_, earliest)| author <= *earliest),
+        }
+    }
+
+    /// They may lack their statistics.
+    pub(crate) fn committed_jobs(&self) -> impl Iterator<Item = Cow<'_, Job>> {
+        self.jobs.before(Position::MAX).filter(|job| job.output().is_some())
+    }
+
+    /// Whether [`RecoveryChange::Restore`] would have anything to do or to record for this job.
+    pub(crate) fn lacks_result(&self, job: &Job) -> bool {
+        let digests = |job: &Job| Some(Vec::from_iter(job.output()?.parts.iter().map(|part| part.object.digest)));
+        self.jobs.get(&job.id).and_then(|known| digests(&known)) != digests(job)
+    }
+
+    pub(super) fn change_recovery(&mut self, change: RecoveryChange) -> Verdict {
+        match change {
+            RecoveryChange::Open { identity, epoch } => {
+                let recovery = &mut self.recovery;
+                if *recovery.identity.get_or_insert(identity) != identity {
+                    return Err(Refusal::Invalid("this log belongs to another cluster".into()));
+                }
+                if epoch > recovery.epoch {
+                    (recovery.epoch, recovery.halted_by) = (epoch, None);
+                }
+                Ok(Applied::Changed)
+            }
+            RecoveryChange::Halt { witness } => changed(self.recovery.halted_by.replace(witness).is_none()),
+            RecoveryChange::Restore { committed, started } => {
+                committed.into_iter().for_each(|job| self.restore_result(job));
+                started.into_iter().for_each(|id| self.retire_id(id));
+                Ok(Applied::Changed)
+            }
+        }
+    }
+
+    fn restore_result(&mut self, mut job: Job) {
+        let JobState::Committed(committed) = &job.state else { return };
+        let by = recovery_stamp(committed.unix_ms);
+        let known = self.jobs.get(&job.id).map(|known| (known.pin.position, known.output().is_some()));
+        // Jobs are filed by position, and the old history's positions mean nothing here.
+        self.position += 1;
+        if known.is_some_and(|(_, has_output)| has_output) {
+            if self.lacks_result(&job) {
+                self.record(
+                    by,
+                    format!("found an output of job {:?} that is stored apart from the log's, and may differ", job.id),
+                );
+            }
+            return;
+        }
+        job.pin.position = known.map_or(self.position, |(position, _)| position);
+        self.objects.list(committed.output.parts.iter().map(|part| &part.object));
+        self.record(by, format!("restored job {:?} from a box that holds its output", job.id));
+        self.jobs.put(job);
+    }
+
+    /// Takes the ID with a job that no one can submit again.
+    fn retire_id(&mut self, id: String) {
+        if self.jobs.get(&id).is_none() {
+            self.position += 1;
+            let failed = JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 });
+            let submission =
+                Submission { id: id.clone(), by: recovery_stamp(0), provisional: true, ..Submission::default() };
+            _ = self.submit(submission).and_then(|_| self.end_job(&id, None, failed));
+        }
+    }
+}
+
+fn recovery_stamp(unix_ms: i64) -> Stamp {
+    Stamp { who: "recovery".into(), unix_ms }
 }

@@ -40,6 +40,7 @@ impl Cluster {
     pub async fn up(segments: u16, nodes_per_segment: u16, config: Config) -> Self {
         let mut cluster = Self::new(segments, nodes_per_segment, config);
         cluster.start(&cluster.nodes());
+        cluster.client().found(None, within(10)).await.unwrap();
         cluster.write("first").await.unwrap();
         wait(1).await;
         cluster

@@ -2,5 +2,6 @@
 
 mod failover;
 mod harness;
+mod identity;
 mod recovery;
 mod upkeep;

@@ -149,17 +149,8 @@ async fn on_an_operators_word_the_newest_log_leads_a_bare_majority() {
     voters[13..20].iter().for_each(|node| cluster.disks[node].wipe());
     cluster.start(&voters[12..]);
     assert!(cluster.tables().await.is_err());
-    cluster.client().force_recovery().await.unwrap();
+    cluster.client().force_recovery(within(10)).await.unwrap();
     assert_eq!(cluster.tables().await.unwrap(), ["first", "second"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_new_cluster_waits_for_three_quarters_of_its_boxes_or_an_operator() {
-    let mut cluster = Cluster::new(1, 8, Config::new(1, 1));
-    cluster.start(&cluster.nodes()[1..6]);
-    assert!(cluster.write("first").await.is_err());
-    cluster.client().force_recovery().await.unwrap();
-    cluster.write("first").await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -183,7 +174,7 @@ async fn commits_that_were_heard_of_and_then_given_up_do_not_hide_later_ones() {
     cluster.start(&[other]);
     assert!(cluster.tables().await.is_err());
 
-    cluster.running[&laggard].force_recovery().await.unwrap();
+    cluster.running[&laggard].force_recovery(within(10)).await.unwrap();
     for name in 0..10 {
         cluster.write(&name.to_string()).await.unwrap();
     }

@@ -12,7 +12,7 @@ use xorcast_model::NodeId;
 
 use crate::{Class, Incarnation};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// Ethernet, IPv4 and UDP headers.
 pub const FRAMING_BYTES: usize = 14 + 20 + 8;

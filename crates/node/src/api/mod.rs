@@ -172,6 +172,10 @@ pub struct Explanation {
 pub struct Status {
     pub name: String,
     pub leader: Option<String>,
+    /// Why the log does not serve, and what to do about it.
+    pub log_obstacle: Option<String>,
+    /// Whether that stays so unless a box returns or an operator acts.
+    pub log_needs_operator: bool,
     pub faults_max: u8,
     pub boxes: Vec<BoxStatus>,
 }

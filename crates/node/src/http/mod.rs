@@ -63,6 +63,7 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         .route("/v1/ingest", post(ingest))
         .route("/v1/jobs", post(submit))
         .route("/v1/job/cancel", post(cancel))
+        .route("/v1/found", post(found))
         .route("/v1/recover", post(recover))
         .merge(schedules::admin_routes())
         .merge(feeds::admin_routes())
@@ -136,12 +137,21 @@ struct UploadParams {
     key: String,
 }
 
+#[derive(Deserialize)]
+struct FoundParams {
+    key: Option<u64>,
+}
+
 async fn ready(State(api): State<Api>) -> Result<&'static str> {
     api.node.ready().await.map(|()| "ready\n")
 }
 
 async fn status(State(api): State<Api>) -> Json<api::Status> {
     Json(api.node.status())
+}
+
+async fn found(State(api): State<Api>, Params(params): Params<FoundParams>) -> Result<Json<()>> {
+    api.node.found(params.key).await.map(Json)
 }
 
 async fn recover(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Result<Json<()>> {

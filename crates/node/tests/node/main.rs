@@ -35,6 +35,7 @@ fn parts(network: &Network, id: NodeId, s: u8) -> Parts {
 async fn start_all(network: &Network, parts_of: impl Fn(NodeId) -> Parts) -> Vec<Node> {
     let nodes = join_all(network.grid().nodes().map(parts_of).map(Node::start)).await;
     let nodes: Vec<_> = nodes.into_iter().map(Result::unwrap).collect();
+    nodes[0].found(None).await.unwrap();
     nodes[0].create_table("test", "t".into()).await.unwrap();
     nodes
 }

@@ -44,6 +44,7 @@ impl Cluster {
             let node = cluster.boot(node).await;
             cluster.nodes.push(node);
         }
+        cluster.nodes[0].found(None).await.unwrap();
         sleep(MINUTE).await;
         cluster.nodes[0].create_table("test", "t".into()).await.unwrap();
         cluster

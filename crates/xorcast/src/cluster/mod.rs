@@ -3,6 +3,7 @@
 //! No daemon watches over them. All that a later command needs is in the cluster's folder.
 
 mod fault;
+pub mod founding;
 pub mod process;
 mod shape;
 mod state;
@@ -19,6 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use xorcast_model::SegmentId;
 use xorcast_net::{Airtime, EmulatorControl, SegmentTraffic};
+use xorcast_node::api::Status;
 
 pub use self::fault::Fault;
 use self::process::{Lifetime, Process};
@@ -33,6 +35,7 @@ use crate::exit::{bad_file, bad_input};
 const LOGS_FOLDER: &str = "logs";
 const START_WAIT_MAX: Duration = Duration::from_secs(120);
 const START_POLL: Duration = Duration::from_millis(20);
+const DEAD_END_POLL: Duration = Duration::from_secs(4);
 const PROBES_AT_ONCE: usize = 32;
 
 /// While one exists, other commands that would change the cluster's processes wait.
@@ -77,11 +80,18 @@ impl Cluster {
         }
         grid.amend(&mut config)?;
         let state = if State::exists(&dir) { State::load(&dir)? } else { State::new(Vec::new()) };
+        if config.predates_founding() && State::exists(&dir) {
+            founding::mark_founded(&dir)?;
+        }
         let mut cluster = Self { dir, config, state, lifetime, _lock };
         cluster.down()?;
         match cluster.start(only_segments).await {
             Ok(()) => Ok(cluster),
-            Err(error) => cluster.down().and(Err(error)),
+            // The operator's remedy needs the boxes.
+            Err(error) => match cluster.log_obstacle(|_| true).await {
+                Some(obstacle) if lifetime == Lifetime::Detached => bail!("the boxes run, but {obstacle}"),
+                _ => cluster.down().and(Err(error)),
+            },
         }
     }
 
@@ -143,7 +153,43 @@ impl Cluster {
             self.state.emulators.push(EmulatorState { segment, process });
         }
         self.start_nodes(&(0..self.state.nodes.len()).collect::<Vec<_>>())?;
-        self.wait_until_ready().await
+        tokio::select! {
+            ready = self.wait_until_ready() => ready?,
+            Err(error) = self.found_if_new() => return Err(error),
+            obstacle = self.dead_end(), if only_segments.is_empty() => bail!(obstacle),
+        }
+        founding::mark_founded(&self.dir)
+    }
+
+    /// Another machine's copy of the folder may be quicker, and its boxes may take a while to come.
+    async fn found_if_new(&self) -> Result<()> {
+        self.wait_for(&(0..self.state.nodes.len()).collect::<Vec<_>>(), "/health").await?;
+        let client = self.client()?;
+        while !founding::is_founded(&self.dir) {
+            if let Err(error) = founding::found(&self.dir, &client).await {
+                error.downcast::<xorcast_node::Error>()?;
+                sleep(START_POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Resolves if every box runs, and the log still needs an operator a while later.
+    async fn dead_end(&self) -> String {
+        let is_stuck = |status: &Status| status.log_needs_operator && status.boxes.iter().all(|it| it.is_up);
+        let mut earlier = None;
+        loop {
+            sleep(DEAD_END_POLL).await;
+            let now = self.log_obstacle(is_stuck).await.filter(|_| founding::is_founded(&self.dir));
+            if let Some(obstacle) = std::mem::replace(&mut earlier, now.clone()).and(now) {
+                return obstacle;
+            }
+        }
+    }
+
+    async fn log_obstacle(&self, counts: impl Fn(&Status) -> bool) -> Option<String> {
+        let status: Status = self.client().ok()?.get_from(self.state.nodes.first()?, "/v1/status").await.ok()?;
+        Some(status).filter(counts)?.log_obstacle
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use xorcast_node::api::{BoxStatus, Status};
 
 use super::ClusterArg;
 use crate::cluster::process::Lifetime;
-use crate::cluster::{self, Cluster, Fault, GridArgs};
+use crate::cluster::{self, Cluster, Fault, GridArgs, founding};
 use crate::config::CONFIG_FILE;
 use crate::deploy::inventory;
 use crate::exit::{bad_input, print};
@@ -39,11 +39,13 @@ pub enum Command {
         #[arg(required = true, value_name = "NODE")]
         nodes: Vec<String>,
     },
-    /// Elect a leader from the voters that are left, when too few are back after a stop of the whole cluster
+    /// Start the log of a new grid of real boxes, once three quarters of them run. A second time it refuses
+    Found(ClusterArg),
+    /// Go on from the newest log in reach, when `status` says that the log waits or is halted
     Recover {
         #[command(flatten)]
         cluster: ClusterArg,
-        /// If a box that is away has a newer log, what only it acknowledged is lost
+        /// Files and jobs that this log lacks are lost, but for the results that boxes still hold
         #[arg(long, required = true)]
         accept_loss: bool,
     },
@@ -93,6 +95,10 @@ pub async fn execute(command: Command) -> Result<()> {
             print(format_args!("{:#}", json!({ "segments": segments })))
         }
         Command::Fault { cluster, action, nodes } => Cluster::open(&cluster.dir)?.fault(action, &nodes).await,
+        Command::Found(cluster) => {
+            founding::found(&cluster.dir, &cluster.client()?).await?;
+            print("The cluster's log has started.")
+        }
         Command::Recover { cluster, .. } => Ok(cluster.client()?.post("/v1/recover", &()).await?),
         Command::Init(args) => init(args),
         Command::Deploy(command) => crate::deploy::commands::execute(command).await,
@@ -115,7 +121,10 @@ fn init(InitArgs { cluster, hosts, inventory, grid }: InitArgs) -> Result<()> {
     };
     let share = grid.mbps.map(|_| grid.bits_per_second()).transpose()?;
     grid.create(&dir, inventory::read(&inventory, share)?)?;
-    print(format_args!("Give each box its own file from {}/boxes, as /etc/xorcast/box.toml.", dir.display()))
+    print(format_args!(
+        "Give each box its own file from {}/boxes, as /etc/xorcast/box.toml. Once they run, do `xorcast cluster found`.",
+        dir.display()
+    ))
 }
 
 pub async fn status(args: StatusArgs) -> Result<()> {
@@ -132,6 +141,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         voters().count(),
         status.faults_max
     ))?;
+    status.log_obstacle.iter().try_for_each(|obstacle| print(format_args!("Nothing can commit: {obstacle}.")))?;
     let mut segments = BTreeMap::<u16, Vec<&BoxStatus>>::new();
     status.boxes.iter().for_each(|it| segments.entry(it.segment).or_default().push(it));
     for (segment, boxes) in segments {

@@ -72,6 +72,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     let id = id.ok_or_else(|| bad_input(format!("{} has no box {name:?}", args.config.display())))?;
     let data_dir = args.data_dir.unwrap_or_else(|| config.data_dir(&name));
     let _lock = lock(&data_dir)?;
+    let identity = file.as_ref().map_or_else(|| config.log_identity(), |file| Ok(file.log_identity()))?;
     let (config, keys, member) = match file {
         Some(file) => {
             let member = Member::join(file, &data_dir).await?;
@@ -99,7 +100,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         resources: resources(config.node.memory_mib << 20, &data_dir)?,
         policy: config.policy,
         clock: Arc::new(now_unix_ms),
-        log: LogConfig::new(config.policy.faults_max.into(), rand::random()),
+        log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
     })
     .await?;
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));

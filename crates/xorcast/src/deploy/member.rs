@@ -21,12 +21,12 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
-use xorcast_node::Node;
 use xorcast_node::http::Tokens;
+use xorcast_node::{LogIdentity, Node};
 
 use super::peers::{Peers, ROSTER_PATH};
 use super::roster::{Contents, Roster, Secret};
-use crate::config::Config;
+use crate::config::{Config, identity_of};
 use crate::exit::{bad_file, bad_input};
 use crate::files::WholeFile;
 use crate::tls::TlsListener;
@@ -84,6 +84,11 @@ impl BoxFile {
 
     pub fn config(&self) -> Result<Config> {
         Ok(self.open(&self.roster()?)?.config)
+    }
+
+    /// The operator's key outlasts every change of the grid.
+    pub fn log_identity(&self) -> LogIdentity {
+        identity_of(&self.operator)
     }
 
     fn roster(&self) -> Result<Roster> {

@@ -24,6 +24,11 @@ impl Grid {
         grid.write_inventory(1..=boxes);
         grid.site.ok("cluster init --cluster c --inventory inventory.csv -s 1");
         (1..=boxes).for_each(|index| grid.install(index));
+        eventually("the boxes say that they wait to be founded", || {
+            let status = grid.site.command("status --cluster c").output().unwrap().stdout;
+            String::from_utf8(status).unwrap().contains("cluster found")
+        });
+        grid.site.ok("cluster found --cluster c");
         grid.wait_until_well();
         grid
     }

@@ -8,10 +8,10 @@ use openraft::{ChangeMembers, EmptyNode, Instant as _};
 use tokio::time::{Instant, sleep};
 use xorcast_model::NodeId;
 
+use crate::context::Context;
 use crate::message::{Report, Request};
 use crate::raft::Metrics;
-use crate::seat::Voter;
-use crate::shared::Shared;
+use crate::voter::Voter;
 use crate::{Leadership, voters};
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -45,9 +45,9 @@ impl Attendance {
     }
 }
 
-pub async fn tend(shared: &Shared, voter: &Voter, leadership: &Leadership) -> ! {
+pub async fn tend(context: &Context, voter: &Voter, leadership: &Leadership) -> ! {
     let mut attendance = Attendance::default();
-    let replace_after = shared.config.replace_after;
+    let replace_after = context.config.replace_after;
     loop {
         sleep(ROUND).await;
         if voter.log.is_failing() {
@@ -62,9 +62,9 @@ pub async fn tend(shared: &Shared, voter: &Voter, leadership: &Leadership) -> ! 
         let learners: BTreeSet<_> = membership.non_write_voter_ids().collect();
         let is_fit = |node| {
             let is_present = attendance.away_since.get(&node).is_none_or(|since| since.elapsed() < replace_after);
-            is_present && (current.contains(&node) || shared.link.is_up(node))
+            is_present && (current.contains(&node) || context.link.is_up(node))
         };
-        let wanted = voters::choose(&shared.link.grid(), shared.config.s, &current, is_fit);
+        let wanted = voters::choose(&context.link.grid(), context.config.s, &current, is_fit);
         let newcomers: Vec<_> = wanted.difference(&current).copied().collect();
         let change = if configurations.len() > 1 {
             // An earlier leader stopped half way.
@@ -73,7 +73,7 @@ pub async fn tend(shared: &Shared, voter: &Voter, leadership: &Leadership) -> ! 
             ChangeMembers::RemoveNodes(&learners - &wanted)
         } else if newcomers.iter().any(|node| !learners.contains(node)) {
             ChangeMembers::AddNodes(newcomers.iter().map(|&node| (node, EmptyNode {})).collect())
-        } else if wanted != current && !wanted.is_empty() && have_caught_up(shared, &newcomers).await {
+        } else if wanted != current && !wanted.is_empty() && have_caught_up(context, &newcomers).await {
             tracing::info!(joining = ?newcomers, leaving = ?(&current - &wanted), "changing the voters");
             ChangeMembers::ReplaceAllVoters(wanted)
         } else {
@@ -85,7 +85,7 @@ pub async fn tend(shared: &Shared, voter: &Voter, leadership: &Leadership) -> ! 
     }
 }
 
-async fn have_caught_up(shared: &Shared, learners: &[NodeId]) -> bool {
-    let reports: Vec<(_, Report)> = shared.survey(learners, &Request::Report).collect().await;
+async fn have_caught_up(context: &Context, learners: &[NodeId]) -> bool {
+    let reports: Vec<(_, Report)> = context.survey(learners, &Request::Report).collect().await;
     reports.iter().filter(|(_, report)| report.is_proven).count() == learners.len()
 }

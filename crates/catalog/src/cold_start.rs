@@ -1,0 +1,88 @@
+//! Starts the log without a running majority, as after a power cut, or finds out why it must wait.
+//!
+//! The voters' own disks prove nothing then, since all may be old. So a candidate first hears three quarters of all
+//! boxes, and stands only if its log contains every entry that they have witnessed. It writes nothing before that, so a
+//! voter that returns later with the whole log still has the newest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::timeout;
+use xorcast_model::NodeId;
+
+use crate::context::Context;
+use crate::message::{Report, Request};
+use crate::parts::Parts;
+use crate::raft::LogId;
+use crate::raft::election::{Mandate, three_quarters};
+use crate::raft::standing::Clearance;
+use crate::voter::Order;
+use crate::{Obstacle, term};
+
+/// Longer than an election takes while a majority runs.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+pub type Reports = BTreeMap<NodeId, Report>;
+
+pub async fn survey_all(context: &Context) -> Reports {
+    context.survey(&context.boxes(), &Request::Report).collect().await
+}
+
+pub async fn run(parts: &Parts) -> ! {
+    let (context, me) = (&*parts.context, parts.context.link.id());
+    loop {
+        let would_win = timeout(LOOK_EVERY, context.clearance_wanted.notified()).await.is_ok();
+        let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
+        let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
+        let is_settled = context.leader.borrow().is_some() || parts.leading.lock().is_some();
+        if !would_win && (is_settled || !voters.contains(&me)) {
+            continue;
+        }
+        let vote = voter.as_ref().and_then(|voter| voter.log.vote());
+        let reports = survey_all(context).await;
+        let contains = |entry| voter.as_ref().is_some_and(|voter| voter.contains(entry));
+        let found = obstacle(&reports, context.boxes().len(), &voters, contains);
+        let best = reports.iter().max_by_key(|(node, report)| (report.last, **node == me));
+        *context.obstacle.lock() = match (reports.iter().find_map(|(&node, it)| it.own_leadership(node)), best) {
+            (Some(leader), _) => leader.halted_by.map(|witness| Obstacle::Halted { witness }),
+            // That this log lacks something is no obstacle while there is a newer one.
+            (None, Some((&node, best))) if node != me => best.obstacle.clone(),
+            _ => found.clone(),
+        };
+        // Another candidate may have been quicker.
+        let is_undisturbed = voter.is_some_and(|voter| voter.log.vote() == vote);
+        if let Some(vote) = vote.filter(|_| would_win && found.is_none() && is_undisturbed) {
+            let term = term::skip_from(vote.leader_id.term, context.random()).saturating_add(1);
+            parts.log.order(Order::Stand(Clearance { term, mandate: Mandate::Witnesses }));
+        }
+    }
+}
+
+/// What keeps a log from being started, given which entries it `contains`.
+fn obstacle(
+    reports: &Reports,
+    boxes: usize,
+    voters: &BTreeSet<NodeId>,
+    contains: impl Fn(LogId) -> bool,
+) -> Option<Obstacle> {
+    // An operator has given up whatever the latest epoch lacks of earlier ones.
+    let epoch_of = |entry: LogId| term::epoch_of(entry.leader_id.term);
+    let entries = || reports.iter().filter_map(|(&node, report)| Some((node, report.witnessed?)));
+    let epoch = entries().map(|(_, entry)| epoch_of(entry)).max();
+    let is_lacking = |entry| Some(epoch_of(entry)) == epoch && !contains(entry);
+    let witnesses: BTreeSet<_> = entries().filter(|&(_, entry)| is_lacking(entry)).map(|(node, _)| node).collect();
+    let answers = || voters.iter().filter_map(|voter| reports.get(voter));
+    let logs = answers().filter(|report| !report.is_blank).count();
+    if reports.len() < three_quarters(boxes) {
+        Some(Obstacle::TooFewBoxes { heard: reports.len(), needed: three_quarters(boxes) })
+    } else if !reports.values().any(Report::knows_of_a_log) {
+        Some(Obstacle::NotFounded)
+    } else if !witnesses.is_empty() {
+        Some(Obstacle::Forgotten { witnesses })
+    } else if answers().count() == voters.len() && 2 * logs <= voters.len() {
+        Some(Obstacle::TooFewLogs { logs, voters: voters.len() })
+    } else {
+        None
+    }
+}

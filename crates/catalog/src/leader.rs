@@ -1,0 +1,178 @@
+//! What a box does while Raft has it lead: it opens the log, serves, and halts if a witness knows better.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use openraft::ServerState;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use xorcast_model::NodeId;
+use xorcast_net::Class;
+
+use crate::context::Context;
+use crate::message::{Finding, NoAnswer, Request};
+use crate::parts::Parts;
+use crate::raft::{LeaderId, LogId, Replica, Vote};
+use crate::voter::Voter;
+use crate::{Command, Job, Leadership, RecoveryChange, State, finder, holders, membership, term};
+
+/// For boxes that missed the first announcement, and have had no reason to ask.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
+/// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
+const WITNESS_EVERY: Duration = Duration::from_millis(250);
+/// A forced recovery waits this long for boxes that are up to hand in their results. Later ones are still taken.
+const HAND_IN_WAIT_MAX: Duration = Duration::from_secs(60);
+const CHANGED_RESULTS_MAX: usize = 1_024;
+
+/// Does the leader's work whenever Raft makes this box the leader.
+pub async fn run(parts: &Parts, voter: &Arc<Voter>) -> ! {
+    let mut vote = None;
+    loop {
+        vote = tokio::select! { biased;
+            next = voter.leading_vote_after(vote) => next,
+            never = lead(parts, voter, vote) => never,
+        };
+    }
+}
+
+/// Ends a leadership however its task ends.
+struct StepDown<'a>(&'a Parts);
+
+impl Drop for StepDown<'_> {
+    fn drop(&mut self) {
+        self.0.leading.lock().take().inspect(|leadership| leadership.lost.cancel());
+        stop_serving(self.0);
+    }
+}
+
+fn stop_serving(parts: &Parts) {
+    if let Some(leadership) = parts.serving.send_replace(None) {
+        leadership.lost.cancel();
+        finder::forget(&parts.context, parts.context.link.id());
+    }
+}
+
+async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
+    let Some(vote) = vote else { std::future::pending().await };
+    let context = &parts.context;
+    context.standing.lock().won_election();
+    // Once an entry of its own is applied, so is every earlier one.
+    let is_own = |replica: &Replica| replica.meta.last_log_id.is_some_and(|last| last.leader_id == vote.leader_id);
+    _ = voter.machine.replica.subscribe().wait_for(is_own).await;
+    let (changed_results, changes) = mpsc::channel(CHANGED_RESULTS_MAX);
+    let leadership = Leadership::new(context.clone(), voter.clone(), vote, changed_results);
+    tracing::info!(term = vote.leader_id.term, "this box leads");
+    let _step_down = StepDown(parts);
+    *parts.leading.lock() = Some(leadership.clone());
+    let serve_until_halted = async {
+        if leadership.info().halted_by.is_none() {
+            let witness = tokio::select! { biased;
+                witness = first_to_dispute(voter, vote.leader_id) => witness,
+                never = serve(parts, &leadership, changes) => never,
+            };
+            stop_serving(parts);
+            // A leader that has been replaced lacks entries too. It cannot commit this.
+            if record(&leadership, RecoveryChange::Halt { witness }).await.is_ok() {
+                tracing::error!(%witness, "the log is halted: a box has witnessed a commit that it lacks");
+            }
+        }
+        match leadership.info().halted_by {
+            Some(_) => announce(context, &leadership).await,
+            None => std::future::pending().await,
+        }
+    };
+    tokio::select! { biased;
+        never = serve_until_halted => never,
+        never = membership::tend(context, voter, &leadership) => never,
+    }
+}
+
+async fn first_to_dispute(voter: &Voter, leader: LeaderId) -> NodeId {
+    let mut dispute = voter.dispute.subscribe();
+    let dispute = dispute.wait_for(|dispute| dispute.is_some_and(|(with, _)| with == leader)).await;
+    dispute.ok().and_then(|it| *it).expect("the voter holds the sender").1
+}
+
+async fn record(leadership: &Leadership, change: RecoveryChange) -> crate::Result<()> {
+    leadership.propose(Command::Recovery(change)).await.map(drop)
+}
+
+async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Receiver<String>) -> ! {
+    let context = &*parts.context;
+    if let Err(error) = open(context, leadership).await {
+        tracing::warn!(%error, "could not open the log");
+        std::future::pending().await
+    }
+    parts.serving.send_replace(Some(leadership.child()));
+    tokio::select! { biased;
+        never = announce(context, leadership) => never,
+        never = refresh_witnesses(context, leadership) => never,
+        never = holders::tend(context, leadership, changed_results) => never,
+    }
+}
+
+/// Gives a log its identity, and finishes a forced recovery. A witness hands in its results before it answers.
+async fn open(context: &Context, leadership: &Leadership) -> crate::Result<()> {
+    let identity = context.config.identity;
+    if leadership.is_recovering() {
+        let request = Request::Witness { entry: leadership.applied(), job: None };
+        let heard = context.survey_within::<()>(HAND_IN_WAIT_MAX, &context.boxes(), &request).count().await;
+        tracing::warn!(epoch = leadership.epoch(), heard, "a forced recovery has taken in what its witnesses hold");
+    } else if leadership.state(State::identity) == Some(identity) {
+        return Ok(());
+    }
+    record(leadership, RecoveryChange::Open { identity, epoch: leadership.epoch() }).await
+}
+
+async fn announce(context: &Context, leadership: &Leadership) -> ! {
+    loop {
+        finder::accept(context, leadership.info());
+        let others: Vec<NodeId> = context.link.grid().nodes().filter(|&node| node != context.link.id()).collect();
+        context.survey::<()>(&others, &Request::Announce(leadership.info())).count().await;
+        sleep(ANNOUNCE_EVERY).await;
+    }
+}
+
+/// A box writes nothing if it has the entry already, and one that is slow holds up no other.
+async fn refresh_witnesses(context: &Context, leadership: &Leadership) -> ! {
+    const WAIT_MAX: Duration = Duration::from_secs(10);
+    let turns = futures::stream::unfold(context.link.id(), |last| async move {
+        sleep(WITNESS_EVERY).await;
+        let next = context.boxes_up().into_iter().min_by_key(|&node| (node <= last, node)).unwrap_or(last);
+        Some((next, next))
+    });
+    let tell = |node| async move {
+        let request = Request::Witness { entry: leadership.applied(), job: None };
+        _ = context.call_within::<()>(WAIT_MAX, node, Class::Control, &request).await;
+    };
+    turns.for_each_concurrent(None, tell).await;
+    unreachable!("the turns have no end")
+}
+
+/// Voters ask this before they follow, so it cannot wait for the leader's first entry to be committed.
+pub fn hear_witness(parts: &Parts, from: NodeId, leader: LeaderId, entry: LogId) -> Result<Finding, NoAnswer> {
+    let leads = |voter: &Arc<Voter>| voter.metrics(|it| it.state == ServerState::Leader && it.vote.leader_id == leader);
+    let voter = parts.log.voter().filter(leads).ok_or(NoAnswer::NotLeader)?;
+    if voter.contains(entry) {
+        return Ok(Finding::Contained);
+    }
+    if term::epoch_of(entry.leader_id.term) < term::epoch_of(leader.term) {
+        return Ok(Finding::GivenUp);
+    }
+    voter.dispute.send_replace(Some((leader, from)));
+    Ok(Finding::Lacking)
+}
+
+pub async fn restore(parts: &Parts, mut committed: Vec<Job>, mut started: Vec<String>) -> Result<(), NoAnswer> {
+    let _alone = parts.restoring.lock().await;
+    let leadership = parts.leading.lock().clone().ok_or(NoAnswer::NotVoting)?;
+    leadership.state(|state| {
+        committed.retain(|job| state.lacks_result(job));
+        started.retain(|id| state.job(id).is_none());
+    });
+    if committed.is_empty() && started.is_empty() {
+        return Ok(());
+    }
+    record(&leadership, RecoveryChange::Restore { committed, started }).await.map_err(|_| NoAnswer::NotVoting)
+}

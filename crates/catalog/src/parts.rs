@@ -1,0 +1,58 @@
+//! One box's catalog, put together.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::Leadership;
+use crate::context::Context;
+use crate::message::{NoAnswer, Report};
+use crate::voter::{LocalLog, LogState};
+use crate::witness::Witness;
+
+pub struct Parts {
+    pub context: Arc<Context>,
+    pub log: LocalLog,
+    pub witness: Witness,
+    /// While Raft has this box lead, even if the log is halted or not yet open.
+    pub leading: Mutex<Option<Leadership>>,
+    /// While it also serves the cluster.
+    pub serving: watch::Sender<Option<Leadership>>,
+    /// Held while the leader takes in a witness's results, so that each goes into the log once.
+    pub restoring: tokio::sync::Mutex<()>,
+    pub founding_key: Mutex<Option<u64>>,
+}
+
+impl Parts {
+    pub fn new(context: Arc<Context>) -> Self {
+        let (log, witness, leading, serving, restoring, founding_key) = Default::default();
+        Self { context, log, witness, leading, serving, restoring, founding_key }
+    }
+
+    /// Fails if the box has not read its disk, so that it never passes for a new one.
+    pub fn report(&self) -> Result<Report, NoAnswer> {
+        if matches!(*self.log.state.borrow(), LogState::Loading) {
+            return Err(NoAnswer::NotVoting);
+        }
+        let (context, voter) = (&self.context, self.log.voter());
+        let (me, voter) = (context.link.id(), voter.as_deref());
+        let own = self.leading.lock().as_ref().map(Leadership::info);
+        let witnessed = self.witness.entry().max(voter.and_then(|voter| voter.committed()));
+        let voted = voter.and_then(|voter| voter.log.vote()).map(|vote| vote.leader_id);
+        let is_proven = context.standing.lock().is_proven();
+        let leader = own.or_else(|| context.last_leader.borrow().clone().filter(|info| info.leader != me));
+        Ok(Report {
+            leader,
+            last: voter.and_then(|voter| voter.log.last()),
+            term: voted.max(witnessed.map(|entry| entry.leader_id)).map_or(0, |leader| leader.term),
+            witnessed,
+            is_blank: voter.is_none(),
+            is_voter: voter.is_some_and(|voter| voter.raft.voter_ids().any(|node| node == me)),
+            disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
+            is_proven,
+            obstacle: context.obstacle.lock().clone(),
+            founding_key: *self.founding_key.lock(),
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! Runs Raft on a box that has a log, or is asked to start one.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::entry::RaftEntry;
+use openraft::{Instant as _, Membership, ServerState};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::context::Context;
+use crate::parts::Parts;
+use crate::raft::log::{self, Log};
+use crate::raft::machine::{self, Machine};
+use crate::raft::peer::Peers;
+use crate::raft::standing::{Clearance, Standing};
+use crate::raft::{self, Entry, LogId, Raft, Runtime, Vote};
+use crate::voter::{LogState, Order, Voter};
+use crate::{leader, witness};
+
+const RETRY: Duration = Duration::from_secs(2);
+/// Longer than any follower waits before it campaigns.
+const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+
+/// Until the catalog is shut down. After a fault in Raft it starts again from the disk, as a restarted box would.
+pub async fn run(parts: Arc<Parts>) {
+    let context = &*parts.context;
+    while !context.stop.is_cancelled() {
+        let mut open_log = None;
+        let outcome = context.stop.run_until_cancelled(keep_log(&parts, &mut open_log)).await;
+        open_log.inspect(Log::close);
+        if let LogState::Running(voter) = parts.log.state.send_replace(LogState::Loading) {
+            _ = voter.raft.shutdown().await;
+        }
+        *context.standing.lock() = Standing::new(context.random());
+        let outcome = match outcome {
+            Some(Ok(())) => set_log_aside(context).await,
+            outcome => outcome.unwrap_or(Ok(())),
+        };
+        if let Err(error) = outcome {
+            tracing::error!(%error, "this box is not keeping the catalog's log");
+            context.stop.run_until_cancelled(sleep(RETRY)).await;
+        }
+    }
+}
+
+/// The copies are for an operator, and are made only if there is room.
+async fn set_log_aside(context: &Context) -> io::Result<()> {
+    tracing::warn!("a forced recovery gave up commits in this box's log, so it starts again without one");
+    for name in [machine::FILE, log::FILE] {
+        let content = raft::record::read_or_empty(&*context.disk, name).await?;
+        _ = context.disk.put(&format!("{name}.given-up"), content).await;
+        // Unlike a removal, this is durable.
+        context.disk.put(name, Default::default()).await?;
+    }
+    Ok(())
+}
+
+/// Returns when the log must be set aside.
+async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
+    let context = &parts.context;
+    parts.witness.load(context).await?;
+    let stop = context.stop.child_token();
+    let _stop_machine = stop.clone().drop_guard();
+    let machine = Machine::load(context.disk.clone(), context.cpu.clone(), stop).await?;
+    witness::check_identity(machine.replica.borrow().state.identity(), context.config.identity)?;
+    let log = &*open_log.insert(Log::load(&*context.disk, machine.applied()).await?);
+    let mut order = Order::Join;
+    if log.vote().is_none() {
+        parts.log.state.send_replace(LogState::Blank);
+        order = parts.log.next_order().await;
+    }
+    let serve = async {
+        loop {
+            match order {
+                Order::Join => {}
+                Order::Stand(clearance) => prepare_to_stand(context, log, clearance),
+                Order::SetAside => return log.synced().await,
+            }
+            log.synced().await?;
+            let voter = start(context, log, &machine).await?;
+            parts.log.state.send_replace(LogState::Running(voter.clone()));
+            if matches!(order, Order::Stand(_)) {
+                _ = voter.raft.trigger().elect(false).await;
+            }
+            // Only a new instance on the same log can change its term, or step down by itself.
+            order = tokio::select! { biased;
+                order = order_for_running(parts) => order,
+                result = watch_over(context, &voter) => result.map(|()| Order::Join)?,
+                never = leader::run(parts, &voter) => never,
+            };
+            _ = voter.raft.shutdown().await;
+        }
+    };
+    tokio::select! { biased;
+        never = log.write_for_ever(&*context.disk) => never,
+        result = serve => result,
+    }
+}
+
+async fn order_for_running(parts: &Parts) -> Order {
+    loop {
+        match parts.log.next_order().await {
+            Order::Join => {}
+            order => return order,
+        }
+    }
+}
+
+/// Sets the term so that the next election is in the one that is cleared.
+fn prepare_to_stand(context: &Context, log: &Log, clearance: Clearance) {
+    let vote = Vote::new(clearance.term - 1, context.link.id());
+    log.raise_vote(vote);
+    if log.last().is_none() {
+        let founders = Membership::new_with_defaults(vec![context.founders()], []);
+        log.found(Entry::new_membership(LogId::new(vote.leader_id, 0), founders));
+    }
+    context.standing.lock().clear(clearance);
+}
+
+async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Result<Arc<Voter>> {
+    let config = Arc::new(raft::config(context.config.compaction_entries));
+    let peers = Peers::new(context.clone());
+    let raft = Raft::new(context.link.id(), config, peers.clone(), log.clone(), machine.clone());
+    let raft = Runtime::scope(context.random(), raft).await.map_err(io::Error::other)?;
+    _ = peers.metrics.set(raft.metrics());
+    Ok(Arc::new(Voter::new(raft, log.clone(), machine.clone(), peers)))
+}
+
+/// Returns when this box leads without a quorum, since its heartbeats would keep the voters that still hear it from
+/// electing anyone. Fails when Raft has stopped.
+async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
+    let (me, mut heard_at) = (context.link.id(), Instant::now());
+    // Raft does not answer while it waits for the disk.
+    while !matches!(timeout(CHECK_EVERY, voter.raft.is_initialized()).await, Ok(Err(_))) {
+        let (leads, is_alone) =
+            voter.metrics(|it| (it.state == ServerState::Leader, it.membership_config.voter_ids().eq([me])));
+        let acked = voter.metrics(|it| it.last_quorum_acked.map_or(Duration::MAX, |at| at.elapsed()));
+        let silence = if leads && !is_alone { acked.min(heard_at.elapsed()) } else { Duration::ZERO };
+        heard_at = Instant::now() - silence;
+        if silence > QUORUM_SILENCE_MAX {
+            tracing::warn!("stepping down: most voters are silent");
+            return Ok(());
+        }
+        // A voter that was replaced while it was away is never told so by Raft, and would campaign for ever.
+        let is_replaced = context.last_leader.borrow().as_ref().is_some_and(|info| !info.voters.contains(&me));
+        let may_stand = !(is_replaced && context.leader.borrow().is_some() || voter.log.is_failing());
+        // An only voter asks no one for a vote, so nothing else would hold it to the witnesses.
+        let needs_clearance = is_alone && !context.standing.lock().is_proven();
+        voter.raft.runtime_config().elect(may_stand && !needs_clearance);
+        sleep(CHECK_EVERY).await;
+        if may_stand && needs_clearance && !context.standing.lock().is_proven() {
+            context.clearance_wanted.notify_waiters();
+        }
+    }
+    Err(io::Error::other(format!("Raft stopped: {:?}", voter.metrics(|metrics| metrics.running_state.clone()))))
+}

@@ -1,0 +1,159 @@
+//! A box's own copy of the log, if it has one.
+
+use std::sync::Arc;
+
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use xorcast_model::NodeId;
+
+use crate::message::NoAnswer;
+use crate::raft::log::Log;
+use crate::raft::machine::Machine;
+use crate::raft::peer::Peers;
+use crate::raft::standing::Clearance;
+use crate::raft::{LeaderId, LogId, Metrics, Raft, SnapshotMeta, Vote};
+
+/// Its sender, and what it covers.
+type SnapshotName = (Vote, SnapshotMeta);
+
+/// A box with a log. It may be a learner, or have been replaced.
+pub struct Voter {
+    pub raft: Raft,
+    pub log: Log,
+    pub machine: Machine,
+    pub peers: Peers,
+    /// The highest vote that it may have granted.
+    highest_asked: Mutex<Option<Vote>>,
+    pub arriving_snapshot: Mutex<Option<(SnapshotName, Vec<u8>)>>,
+    /// The last entry that a leader has called committed.
+    told_committed: Mutex<Option<LogId>>,
+    /// The last box that came with an entry that this log lacks, and the leadership that it came to.
+    pub dispute: watch::Sender<Option<(LeaderId, NodeId)>>,
+}
+
+impl Voter {
+    pub fn new(raft: Raft, log: Log, machine: Machine, peers: Peers) -> Self {
+        let (highest_asked, dispute) = (Mutex::new(log.vote()), watch::Sender::new(None));
+        let (arriving_snapshot, told_committed) = Default::default();
+        Self { raft, log, machine, peers, highest_asked, arriving_snapshot, told_committed, dispute }
+    }
+
+    pub fn metrics<T>(&self, read: impl FnOnce(&Metrics) -> T) -> T {
+        read(&self.raft.metrics().borrow_watched())
+    }
+
+    pub fn was_asked_before(&self, vote: Vote) -> bool {
+        let mut highest = self.highest_asked.lock();
+        if Some(vote) > *highest {
+            *highest = Some(vote);
+            return false;
+        }
+        *highest == Some(vote)
+    }
+
+    /// The last entry that it has applied, or is about to. It cannot follow a log without it.
+    pub fn committed(&self) -> Option<LogId> {
+        self.machine.applied().max(*self.told_committed.lock())
+    }
+
+    pub fn tell_committed(&self, entry: Option<LogId>) {
+        let told = &mut *self.told_committed.lock();
+        *told = entry.max(*told);
+    }
+
+    /// Whether this very entry is part of its history. A longer log does not prove that.
+    pub fn contains(&self, entry: LogId) -> bool {
+        let replica = self.machine.replica.borrow();
+        match replica.meta.last_log_id.filter(|applied| entry.index <= applied.index) {
+            Some(applied) => {
+                entry <= applied
+                    && replica.state.has_entry(entry.index, (entry.leader_id.term, entry.leader_id.node_id))
+            }
+            None => self.log.has(entry),
+        }
+    }
+
+    /// Raft's vote while this box leads, and `None` while it does not. Waits until that differs from `vote`.
+    pub async fn leading_vote_after(&self, vote: Option<Vote>) -> Option<Vote> {
+        let mut changes = self.raft.server_metrics();
+        loop {
+            let now = {
+                let metrics = changes.borrow_watched();
+                (metrics.state == ServerState::Leader).then_some(metrics.vote)
+            };
+            if now != vote {
+                return now;
+            }
+            if changes.changed().await.is_err() {
+                return if vote.is_some() { None } else { std::future::pending().await };
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub enum LogState {
+    #[default]
+    Loading,
+    /// The box has no log.
+    Blank,
+    Running(Arc<Voter>),
+}
+
+/// What `supervisor` is asked to do with the log.
+pub enum Order {
+    /// Start one, if there is none.
+    Join,
+    /// Stand for election. A box without a log founds one.
+    Stand(Clearance),
+    /// It holds commits that a forced recovery gave up.
+    SetAside,
+}
+
+#[derive(Default)]
+pub struct LocalLog {
+    pub state: watch::Sender<LogState>,
+    order: Mutex<Option<Order>>,
+    ordered: Notify,
+}
+
+impl LocalLog {
+    pub fn voter(&self) -> Option<Arc<Voter>> {
+        match &*self.state.borrow() {
+            LogState::Running(voter) => Some(voter.clone()),
+            LogState::Loading | LogState::Blank => None,
+        }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        matches!(*self.state.borrow(), LogState::Blank)
+    }
+
+    /// Starts Raft if the box has no log yet. A voter that cannot write takes no part, like one that is down: its
+    /// heartbeats would prop up a leader that can commit nothing, and its log would outrank those that can win.
+    pub async fn join(&self) -> Result<Arc<Voter>, NoAnswer> {
+        if self.is_blank() {
+            self.order.lock().get_or_insert(Order::Join);
+            self.ordered.notify_one();
+            _ = self.state.subscribe().wait_for(|state| !matches!(state, LogState::Blank)).await;
+        }
+        self.voter().filter(|voter| !voter.log.is_failing()).ok_or(NoAnswer::NotVoting)
+    }
+
+    /// It replaces an order that still waits.
+    pub fn order(&self, order: Order) {
+        *self.order.lock() = Some(order);
+        self.ordered.notify_one();
+    }
+
+    pub async fn next_order(&self) -> Order {
+        loop {
+            if let Some(order) = self.order.lock().take() {
+                return order;
+            }
+            self.ordered.notified().await;
+        }
+    }
+}

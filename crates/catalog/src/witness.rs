@@ -1,0 +1,211 @@
+//! What every box remembers of the log: its identity, a recent committed entry, and the IDs of recent jobs.
+//!
+//! A witness moves on only to a history that contains its entry, or after it has handed in the results that a forced
+//! recovery gave up. So its one entry stands for all that it has ever seen.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use xorcast_model::{NodeId, wire};
+use xorcast_net::Class;
+use xorcast_store::Disk;
+
+use crate::context::Context;
+use crate::message::{Finding, NoAnswer, Request};
+use crate::raft::{LeaderId, LogId, record};
+use crate::{LogIdentity, held_results};
+
+/// Records are appended, so a note costs one sync of one page.
+const FILE: &str = "catalog/witness";
+/// 0.3.0 and earlier kept the last change of the voters here, which is a committed entry too.
+const EARLIER_FILE: &str = "catalog/joined";
+const RECORDS_MAX: usize = 4_000;
+/// They cover the moment between a job's commit and its holders' hearing of it.
+const JOB_IDS_MAX: usize = 1_000;
+const NOTES_WAITING_MAX: usize = 32;
+const RESULTS_PER_CALL_MAX: usize = 32;
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(500);
+
+/// A stored format: add variants at the end.
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Identity(LogIdentity),
+    Entry(LogId),
+    JobStarted(String),
+}
+
+#[derive(Default)]
+struct Notes {
+    identity: Option<LogIdentity>,
+    entry: Option<LogId>,
+    job_ids: VecDeque<String>,
+    /// How many records the file has, if it ends in a sound one.
+    records: Option<usize>,
+}
+
+impl Notes {
+    async fn load(disk: &dyn Disk, identity: LogIdentity) -> io::Result<Self> {
+        let (mut notes, mut bytes) = (Self::default(), record::read_or_empty(disk, FILE).await?);
+        let mut records = 0;
+        while let Some(content) = record::take(&mut bytes)? {
+            notes.apply(record::decode(&content)?);
+            records += 1;
+        }
+        notes.records = Some(records).filter(|&records| records > 0 && bytes.is_empty());
+        if notes.entry.is_none()
+            && let Some(content) = record::take(&mut record::read_or_empty(disk, EARLIER_FILE).await?)?
+        {
+            notes.entry = record::decode(&content)?;
+        }
+        check_identity(notes.identity, identity).map(|()| notes)
+    }
+
+    fn apply(&mut self, record: Record) {
+        match record {
+            Record::Identity(identity) => self.identity = Some(identity),
+            Record::Entry(entry) => self.entry = self.entry.max(Some(entry)),
+            Record::JobStarted(id) => {
+                self.job_ids.push_back(id);
+                if self.job_ids.len() > JOB_IDS_MAX {
+                    self.job_ids.pop_front();
+                }
+            }
+        }
+    }
+
+    async fn add(&mut self, context: &Context, new: Vec<Record>) -> io::Result<()> {
+        // After a write that fails or is dropped, the file may end in half a record.
+        let count = match self.records.take().filter(|&records| records < RECORDS_MAX) {
+            Some(records) => {
+                context.disk.append(FILE, encode(&new)).await?;
+                context.disk.sync(FILE).await?;
+                records
+            }
+            None => {
+                let head = [Record::Identity(context.config.identity)].into_iter().chain(self.entry.map(Record::Entry));
+                let old: Vec<_> = head.chain(self.job_ids.iter().cloned().map(Record::JobStarted)).collect();
+                context.disk.put(FILE, encode(old.iter().chain(&new))).await?;
+                old.len()
+            }
+        };
+        self.records = Some(count + new.len());
+        new.into_iter().for_each(|record| self.apply(record));
+        Ok(())
+    }
+}
+
+fn encode<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes {
+    records.into_iter().flat_map(|record| record::frame(wire::encode(record))).collect()
+}
+
+pub fn check_identity(stored: Option<LogIdentity>, own: LogIdentity) -> io::Result<()> {
+    stored.filter(|stored| *stored != own).map_or(Ok(()), |stored| {
+        Err(io::Error::other(format!(
+            "this data folder belongs to the cluster whose log is {stored}, and this box to {own}: give the box its own \
+             folder, or an empty one"
+        )))
+    })
+}
+
+/// Fails if the disk is another cluster's. A box must not start on it, since it would sweep away all that is there.
+pub async fn check_data_folder(disk: &dyn Disk, identity: LogIdentity) -> io::Result<()> {
+    Notes::load(disk, identity).await.map(drop)
+}
+
+pub struct Witness {
+    /// Held from asking a leader about the entry until the next one is written.
+    notes: tokio::sync::Mutex<Option<Notes>>,
+    /// The entry, for those who cannot wait for the disk.
+    entry: Mutex<Option<LogId>>,
+    places: Semaphore,
+}
+
+impl Default for Witness {
+    fn default() -> Self {
+        Self { notes: Default::default(), entry: Mutex::default(), places: Semaphore::new(NOTES_WAITING_MAX) }
+    }
+}
+
+impl Witness {
+    pub async fn load(&self, context: &Context) -> io::Result<()> {
+        let mut notes = self.notes.lock().await;
+        if notes.is_none() {
+            *self.entry.lock() = notes.insert(Notes::load(&*context.disk, context.config.identity).await?).entry;
+        }
+        Ok(())
+    }
+
+    pub fn entry(&self) -> Option<LogId> {
+        *self.entry.lock()
+    }
+
+    /// Returns once the disk has this committed entry or a later one of its history, and the ID of a job that starts.
+    pub async fn note(&self, context: &Context, entry: LogId, job: Option<String>) -> Result<(), NoAnswer> {
+        let _place = self.places.try_acquire().map_err(|_| NoAnswer::TimedOut)?;
+        let mut notes = self.notes.lock().await;
+        let notes = notes.as_mut().ok_or(NoAnswer::NotVoting)?;
+        match ask_about(context, entry.leader_id, notes.entry).await? {
+            Finding::Contained => {}
+            Finding::GivenUp => hand_in(context, entry.leader_id.node_id, notes).await?,
+            Finding::Lacking => return Err(NoAnswer::Disputed),
+        }
+        let newer = (Some(entry) > notes.entry).then_some(Record::Entry(entry));
+        let started = job.filter(|id| !notes.job_ids.contains(id)).map(Record::JobStarted);
+        let new: Vec<_> = newer.into_iter().chain(started).collect();
+        if !new.is_empty() {
+            notes.add(context, new).await?;
+            *self.entry.lock() = notes.entry;
+        }
+        Ok(())
+    }
+
+    /// Goes to each new leader at once, so that a box that returns is heard before the log goes much further.
+    pub async fn meet_leaders(&self, context: &Context) -> ! {
+        let (mut leaders, mut met) = (context.last_leader.subscribe(), None);
+        loop {
+            let entry = leaders.borrow_and_update().as_ref().map(|info| info.applied);
+            if let Some(entry) = entry.filter(|entry| Some(entry.leader_id) != met) {
+                match self.note(context, entry, None).await {
+                    Ok(()) | Err(NoAnswer::Disputed | NoAnswer::NotLeader) => met = Some(entry.leader_id),
+                    Err(_) => {
+                        sleep(RETRY).await;
+                        continue;
+                    }
+                }
+            }
+            _ = leaders.changed().await;
+        }
+    }
+}
+
+/// What a leader makes of a committed entry. It halts if it lacks it.
+pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>) -> Result<Finding, NoAnswer> {
+    match entry.filter(|entry| entry.leader_id != leader) {
+        Some(entry) => {
+            context.call_within(CALL_TIMEOUT, leader.node_id, Class::Control, &Request::Testify { leader, entry }).await
+        }
+        None => Ok(Finding::Contained),
+    }
+}
+
+async fn hand_in(context: &Context, leader: NodeId, notes: &Notes) -> Result<(), NoAnswer> {
+    let restore = async |committed, started| {
+        context.call_within(CALL_TIMEOUT, leader, Class::Control, &Request::Restore { committed, started }).await
+    };
+    for names in held_results::names(&*context.disk).await?.into_iter().collect_vec().chunks(RESULTS_PER_CALL_MAX) {
+        let mut committed = Vec::new();
+        for name in names {
+            committed.extend(held_results::read(&*context.disk, name).await?);
+        }
+        restore(committed, Vec::new()).await?;
+    }
+    restore(Vec::new(), notes.job_ids.iter().cloned().collect()).await
+}
