@@ -123,6 +123,12 @@ class Drill:
         for name in BOXES:
             self.install(name)
             self.start(name)
+        # The client gives up at once if no box listens yet.
+        while "cluster found" not in self.attempt("status --cluster grid").stdout and all(
+            process.poll() is None for process in self.running.values()
+        ):
+            time.sleep(0.3)
+        self.xorcast("cluster found --cluster grid")
         self.wait_until_well()
         self.xorcast("table create --cluster grid --schema schema.sql")
         self.xorcast("schedule set --cluster grid --name load --sql feeder_load.sql --key feeder_id --count readings")

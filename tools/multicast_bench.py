@@ -48,6 +48,8 @@ class Grid:
         deadline = time.monotonic() + START_WAIT_S_MAX
         while True:
             report = self.xorcast("doctor", check=False)
+            if "cluster found" in report and not (self.work / "grid/founded").exists():
+                self.xorcast("cluster", "found")
             if all(f"ok    {check}" in report for check in ["reachability", "leader", "multicast"]):
                 return
             if time.monotonic() > deadline:

@@ -7,7 +7,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, NodeId};
 
-use super::{Applied, Failed, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict, changed};
+use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict, changed};
 
 /// A witness that has missed more elections than this is believed.
 const TERMS_MAX: usize = 4_096;
@@ -140,7 +140,7 @@ impl State {
             let failed = JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 });
             let submission =
                 Submission { id: id.clone(), by: recovery_stamp(0), provisional: true, ..Submission::default() };
-            _ = self.submit(submission).and_then(|_| self.end_job(&id, None, failed));
+            _ = self.submit(submission, Gaps::default()).and_then(|_| self.end_job(&id, None, failed));
         }
     }
 }

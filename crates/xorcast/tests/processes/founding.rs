@@ -1,1 +1,163 @@
-//! One log for each cluster, founded once, and never two outputs for one job ID.
+//! Founding a log, and what becomes of a job's ID when boxes return with old or empty disks.
+
+use std::process::Command;
+
+use crate::harness::{SUBMIT, Site, WINDOW, eventually};
+
+const FIRST: &str = "k,v\nx,4\ny,2\n";
+const RECOVER: &str = "cluster recover --cluster c --accept-loss";
+
+struct Grid {
+    site: Site,
+    voters: Vec<String>,
+    others: Vec<String>,
+}
+
+impl Grid {
+    /// Eight boxes, with a table.
+    fn start(s: u8) -> Self {
+        let site = Site::new();
+        site.write("t.sql", "CREATE TABLE t (k VARCHAR NOT NULL, v BIGINT)");
+        site.write("a.csv", "k,v\nx,1\ny,2\nx,3\n");
+        site.write("b.csv", "k,v\nz,9\n");
+        site.write("sum.sql", "SELECT k, sum(v) AS v FROM t GROUP BY k ORDER BY k");
+        site.ok(&format!("cluster up --cluster c --segments 1 --nodes-per-segment 8 --threads 1 -s {s}"));
+        site.ok("table create --cluster c --schema t.sql");
+        let status = site.ok_json("status --cluster c --json");
+        let names = |votes: bool| {
+            let boxes = status["boxes"].as_array().unwrap().iter().filter(|it| it["is_voter"] == votes);
+            boxes.map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+        };
+        Self { voters: names(true), others: names(false), site }
+    }
+
+    /// Commits `job`, and then further jobs if need be, until a box that does not vote holds an output. Returns that
+    /// job, and puts that box first among the others.
+    fn commit(&mut self) -> String {
+        self.site.ok(&format!("ingest --cluster c --node n000 --table t --window {WINDOW} a.csv"));
+        let is_held = |id: &String| {
+            self.site.ok(&format!("{SUBMIT} --job-id {id} --sql sum.sql --output out.csv --report report.json"));
+            assert_eq!(self.site.read("out.csv"), FIRST);
+            let copies = self.site.json("report.json")["output_copies"].take();
+            let holder = self.others.iter().position(|it| copies.as_array().unwrap().contains(&it.as_str().into()));
+            holder.map(|at| self.others.swap(0, at)).is_some()
+        };
+        let id = (0..100).map(|number| format!("job-{number}")).find(is_held).expect("outputs spread over the boxes");
+        let results = self.site.path(&format!("c/data/{}/results", self.others[0]));
+        eventually("the holder has the job", || results.read_dir().is_ok_and(|mut it| it.next().is_some()));
+        id
+    }
+
+    fn fault(&self, action: &str, names: &[String]) {
+        self.site.ok(&format!("cluster fault --cluster c {action} {}", names.join(" ")));
+    }
+
+    fn reimage(&self, names: &[String]) {
+        self.fault("wipe", names);
+        self.fault("restart", names);
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        assert!(Command::new("cp").args(["-a", from, to]).current_dir(self.site.path("")).status().unwrap().success());
+    }
+
+    /// `status` and `doctor` give the reason, and nothing commits.
+    fn assert_refuses(&self, reason: &str) {
+        for command in ["status --cluster c", "doctor --cluster c"] {
+            let says = || String::from_utf8(self.site.command(command).output().unwrap().stdout).unwrap().contains(reason);
+            eventually(&format!("`{command}` says {reason:?}"), says);
+        }
+        self.site.fails("doctor --cluster c", 4, "mend");
+        assert!(self.site.ok_json("status --cluster c --json")["leader"].is_null());
+    }
+
+    /// The client sets its table up again, delivers the next file, and repeats its submission.
+    fn assert_first_output_stands(&self, id: &str) {
+        self.site.ok("table create --cluster c --schema t.sql");
+        self.site.ok(&format!("ingest --cluster c --node n000 --table t --window {WINDOW} b.csv"));
+        self.site.ok(&format!("{SUBMIT} --job-id {id} --sql sum.sql --output again.csv"));
+        assert_eq!(self.site.read("again.csv"), FIRST);
+        self.site.ok(&format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv"));
+        assert!(self.site.read("new.csv").ends_with("z,9\n"));
+    }
+}
+
+#[test]
+fn a_cluster_is_founded_once_even_if_every_box_is_wiped() {
+    let grid = Grid::start(1);
+    let site = &grid.site;
+    site.fails("cluster found --cluster c", 4, "founded already");
+    std::fs::remove_file(site.path("c/founded")).unwrap();
+    site.fails("cluster found --cluster c", 4, "knows its log");
+    grid.fault("wipe", &[&grid.voters[..], &grid.others].concat());
+    site.fails("cluster up --cluster c", 4, "no box in reach has a log");
+    site.fails("cluster found --cluster c", 4, "founded already");
+    site.ok(RECOVER);
+    site.ok("table create --cluster c --schema t.sql");
+}
+
+#[test]
+fn no_empty_log_forms_while_the_boxes_that_remember_are_off() {
+    let mut grid = Grid::start(1);
+    let id = grid.commit();
+    let (kept, rest) = grid.others.split_at(2);
+    grid.fault("kill", kept);
+    grid.reimage(&[&grid.voters, rest].concat());
+    grid.assert_refuses("no box in reach has a log");
+    grid.fault("restart", kept);
+    grid.assert_refuses("lacks commits that");
+    grid.site.ok(RECOVER);
+    grid.assert_first_output_stands(&id);
+}
+
+#[test]
+fn the_last_voter_with_a_log_returns_to_wiped_ones() {
+    let mut grid = Grid::start(3);
+    let id = grid.commit();
+    let (kept, wiped) = ([&grid.voters[..1], &grid.others].concat(), &grid.voters[1..]);
+    grid.fault("kill", &kept);
+    grid.reimage(wiped);
+    grid.assert_refuses("no box in reach has a log");
+    grid.fault("restart", &kept);
+    grid.assert_refuses("only 1 of its 7 voters");
+    grid.site.ok(RECOVER);
+    grid.site.ok(&format!("{SUBMIT} --job-id {id} --sql sum.sql --output again.csv"));
+    assert_eq!(grid.site.read("again.csv"), FIRST);
+    assert!(grid.site.ok("table windows --cluster c --table t").contains("3 rows"), "it has the whole log");
+}
+
+#[test]
+fn a_forced_empty_log_takes_back_the_results_that_boxes_hold() {
+    let mut grid = Grid::start(1);
+    let id = grid.commit();
+    grid.reimage(&grid.voters);
+    grid.site.ok(RECOVER);
+    grid.assert_first_output_stands(&id);
+    assert!(grid.site.ok("audit log --cluster c").contains(&format!("restored job {id:?}")));
+}
+
+#[test]
+fn every_voter_restarts_on_an_old_disk_while_another_box_holds_the_newer_output() {
+    let mut grid = Grid::start(1);
+    grid.site.ok("cluster down --cluster c");
+    grid.copy("c/data", "images");
+    grid.site.ok("cluster up --cluster c");
+    let id = grid.commit();
+    grid.fault("wipe", &grid.voters);
+    grid.voters.iter().for_each(|name| grid.copy(&format!("images/{name}"), "c/data"));
+    grid.site.fails("cluster up --cluster c", 4, "lacks commits that");
+    grid.assert_refuses("lacks commits that");
+    grid.site.ok(RECOVER);
+    grid.assert_first_output_stands(&id);
+}
+
+#[test]
+fn a_box_does_not_start_on_the_data_folder_of_another_cluster() {
+    let grid = Grid::start(1);
+    grid.site.ok("cluster up --cluster d --segments 1 --nodes-per-segment 3");
+    eventually("the box has noted its log", || grid.site.path("d/data/n000/catalog/witness").exists());
+    grid.site.ok("cluster down --cluster d");
+    grid.fault("wipe", &["n000".into()]);
+    grid.copy("d/data/n000", "c/data");
+    grid.site.fails("cluster fault --cluster c restart n000", 4, "belongs to the cluster whose log is");
+}
