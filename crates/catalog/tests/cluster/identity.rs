@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use xorcast_catalog::{
     Applied, Command, Config, Error, LogIdentity, Obstacle, Refusal, Role, Submission, check_data_folder,
 };
-use xorcast_model::{Cell, Digest, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
+use xorcast_model::{Cell, Design, Digest, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
 use xorcast_store::DiskImage;
 
 use crate::harness::*;
@@ -15,7 +15,8 @@ const HOLDERS: [NodeId; 2] = [NodeId(6), NodeId(7)];
 
 fn output(content: &str) -> Output {
     let keepers = HOLDERS.map(|node| Keeper { node, shard: 0 }).into();
-    let placement = Placement { cell: CELL, first_slot: 0, k: 1, shards: 1, keepers };
+    let cell = Cell { members: HOLDERS.into(), design: Design::Subsets { r: 2 } };
+    let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers };
     let object = Object { id: ObjectId(1), digest: Digest::of(content.as_bytes()), chunks: 1, bytes: 1, placement };
     Output { parts: vec![OutputPart { object, bytes: 1 }] }
 }

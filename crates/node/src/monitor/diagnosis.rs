@@ -13,6 +13,8 @@ pub struct Diagnosis {
     pub version: String,
     pub unix_ms: i64,
     pub leader: Option<String>,
+    /// Why the log does not serve, and what to do about it.
+    pub log_obstacle: Option<String>,
     /// It is a voter, but may not vote until it has caught up with the log.
     pub is_catching_up: bool,
     /// The boxes that it does not hear from.
@@ -36,6 +38,7 @@ impl Node {
             unix_ms: (self.clock)(),
             leader: log.leader.map(|leader| grid.name(leader)),
             is_catching_up: log.role == Role::Recovering,
+            log_obstacle: self.log_obstacle(),
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
             multicast_is_failing: self.link.multicast_is_failing(),
             disk_is_failing: log.disk_is_failing,

@@ -64,7 +64,8 @@ impl Grid {
     /// `status` and `doctor` give the reason, and nothing commits.
     fn assert_refuses(&self, reason: &str) {
         for command in ["status --cluster c", "doctor --cluster c"] {
-            let says = || String::from_utf8(self.site.command(command).output().unwrap().stdout).unwrap().contains(reason);
+            let says =
+                || String::from_utf8(self.site.command(command).output().unwrap().stdout).unwrap().contains(reason);
             eventually(&format!("`{command}` says {reason:?}"), says);
         }
         self.site.fails("doctor --cluster c", 4, "mend");

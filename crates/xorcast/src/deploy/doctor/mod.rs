@@ -144,7 +144,12 @@ impl Survey {
     fn leader(&self) -> Vec<String> {
         let text = "a voter that has yet to catch up with the log. Wait before you wipe or stop another box";
         let catching_up = self.those(|it| it.leader.is_some() && it.is_catching_up, text);
-        self.those(|it| it.leader.is_none(), NO_LEADER).into_iter().chain(catching_up).collect()
+        let leaderless = self.answers.iter().map(|it| &it.diagnosis).filter(|it| it.leader.is_none());
+        let reasons: BTreeSet<_> = leaderless.map(|it| &it.log_obstacle).collect();
+        let explain = |reason: &Option<String>| {
+            self.those(|it| it.leader.is_none() && it.log_obstacle == *reason, reason.as_deref().unwrap_or(NO_LEADER))
+        };
+        reasons.into_iter().filter_map(explain).chain(catching_up).collect()
     }
 
     fn multicast(&self) -> Vec<String> {
@@ -223,7 +228,7 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 11] = [
+        let ailments: [Ailment; 12] = [
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
@@ -233,6 +238,9 @@ mod tests {
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
             ("disks", "b: writes fail", |it| it.diagnosis.disk_is_failing = true),
             ("leader", "b: no leader", |it| it.diagnosis.leader = None),
+            ("leader", "b: it is halted", |it| {
+                (it.diagnosis.leader, it.diagnosis.log_obstacle) = (None, Some("it is halted".into()))
+            }),
             ("leader", "b: a voter that has yet", |it| it.diagnosis.is_catching_up = true),
             ("versions", "b: 2, where most have 1", |it| it.diagnosis.version = "2".into()),
         ];
