@@ -127,11 +127,12 @@ impl Catalog {
             true => Role::Recovering,
             false => Role::Client,
         };
+        let found = context.obstacle_found.lock().clone();
         Status {
             role,
             leader,
             voters,
-            obstacle: context.obstacle.lock().clone().filter(|_| leader.is_none()),
+            obstacle: found.or_else(|| context.obstacle_heard.lock().clone()).filter(|_| leader.is_none()),
             disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
         }
     }

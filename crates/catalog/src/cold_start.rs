@@ -35,8 +35,9 @@ pub async fn run(parts: &Parts) -> ! {
         let would_win = timeout(LOOK_EVERY, context.clearance_wanted.notified()).await.is_ok();
         let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
         let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
-        let is_settled = context.leader.borrow().is_some() || parts.leading.lock().is_some();
-        if !would_win && (is_settled || !voters.contains(&me)) {
+        let is_settled = context.leader.borrow().is_some();
+        // Boxes that have heard of no leader ask the founders why.
+        if !would_win && (is_settled || !voters.contains(&me) && !context.founders().contains(&me)) {
             continue;
         }
         let vote = voter.as_ref().and_then(|voter| voter.log.vote());
@@ -44,7 +45,7 @@ pub async fn run(parts: &Parts) -> ! {
         let contains = |entry| voter.as_ref().is_some_and(|voter| voter.contains(entry));
         let found = obstacle(&reports, context.boxes().len(), &voters, contains);
         let best = reports.iter().max_by_key(|(node, report)| (report.last, **node == me));
-        *context.obstacle.lock() = match (reports.iter().find_map(|(&node, it)| it.own_leadership(node)), best) {
+        *context.obstacle_found.lock() = match (reports.iter().find_map(|(&node, it)| it.own_leadership(node)), best) {
             (Some(leader), _) => leader.halted_by.map(|witness| Obstacle::Halted { witness }),
             // That this log lacks something is no obstacle while there is a newer one.
             (None, Some((&node, best))) if node != me => best.obstacle.clone(),

@@ -37,8 +37,9 @@ pub struct Context {
     pub leader: watch::Sender<Option<NodeId>>,
     /// The last leader heard of, even if it has gone.
     pub last_leader: watch::Sender<Option<LeaderInfo>>,
-    /// As last seen or heard. It is stale while there is a leader.
-    pub obstacle: Mutex<Option<Obstacle>>,
+    /// Why there is no leader: as this box found for itself, if it is one that looks, and as it last heard.
+    pub obstacle_found: Mutex<Option<Obstacle>>,
+    pub obstacle_heard: Mutex<Option<Obstacle>>,
 }
 
 impl Context {
@@ -55,7 +56,8 @@ impl Context {
             clearance_wanted: Notify::new(),
             leader: watch::Sender::new(None),
             last_leader: watch::Sender::new(None),
-            obstacle: Mutex::new(None),
+            obstacle_found: Mutex::new(None),
+            obstacle_heard: Mutex::new(None),
         }
     }
 

@@ -13,6 +13,10 @@ use crate::Obstacle;
 use crate::context::Context;
 use crate::message::{LeaderInfo, Report, Request};
 
+/// For boxes that missed the first announcement, and have had no reason to ask.
+pub const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
+/// An idle box would otherwise go on naming a leader that is up, but has restarted or stepped down.
+const SILENCE_MAX: Duration = Duration::from_secs(12);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -26,7 +30,8 @@ pub fn accept(context: &Context, info: LeaderInfo) {
         }
         let serving = info.halted_by.is_none().then_some(info.leader);
         context.leader.send_if_modified(|leader| std::mem::replace(leader, serving) != serving);
-        *context.obstacle.lock() = info.halted_by.map(|witness| Obstacle::Halted { witness });
+        *context.obstacle_found.lock() = None;
+        *context.obstacle_heard.lock() = info.halted_by.map(|witness| Obstacle::Halted { witness });
         *known = Some(info);
         true
     });
@@ -38,16 +43,21 @@ pub fn forget(context: &Context, node: NodeId) {
 
 pub async fn follow(context: &Context) -> ! {
     let (mut leader, mut health) = (context.leader.subscribe(), context.link.health());
-    let mut pause = FIRST_PAUSE;
+    let (mut announcements, mut pause) = (context.last_leader.subscribe(), FIRST_PAUSE);
     loop {
         let known = *leader.borrow_and_update();
         match known {
             Some(node) if node != context.link.id() && !context.link.is_up(node) => forget(context, node),
-            Some(_) => {
+            Some(node) => {
                 pause = FIRST_PAUSE;
                 tokio::select! { biased;
                     _ = leader.changed() => {}
                     Ok(()) = health.changed() => {}
+                    heard = timeout(SILENCE_MAX, announcements.changed()) => {
+                        if heard.is_err() {
+                            verify_leader(context, node).await;
+                        }
+                    }
                 }
             }
             None => {
@@ -65,19 +75,27 @@ pub async fn follow(context: &Context) -> ! {
     }
 }
 
+async fn verify_leader(context: &Context, node: NodeId) {
+    let report = context.call_within::<Report>(ASK_TIMEOUT, node, Class::Control, &Request::Report).await;
+    if report.is_ok_and(|report| report.own_leadership(node).is_none_or(|info| info.halted_by.is_some())) {
+        forget(context, node);
+    }
+}
+
 /// Asks the last leader, a voter and, in case all voters have changed since, any box.
 async fn ask_around(context: &Context) {
     let last = context.last_leader.borrow().clone();
     let mut asked = Vec::from_iter(last.as_ref().map(|last| last.leader));
     let voters = last.map_or_else(|| context.founders(), |last| last.voters);
-    asked.extend(voters.into_iter().filter(|&node| context.link.is_up(node)).choose(&mut *context.rng.lock()));
+    let voter = voters.into_iter().filter(|&node| context.link.is_up(node)).choose(&mut *context.rng.lock());
+    asked.extend(voter);
     asked.extend(context.link.grid().nodes().choose(&mut *context.rng.lock()));
     asked.retain(|&node| context.link.is_up(node));
     asked.sort();
     asked.dedup();
     let verify = async |(from, report): (NodeId, Report)| {
-        if report.is_voter && from != context.link.id() {
-            *context.obstacle.lock() = report.obstacle;
+        if Some(from) == voter {
+            *context.obstacle_heard.lock() = report.obstacle;
         }
         let hearsay = report.leader.filter(|info| context.link.is_up(info.leader))?;
         if hearsay.leader == from {

@@ -17,8 +17,6 @@ use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
 use crate::{Command, Job, Leadership, RecoveryChange, State, finder, holders, membership, term};
 
-/// For boxes that missed the first announcement, and have had no reason to ask.
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(10);
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
 /// A forced recovery waits this long for boxes that are up to hand in their results. Later ones are still taken.
@@ -130,7 +128,7 @@ async fn announce(context: &Context, leadership: &Leadership) -> ! {
         finder::accept(context, leadership.info());
         let others: Vec<NodeId> = context.link.grid().nodes().filter(|&node| node != context.link.id()).collect();
         context.survey::<()>(&others, &Request::Announce(leadership.info())).count().await;
-        sleep(ANNOUNCE_EVERY).await;
+        sleep(finder::ANNOUNCE_EVERY).await;
     }
 }
 

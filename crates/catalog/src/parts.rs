@@ -51,7 +51,7 @@ impl Parts {
             is_voter: voter.is_some_and(|voter| voter.raft.voter_ids().any(|node| node == me)),
             disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
             is_proven,
-            obstacle: context.obstacle.lock().clone(),
+            obstacle: context.obstacle_found.lock().clone(),
             founding_key: *self.founding_key.lock(),
         })
     }

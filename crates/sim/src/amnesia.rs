@@ -132,8 +132,9 @@ async fn cut_the_power(world: &World<'_>) {
 async fn deliver(world: &World<'_>, window: Window, name: &str) {
     // A forced recovery may have begun with an empty log.
     let create = async |node: &Node| node.create_table(WHO, TABLE.into()).await.is_ok();
-    until(PROGRESS_LIMIT, async || world.ask(world.any_box(), PROGRESS_LIMIT, create).await == Some(true)).await;
-    if !clients::ingest(world, world.any_box(), window, name, Instant::now() + PROGRESS_LIMIT).await {
+    until(PROGRESS_LIMIT, async || world.ask(world.pick(&world.healthy()), PROGRESS_LIMIT, create).await == Some(true))
+        .await;
+    if !clients::ingest(world, world.pick(&world.healthy()), window, name, Instant::now() + PROGRESS_LIMIT).await {
         world.history.broke(Promise::Progress, format!("a grid without faults could not ingest {name}"));
     }
 }
@@ -141,7 +142,7 @@ async fn deliver(world: &World<'_>, window: Window, name: &str) {
 /// Whether these boxes have every part of the job's output.
 async fn is_held_by(world: &World<'_>, id: &str, boxes: &[NodeId]) -> bool {
     let read = async |node: &Node| node.catalog.job(id.into(), Instant::now() + PROGRESS_LIMIT).await;
-    let job = world.ask(world.any_box(), PROGRESS_LIMIT, read).await.and_then(Result::ok).flatten();
+    let job = world.ask(world.pick(&world.healthy()), PROGRESS_LIMIT, read).await.and_then(Result::ok).flatten();
     let output = job.as_ref().and_then(|job| job.output()).filter(|output| !output.parts.is_empty());
     output.is_some_and(|output| {
         output.parts.iter().all(|part| part.object.placement.keepers.iter().any(|keeper| boxes.contains(&keeper.node)))
@@ -177,7 +178,11 @@ async fn force_recovery(world: &World<'_>) {
     world.history.note("an operator forces recovery");
     world.history.count("amnesia: forced recoveries");
     let force = async |node: &Node| node.recover(WHO).await.is_ok();
-    if !until(PROGRESS_LIMIT, async || world.ask(world.any_box(), PROGRESS_LIMIT, force).await == Some(true)).await {
+    if !until(PROGRESS_LIMIT, async || {
+        world.ask(world.pick(&world.healthy()), PROGRESS_LIMIT, force).await == Some(true)
+    })
+    .await
+    {
         world.history.broke(Promise::Progress, "an operator could not recover the log".into());
     }
 }
@@ -189,7 +194,7 @@ async fn check_jobs(world: &World<'_>, jobs: &[Request], held: &[&Request]) {
         let is_owed = held.iter().any(|it| it.id == job.id);
         let gave_output = async || {
             let Some(output) =
-                world.ask(world.any_box(), PROGRESS_LIMIT, async |it| run(it, job).await).await.flatten()
+                world.ask(world.pick(&world.healthy()), PROGRESS_LIMIT, async |it| run(it, job).await).await.flatten()
             else {
                 return false;
             };
