@@ -1,6 +1,8 @@
 //! A tiny query engine, for testing the cluster without SQL. One lost, doubled or damaged row changes its answer.
 //!
-//! A table's definition is its name. A file has a `key,value` line for each row. A query is a verb and a table:
+//! A table's definition is its name, which `lookup` or the seconds of its windows may follow. A file has a `key,value`
+//! or `key,value,unix_s` line for each row. A query is a verb and a table. A lookup table may follow, whose checksum then
+//! goes into every value.
 //!
 //! | Verb | Stages | Answer |
 //! |---|---|---|
@@ -11,22 +13,28 @@
 //! | `sort` | one, whose tasks write the output | every row, in token order |
 //! | `fail` | one | an error |
 
+mod files;
+
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use xorcast_model::engine::*;
-use xorcast_model::{Blob, Scratch};
+use xorcast_model::{Blob, Scratch, Window};
 use xxhash_rust::xxh3::xxh3_64;
+
+pub use crate::files::{TimedRow, file, parse_line, split_by_window, timed_file};
 
 /// A key and a value.
 pub type Row = (u32, u64);
 
 const ROW_BYTES: usize = 12;
 const CHUNK_ROWS: usize = 50;
+const DEFAULT_WINDOW_S: u32 = 900;
 const HEADER: &str = "key,value\n";
 
 #[derive(Clone, Copy, Default)]
@@ -39,8 +47,10 @@ pub fn chunks(rows: &[Row]) -> Vec<Bytes> {
     rows.chunks(CHUNK_ROWS).map(|rows| encode(rows).into()).collect()
 }
 
-pub fn file(rows: &[Row]) -> String {
-    rows.iter().map(|(key, value)| format!("{key},{value}\n")).collect()
+/// The rows as a query with this lookup table sees them.
+pub fn joined(rows: &[Row], lookup: &[Row]) -> Vec<Row> {
+    let salt = checksum(lookup);
+    rows.iter().map(|&(key, value)| (key, value ^ salt)).collect()
 }
 
 /// The answer, worked out on one machine.
@@ -107,26 +117,44 @@ fn decode_all(blobs: &[Blob]) -> Result<Vec<Row>> {
 }
 
 impl Engine for Toy {
-    fn parse_table(&self, name: &str) -> Result<TableInfo> {
-        Ok(TableInfo { name: name.to_owned(), definition: name.to_owned(), is_lookup: false, window_s: 900 })
+    fn parse_table(&self, definition: &str) -> Result<TableInfo> {
+        let invalid = |_| EngineError::Invalid("a table is a name, and `lookup` or a window's seconds".to_owned());
+        let (name, is_lookup, window_s) = match definition.split_once(' ') {
+            None => (definition, false, DEFAULT_WINDOW_S),
+            Some((name, "lookup")) => (name, true, DEFAULT_WINDOW_S),
+            Some((name, seconds)) => (name, false, seconds.parse().map_err(invalid)?),
+        };
+        Ok(TableInfo { name: name.to_owned(), definition: definition.to_owned(), is_lookup, window_s })
     }
 
     fn read_file(&self, _: &str, path: &Path, name: &str, sink: Sink<'_>) -> Result<u64> {
-        let parse = |line: &str| line.split_once(',').and_then(|(key, value)| key.parse().ok().zip(value.parse().ok()));
-        let rows: Option<Vec<Row>> = std::fs::read_to_string(path)?.lines().map(parse).collect();
-        let rows = rows.ok_or_else(|| EngineError::Invalid(format!("{name} has a line that is not key,value")))?;
+        let rows = files::rows(&std::fs::read_to_string(path)?, name)?;
         chunks(&rows).into_iter().try_for_each(sink)?;
         Ok(rows.len() as u64)
     }
 
+    fn read_by_window(
+        &self,
+        definition: &str,
+        path: &Path,
+        name: &str,
+        plausible: RangeInclusive<Window>,
+        sink: TimedSink<'_>,
+    ) -> Result<()> {
+        split_by_window(&std::fs::read_to_string(path)?, name, self.parse_table(definition)?.window_s, plausible, sink)
+    }
+
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
-        match query.sql.split_once(' ') {
-            Some((verb @ ("group" | "combine" | "filter" | "rekey" | "sort" | "fail"), table)) => {
+        match Vec::from_iter(query.sql.split(' '))[..] {
+            [verb @ ("group" | "combine" | "filter" | "rekey" | "sort" | "fail"), table, ref lookup @ ..]
+                if lookup.len() <= 1 =>
+            {
                 Ok(Arc::new(ToyPlan {
                     toy: *self,
                     verb: verb.to_owned(),
                     table: table.to_owned(),
-                    salt: None,
+                    lookup: lookup.first().map(ToString::to_string),
+                    side: None,
                     scratch: None,
                 }))
             }
@@ -135,35 +163,44 @@ impl Engine for Toy {
     }
 }
 
+/// A stage's side input.
+#[derive(Clone)]
+enum Side {
+    Lookup(Vec<Row>),
+    /// The checksum of the first stage's groups.
+    Groups(u64),
+}
+
 #[derive(Clone)]
 struct ToyPlan {
     toy: Toy,
     verb: String,
     table: String,
-    /// Only in the second stage.
-    salt: Option<u64>,
-    /// Only in a stage.
+    lookup: Option<String>,
+    /// These two only in a stage.
+    side: Option<Side>,
     scratch: Option<Scratch>,
 }
 
 impl Plan for ToyPlan {
     fn tables(&self) -> Vec<String> {
-        vec![self.table.clone()]
+        std::iter::once(&self.table).chain(&self.lookup).cloned().collect()
     }
 
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step> {
         let (combines, writes_output) = (self.verb == "combine", self.verb == "sort");
         let stage = |id, input, sides| Step::Run(StageInfo { id, inputs: vec![input], sides, combines, writes_output });
         Ok(match finished {
-            [] => stage(0, Source::Table(self.table.clone()), Vec::new()),
+            [] => stage(0, Source::Table(self.table.clone()), self.lookup.iter().cloned().map(Source::Table).collect()),
             [_] if self.verb == "rekey" => stage(1, Source::Stage(0), vec![Source::Stage(0)]),
             [.., (last, _)] => Step::Finish(vec![Source::Stage(*last)]),
         })
     }
 
-    fn stage(&self, _: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
-        let salt = sides.first().map(|side| decode_all(side)).transpose()?.map(|rows| checksum(&rows));
-        Ok(Arc::new(Self { salt, scratch: Some(resources.scratch.clone()), ..self.clone() }))
+    fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
+        let rows = sides.first().map(|side| decode_all(side)).transpose()?;
+        let side = rows.map(|rows| if info.id == 0 { Side::Lookup(rows) } else { Side::Groups(checksum(&rows)) });
+        Ok(Arc::new(Self { side, scratch: Some(resources.scratch.clone()), ..self.clone() }))
     }
 
     fn finish(&self, _: &[Source], inputs: Vec<Vec<Blob>>, _: &Resources, sink: Sink<'_>) -> Result<()> {
@@ -197,9 +234,14 @@ impl Mapped for MappedRows {
 
 impl Stage for ToyPlan {
     fn map(&self, _: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
-        let rows: Vec<_> =
-            chunks.iter().flat_map(|chunk| decode(chunk)).filter(|row| self.verb != "filter" || is_rare(row)).collect();
-        let rows = in_token_order(self.salt.map_or_else(|| rows.clone(), |salt| rekey(&rows, salt)));
+        let rows: Vec<_> = chunks.iter().flat_map(|chunk| decode(chunk)).collect();
+        let mut rows = match &self.side {
+            None => rows,
+            Some(Side::Lookup(lookup)) => joined(&rows, lookup),
+            Some(Side::Groups(salt)) => rekey(&rows, *salt),
+        };
+        rows.retain(|row| self.verb != "filter" || is_rare(row));
+        let rows = in_token_order(rows);
         let _kept = self.scratch.as_ref().map(|scratch| scratch.keep(encode(&rows))).transpose()?;
         Ok(Arc::new(MappedRows { rows: rows.into_iter().map(|row| (token(row.0), row)).collect(), _kept }))
     }
