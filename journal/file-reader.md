@@ -35,6 +35,31 @@ digits as one word, without such branches. In three runs it took 72.3 to 74.7 ns
 it, and 74.8 to 75.4 with the plain loop put back (that commit made other changes too). A gain within the noise did not
 earn 40 lines of bit tricks, so commit 1e3235e removed it.
 
+## A second look at the hot loop
+
+That verdict rested on times alone, on a noisy machine. Counting instructions (callgrind, inside `Reader::next`) showed half of
+them in the loops that convert numbers and times: 130 a cell. The times below are the best of 120 on a busy machine. A busy
+sibling thread adds about 65% to each, and the order stays the same.
+
+| Step | Instructions a row | ns a row | The same with trailing zeros stripped |
+|---|---|---|---|
+| 0.3.0 | 1,356 | 75 | 89 |
+| A table look-up says which lines need a close look | 1,323 | 67 | |
+| Loops that fill their vectors without checking capacity | 1,291 | 70 | 80 |
+| A number with exactly its column's places is read as one word | **1,090** | **61** | 76 |
+
+The third row is within the noise by time. The word pays now because it is tried first, on the raw cell, and so also skips the
+tests for quotes, padding and NULL. The mark's place is known from the column, so nothing searches for it. Other rounds gave 66
+against 56, and 67 against 59. Tables with null markers do not take the short cut, as a marker may look like a number. Quoted
+cells cost the same as before: three rounds had 187, 186 and 152 before, and 178, 168 and 161 after.
+
+A whole reference run over that one file, with the codec and start-up, went from 502 to 457 million instructions. Over 15 files
+its CPU time was at best 0.66 s before and 0.57 s after, with medians (0.88 and 0.94 s) that the machine's load decided. The
+scanner is now the largest part, at 350 instructions a row.
+
+One change made Parquet slower, 41 to 56 ns, for only 28 more instructions a row. A scratch vector of 128 KiB for each batch
+brought page faults with it. Without that vector it is 40 again.
+
 ## Inputs that it was not tuned on
 
 | Input | First | Cause | Now |
@@ -63,8 +88,48 @@ row became a meter. It is refused rather than skipped, because a channel may rea
 for its first bad cell, which does not say why. The message now suggests the cause. The row is not skipped, because it could be
 a damaged reading.
 
-**The repeated hour.** Row order could tell its two passes apart, but only in a file sorted by time, and the main job's
-rows arrive late and out of order. So the reader does not try.
+**An empty last cell.** A portal's whole export was refused because its last remark was empty and the one above was not. One
+row is weak evidence, and where the table does not read that column a cut would change no value, so there it now takes five.
+`require_line_end = false` would have been the natural switch for the rest, but 0.3.0 accepts that and means the default by it.
+Hence `trust_last_line`.
+
+**Footers.** A count of lines to skip would silently drop readings from any file that lacks the footer. So the option gives the
+footer's first words, and a row of data below them is refused. A footer can also fit the table, as a meter called "Exported by
+the app" with no load. That is refused where it follows a blank line and the IDs above have no spaces.
+
+**Lines that begin with `#`.** Skipping them all would lose a meter called `#7`. Without an option, only two kinds are skipped:
+a line that equals a title and cannot be a row, and InfluxDB's annotations, which stand in a column that has no name.
+
+**Null markers.** Comparing text let `-999.000` be summed as load. Comparing the converted value is not enough either: -999
+does not fit `DECIMAL(2, 1)`, and -9999.9 comes back from 32 bits as -9999.900390625. So numbers are compared as doubles before
+conversion, and large integers exactly.
+
+**Float noise.** "Within a few units of a double's last place" alone would take 1000000000000.0004 for noise, though that digit
+may be real. So the dropped digits must also begin with 00 or 99. Noise that a subtraction has magnified, as in 100.1 - 100, is
+hundreds of units off and is still refused.
+
+**The repeated hour.** `'earlier'` gave both passes the same times, and de-duplication then dropped an hour. One flag for the
+whole file, set when the clock goes back, fails on hourly files: two rows at 02:00 are two passes or two meters. So the reader
+follows each series, and takes the first instant that is later than the series' last. A series that is cut too coarsely runs out
+of instants. One that is cut too finely, say by a status column, never goes back. Both are refused. What it cannot catch is a
+file with one pass, declared as in order, in which every series repeats its last time or goes back just once. Under `'earlier'`
+and `'later'`, a series with the same time twice is refused. That check misses a table whose integer column counts rows, because
+each row is then a series of its own, unless `series` is declared.
+
+**Stamps that end an interval.** Moving only the window's edge would leave `date_trunc` wrong, so the start is stored. At a
+clock change, meters stamp the same instant 02:00 or 03:00. Looking up the microsecond before the stamp reads the first, and the
+stamp itself the second. An audit export would have been shifted twice when read back, so it now names its table in its footer.
+
+**INT96.** Arrow's nanoseconds wrap outside 1677 to 2262, and its microseconds silently drop digits. Those columns are read twice,
+in milliseconds and in wrapped nanoseconds, and the difference gives the exact rest. They are always taken as UTC, as Spark and
+Hive mean them. Impala's local INT96 cannot be told from those.
+
+**Names that begin with `_`.** Spark skips them all, but 0.3.0 read `_a.csv`, and skipping it now would lose rows silently.
+Only three names are skipped. A `_temporary` or `_delta_log` folder is refused, since the files beside it may not be the table.
+
+**What stays text.** Of 223 re-saved forms of four tables, one was misread: a title above a file with no header became a row.
+It is now refused. Two more changed a `VARCHAR` ID to `540000000000000017.0` or gave it commas. CSV text is kept as it is,
+since `1.0` and `1` can be different names. Parquet says that the column is a float, so there the `.0` goes.
 
 ## Real files
 

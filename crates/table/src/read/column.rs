@@ -75,7 +75,7 @@ impl From<ArrayRef> for Converted {
 }
 
 impl Converted {
-    pub fn timestamps(readings: &[Reading], nulls: Option<NullBuffer>, field: &Field, options: &Options) -> Self {
+    fn timestamps(readings: &[Reading], nulls: Option<NullBuffer>, field: &Field, options: &Options) -> Self {
         let instants = readings.iter().map(|reading| reading.instant_us()).collect();
         let array = PrimitiveArray::<TimestampMicrosecondType>::new(instants, nulls);
         let is_local = options.time_zone.map(|_| readings.iter().map(|reading| reading.offset_s.is_none()).collect());

@@ -99,26 +99,34 @@ impl Target<'_> {
     }
 
     fn timestamps(&self, array: &ArrayRef, unit: TimeUnit, is_utc: bool) -> Result<Converted, BadCell> {
-        let reading = |count: i64| {
+        let reading = |clock_us| Reading { clock_us, offset_s: is_utc.then_some(0) };
+        let in_microseconds = |count: i64| {
             let clock_us = match unit {
                 TimeUnit::Second => count.saturating_mul(SECOND_US),
                 TimeUnit::Millisecond => count.saturating_mul(1000),
                 TimeUnit::Microsecond => count,
                 TimeUnit::Nanosecond => time::whole_microseconds(count.into(), 1000, self.options.sub_microsecond)?,
             };
-            Reading { clock_us, offset_s: is_utc.then_some(0) }.checked()
+            time::in_range(clock_us)
         };
-        let mut readings = vec![Reading::default(); array.len()];
-        for (row, count) in counts(array).iter().enumerate() {
-            readings[row] = count.map_or(Ok(Reading::default()), reading).map_err(|misfit| {
-                let value = array_value_to_string(array, row).ok().filter(|_| misfit != Misfit::OutOfRange);
-                let Some(value) = value else { return out_of_range(row) };
-                BadCell { row, problem: explain(misfit, value.as_bytes(), self.field.data_type(), self.options) }
-            })?;
+        let mut first_bad = None;
+        let clocks = Vec::from_iter(counts(array).values().iter().enumerate().map(|(row, &count)| {
+            in_microseconds(count).unwrap_or_else(|misfit| {
+                first_bad = first_bad.or(array.is_valid(row).then_some((row, misfit)));
+                0
+            })
+        }));
+        if let Some((row, misfit)) = first_bad {
+            let value = array_value_to_string(array, row).ok().filter(|_| misfit != Misfit::OutOfRange);
+            let problem = value.map(|value| explain(misfit, value.as_bytes(), self.field.data_type(), self.options));
+            return Err(problem.map_or_else(|| out_of_range(row), |problem| BadCell { row, problem }));
         }
-        let unmarked = self.markers.has_values().then(|| readings.iter().map(|&it| !self.markers.has_timestamp(it)));
+        let unmarked =
+            self.markers.has_values().then(|| clocks.iter().map(|&it| !self.markers.has_timestamp(reading(it))));
         let nulls = NullBuffer::union(array.nulls(), unmarked.map(NullBuffer::from_iter).as_ref());
-        Ok(Converted::timestamps(&readings, nulls, self.field, self.options))
+        let is_local = if self.options.time_zone.is_some() { vec![!is_utc; clocks.len()] } else { Vec::new() };
+        let array = TimestampMicrosecondArray::new(clocks.into(), nulls).with_data_type(self.field.data_type().clone());
+        Ok(Converted { array: Arc::new(array), is_local })
     }
 
     /// Reads the values' text as CSV cells, so that both formats accept and refuse the same.
