@@ -55,7 +55,7 @@ async fn a_remote_client_uploads_submits_and_resumes_a_download() {
     let ingest = |key: &str| json!({ "table": "t", "window": WINDOW, "files": [{ "name": "b.csv", "key": key }] });
     assert_eq!(admin.call(Method::PUT, "/v1/upload?key=k1", "k,v\nz,9\n").await.0, StatusCode::OK);
     let (_, acknowledged) = admin.call(Method::POST, "/v1/ingest", ingest("k1")).await;
-    assert_eq!(acknowledged, r#"[{"name":"b.csv","rows":1,"is_new":true}]"#);
+    assert_eq!(acknowledged, r#"[{"name":"b.csv","rows":1,"is_new":true,"same_as":null}]"#);
     assert_eq!(admin.call(Method::POST, "/v1/ingest", ingest("k1")).await.0, StatusCode::SERVICE_UNAVAILABLE);
     for key in ["../../../../a.csv", site.path("a.csv").to_str().unwrap()] {
         assert_eq!(admin.call(Method::POST, "/v1/ingest", ingest(key)).await.0, StatusCode::BAD_REQUEST);

@@ -19,6 +19,7 @@ pub struct Site(TempDir);
 
 impl Site {
     pub fn new() -> Self {
+        crate::namespace::isolate_this_thread();
         let site = Self(tempfile::tempdir().unwrap());
         fs::create_dir(site.path("tmp")).unwrap();
         site
@@ -120,6 +121,11 @@ impl Site {
     pub fn assert_expected(&self, name: &str) {
         assert!(self.read("expected.csv").lines().count() > 1);
         assert!(self.read(name) == self.read("expected.csv"), "{name} differs from the reference result");
+    }
+
+    /// What `doctor` prints about cluster `c`, content or not.
+    pub fn doctor(&self) -> String {
+        String::from_utf8(self.command("doctor --cluster c").output().unwrap().stdout).unwrap()
     }
 
     /// The live processes that were started from this folder.

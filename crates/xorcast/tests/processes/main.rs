@@ -1,6 +1,7 @@
 //! Tests of the program as users run it, with real processes, sockets and disks.
 
 mod api;
+mod audit;
 mod commands;
 mod corpus;
 mod deployment;
@@ -11,6 +12,7 @@ mod founding;
 #[path = "../../../query/tests/query/generator.rs"]
 mod generator;
 mod harness;
+mod namespace;
 mod one_shot;
 mod openapi;
 mod random;

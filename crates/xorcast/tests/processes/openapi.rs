@@ -7,6 +7,7 @@ use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
 use crate::harness::{SUBMIT, Site, WINDOW, entries, eventually};
+use crate::spool::File;
 
 async fn call(site: &Site, role: &str, method: &str, path: &str, body: &Value) -> (StatusCode, String) {
     let url = format!("{}{path}", site.node(0)["api"].as_str().unwrap());
@@ -56,7 +57,9 @@ fn scheduled_site() -> Site {
     let site = Site::with_small_table();
     site.ok(&format!("{SUBMIT} --job-id j --sql sum.sql --output out.csv"));
     let closed = xorcast_model::Window::containing(chrono::Utc::now().timestamp() - 900, 900);
-    site.ok(&format!("ingest --cluster c --node n001 --table t --window {closed} a.csv"));
+    site.write("receipt", &File::new("a.csv", site.read("a.csv")).receipt_line());
+    site.ok(&format!("ingest --cluster c --node n001 --table t --window {closed} --receipt receipt a.csv"));
+    site.ok(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} --receipt receipt"));
     site.ok(&format!("schedule set --cluster c --name s --sql sum.sql --from {closed}"));
     let mut result = site.command("schedule result --cluster c --name s --output out.csv");
     eventually("the schedule has a result", || result.output().unwrap().status.success());
@@ -85,6 +88,8 @@ async fn the_description_matches_the_router_and_its_answers() {
         "windows" => json!([WINDOW]),
         "window" => json!(WINDOW),
         "files" => json!([]),
+        "file" => json!("a.csv"),
+        "text" => json!("none"),
         _ => Value::Null,
     };
     for (path, operations) in paths {

@@ -1,0 +1,79 @@
+//! In a spool a file is its content, and counts once.
+
+use std::time::Duration;
+
+use super::{Spools, UNNAMED, lacks};
+use crate::harness::eventually;
+
+#[test]
+fn the_same_bytes_count_once_under_any_name_but_once_for_each_box() {
+    let spools = Spools::new(&["n000", "n001"]);
+    let file = spools.file("a.csv", "a", 0..10);
+    ["a.csv", "a.csv", "again.csv"].iter().for_each(|name| spools.deliver("n000", &file.named(name)));
+    spools.vouch("n000", 0, &[&file]);
+    spools.vouch("n001", 0, &[&file]);
+    spools.waits(0, &lacks("n001", "a.csv"));
+    spools.deliver("n001", &file);
+    spools.ends_final(0, "a,20,20\n");
+}
+
+#[test]
+fn a_window_that_is_sent_again_as_one_file_is_not_final_with_its_rows_twice() {
+    let spools = Spools::new(&["n000"]);
+    let [first, lost, last] = [0..3, 3..6, 6..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
+    spools.deliver("n000", &first);
+    spools.lose_spool("n000", || {
+        spools.fault("wipe n000");
+        spools.drop_in("n000", &lost);
+    });
+    spools.deliver("n000", &last);
+    spools.deliver_whole("n000", 0, &spools.file("resend.csv", "a", 0..10));
+    let withdraw = |name| spools.operate(&format!("withdraw --node n000 --window {} --file {name}", spools.window(0)));
+    spools.waits(0, "2 files that no receipt names");
+    withdraw("0.csv");
+    spools.waits(0, UNNAMED);
+    withdraw("6.csv");
+    spools.ends_final(0, "a,10,10\n");
+}
+
+#[test]
+fn a_file_that_comes_by_ingest_and_by_the_spool_counts_once_in_either_order() {
+    let spools = Spools::new(&["n000"]);
+    let [first, second, crossing] =
+        [0..10, 10..20, 20..35].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
+    spools.push("n000", 0, &[&first], None);
+    spools.deliver("n000", &first);
+    spools.vouch("n000", 0, &[&first]);
+    spools.ends_final(0, "a,10,10\n");
+
+    spools.deliver("n000", &second);
+    assert!(spools.push("n000", 1, &[&second.named("other.csv")], None).contains("before"));
+    spools.vouch("n000", 1, &[&second]);
+    spools.ends_final(1, "a,10,10\n");
+
+    spools.push("n000", 2, &[&crossing], None);
+    spools.deliver("n000", &crossing);
+    (2..4).for_each(|window| spools.vouch("n000", window, &[&crossing]));
+    spools.ends_final(2, "a,10,10\n");
+    spools.ends_final(3, "a,5,5\n");
+}
+
+#[test]
+fn files_count_once_however_often_their_box_is_killed() {
+    let spools = Spools::new(&["n000"]);
+    let file = |it: i64| spools.file(&format!("{it:03}.csv"), "a", [it % 10, 10 + it / 10 % 10, 20 + it / 100]);
+    let files = Vec::from_iter((0..200).map(file));
+    spools.fault("cut n000");
+    files.iter().for_each(|file| spools.drop_in("n000", file));
+    (0..3).for_each(|window| spools.drop_in("n000", &spools.receipt(window, &Vec::from_iter(&files))));
+    let left = || spools.waiting("n000").len();
+    std::thread::sleep(Duration::from_millis(1500));
+    assert_eq!(left(), 203, "a box that is cut off removes nothing");
+    spools.fault("heal n000");
+    while let before @ 1.. = left() {
+        eventually("the spool shrinks", || left() < before || left() == 0);
+        std::thread::sleep(Duration::from_millis(before as u64 % 23));
+        spools.fault("restart n000");
+    }
+    (0..3).for_each(|window| _ = spools.ends_final(window, "a,200,200\n"));
+}

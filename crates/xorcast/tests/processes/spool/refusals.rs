@@ -1,0 +1,82 @@
+//! Files and rows that a box cannot take.
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+
+use super::{File, NO_RECEIPT, Spools, lacks};
+use crate::harness::expect;
+
+fn gzip(file: &File) -> Vec<u8> {
+    let mut gzip = std::process::Command::new("gzip").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    gzip.stdin.take().unwrap().write_all(&file.bytes).unwrap();
+    expect(gzip, 0).stdout
+}
+
+#[test]
+fn a_file_that_arrives_cut_holds_its_window_until_it_comes_whole() {
+    let spools = Spools::new(&["n000"]);
+    let (good, whole) = (spools.file("a.csv", "a", 0..10), File::new("b.csv.gz", gzip(&spools.file("", "b", 0..10))));
+    let cut = File::new(&whole.name, &whole.bytes[..whole.bytes.len() - 20]);
+    let receipt = spools.receipt(0, &[&good, &whole]);
+    spools.fault("pause n000");
+    [&good, &cut, &receipt].iter().for_each(|file| spools.drop_in("n000", file));
+    spools.fault("resume n000");
+    [&good, &cut, &receipt].iter().for_each(|file| spools.wait_until_taken("n000", &file.name));
+    spools.waits(0, &lacks("n000", "b.csv.gz"));
+    assert_eq!(fs::read(&spools.refused("n000")[0].0).unwrap(), cut.bytes);
+    spools.deliver("n000", &whole);
+    spools.ends_final(0, "a,10,10\nb,10,10\n");
+}
+
+#[test]
+fn a_refused_file_that_a_receipt_names_holds_its_window_until_it_is_dismissed() {
+    let spools = Spools::new(&["n000", "n001"]);
+    spools.deliver_whole("n001", 0, &spools.file("b.csv", "b", 0..10));
+    let many = spools.file("a.csv", "a", (0..20_000).map(|row| row % 10));
+    spools.deliver_whole("n000", 0, &many.followed_by(&format!("{},a,oops\n", spools.time(5))));
+    let [(path, reason)] = &spools.refused("n000")[..] else { panic!() };
+    assert!(reason.contains("line 20002"), "{reason}");
+    spools.waits(0, "line 20002");
+    assert!(spools.operate("windows").contains("  1 refused"));
+    spools
+        .result(0, "--provisional", |rows, report| rows == "b,10,10\n" && report["refused_files"][0]["node"] == "n000");
+
+    // A mended file is another file. It needs a receipt of its own, and does not settle the refused one.
+    let mended = many.named(path.file_name().unwrap().to_str().unwrap());
+    fs::remove_file(path).unwrap();
+    spools.deliver_whole("n000", 0, &mended);
+    assert!(fs::read_dir(path.parent().unwrap()).unwrap().next().is_none());
+    spools.waits(0, &lacks("n000", "a.csv"));
+    spools.operate(&format!("dismiss --window {}", spools.window(0)));
+    spools.ends_final(0, "a,20000,20000\nb,10,10\n");
+}
+
+#[test]
+fn dismissing_a_refused_file_does_not_stand_in_for_a_receipt() {
+    let spools = Spools::new(&["n000"]);
+    let (good, bad) = (spools.file("a.csv", "a", 0..5), spools.file("b.csv", "a", 5..10).followed_by("no,row\n"));
+    [&good, &bad].iter().for_each(|file| spools.deliver("n000", file));
+    spools.operate(&format!("dismiss --window {}", spools.window(0)));
+    spools.waits(0, NO_RECEIPT);
+    spools.vouch("n000", 0, &[&good]);
+    spools.ends_final(0, "a,5,5\n");
+}
+
+#[test]
+fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
+    let spools = Spools::new(&["n000"]);
+    let wild = "1970-01-01T00:00:07Z,b,9\n".repeat(8) + ",b,8\n";
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", (0..900).map(|row| row % 10)).followed_by(&wild));
+    let report = spools.ends_final(0, "a,900,900\n");
+    assert_eq!(report["set_aside_rows"], 9);
+    assert!(spools.run("schedule result --name s --output out.csv").contains("9 rows of its files were set aside"));
+    let [(path, reason)] = &spools.refused("n000")[..] else { panic!() };
+    assert_eq!(fs::read_to_string(path).unwrap(), format!("ts,k,v\n{wild}"));
+    assert!(reason.contains("9 of 909 rows"), "{reason}");
+
+    spools.deliver_whole("n000", 1, &spools.file("b.csv", "a", 10..20).followed_by("2099-01-01T00:00:00Z,b,9\n"));
+    spools.waits(1, "1 of 11 rows");
+    spools.operate(&format!("dismiss --window {}", spools.window(1)));
+    assert_eq!(spools.ends_final(1, "a,10,10\n")["set_aside_rows"], 1);
+}
