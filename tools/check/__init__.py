@@ -1,0 +1,1 @@
+"""Tests the program from outside, with real processes. See README.md."""

@@ -1,0 +1,1 @@
+"""Concurrent clients are recorded while boxes fail, and the record is judged."""

@@ -1,0 +1,1 @@
+"""Real file systems that fill up or lose power."""

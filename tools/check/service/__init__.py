@@ -1,0 +1,1 @@
+"""The same for a grid in service, with collectors, a schedule and analysts."""

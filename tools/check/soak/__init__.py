@@ -1,0 +1,1 @@
+"""A shortened day of scheduled windows."""
