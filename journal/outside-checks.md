@@ -1,7 +1,8 @@
 # Checking the promises from outside
 
 The simulator shares its code, and so its blind spots, with the product. It has no real process, log file or scheduler.
-`tools/check` was written from the manual, to drive real processes. [promises.md](../docs/promises.md) describes it.
+`tools/check` was written from the manual, to drive real processes. Its [README](../tools/check/README.md) describes it. Older entries use the
+names that its files had before they became packages.
 
 ## Making the tests bite
 
@@ -108,7 +109,7 @@ No limit was changed. `verify` now records that its wait ran out and goes on, so
 
 Two changes followed. 21e84d3 sends side inputs only to cells that lack them. 6f8dda6 fits the emulators' datagrams to the MTU:
 a full one had been 23 fragments, so the 2% of loss had been about 37% for it. Commit f4fe614 then ran once, with the same
-seed, faults and limits, and [all four grids passed](../docs/promises.md#the-latest-results).
+seed, faults and limits, and [all four grids passed](#the-runs-before-030).
 
 | | b640971 | f4fe614 |
 |---|---|---|
@@ -195,11 +196,11 @@ Of the 24 cases, 10 were short at 2964bac. At 7cfdc30 the same 4 are short as at
 
 - **A marker out of order,** in two cases. With few or irregular readings, an ordinary silence is nearly a whole window. So a collector
   must write a window's marker only after the files of all earlier windows. In one case the marker came 7 s before its own window's close.
-  It did not end that window, but it did end the one that had already closed. The [manual](../docs/operations.md#marking-a-windows-end)
+  It did not end that window, but it did end the one that had already closed. The manual
   now says so.
 - **A file that is begun within 2 s of a close** counts as the next window's, and does not hold the mark back. The manual says so.
 - **A lost spool** puts only the next 3 s in doubt, or a fifteenth of a window if that is more. The manual
-  [lists this loss](../docs/operations.md#gaps) as one that cannot be seen.
+  lists this loss as one that cannot be seen.
 
 The pause was tried too, by stopping a box for 1.3 s at a time around its survey. At 207e769 it set its time back in two clusters of
 three. At 2964bac and at 7cfdc30 it did so in none of three. Two more clusters were paused whole for 61 s, which showed nothing at any commit.
@@ -237,3 +238,108 @@ in many parts it showed 3 MB of 99.
 If every box that does not vote restarted that afternoon, their memory's floor is not judged, and the run still passes.
 
 A leak that goes by the clock is also 180 times smaller in a day of 5 s windows.
+
+## The runs before 0.3.0
+
+These ran on one machine, on the emulator or in network namespaces.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| *record*, on the emulator | 7cfdc30 | 99 jobs, 66 boxes struck | **Failed** `refusals_are_clean`: four reads were refused at [a dead box's port](#a-dead-boxs-port), which another process had taken. All others kept. Not run again |
+| *record*, on real multicast with 1% loss | 7cfdc30 | 101 jobs, 55 boxes struck | All kept |
+| The same, with half of the boxes at c2037a4 | 207e769 | 85 jobs, 51 boxes struck | All kept |
+| *record*, on real multicast under five power cuts | 7cfdc30 | 43 jobs | All kept but `completes_within_s`, which cannot be judged there |
+| *service*, on the emulator and on real multicast | 7cfdc30 | 118 results, 199 boxes struck, 24 spools lost, 4 changes of design | All kept. 18 of 30 windows were within s, and their first results took up to 6.1 s |
+| *matrix* | 7cfdc30 | 130 tests | All passed |
+| The `/shuffle` part of the *matrix* on real multicast | 7cfdc30 | 24 tests | All passed |
+| `full_disk.py` | 7cfdc30 | 5 boxes | Passed |
+| Early markers and skewed collectors, by scripts that are not kept | 7cfdc30 | 24 cases | In 4 a final result [lacked readings](#early-markers), as at 207e769. They are limits of marks and gaps |
+| A box that is paused while it asks for the time, likewise | 7cfdc30 | 5 clusters | None set its time back |
+| Part of the *matrix* with four other queries | bd30f7b | 92 tests | All passed |
+
+These ran once at commit f4fe614 on [four virtual machines](../tools/check/README.md#on-several-machines) of 8 cores, all four grids at once. The
+busiest was 71% busy at the end. Three had a segment each, and all had clients. For 260 s each struck one or two of its boxes at a
+time. Meanwhile each was cut off in turn, one could not send, one could not receive, one was paused, and all three were
+parted. For 26 s the links between them lost 2% of packets, and delayed, repeated and reordered others. Two machines lost
+power with their unsynced writes, and then all did, twice.
+
+| Check | Grid | Size | Result |
+|---|---|---|---|
+| *record* | 3 x 10, s = 6, 1% loss | 330 jobs | All kept. On the lossy links the slowest new job took 3.2 s |
+| *record* | 3 x 5, s = 7 | 342 jobs | All kept. There it took 5.3 s |
+| *service* | 3 x 7, s = 9, 10 Mbit/s | 114 results | All kept. 18 of 26 windows were within s, and their first results took up to 9.3 s of the 10 allowed |
+| *service* | 3 x 8, s = 6, 10 Mbit/s | 119 results | All kept, but only 3 of 26 windows were within s, so this says little about slots |
+
+Three changes of the program are later than f4fe614, and were checked on one machine only. c2037a4 stores the IDs that the
+sweep has seen listed. 207e769 keeps the link's replay window and frame keys in less memory. 2964bac makes the time survey
+ignore an answer that waited through a pause.
+
+Every forgery of the four machines' records was caught. Two things were slow, and are [not fixed](#the-run-that-passed):
+
+- At 10 Mbit/s with windows of 10 s, analysts' jobs took up to 394 s. No promise limits that.
+- When the emulators lost about a third of the full datagrams between segments, at commit b640971, jobs took over 20 s and
+  broke `completes_within_s`. Such loss has not been tried since.
+
+Memory and disk stayed level through one shortened day on 400 boxes, at commit 7cfdc30.
+
+### The matrix
+
+All 100 gave the reference bytes at commit 7cfdc30. These are the seconds from the strike to the fetched output, with six
+clusters at once, beside other checks, on one machine of 32 AMD EPYC cores.
+
+| Choice | Kind | before | map | shuffle | reduce | commit |
+|---|---|---|---|---|---|---|
+| holders | kill | 1.4 | 1.3 | 1.5 | 1.5 | 1.4 |
+| holders | pause | 1.2 | 1.1 | 1.6 | 1.0 | 0.1 |
+| holders | slow | 1.9 | 1.9 | 1.1 | 0.8 | 0.5 |
+| holders | cut | 2.2 | 1.3 | 1.3 | 1.5 | 1.6 |
+| holders | wipe | 0.9 | 1.2 | 1.3 | 1.0 | 0.7 |
+| segment | kill | 1.1 | 2.9 | 1.2 | 2.0 | 1.7 |
+| segment | pause | 1.8 | 1.5 | 3.3 | 1.8 | 1.4 |
+| segment | slow | 2.2 | 2.6 | 1.6 | 0.8 | 0.2 |
+| segment | cut | 1.7 | 1.3 | 1.3 | 1.6 | 0.9 |
+| segment | wipe | 2.0 | 1.4 | 1.5 | 1.9 | 0.9 |
+| voters | kill | 2.1 | 2.1 | 1.8 | 1.4 | 1.8 |
+| voters | pause | 2.0 | 2.1 | 2.6 | 2.2 | 1.5 |
+| voters | slow | 3.1 | 2.5 | 2.5 | 0.9 | 0.6 |
+| voters | cut | 2.1 | 1.9 | 1.6 | 1.5 | 1.8 |
+| voters | wipe | 1.7 | 2.2 | 1.6 | 1.7 | 1.4 |
+| output | kill | 2.0 | 1.8 | 3.0 | 1.0 | 1.4 |
+| output | pause | 1.8 | 1.7 | 1.7 | 1.4 | 0.5 |
+| output | slow | 3.9 | 3.0 | 1.7 | 0.9 | 0.2 |
+| output | cut | 1.9 | 2.0 | 2.0 | 1.5 | 0.1 |
+| output | wipe | 1.4 | 1.9 | 1.9 | 1.9 | 1.7 |
+
+### Planted bugs
+
+The checks also catch real bugs. A program built with four patches from `crates/sim/planted` failed as follows:
+
+| Planted bug | Caught by |
+|---|---|
+| One copy of the output too few | *record* `output_is_on_disks` |
+| Two racing queries share an ID | *record* `one_job_for_an_id` |
+| Reads skip the quorum | *record* `no_stale_answers` |
+| A failed holder's rows are skipped | *matrix*: wrong bytes in 4 of 4 strikes during the shuffle |
+
+## From marks to receipts
+
+Seventeen aimed trials had each drawn a short, doubled or lost result out of 0.3.0. Most pass trivially once only receipts make a result
+final, because their collectors send none. So each became a process test in `crates/xorcast/tests/processes/spool/` that also ends with
+the delivery that must be final. They were written from the design, by someone who had not written the ledger.
+
+- **How a test shows that nothing is final, without a clock.** Sleeping and then looking is slow and proves little. A test waits until
+  the schedule has given some result, has `submit` refuse with the right reason, and reads every job that was ever called final. It
+  reads them again at the end, so a short final result that lived for a moment is caught too.
+- **What they found.** The ledger knew a file by its digest alone, which is right for a spool and wrong for `ingest`. A receipt that
+  named two pushed files with the same bytes was content with one. And bytes that had been pushed for one window satisfied a receipt for
+  another. Both gave a short final result. Serving "the result with most rows" also kept a withdrawn file's rows on show.
+- **A wrong guess.** A provisional result names the sources that were lacking at its pin, and a receipt alone starts no new run unless it
+  completes the window. Tests that sent the file first waited for ever for a shorter list. They now send the receipt first.
+- **The listing whose answer is lost** could not be caught through `ingest` in two minutes of tries. With the leader paused, the command stalls on
+  reading the table, before anything is stored. A spool has the table at hand, so the test goes through one.
+- **The service check** now sends a receipt for every window. At the end it sends again only the receipts that a lost spool had held. Sending
+  all would hide a receipt that the grid had dropped.
+- **A dead box's port** can no longer go to another cluster: each test has a network namespace of its own.
+
+The example collector hard-links its outbox into the spool, because a copy would double what the flash is given. Its further receipts
+repeat the earlier lines, because one with the same name replaces a receipt that a stopped box has not yet taken.

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from namespaces import Segments
 
-from check.common.product import NAMESPACES_VARIABLE, Cluster, Json, eventually
+from check.common.product import NAMESPACES_VARIABLE, Cluster, Command, Json, eventually
 
 THROTTLE = "while kill -STOP $0; do sleep 0.09; kill -CONT $0; sleep 0.01; done"
 FILTER = """flush ruleset
@@ -114,6 +114,13 @@ class WiredCluster(Cluster):
         (self.folder / "cluster.new").write_text(json.dumps(listing))
         (self.folder / "cluster.new").rename(self.folder / "cluster.json")
 
+    def found(self) -> None:
+        def all_listen() -> bool:
+            return all(self.ask(name, "GET", "/health", wait_s=2).status for name in self.boxes())
+
+        eventually(all_listen, START_S_MAX, "a box does not listen")
+        Command([self.program, "cluster", "found", "--cluster", self.folder]).succeed()
+
     def are_ready(self, names: Sequence[str], seconds_max: float) -> bool:
         deadline = time.monotonic() + seconds_max
         for name in names:
@@ -146,12 +153,14 @@ def stand_in(program: str, _: str, command: str, *words: str) -> int:
     args, rest = parser.parse_known_args(words)
     prefix, count, boxes_each = os.environ[NAMESPACES_VARIABLE].split()
     cluster = WiredCluster(Path(program), args.cluster, Segments(prefix, int(count), int(boxes_each)))
-    if command == "up" and not (args.cluster / "grid.toml").exists():
+    if is_new := command == "up" and not (args.cluster / "grid.toml").exists():
         cluster.install(rest, args.mbps, args.loss)
     names = sorted(cluster.boxes())
     if command == "up":
         cluster.apply("heal", names)
         cluster.apply("restart", names)
+        if is_new:
+            cluster.found()
         return 0 if cluster.are_ready(names, START_S_MAX) else 4
     if command == "down":
         cluster.apply("kill", names)

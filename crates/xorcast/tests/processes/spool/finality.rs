@@ -72,7 +72,7 @@ fn a_later_windows_receipt_vouches_for_no_earlier_one() {
     spools.waits(0, NO_RECEIPT);
     spools.vouch("n000", 0, &Vec::from_iter(&files));
     for file in files[1..].iter().rev() {
-        spools.waits(0, &lacks("n000", "1.csv"));
+        spools.waits(0, "n000 has not delivered");
         spools.deliver("n000", file);
     }
     spools.ends_final(0, "a,5,5\n");
