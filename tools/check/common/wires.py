@@ -115,11 +115,9 @@ class WiredCluster(Cluster):
         (self.folder / "cluster.new").rename(self.folder / "cluster.json")
 
     def found(self) -> None:
-        def all_listen() -> bool:
-            return all(self.ask(name, "GET", "/health", wait_s=2).status for name in self.boxes())
-
-        eventually(all_listen, START_S_MAX, "a box does not listen")
-        Command([self.program, "cluster", "found", "--cluster", self.folder]).succeed()
+        """It is refused until three quarters of the boxes run."""
+        words = [self.program, "cluster", "found", "--cluster", self.folder]
+        eventually(lambda: Command(words).wait().code == 0, START_S_MAX, "the log cannot be founded", 0.3)
 
     def are_ready(self, names: Sequence[str], seconds_max: float) -> bool:
         deadline = time.monotonic() + seconds_max
