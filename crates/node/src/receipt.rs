@@ -44,7 +44,8 @@ impl Receipt {
     }
 
     pub(crate) fn too_large() -> Error {
-        Error::invalid(format!("a receipt may have {RECEIPT_FILES_MAX} lines and 1 MiB. Write several: they add up"))
+        let advice = "Write fewer, larger files, or use several source folders";
+        Error::invalid(format!("a receipt may have {RECEIPT_FILES_MAX} lines and 1 MiB. {advice}"))
     }
 }
 

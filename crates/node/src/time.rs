@@ -79,7 +79,10 @@ impl Node {
         };
         let asked: FuturesUnordered<_> = peers.iter().skip(usize::from(own.0) % step).step_by(step).map(ask).collect();
         let mut offsets: Vec<i64> = asked.filter_map(std::future::ready).take(ANSWERS_WANTED).collect().await;
-        if offsets.len() < grid.members.len().saturating_sub(1).min(2) {
+        // Of three boxes, one may be down. The other two suffice if they agree.
+        let has_majority =
+            offsets.len() >= grid.members.len() / 2 && offsets.iter().all(|it| it.saturating_abs() <= AGREEMENT_MS_MAX);
+        if offsets.len() < grid.members.len().saturating_sub(1).min(2) && !has_majority {
             return None;
         }
         offsets.push(0);
