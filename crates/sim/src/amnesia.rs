@@ -73,13 +73,17 @@ async fn play(world: &World<'_>, plot: Plot, name: &str) {
     for job in jobs.iter().filter(|_| plot != Plot::Sudden) {
         held.extend(is_held_by(world, &job.id, &aware).await.then_some(job));
     }
-    let stopped = if plot == Plot::VotersAlone { Vec::new() } else { aware.clone() };
+    let mut stopped = if plot == Plot::VotersAlone { Vec::new() } else { aware.clone() };
     // A log that is to start again by itself needs most of its voters' disks.
     let wiped_share = if plot == Plot::LateWitnesses { 0.0 } else { world.pick(&[0.0, 0.0, 0.5, 1.0]) };
     let (wiped, old): (Vec<_>, Vec<_>) = forgetful.iter().partition(|_| world.chance(wiped_share));
     nemesis::inflict(world, Fault::Crash, &stopped, false, &images);
     nemesis::inflict(world, Fault::Wipe, &wiped, false, &images);
     nemesis::inflict(world, Fault::RollBack, &old, false, &images);
+    if plot == Plot::Sudden {
+        // Only a bare majority is sure to have noted the last job, so none of the rest may come late.
+        nemesis::relieve(world, Fault::Crash, &std::mem::take(&mut stopped)).await;
+    }
     nemesis::relieve(world, Fault::RollBack, &forgetful).await;
     if plot == Plot::LateWitnesses && until(TEMPTATION_TIME, async || script::log_answers(world).await).await {
         fresh_job("forked").await;
@@ -93,6 +97,8 @@ async fn play(world: &World<'_>, plot: Plot, name: &str) {
     }
     if until(TEMPTATION_TIME, async || script::log_answers(world).await).await {
         world.history.count("amnesia: a voter that remembered led");
+    } else if plot != Plot::LateWitnesses && world.healthy().into_iter().any(|node| says_halted(world, node)) {
+        return world.history.broke(Promise::Durable, "an old log was started, though witnesses were in reach".into());
     } else {
         force_recovery(world).await;
     }
@@ -149,11 +155,12 @@ async fn is_held_by(world: &World<'_>, id: &str, boxes: &[NodeId]) -> bool {
     })
 }
 
+fn says_halted(world: &World<'_>, node: NodeId) -> bool {
+    world.process(node).is_some_and(|it| matches!(it.node.catalog.status().obstacle, Some(Obstacle::Halted { .. })))
+}
+
 async fn must_halt_and_recover(world: &World<'_>, witnesses: &[NodeId], jobs: &[Request], held: &[&Request]) {
-    let is_halted = |node| {
-        world.process(node).is_some_and(|it| matches!(it.node.catalog.status().obstacle, Some(Obstacle::Halted { .. })))
-    };
-    if !until(PROGRESS_LIMIT, async || world.healthy().into_iter().all(is_halted)).await {
+    if !until(PROGRESS_LIMIT, async || world.healthy().into_iter().all(|node| says_halted(world, node))).await {
         return world.history.broke(Promise::OneResult, "a witness disagrees, and not every box says so".into());
     }
     world.history.count("amnesia: halts");
