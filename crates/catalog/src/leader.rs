@@ -71,7 +71,7 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
             };
             stop_serving(parts);
             // A leader that has been replaced lacks entries too. It cannot commit this.
-            if record(&leadership, RecoveryChange::Halt { witness }).await.is_ok() {
+            if record(&leadership, RecoveryChange::Halt { witness, epoch: leadership.epoch() }).await.is_ok() {
                 tracing::error!(%witness, "the log is halted: a box has witnessed a commit that it lacks");
             }
         }

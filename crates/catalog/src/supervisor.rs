@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
 use crate::parts::Parts;
+use crate::raft::election::Mandate;
 use crate::raft::log::{self, Log};
 use crate::raft::machine::{self, Machine};
 use crate::raft::peer::Peers;
@@ -50,7 +51,9 @@ async fn set_log_aside(context: &Context) -> io::Result<()> {
     tracing::warn!("a forced recovery gave up commits in this box's log, so it starts again without one");
     for name in [machine::FILE, log::FILE] {
         let content = raft::record::read_or_empty(&*context.disk, name).await?;
-        _ = context.disk.put(&format!("{name}.given-up"), content).await;
+        if !content.is_empty() {
+            _ = context.disk.put(&format!("{name}.given-up"), content).await;
+        }
         // Unlike a removal, this is durable.
         context.disk.put(name, Default::default()).await?;
     }
@@ -112,7 +115,7 @@ async fn order_for_running(parts: &Parts) -> Order {
 fn prepare_to_stand(context: &Context, log: &Log, clearance: Clearance) {
     let vote = Vote::new(clearance.term - 1, context.link.id());
     log.raise_vote(vote);
-    if log.last().is_none() {
+    if log.last().is_none() && clearance.mandate == Mandate::Operator {
         let founders = Membership::new_with_defaults(vec![context.founders()], []);
         log.found(Entry::new_membership(LogId::new(vote.leader_id, 0), founders));
     }

@@ -49,6 +49,8 @@ struct Notes {
     job_ids: VecDeque<String>,
     /// How many records the file has, if it ends in a sound one.
     records: Option<usize>,
+    /// The file was missing or damaged, so the box may hold results from after `entry`.
+    is_incomplete: bool,
 }
 
 impl Notes {
@@ -60,6 +62,7 @@ impl Notes {
             records += 1;
         }
         notes.records = Some(records).filter(|&records| records > 0 && bytes.is_empty());
+        notes.is_incomplete = notes.records.is_none();
         if notes.entry.is_none()
             && let Some(content) = record::take(&mut record::read_or_empty(disk, EARLIER_FILE).await?)?
         {
@@ -153,10 +156,11 @@ impl Witness {
         let mut notes = self.notes.lock().await;
         let notes = notes.as_mut().ok_or(NoAnswer::NotVoting)?;
         match ask_about(context, entry.leader_id, notes.entry).await? {
-            Finding::Contained => {}
-            Finding::GivenUp => hand_in(context, entry.leader_id.node_id, notes).await?,
+            Finding::Contained if !notes.is_incomplete => {}
+            Finding::Contained | Finding::GivenUp => hand_in(context, entry.leader_id.node_id, notes).await?,
             Finding::Lacking => return Err(NoAnswer::Disputed),
         }
+        notes.is_incomplete = false;
         let newer = (Some(entry) > notes.entry).then_some(Record::Entry(entry));
         let started = job.filter(|id| !notes.job_ids.contains(id)).map(Record::JobStarted);
         let new: Vec<_> = newer.into_iter().chain(started).collect();
@@ -207,5 +211,5 @@ async fn hand_in(context: &Context, leader: NodeId, notes: &Notes) -> Result<(),
         }
         restore(committed, Vec::new()).await?;
     }
-    restore(Vec::new(), notes.job_ids.iter().cloned().collect()).await
+    if notes.job_ids.is_empty() { Ok(()) } else { restore(Vec::new(), notes.job_ids.iter().cloned().collect()).await }
 }

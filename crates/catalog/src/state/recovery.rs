@@ -7,7 +7,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, NodeId};
 
-use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict, changed};
+use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict};
 
 /// A witness that has missed more elections than this is believed.
 const TERMS_MAX: usize = 4_096;
@@ -29,7 +29,7 @@ type Author = (u64, NodeId);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Recovery {
     identity: Option<LogIdentity>,
-    /// The latest epoch whose witnesses have handed in their results.
+    /// The latest epoch whose forced recovery has ended.
     epoch: u64,
     halted_by: Option<NodeId>,
     /// The index of each author's first entry, oldest first. A log from before this table begins it late.
@@ -41,8 +41,8 @@ pub(super) struct Recovery {
 pub enum RecoveryChange {
     /// The log's first entry under this identity, or the end of a forced recovery. A later epoch ends a halt.
     Open { identity: LogIdentity, epoch: u64 },
-    /// This box has witnessed an entry that the log lacks.
-    Halt { witness: NodeId },
+    /// This box has witnessed an entry that the log lacks, and that no recovery up to this epoch gave up.
+    Halt { witness: NodeId, epoch: u64 },
     /// Committed jobs that a forced recovery gave up, and the IDs of jobs that may have committed.
     Restore { committed: Vec<Job>, started: Vec<String> },
 }
@@ -103,7 +103,10 @@ impl State {
                 }
                 Ok(Applied::Changed)
             }
-            RecoveryChange::Halt { witness } => changed(self.recovery.halted_by.replace(witness).is_none()),
+            RecoveryChange::Halt { witness, epoch } => {
+                (self.recovery.epoch, self.recovery.halted_by) = (epoch, Some(witness));
+                Ok(Applied::Changed)
+            }
             RecoveryChange::Restore { committed, started } => {
                 committed.into_iter().for_each(|job| self.restore_result(job));
                 started.into_iter().for_each(|id| self.retire_id(id));

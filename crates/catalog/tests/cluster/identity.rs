@@ -90,6 +90,46 @@ async fn a_log_is_founded_only_on_request_by_three_quarters_of_the_boxes_and_onc
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_founder_that_dies_at_any_moment_leaves_one_log() {
+    for after_ms in 0..40 {
+        let mut cluster = Cluster::new(1, 8, Config::new(1, after_ms));
+        cluster.start(&cluster.nodes());
+        wait(1).await;
+        let founding = cluster.client().found(None, within(10));
+        _ = tokio::time::timeout(std::time::Duration::from_millis(after_ms), founding).await;
+        cluster.crash(&VOTERS[2..]);
+        _ = cluster.client().found(None, within(10)).await;
+        cluster.start(&VOTERS[2..]);
+        assert_eq!(cluster.write("first").await, Ok(Applied::Changed), "after {after_ms} ms");
+        wait(3).await;
+        assert_eq!(cluster.with_role(Role::Follower).len(), 2, "after {after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_of_an_unknown_recovery_halts_the_one_under_way() {
+    let mut cluster = Cluster::of_eight().await;
+    for _ in 0..2 {
+        cluster.reimage(&VOTERS, None);
+        wait(1).await;
+        cluster.force().await;
+        cluster.write("first").await.unwrap();
+    }
+    cluster.commit("job", "first").await;
+    cluster.crash(&HOLDERS);
+    cluster.reimage(&cluster.nodes()[..6], None);
+    wait(1).await;
+    // A slow disk keeps the recovery waiting until the holders are back.
+    cluster.disks[&NodeId(5)].set_sync_latency(std::time::Duration::from_secs(5));
+    cluster.force().await;
+    cluster.start(&HOLDERS);
+    assert!(matches!(cluster.obstacle().await, Obstacle::Halted { .. }));
+    cluster.force().await;
+    wait(10).await;
+    cluster.assert_first_output_stands().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn wiped_boxes_form_no_log_and_a_forced_one_takes_back_the_results() {
     let mut cluster = Cluster::of_eight().await;
     cluster.commit("job", "first").await;

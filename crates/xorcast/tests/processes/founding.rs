@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::harness::{SUBMIT, Site, WINDOW, eventually};
+use crate::harness::{SUBMIT, Site, WINDOW, entries, eventually};
 
 const FIRST: &str = "k,v\nx,4\ny,2\n";
 const RECOVER: &str = "cluster recover --cluster c --accept-loss";
@@ -161,4 +161,30 @@ fn a_box_does_not_start_on_the_data_folder_of_another_cluster() {
     grid.fault("wipe", &["n000".into()]);
     grid.copy("d/data/n000", "c/data");
     grid.site.fails("cluster fault --cluster c restart n000", 4, "belongs to the cluster whose log is");
+}
+
+#[test]
+fn the_holders_of_a_stored_cluster_learn_its_jobs_and_give_them_back() {
+    let site = Site::new();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/cluster-format-1.tar.gz");
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(site.path("")).status().unwrap().success());
+    let address = format!("127.78.{}.{}:", rand::random_range(2..255), rand::random_range(1..255));
+    site.write("c/grid.toml", &site.read("c/grid.toml").replace("127.77.1.1:", &address));
+    site.ok("cluster up --cluster c");
+    site.fails("cluster found --cluster c", 4, "founded already");
+    let (jobs, boxes) = (["job", "lookup", "sum"], entries(&site.path("c/data")));
+    let is_held = |job: &str| {
+        let files = boxes.iter().filter_map(|folder| folder.join("results").read_dir().ok()).flatten().flatten();
+        let name = [&[job.len() as u8], job.as_bytes()].concat();
+        files.filter_map(|file| std::fs::read(file.path()).ok()).any(|it| it.windows(name.len()).any(|it| it == name))
+    };
+    eventually("the holders have the jobs", || jobs.into_iter().all(is_held));
+    site.ok("cluster down --cluster c");
+    boxes.iter().for_each(|folder| std::fs::remove_dir_all(folder.join("catalog")).unwrap());
+    site.fails("cluster up --cluster c", 4, "no box in reach has a log");
+    site.ok(RECOVER);
+    for job in jobs {
+        site.ok(&format!("job fetch --cluster c --job-id {job} --output out.csv"));
+        assert_eq!(site.read("out.csv"), site.read(&format!("expected/{job}.csv")));
+    }
 }
