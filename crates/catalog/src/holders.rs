@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xorcast_model::{JobStats, NodeId};
 use xorcast_net::Class;
 
@@ -27,10 +27,11 @@ const RESULTS_PER_CALL_MAX: usize = 8;
 type Wanted = BTreeMap<String, String>;
 type Names = BTreeSet<String>;
 
-/// `changed` names the jobs that have just committed or moved.
+/// `changed` names the jobs that are about to commit, or whose outputs have moved.
 pub async fn tend(context: &Context, leadership: &Leadership, changed: mpsc::Receiver<String>) -> ! {
     let changed = stream::unfold(changed, |mut changed| async { Some((changed.recv().await?, changed)) });
-    let tell = changed.for_each_concurrent(CALLS_AT_ONCE_MAX, |id| tell_holders(context, leadership, id)).boxed();
+    let tell =
+        changed.for_each_concurrent(CALLS_AT_ONCE_MAX, |id| tell_holders(context, leadership.clone(), id)).boxed();
     let check = async {
         sleep(FIRST_CHECK_DELAY).await;
         let mut unwanted = BTreeMap::new();
@@ -42,7 +43,13 @@ pub async fn tend(context: &Context, leadership: &Leadership, changed: mpsc::Rec
     tokio::join!(biased; tell, check).1
 }
 
-async fn tell_holders(context: &Context, leadership: &Leadership, id: String) {
+async fn tell_holders(context: &Context, mut leadership: Leadership, id: String) {
+    let ended = async {
+        while leadership.state(|state| state.is_running(&id)) {
+            leadership.changed().await;
+        }
+    };
+    _ = timeout(CALL_TIMEOUT, ended).await;
     let Some(job) = leadership.state(|state| bare_job(state, &id)) else { return };
     let holders = Vec::from_iter(holders_of(&job));
     let request = Request::HoldResults { entry: leadership.applied(), keep: vec![job], discard: Names::new() };

@@ -76,9 +76,13 @@ impl Leadership {
 
     /// Never forwarded, so a leader that has been replaced commits nothing.
     pub async fn propose(&self, command: Command) -> Result<Applied> {
+        // Beforehand, since whoever runs a job is stopped as soon as it has ended.
+        if let Command::Commit { job, .. } = &command {
+            _ = self.changed_results.try_send(job.clone());
+        }
         let verdict = self.write(encode_proposal(&self.context, &command)?).await;
         let applied = verdict.map_err(|_| Error::Unavailable("this box no longer leads".into()))??;
-        if let Command::Commit { job, .. } | Command::ReplaceObject { owner: Owner::Output { job }, .. } = command {
+        if let Command::ReplaceObject { owner: Owner::Output { job }, .. } = command {
             _ = self.changed_results.try_send(job);
         }
         Ok(applied)

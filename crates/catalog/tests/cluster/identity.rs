@@ -254,6 +254,27 @@ async fn the_id_of_a_job_whose_holders_are_lost_too_is_not_used_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn holders_hear_of_a_commit_at_once_even_if_its_proposer_has_gone() {
+    let mut cluster = Cluster::of_eight().await;
+    wait(5).await;
+    let mut lead = cluster.running[&cluster.leader()].lead().await;
+    let has_committed = async {
+        while lead.state(|state| state.job("job").is_none_or(|job| job.is_running())) {
+            lead.changed().await;
+        }
+    };
+    tokio::select! { biased;
+        () = has_committed => {}
+        _ = cluster.run("job", "first") => panic!("the state changes before the proposer is told"),
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    cluster.reimage(&VOTERS, None);
+    wait(1).await;
+    cluster.force().await;
+    cluster.assert_first_output_stands().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn holders_learn_the_jobs_of_outputs_that_they_were_not_told_of() {
     let mut cluster = Cluster::of_eight().await;
     cluster.commit("job", "first").await;
