@@ -119,6 +119,30 @@ fn a_register_that_resets_or_blinks_gives_only_what_was_used() {
 }
 
 #[test]
+fn a_blip_or_a_swapped_meter_books_no_energy() {
+    let meters: [(&str, &[&str], &str); 10] = [
+        ("blip", &["8200", "0.001", "8200.2"], "0.200,0"),
+        ("blip_first", &["0.001", "8200", "8200.2"], "0.200,1"),
+        ("blip_long", &["8200", "0.001", "0.002", "0.001", "8200.4"], "0.400,0"),
+        // 1.8 MW, which is this meter's usual load.
+        ("large", &["1000", "1030", "1060", "1095"], "95.000,0"),
+        ("one_value", &["5"], ",0"),
+        ("spike", &["8200", "99999", "8200.2"], "0.200,0"),
+        // 0.2 on the old meter and 0.1 on the new one.
+        ("swap_down", &["9000", "9000.2", "6000", "6000.1"], "0.300,1"),
+        ("swap_low", &["9000", "9000.2", "400", "400.1"], "0.300,1"),
+        ("swap_near", &["9000", "9000.2", "8997", "8997.1"], "0.300,1"),
+        ("swap_up", &["100", "100.2", "52000", "52000.1"], "0.300,1"),
+    ];
+    let rows = Vec::from_iter(meters.iter().flat_map(|(meter, values, _)| {
+        values.iter().enumerate().map(move |(minute, kwh)| format!("10:0{minute},{meter},F1,0,{kwh}"))
+    }));
+    let (table, sql) = (example!("recipes/registers_schema"), example!("recipes/register_energy"));
+    let output = run(table, "ts,meter_id,feeder_id,rev,kwh", &Vec::from_iter(rows.iter().map(String::as_str)), sql);
+    assert_eq!(output[1..], meters.map(|(meter, _, right)| format!("{meter},{right}")));
+}
+
+#[test]
 fn the_coincident_peak_is_below_the_sum_of_the_peaks() {
     let rows = [
         // The feeder's load is 5, 7, 3, 9, 9 and 8.
