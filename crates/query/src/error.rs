@@ -6,6 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use datafusion::error::DataFusionError;
 use xorcast_model::engine::{EngineError, Result};
 
+use crate::sql::message;
+
 /// Carries one of our errors through DataFusion.
 pub fn external(error: EngineError) -> DataFusionError {
     DataFusionError::External(Box::new(error))
@@ -31,14 +33,6 @@ pub fn failed(error: impl Into<DataFusionError>) -> EngineError {
     match error.find_root() {
         DataFusionError::ResourcesExhausted(text) => EngineError::Local(format!("out of memory: {text}")),
         _ => EngineError::Query(message(&error)),
-    }
-}
-
-fn message(error: &DataFusionError) -> String {
-    match error.find_root() {
-        DataFusionError::SQL(error, _) => error.to_string(),
-        DataFusionError::NotImplemented(text) => format!("not supported: {text}"),
-        root => root.message().into_owned(),
     }
 }
 

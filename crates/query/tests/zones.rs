@@ -31,6 +31,7 @@ fn all_paths_agree_on_new_rules_and_in_the_far_future() {
         ("America/Vancouver", "2027-01-05", "2027-01-05", "07", "-07:00"),
         ("America/Vancouver", "2025-01-05", "2025-01-05", "08", "-08:00"),
         ("Europe/Paris", "2100-07-05", "2100-07-04", "22", "+02:00"),
+        ("Europe/Paris", "2250-07-05", "2250-07-04", "22", "+02:00"),
         ("Europe/Paris", "2250-01-05", "2250-01-04", "23", "+01:00"),
     ] {
         let (local, utc) = (format!("{day} 00:30:00"), format!("{eve}T{midnight_utc}:30:00Z"));
@@ -38,6 +39,8 @@ fn all_paths_agree_on_new_rules_and_in_the_far_future() {
         from_local(&format!("(v TIMESTAMP) WITH (time_zone = '{zone}')"), "v");
         from_local("(v TIMESTAMP)", &format!("v AT TIME ZONE '{zone}' AT TIME ZONE 'UTC'"));
         from_local("(v VARCHAR)", &format!("(v || ' {zone}')::TIMESTAMPTZ"));
+        from_local("(v VARCHAR)", &format!("to_timestamp(v || ' {zone}', '%F %T %Z')"));
+        from_local("(v VARCHAR)", &format!("to_timestamp_seconds('{local} {zone}', '%d/%m/%Y', '%F %T %Z')"));
 
         let from_utc =
             |expr: String, right: String| assert_eq!(answer("(v TIMESTAMP)", &[&utc], &expr), [right], "{expr}");
@@ -52,6 +55,39 @@ fn all_paths_agree_on_new_rules_and_in_the_far_future() {
             format!("date_trunc('day', {clock} AT TIME ZONE '{zone}') AT TIME ZONE 'UTC'"),
             format!("{eve}T{midnight_utc}:00:00Z"),
         );
+    }
+}
+
+#[test]
+fn a_named_zone_in_text_is_never_taken_for_utc() {
+    let cells = ["2027-03-28 02:30:00 Europe/Paris", "2027-10-31 02:30:00 Europe/Paris"];
+    let by_pattern = answer("(v VARCHAR)", &cells, "to_timestamp(v, '%F %T %Z')");
+    assert_eq!(by_pattern, ["2027-03-28T01:30:00Z", "2027-10-31T01:30:00Z"]);
+    let cells = ["05/01/2027", "2027-01-05 America/Vancouver"];
+    let mixed = answer("(v VARCHAR)", &cells, "to_timestamp(v, '%F %Z', '%d/%m/%Y')");
+    assert_eq!(mixed, ["2027-01-05T00:00:00Z", "2027-01-05T07:00:00Z"]);
+}
+
+/// The values are DuckDB's, with Paris as its session's zone.
+#[test]
+fn days_are_added_across_changes_of_the_clocks() {
+    for (utc, expr, right) in [
+        ("2027-03-29 00:30:00", "# - INTERVAL '1 day'", "2027-03-28T01:30:00Z"),
+        ("2027-03-27 01:30:00", "# + INTERVAL '1 day'", "2027-03-28T01:30:00Z"),
+        ("2027-10-30 00:30:00", "INTERVAL '1 day' + #", "2027-10-31T00:30:00Z"),
+        ("2027-11-01 01:30:00", "# - INTERVAL '1 day'", "2027-10-31T01:30:00Z"),
+        ("2027-02-28 01:30:00", "# + INTERVAL '1 month'", "2027-03-28T01:30:00Z"),
+        ("2027-08-31 00:30:00", "# + 2 * INTERVAL '1 month'", "2027-10-31T01:30:00Z"),
+        ("2027-03-27 11:00:00", "# + INTERVAL '1 day 1 hour'", "2027-03-28T11:00:00Z"),
+        ("2027-03-27 11:00:00", "# + INTERVAL '24 hours'", "2027-03-28T11:00:00Z"),
+        // DuckDB gives 01:00, which is after the time itself.
+        ("2027-10-31 00:30:00", "date_trunc('hour', #)", "2027-10-31T00:00:00Z"),
+        ("2027-10-31 01:30:00", "date_trunc('hour', #)", "2027-10-31T01:00:00Z"),
+        ("2027-10-31 01:30:00", "date_trunc('day', #)", "2027-10-30T22:00:00Z"),
+    ] {
+        // A reading in the repeated hour would name only its later pass, so the zone is put on by a cast.
+        let zoned = "arrow_cast(v::TIMESTAMPTZ, 'Timestamp(µs, \"Europe/Paris\")')";
+        assert_eq!(answer("(v TIMESTAMP)", &[utc], &expr.replace('#', zoned)), [right], "{utc}: {expr}");
     }
 }
 

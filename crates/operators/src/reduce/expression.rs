@@ -235,7 +235,7 @@ impl Columns<'_> {
             Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::Timestamp(..) | DataType::Date32) => {
                 self.monotone_time(&cast.expr)
             }
-            _ => self.monotone_time(time_argument(expr, &["date_trunc", "date_bin"])?),
+            _ => self.monotone_time(time_argument(expr, &["date_trunc", "date_bin", "time_bucket"])?),
         }
     }
 

@@ -7,7 +7,8 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use crate::rewrite::named;
 
 /// A key is worked out for every row, before any filter, so it may use only functions that have a value for all.
-const CANNOT_FAIL: [&str; 7] = ["date_trunc", "date_bin", "date_part", "timezone", "lower", "upper", "left"];
+const CANNOT_FAIL: [&str; 8] =
+    ["date_trunc", "date_bin", "time_bucket", "date_part", "timezone", "lower", "upper", "left"];
 
 /// Stands for a value that a row had when it was shuffled.
 pub fn variable(index: usize) -> Expr {
@@ -96,7 +97,11 @@ pub fn cannot_fail(expr: &Expr) -> bool {
         Ok(match part {
             Expr::Column(_) | Expr::Literal(..) => false,
             Expr::Cast(cast) => !cast.field.data_type().is_temporal() && !cast.field.data_type().is_string(),
-            Expr::ScalarFunction(call) => !CANNOT_FAIL.contains(&call.name()),
+            Expr::ScalarFunction(call) if CANNOT_FAIL.contains(&call.name()) => {
+                // A unit, a width or a zone that comes from a column may be a wrong one.
+                let is_about_time = call.name().starts_with("date_") || call.name().starts_with("time");
+                is_about_time && call.args.iter().enumerate().any(|(place, arg)| place != 1 && varies(arg))
+            }
             _ => true,
         })
     });

@@ -174,7 +174,9 @@ pub fn is_whole_minutes(expr: &Expr) -> bool {
         ("date_trunc", Some(unit), 2) => {
             unit.try_as_str().flatten().is_some_and(|unit| !unit.to_lowercase().contains("second"))
         }
-        ("date_bin", Some(ScalarValue::IntervalMonthDayNano(Some(step))), 2) => step.nanoseconds % 60_000_000_000 == 0,
+        ("date_bin" | "time_bucket", Some(ScalarValue::IntervalMonthDayNano(Some(step))), 2) => {
+            step.nanoseconds % 60_000_000_000 == 0
+        }
         _ => false,
     }
 }

@@ -5,48 +5,25 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Scalar};
 use arrow::compute::kernels::numeric;
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type};
 use arrow::error::ArrowError;
-use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_err};
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, exec_err};
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-/// As in DuckDB, `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a time.
-#[derive(Debug)]
-pub struct Operators;
-
-impl ExprPlanner for Operators {
-    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{BitwiseXor, Divide, DuckIntegerDivide, Minus, Plus};
-        let both = |test: fn(&DataType) -> bool| {
-            [&raw.left, &raw.right].iter().all(|side| side.get_type(schema).is_ok_and(|t| test(&t) || t.is_null()))
-        };
-        let double = |expr| datafusion::logical_expr::cast(expr, DataType::Float64);
-        if let (Plus | Minus, Ok(DataType::Date32), Ok(DataType::Interval(_))) =
-            (&raw.op, raw.left.get_type(schema), raw.right.get_type(schema))
-        {
-            let left = datafusion::logical_expr::cast(raw.left, DataType::Timestamp(TimeUnit::Microsecond, None));
-            return Ok(PlannerResult::Original(RawBinaryExpr { left, ..raw }));
-        }
-        Ok(PlannerResult::Planned(match raw.op {
-            Divide if both(DataType::is_numeric) => double(raw.left) / double(raw.right),
-            BitwiseXor => return plan_err!("^ means different things in different dialects: use power(a, b)"),
-            DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
-            DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
-            _ => return Ok(PlannerResult::Original(raw)),
-        }))
-    }
-}
+use super::time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Operation {
     Binary(Operator),
+    /// `/` on floats, whose divisor was an integer or a decimal.
+    Quotient,
     Negate,
-    Cast { or_null: bool },
+    Cast {
+        or_null: bool,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -69,6 +46,9 @@ pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
         {
             (Operation::Binary(*op), vec![*left.clone(), *right.clone()])
         }
+        Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) if matches!(&**right, Expr::Cast(cast) if is_exact(&cast.expr) && may_be_zero(&cast.expr)) => {
+            (Operation::Quotient, vec![*left.clone(), *right.clone()])
+        }
         Expr::Negative(value) if is_exact(value) => (Operation::Negate, vec![*value.clone()]),
         Expr::Cast(to) if is_risky(&to.expr, &to.field) => (Operation::Cast { or_null: false }, vec![*to.expr.clone()]),
         Expr::TryCast(to) if is_risky(&to.expr, &to.field) => {
@@ -79,6 +59,12 @@ pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     let signature = Signature::variadic_any(Volatility::Immutable);
     let function = Checked { operation, result: expr.get_type(schema)?, place: place.to_owned(), signature };
     Ok(ScalarUDF::new_from_impl(function).call(args))
+}
+
+fn may_be_zero(divisor: &Expr) -> bool {
+    divisor
+        .as_literal()
+        .is_none_or(|constant| ScalarValue::new_zero(&constant.data_type()).is_ok_and(|zero| zero == *constant))
 }
 
 pub fn cast_is_risky(from: &DataType, to: &DataType) -> bool {
@@ -109,8 +95,21 @@ impl Checked {
         let result = match self.operation {
             Operation::Negate => numeric::neg(&array(0)?)?,
             Operation::Cast { or_null } => {
-                let options = CastOptions { safe: or_null, ..CastOptions::default() };
-                cast_with_options(&rounded(array(0)?, &self.result)?, &self.result, &options)?
+                let (values, options) = (array(0)?, CastOptions { safe: or_null, ..CastOptions::default() });
+                match time::read_all(&values, &self.result, or_null) {
+                    Some(times) => times?,
+                    None => cast_with_options(&rounded(values, &self.result, &options)?, &self.result, &options)?,
+                }
+            }
+            Operation::Quotient => {
+                let both = ColumnarValue::values_to_arrays(args)?;
+                let (dividends, divisors) =
+                    (both[0].as_primitive::<Float64Type>(), both[1].as_primitive::<Float64Type>());
+                if dividends.iter().zip(divisors).any(|(dividend, divisor)| dividend.is_some() && divisor == Some(0.0))
+                {
+                    return exec_err!("division by zero: write a / nullif(b, 0) to get NULL instead");
+                }
+                numeric::div(dividends, divisors)?
             }
             Operation::Binary(operator) => {
                 let kernel = match operator {
@@ -136,7 +135,7 @@ impl Checked {
 }
 
 /// Arrow would cut the fraction off.
-fn rounded(values: ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
+fn rounded(values: ArrayRef, to: &DataType, options: &CastOptions) -> Result<ArrayRef, ArrowError> {
     match values.data_type() {
         from if from.is_floating() && to.is_integer() => {
             let doubles = cast(&values, &DataType::Float64)?;
@@ -144,6 +143,11 @@ fn rounded(values: ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
         }
         from if from.is_decimal() && to.is_integer() => {
             cast(&values, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))
+        }
+        // Text such as '1.5' or '1e3' is a number too. Any other text is left to fail as an integer.
+        from if from.is_string() && to.is_integer() => {
+            let numbers = cast(&values, &DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))?;
+            Ok(if options.safe || numbers.null_count() == values.null_count() { numbers } else { values })
         }
         _ => Ok(values),
     }
@@ -157,6 +161,7 @@ impl ScalarUDFImpl for Checked {
             Operation::Binary(Operator::Multiply) => "multiply",
             Operation::Binary(Operator::Divide) => "divide",
             Operation::Binary(_) => "remainder",
+            Operation::Quotient => "quotient",
             Operation::Negate => "negate",
             Operation::Cast { .. } => "convert",
         }

@@ -21,7 +21,7 @@ use itertools::Itertools;
 use xorcast_model::engine::Source;
 use xorcast_table::Table;
 
-use super::arithmetic::Operators;
+use super::planner::Planner;
 use crate::leaf::{Leaf, Origin};
 
 /// It holds no tables and no data, so all jobs share it.
@@ -41,10 +41,10 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
         .with_default_features()
         .with_physical_optimizer_rules(super::resort::physical_rules())
         .build();
-    for function in xorcast_operators::aggregate_functions() {
+    for function in xorcast_operators::aggregate_functions().into_iter().chain(super::picks::functions()) {
         state.register_udaf(function).expect("a session accepts any function");
     }
-    for function in super::functions::portable_maths() {
+    for function in super::functions::portable_maths().into_iter().chain(super::time::functions()) {
         state.register_udf(Arc::new(function)).expect("a session accepts any function");
     }
     state
@@ -65,7 +65,7 @@ impl<'a> Catalog<'a> {
     }
 
     pub fn new(tables: &'a [Table], all_nullable: bool) -> Self {
-        let ours: Arc<dyn ExprPlanner> = Arc::new(Operators);
+        let ours: Arc<dyn ExprPlanner> = Arc::new(Planner);
         Self {
             tables,
             all_nullable,
@@ -158,10 +158,13 @@ struct TypesOfTables;
 
 impl TypePlanner for TypesOfTables {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
-        use ast::DataType::{Datetime, Decimal, Numeric, Timestamp};
+        use ast::DataType::{Datetime, Decimal, Numeric, Time, Timestamp};
         use ast::TimezoneInfo::{Tz, WithTimeZone};
         let data_type = match sql_type {
-            Timestamp(None, Tz | WithTimeZone) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            Timestamp(None, Tz | WithTimeZone) => super::time::timestamp_in_utc(),
+            Time(None, ast::TimezoneInfo::None | ast::TimezoneInfo::WithoutTimeZone) => {
+                DataType::Time64(TimeUnit::Microsecond)
+            }
             Timestamp(None, _) | Datetime(None) => DataType::Timestamp(TimeUnit::Microsecond, None),
             Decimal(ast::ExactNumberInfo::None) | Numeric(ast::ExactNumberInfo::None) => DataType::Decimal128(18, 3),
             _ => return Ok(None),

@@ -8,34 +8,16 @@ use datafusion::sql::sqlparser::ast::{
     CaseWhen, CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, Ident, Join, JoinConstraint, JoinOperator, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TableAlias, TableFactor, TableWithJoins, UnaryOperator, Value,
-    ValueWithSpan, VisitorMut, WildcardAdditionalOptions,
+    VisitorMut, WildcardAdditionalOptions,
 };
 
 use super::SESSION;
+use super::spellings::{respell, respell_series};
 
-/// Each `part(time)` is `date_part('part', time)`.
-const DATE_PARTS: [(&str, &str); 13] = [
-    ("year", "year"),
-    ("isoyear", "isoyear"),
-    ("quarter", "quarter"),
-    ("month", "month"),
-    ("week", "week"),
-    ("day", "day"),
-    ("dayofweek", "dow"),
-    ("isodow", "isodow"),
-    ("dayofyear", "doy"),
-    ("hour", "hour"),
-    ("minute", "minute"),
-    ("second", "second"),
-    ("epoch", "epoch"),
-];
 /// DataFusion gives these no sign, which would make `row_number() - 1` a decimal.
 const UNSIGNED: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
-const SYNONYMS: [(&str, &str); 4] =
-    [("first", "first_value"), ("last", "last_value"), ("list", "array_agg"), ("quantile", "quantile_disc")];
-const PATTERN_TAKERS: [(&str, &str); 2] = [("strftime", "to_char"), ("strptime", "to_timestamp")];
 
-type Verdict = ControlFlow<&'static str>;
+pub type Verdict = ControlFlow<&'static str>;
 
 #[derive(Default)]
 pub struct Dialect {
@@ -102,17 +84,20 @@ impl VisitorMut for Dialect {
         }
     }
 
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> Verdict {
+        respell_series(factor);
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Verdict {
+        respell(expr)?;
         match expr {
             Expr::Function(call)
                 if call.over.is_some() && UNSIGNED.contains(&call.name.to_string().to_lowercase().as_str()) =>
             {
                 *expr = cast(expr.clone(), DataType::BigInt(None));
             }
-            Expr::Function(call) => {
-                respell(call)?;
-                self.tell_apart(call);
-            }
+            Expr::Function(call) => self.tell_apart(call),
             Expr::SimilarTo { .. } => {
                 return ControlFlow::Break("SIMILAR TO means different things in different dialects: use LIKE or ~");
             }
@@ -122,12 +107,6 @@ impl VisitorMut for Dialect {
                 return ControlFlow::Break(
                     "a negative start means different things in different dialects: use right()",
                 );
-            }
-            // A window frame takes `INTERVAL '30' SECOND`, but not `INTERVAL 30 SECOND`.
-            Expr::Interval(interval) => {
-                if let Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) = &*interval.value {
-                    *interval.value = text(digits);
-                }
             }
             // 1.5 is a decimal, but 1.5e0 is a float.
             Expr::Value(value) => {
@@ -147,7 +126,7 @@ fn refuse_if(condition: bool, refusal: &'static str) -> Verdict {
     if condition { ControlFlow::Break(refusal) } else { ControlFlow::Continue(()) }
 }
 
-fn cast(expr: Expr, data_type: DataType) -> Expr {
+pub fn cast(expr: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(expr), data_type, format: None }
 }
 
@@ -167,42 +146,8 @@ fn first_argument(call: &mut Function) -> Option<&mut Expr> {
     if let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first_mut()? { Some(first) } else { None }
 }
 
-fn text(text: &str) -> Expr {
+pub fn text(text: &str) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_owned()))
-}
-
-fn respell(call: &mut Function) -> Verdict {
-    let name = call.name.to_string().to_lowercase();
-    let find = |names: &[(&str, &'static str)]| names.iter().find(|(theirs, _)| *theirs == name).map(|(_, ours)| *ours);
-    if let (Some(part), FunctionArguments::List(list)) = (find(&DATE_PARTS), &mut call.args) {
-        list.args.insert(0, FunctionArg::Unnamed(text(part).into()));
-        call.name = Ident::new("date_part").into();
-    } else if let Some(ours) = find(&SYNONYMS) {
-        call.name = Ident::new(ours).into();
-    } else if let Some(ours) = find(&PATTERN_TAKERS) {
-        call.name = Ident::new(ours).into();
-        if let FunctionArguments::List(list) = &mut call.args {
-            return list.args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, name == "strptime"));
-        }
-    }
-    ControlFlow::Continue(())
-}
-
-/// In DuckDB `%f` is microseconds and `%g` milliseconds. DataFusion would read ".25" as 25 nanoseconds, and `%g` as a year.
-fn respell_fractions(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
-    let FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(ValueWithSpan {
-        value: Value::SingleQuotedString(pattern),
-        ..
-    }))) = argument
-    else {
-        return ControlFlow::Break("the pattern of strftime or strptime must be text in quotes");
-    };
-    let respell = |part: &str| {
-        let part = if is_parsing { part.replace(".%f", "%.f").replace(".%g", "%.f") } else { part.to_owned() };
-        part.replace("%f", "%6f").replace("%g", "%3f")
-    };
-    *pattern = pattern.split("%%").map(respell).collect::<Vec<_>>().join("%%");
-    ControlFlow::Continue(())
 }
 
 /// DataFusion would take the shared column from one side, and give NULL for the rows that only the other has.

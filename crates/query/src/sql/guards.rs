@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit, when};
 
 use super::arithmetic::cast_is_risky;
 use super::functions::is_total;
@@ -39,6 +39,14 @@ fn guard_filter(predicate: Expr, schema: &DFSchema) -> Result<Expr> {
 
 fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let (left, op, right) = match expr {
+        Expr::AggregateFunction(mut call) => {
+            guard_arguments(&mut call.params.args, call.params.filter.as_deref(), schema)?;
+            return Ok(Transformed::yes(Expr::AggregateFunction(call)));
+        }
+        Expr::WindowFunction(mut call) => {
+            guard_arguments(&mut call.params.args, call.params.filter.as_deref(), schema)?;
+            return Ok(Transformed::yes(Expr::WindowFunction(call)));
+        }
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })
             if can_fail(&right, schema) =>
         {
@@ -55,6 +63,15 @@ fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         guarded.when(lit(!decides), right.clone()).otherwise(binary_expr(lit(ScalarValue::Boolean(None)), op, right))
     };
     guarded.map(Transformed::yes)
+}
+
+/// An aggregate's arguments are worked out even for the rows that its FILTER turns away.
+fn guard_arguments(args: &mut [Expr], filter: Option<&Expr>, schema: &DFSchema) -> Result<()> {
+    let Some(filter) = filter else { return Ok(()) };
+    for arg in args.iter_mut().filter(|arg| can_fail(arg, schema)) {
+        *arg = when(filter.clone(), std::mem::take(arg)).end()?;
+    }
+    Ok(())
 }
 
 fn size(expr: &Expr) -> usize {

@@ -2,17 +2,24 @@
 
 mod arithmetic;
 mod catalog;
+mod correlated;
 mod dialect;
+mod frames;
 mod functions;
 mod guards;
-mod intervals;
+mod kernel;
 mod order;
+mod picks;
+mod planner;
 mod repairs;
 mod resort;
 mod semantics;
 mod shares;
+mod spellings;
 mod text;
 mod ties;
+mod time;
+mod wording;
 
 use std::sync::Arc;
 
@@ -32,6 +39,7 @@ pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use order::{sort, total_order};
 pub use ties::relies_on_row_order;
+pub use wording::message;
 
 /// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
 const RULES_LEFT_OUT: [&str; 2] = ["single_distinct_aggregation_to_group_by", "push_down_limit"];
@@ -55,8 +63,10 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let tables = catalog.used();
     let header = plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), &tables)).collect();
 
-    let plan = SESSION.analyzer().execute_and_check(repairs::apply(plan)?, options, |_, _| {})?;
-    let plan = semantics::apply(plan)?;
+    // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
+    let plan =
+        SESSION.analyzer().rules.iter().try_fold(repairs::apply(plan)?, |plan, rule| rule.analyze(plan, options))?;
+    let plan = semantics::apply(correlated::apply(time::microseconds::apply(plan)?)?)?;
     let now = DateTime::from_timestamp_millis(now_unix_ms).unwrap_or_default();
     let context = Context { now, aliases: Arc::default() };
     let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));

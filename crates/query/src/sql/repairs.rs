@@ -2,26 +2,34 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Operator, Union, Window, cast,
-};
+use datafusion::logical_expr::{Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Union, Window, cast};
 use itertools::Itertools;
 
+use super::frames;
+use super::planner::UNIFY_ARGUMENTS;
 use crate::rewrite::{aliased, columns, keeping_names, named, project};
-
-/// Their arguments are brought to one type.
-const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
 
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let repaired = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        let repair = |expr| floats_win(times_win(expr, &schema), &schema).map(Transformed::yes);
+        let repair = |mut expr| {
+            if let Expr::WindowFunction(call) = &mut expr {
+                frames::fit_key(&mut call.params, &schema)?;
+                // DataFusion's own cast of the default would cut its fraction off.
+                if let ("lag" | "lead", [value, _, default]) = (call.fun.name(), &mut call.params.args[..])
+                    && let Some(data_type) = value.get_type(&schema).ok().filter(|data_type| !data_type.is_null())
+                {
+                    *default = cast(std::mem::take(default), data_type);
+                }
+            }
+            floats_win(expr, &schema).map(Transformed::yes)
+        };
         let node = keeping_names(node, |expr| expr.transform_up(repair))?;
         Ok(Transformed::yes(match node.data {
             LogicalPlan::Union(union) => floats_win_in_union(union)?,
@@ -33,23 +41,6 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         }))
     })?;
     Ok(repaired.data)
-}
-
-/// DataFusion would compare a time with text in nanoseconds, which cannot hold a bound such as '9999-12-31'.
-fn times_win(mut expr: Expr, schema: &DFSchema) -> Expr {
-    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    const TIME: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
-    let sides: Vec<&mut Expr> = match &mut expr {
-        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => vec![left, right],
-        Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
-        Expr::InList(test) => test.list.iter_mut().chain([&mut *test.expr]).collect(),
-        _ => Vec::new(),
-    };
-    if sides.iter().any(|side| side.get_type(schema).is_ok_and(|data_type| data_type == TIME)) {
-        let texts = sides.into_iter().filter(|side| side.as_literal().is_some_and(|it| it.data_type().is_string()));
-        texts.for_each(|text| *text = cast(std::mem::take(text), TIME));
-    }
-    expr
 }
 
 /// Where a float meets a decimal, DataFusion would cut the float to 15 places and fail on a large one.

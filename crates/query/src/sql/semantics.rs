@@ -1,15 +1,20 @@
 //! Refuses what cannot be repeated, and makes arithmetic exact.
 
-use arrow::array::timezone::Tz;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, WindowFunctionDefinition};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, WindowFunctionDefinition, lit, when};
 
 use super::arithmetic::checked;
 use super::functions::canonical;
-use super::intervals::{by_length, shift_by_duration};
+use super::kernel::try_constants;
+use super::time::{self, intervals};
 use crate::rewrite::{aliased, columns, keeping_names, project};
+
+/// What `trim` takes off, as in DuckDB: Unicode's spaces, such as a spreadsheet's no-break space, but not tabs.
+const SPACES: &str = " \u{a0}\u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2007}\u{2008}\u{2009}\
+                      \u{200a}\u{202f}\u{205f}\u{3000}";
 
 /// It must run before constants are folded.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -19,7 +24,11 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
             let place = place(&expr);
             expr.transform_up(|expr| rewrite(expr, &schema, &place).map(Transformed::yes))
         })?;
-        canonical_results(node.data).map(Transformed::yes)
+        let mut node = node.data;
+        if let LogicalPlan::Sort(sort) = &mut node {
+            sort.expr.iter_mut().for_each(|key| key.expr = intervals::comparable(key.expr.clone(), &schema));
+        }
+        canonical_results(node).map(Transformed::yes)
     })?;
     Ok(rewritten.data)
 }
@@ -34,6 +43,10 @@ fn place(expr: &Expr) -> String {
 
 fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     check(&expr)?;
+    let expr = match &expr {
+        Expr::ScalarFunction(call) => replacement(call, schema)?.unwrap_or(expr),
+        _ => expr,
+    };
     let makes_a_value = matches!(
         expr,
         Expr::BinaryExpr(_) | Expr::Negative(_) | Expr::ScalarFunction(_) | Expr::Cast(_) | Expr::TryCast(_)
@@ -41,8 +54,26 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
     let is_from_exact = matches!(&expr, Expr::Cast(cast)
         if cast.expr.get_type(schema).is_ok_and(|from| from.is_integer() || from.is_decimal()));
     let is_new_float = makes_a_value && !is_from_exact && expr.get_type(schema).is_ok_and(|t| t.is_floating());
-    let expr = checked(shift_by_duration(by_length(expr, schema)?, schema), schema, place)?;
+    let expr = time::end_of_day::rewrite(expr, schema)?;
+    let expr = checked(intervals::rewrite(expr, schema)?, schema, place)?;
     Ok(if is_new_float { canonical(expr) } else { expr })
+}
+
+fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
+    try_constants(call, schema)?;
+    let mut args = call.args.clone();
+    match (call.name(), &mut args[..]) {
+        ("btrim" | "ltrim" | "rtrim", [text]) => {
+            let spaces = lit(SPACES).cast_to(&text.get_type(schema)?, schema)?;
+            args.push(spaces);
+        }
+        // DataFusion panics on a length below zero.
+        ("lpad" | "rpad", [_, length, ..]) => {
+            *length = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length.clone())?;
+        }
+        _ => return Ok(time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema))),
+    }
+    Ok(Some(call.func.call(args)))
 }
 
 fn check(expr: &Expr) -> Result<()> {
@@ -51,10 +82,6 @@ fn check(expr: &Expr) -> Result<()> {
             if call.func.signature().volatility == Volatility::Volatile || call.name() == "version" =>
         {
             return plan_err!("{}() is refused, because it would not give the same answer twice", call.name());
-        }
-        Expr::ScalarFunction(call) if call.name() == "timezone" => {
-            let zone = call.args[0].as_literal().and_then(|zone| zone.try_as_str().flatten());
-            return Ok(zone.map(str::parse::<Tz>).transpose().map(drop)?);
         }
         Expr::Placeholder(parameter) => return plan_err!("the parameter {} has no value", parameter.id),
         Expr::AggregateFunction(call) => &call.func,

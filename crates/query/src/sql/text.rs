@@ -20,7 +20,7 @@ const NESTING_LEVELS_MAX: usize = 100;
 /// A chain such as `a + b + c` nests without brackets, and costs time with the square of its length.
 const OPERATORS_MAX: usize = 2000;
 const SELECTS_AND_JOINS_MAX: usize = 200;
-const READS_MAX: usize = 1000;
+pub const READS_MAX: usize = 1000;
 /// Marks a column name that we made up, and is followed by an index into `Spellings::made_up`.
 const MADE_UP: &str = "#column";
 

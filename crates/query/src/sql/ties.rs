@@ -9,13 +9,13 @@ use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, AsOfJoin, Expr, Filter, LogicalPlan, SortExpr, Window, WindowFrame, WindowFrameBound,
-    WindowFrameUnits, lit,
+    WindowFrameUnits, WindowFunctionDefinition, lit,
 };
 use itertools::Itertools;
 use xorcast_operators::{first_rows_of, without_sort};
 
 use super::order::total_order;
-use super::shares;
+use super::{picks, shares};
 use crate::rewrite::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
@@ -35,6 +35,12 @@ pub fn break_all(node: LogicalPlan) -> Result<LogicalPlan> {
         LogicalPlan::AsOfJoin(join) => in_as_of_join(join),
         other => Ok(other),
     }
+}
+
+/// Whether ties between rows can decide this aggregate's result.
+pub fn sees_order(call: &Expr) -> bool {
+    let sees = |name: &str| SEE_ORDER.contains(&name) || name.starts_with("arg_");
+    call.exists(|part| Ok(matches!(part, Expr::AggregateFunction(call) if sees(call.func.name())))).unwrap_or(true)
 }
 
 /// The optimizer puts shared subexpressions first. They follow from the other columns, so they go last.
@@ -69,6 +75,7 @@ fn in_aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
     breakers.retain(|column| !aggregate.group_expr.contains(column));
     for expr in &mut aggregate.aggr_expr {
         let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { continue };
+        call = picks::as_first_value(&call.func, &call.params.args, call.params.filter.as_deref()).unwrap_or(call);
         let params = &mut call.params;
         if call.func.name() == "any_value" {
             call.func = least();
@@ -114,6 +121,17 @@ fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
             call.fun = least().into();
             let name = expr.schema_name().to_string();
             expr = Expr::WindowFunction(call.clone()).alias(name);
+        }
+        if let WindowFunctionDefinition::AggregateUDF(function) = &call.fun
+            && let Some(mut first) = picks::as_first_value(function, &call.params.args, call.params.filter.as_deref())
+        {
+            first.params.order_by = total_order(first.params.order_by, breakers.iter().cloned());
+            if let Some(Expr::AggregateFunction(unsorted)) = without_sort(&first, window.input.schema()) {
+                (call.fun, call.params.distinct) = (unsorted.func.into(), false);
+                (call.params.args, call.params.filter) = (unsorted.params.args, unsorted.params.filter);
+                let name = expr.schema_name().to_string();
+                expr = Expr::WindowFunction(call.clone()).alias(name);
+            }
         }
         let name = call.fun.name().to_owned();
         let sees_order = SEE_ORDER.contains(&name.as_str());

@@ -65,6 +65,9 @@ fn arithmetic_that_does_not_fit_names_its_column() {
         ("BIGINT", least, "-v"),
         ("BIGINT", most, "v::INTEGER"),
         ("BIGINT", most, "1 // (v - v)"),
+        ("BIGINT", "0", "1 / v"),
+        ("DECIMAL(9, 3)", "1.5", "v / 0"),
+        ("DOUBLE", "1.5", "v / 0.0"),
         ("DECIMAL(38, 0)", &nines, "v + 1"),
         ("DECIMAL(38, 0)", &nines, "v * v"),
         ("DECIMAL(38, 0)", &nines, "v::DECIMAL(9, 3)"),
@@ -172,6 +175,8 @@ fn now_is_the_time_of_submission() {
 fn a_subquery_used_as_a_value_must_have_one_row() {
     let error = answer("INTEGER", &["1", "2"], "SELECT k FROM t WHERE v = (SELECT v FROM t)").unwrap_err();
     assert!(error.contains("more than one row"), "{error}");
+    let error = answer("INTEGER", &["1", "2"], "SELECT (SELECT v FROM t b WHERE b.k = a.k) FROM t a").unwrap_err();
+    assert!(error.contains("more than one row"), "{error}");
 }
 
 #[test]
@@ -206,10 +211,19 @@ async fn it_can_be_called_from_a_task() {
 fn rows_without_end_fail_the_job() {
     let endless =
         "WITH RECURSIVE r AS (SELECT * FROM range(5000) AS s (n) UNION ALL SELECT n + 1 FROM r) SELECT max(n) FROM r";
-    for (sql, limit) in
-        [(endless, "more than 1000000 rows"), ("SELECT count(*) FROM range(100000000000)", "a series gave")]
-    {
+    for (sql, limit) in [
+        (endless, "more than 1000000 rows"),
+        ("SELECT count(*) FROM range((SELECT 100000000000))", "a series gave"),
+        ("SELECT count(*) FROM range(100000000000)", "a series gave"),
+    ] {
         let error = cluster::run(&Tables::default(), sql, 0).unwrap_err();
         assert!(matches!(&error, EngineError::Query(text) if text.contains(limit)), "{error:?}");
     }
+}
+
+#[test]
+fn a_time_may_be_the_end_of_the_day() {
+    let sql = "SELECT hour(v) AS h, minute(v) AS m, 'at ' || v AS text, DATE '2027-01-05' + v AS ts FROM t WHERE v > TIME '23:00'";
+    let expected = "h,m,text,ts\n23,30,at 23:30:00,2027-01-05T23:30:00Z\n24,0,at 24:00:00,2027-01-06T00:00:00Z\n";
+    assert_eq!(answer("TIME", &["24:00", "23:30", "01:00"], sql).unwrap(), expected);
 }

@@ -70,6 +70,39 @@ fn mistakes_are_named() {
 }
 
 #[test]
+fn patterns_of_other_dialects() {
+    assert_refused(&[
+        ("SELECT to_char(ts, 'YYYY-MM') FROM readings", "to_char: the pattern 'YYYY-MM' would be copied"),
+        ("SELECT date_format(ts, 'yyyy-MM') FROM readings", "write % codes, such as '%Y-%m"),
+        ("SELECT strftime(ts, '%Y-MM') FROM readings", "would be copied"),
+        ("SELECT to_char(installed, 'Month') FROM meters", "would be copied"),
+        ("SELECT date_format(ts, '%H:%i') FROM readings", "unknown code"),
+        ("SELECT to_timestamp(meter_id, 'YYYYMMDD') FROM readings", "write % codes"),
+        ("SELECT date_diff('fortnight', ts, ts) FROM readings", "no unit of time"),
+        ("SELECT time_bucket(INTERVAL '1 month 1 day', ts) FROM readings", "cannot mix months"),
+        ("SELECT count(*) OVER (ORDER BY ts RANGE 60 PRECEDING) FROM readings", "needs an interval"),
+    ]);
+}
+
+#[test]
+fn refusals_are_in_the_users_terms() {
+    let tables = corpus::tables(0);
+    for (expr, right) in [
+        ("meter_id COLLATE NOCASE", "not supported: COLLATE, at line 1"),
+        ("meter_id GLOB 'M*'", "the SQL cannot be read at line 1, column 17: GLOB is not supported"),
+        ("sum(meter_id)", "sum cannot take arguments of the types (VARCHAR)"),
+        ("coalesce(ts, kw)", "coalesce cannot take arguments of the types (TIMESTAMP, DECIMAL(9, 3))"),
+        ("date_diff(ts, ts)", "date_diff takes a unit in quotes and two times, not (TIMESTAMP, TIMESTAMP)"),
+        ("ts * rev", "cannot compute TIMESTAMP * INTEGER"),
+        ("rev BETWEEN ts AND ts", "cannot mix types INTEGER and TIMESTAMP in BETWEEN expression"),
+        ("kwh", "there is no column kwh; the columns are: ts, meter_id, feeder_id, rev, kw, kvar, volts"),
+    ] {
+        let refusal = tables.plan(&format!("SELECT {expr} FROM readings"), OutputFormat::Csv, |_| false).err();
+        assert!(matches!(&refusal, Some(EngineError::Invalid(text)) if text == right), "{refusal:?}");
+    }
+}
+
+#[test]
 fn sql_past_the_limits() {
     assert_refused(&[
         (&format!("SELECT '{}'", "x".repeat(300_000)), "the limit is 262144"),
@@ -78,7 +111,13 @@ fn sql_past_the_limits() {
         (&format!("SELECT 1{}", " + 1".repeat(5000)), "operators"),
         (&format!("SELECT 1{}", " UNION SELECT 1".repeat(5000)), "SELECTs"),
         (&doubling_ctes(30), "once its CTEs are written out"),
+        (&stacked_subqueries(30), "once its subqueries are written out"),
     ]);
+}
+
+fn stacked_subqueries(levels: usize) -> String {
+    let level = |n| format!(", t{} AS (SELECT (SELECT max(rev) FROM readings WHERE rev < n) AS n FROM t{n})", n + 1);
+    format!("WITH t0 AS (SELECT 1 AS n){} SELECT n FROM t{levels}", (0..levels).map(level).collect::<String>())
 }
 
 fn doubling_ctes(levels: usize) -> String {

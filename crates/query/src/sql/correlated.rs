@@ -1,0 +1,409 @@
+//! Turns into joins the correlated subqueries that DataFusion cannot, such as `(SELECT ... ORDER BY ts DESC LIMIT 1)`.
+//!
+//! The distinct values of the outer columns are the *domain*. It is joined in at the bottom of the subquery, and its
+//! columns are carried to the top: a group or a LIMIT on the way then holds for each of its rows apart. This is the
+//! method of Neumann and Kemper, "Unnesting Arbitrary Queries".
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::BooleanArray;
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, NullEquality, Result, exec_err, plan_err};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::builder::unnest_with_options;
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Distinct, Expr, ExprFunctionExt, ExprSchemable, FetchType, Filter, Join, JoinType, Limit,
+    LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery, Window, binary_expr, lit, when,
+};
+use itertools::Itertools;
+
+use super::SESSION;
+use super::kernel::Kernel;
+use super::text::READS_MAX;
+use crate::rewrite::{aliased, columns, keeping_names, named, project, with_inputs};
+
+/// Its first argument, unless its second counts several rows.
+const ONLY: Kernel = Kernel {
+    name: "subquery",
+    takes: "a value and a count",
+    types: |args| Some((args.to_vec(), args.first()?.clone())),
+    compute: |args| {
+        let counts = args.values::<Int64Type>(1)?;
+        if (0..args.rows).any(|row| counts.get(row) > Some(&1)) {
+            return exec_err!("it gave more than one row, where one value is needed");
+        }
+        Ok(args.arrays[0].clone())
+    },
+};
+/// Always true. It keeps the optimizer from dropping its arguments.
+const KEEP: Kernel = Kernel {
+    name: "keep",
+    takes: "anything",
+    types: |args| Some((args.to_vec(), DataType::Boolean)),
+    compute: |args| Ok(Arc::new(BooleanArray::from(vec![true; args.rows]))),
+};
+
+/// It runs after types are coerced.
+pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut names = Names::default();
+    let rewritten = plan.transform_up_with_subqueries(|node| match node {
+        LogicalPlan::Join(join) => in_join(join, &mut names).map(Transformed::yes),
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::Aggregate(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::Sort(_) => in_expressions(node, &mut names).map(Transformed::yes),
+        other => Ok(Transformed::no(other)),
+    })?;
+    Ok(rewritten.data)
+}
+
+#[derive(Default)]
+struct Names(usize);
+
+impl Names {
+    fn next(&mut self) -> String {
+        self.0 += 1;
+        format!("#outer{}", self.0)
+    }
+}
+
+fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
+    let (input, mut subqueries) = (node.inputs()[0], Vec::new());
+    node.apply_expressions(|expr| {
+        expr.apply(|part| {
+            subqueries.extend(hard_subquery(part, input).map(|subquery| (part.clone(), subquery.clone())));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    if subqueries.is_empty() {
+        return Ok(node);
+    }
+    let outer = repeatable(input.clone())?;
+    let (mut joined, mut replacements) = (outer.clone(), HashMap::new());
+    for (old, subquery) in subqueries.into_iter().unique() {
+        let (mut domain, mut new) = (Domain::new(&outer, &subquery.subquery, names)?, old.clone());
+        match &mut new {
+            Expr::Exists(Exists { subquery, .. })
+            | Expr::InSubquery(InSubquery { subquery, .. })
+            | Expr::SetComparison(SetComparison { subquery, .. }) => *subquery = domain.plainly_correlated(subquery)?,
+            _ => (joined, new) = domain.join_value(joined, &subquery.subquery)?,
+        }
+        check_reads(&joined)?;
+        replacements.insert(old, new);
+    }
+    let replace = |part: Expr| Ok(replacements.get(&part).cloned().map_or(Transformed::no(part), Transformed::yes));
+    let new = keeping_names(with_inputs(&node, [joined])?, |expr| expr.transform_down(replace))?.data;
+    let new = new.recompute_schema()?;
+    check_reads(&new)?;
+    if new.schema().columns() == node.schema().columns() { Ok(new) } else { project(new, columns(node.schema())) }
+}
+
+/// The subquery at the top of `expr`, if it is one that DataFusion cannot plan.
+fn hard_subquery<'a>(expr: &'a Expr, outer: &LogicalPlan) -> Option<&'a Subquery> {
+    let subquery = match expr {
+        // It knows that such a LIMIT changes nothing.
+        Expr::Exists(test) if matches!(*test.subquery.subquery, LogicalPlan::Limit(Limit { skip: None, .. })) => {
+            return None;
+        }
+        Expr::ScalarSubquery(subquery)
+        | Expr::Exists(Exists { subquery, .. })
+        | Expr::InSubquery(InSubquery { subquery, .. })
+        | Expr::SetComparison(SetComparison { subquery, .. }) => subquery,
+        _ => return None,
+    };
+    needs_domain(&subquery.subquery, outer, matches!(expr, Expr::ScalarSubquery(_))).then_some(subquery)
+}
+
+/// The tests of an inner join may as well come after it, where a subquery can be planned.
+fn in_join(mut join: Join, names: &mut Names) -> Result<LogicalPlan> {
+    let is_correlated = |test: &Expr| {
+        let is_one = |part: &Expr| matches!(part, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty());
+        test.exists(|part| Ok(is_one(part))).unwrap_or(false)
+    };
+    let Some(tests) = join.filter.take_if(|tests| join.join_type == JoinType::Inner && is_correlated(tests)) else {
+        return in_lateral_join(join, names);
+    };
+    let (after, within): (Vec<_>, Vec<_>) = split_conjunction_owned(tests).into_iter().partition(is_correlated);
+    let join = in_lateral_join(Join { filter: conjunction(within), ..join }, names)?;
+    in_expressions(filter(conjunction(after).unwrap_or(lit(true)), join)?, names)
+}
+
+fn in_lateral_join(mut join: Join, names: &mut Names) -> Result<LogicalPlan> {
+    let right = match &*join.right {
+        LogicalPlan::SubqueryAlias(alias) => &*alias.input,
+        right => right,
+    };
+    let subquery = match right {
+        LogicalPlan::Subquery(subquery) if needs_domain(&subquery.subquery, &join.left, false) => subquery,
+        _ => return Ok(LogicalPlan::Join(join)),
+    };
+    let left = repeatable(Arc::unwrap_or_clone(join.left))?;
+    let right = LogicalPlan::Subquery(Domain::new(&left, &subquery.subquery, names)?.plainly_correlated(subquery)?);
+    let is_named = matches!(*join.right, LogicalPlan::SubqueryAlias(_));
+    join.right = Arc::new(if is_named { with_inputs(&join.right, [right])? } else { right });
+    join.left = Arc::new(left);
+    let join = LogicalPlan::Join(join);
+    check_reads(&join).map(|()| join)
+}
+
+/// A domain reads the outer query again, so subqueries on top of one another double the plan.
+fn check_reads(plan: &LogicalPlan) -> Result<()> {
+    let mut reads = 0;
+    plan.apply_with_subqueries(|node| {
+        reads += usize::from(node.inputs().is_empty());
+        if reads > READS_MAX {
+            return plan_err!("the SQL reads tables more than {READS_MAX} times, once its subqueries are written out");
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })
+    .map(drop)
+}
+
+/// Ties are broken by the columns that are read. So the domain and the outer query must read the same ones.
+fn repeatable(outer: LogicalPlan) -> Result<LogicalPlan> {
+    let breaks_ties = outer.exists(|node| {
+        Ok(match node {
+            LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::AsOfJoin(_) => true,
+            LogicalPlan::Distinct(distinct) => matches!(distinct, Distinct::On(_)),
+            LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.iter().any(super::ties::sees_order),
+            _ => false,
+        })
+    })?;
+    if breaks_ties { filter(KEEP.call(columns(outer.schema())), outer) } else { Ok(outer) }
+}
+
+fn filter(test: Expr, input: LogicalPlan) -> Result<LogicalPlan> {
+    Ok(LogicalPlan::Filter(Filter::try_new(test, Arc::new(input))?))
+}
+
+/// The outer columns that `plan` uses, but not those that a lateral join inside it binds.
+fn references(plan: &LogicalPlan) -> Vec<Expr> {
+    let mut found = Vec::new();
+    _ = plan.apply_expressions(|expr| {
+        expr.apply(|part| {
+            found.extend(matches!(part, Expr::OuterReferenceColumn(..)).then(|| part.clone()));
+            Ok(TreeNodeRecursion::Continue)
+        })
+    });
+    found.extend(plan.inputs().into_iter().flat_map(references));
+    if let LogicalPlan::Join(join) = plan {
+        let is_lateral = join.right.exists(|node| Ok(matches!(node, LogicalPlan::Subquery(_)))).unwrap_or(false);
+        found.retain(|reference| !(is_lateral && join.left.schema().has_column(&column_of(reference))));
+    }
+    found.into_iter().unique().collect()
+}
+
+fn column_of(reference: &Expr) -> Column {
+    if let Expr::OuterReferenceColumn(_, column) = reference { column.clone() } else { Column::new_unqualified("") }
+}
+
+/// DataFusion lifts correlated filters out of a subquery, and through a group only if they are equalities.
+fn needs_domain(subquery: &LogicalPlan, outer: &LogicalPlan, is_scalar: bool) -> bool {
+    fn can_lift(plan: &LogicalPlan, is_grouped: bool) -> bool {
+        let inputs = |is_grouped| plan.inputs().into_iter().all(|input| can_lift(input, is_grouped));
+        let is_equality = |test: &Expr| match test {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => [(left, right), (right, left)]
+                .iter()
+                .any(|(inner, outer)| matches!(***inner, Expr::Column(_)) && !outer.any_column_refs()),
+            _ => false,
+        };
+        match plan {
+            _ if references(plan).is_empty() => true,
+            LogicalPlan::Filter(filter) => {
+                let tests = split_conjunction(&filter.predicate);
+                (!is_grouped || tests.into_iter().filter(|test| test.contains_outer()).all(is_equality))
+                    && inputs(is_grouped)
+            }
+            _ if plan.contains_outer_reference() => false,
+            LogicalPlan::Aggregate(_) => inputs(true),
+            LogicalPlan::Limit(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Unnest(_) => false,
+            _ => inputs(is_grouped),
+        }
+    }
+    let references = references(subquery);
+    let is_bound = references.iter().all(|reference| outer.schema().has_column(&column_of(reference)));
+    !references.is_empty() && is_bound && (!can_lift(subquery, false) || (is_scalar && subquery.max_rows() != Some(1)))
+}
+
+struct Domain<'a> {
+    references: Vec<Expr>,
+    /// One for each reference.
+    keys: Vec<Expr>,
+    rows: LogicalPlan,
+    names: &'a mut Names,
+}
+
+impl<'a> Domain<'a> {
+    fn new(outer: &LogicalPlan, subquery: &LogicalPlan, names: &'a mut Names) -> Result<Self> {
+        let references = references(subquery);
+        let values = references.iter().map(|reference| Expr::Column(column_of(reference)).alias(names.next()));
+        let rows = project(outer.clone(), values.collect())?;
+        let keys = columns(rows.schema());
+        Ok(Self { references, keys, rows: LogicalPlan::Distinct(Distinct::All(Arc::new(rows))), names })
+    }
+
+    /// The same subquery, with its outer columns in one filter at its top.
+    fn plainly_correlated(&mut self, subquery: &Subquery) -> Result<Subquery> {
+        let is_same =
+            |(key, outer): (&Expr, &Expr)| binary_expr(key.clone(), Operator::IsNotDistinctFrom, outer.clone());
+        let test = conjunction(self.keys.iter().zip(&self.references).map(is_same)).unwrap_or(lit(true));
+        let plan = project(filter(test, self.push(&subquery.subquery)?.0)?, columns(subquery.subquery.schema()))?;
+        Ok(subquery.with_plan(Arc::new(plan)))
+    }
+
+    /// Returns `outer` with more columns, and the value of a scalar subquery in terms of them.
+    fn join_value(&mut self, outer: LogicalPlan, subquery: &LogicalPlan) -> Result<(LogicalPlan, Expr)> {
+        let (plan, value) = (self.push(subquery)?.0, columns(subquery.schema()).remove(0));
+        let (value_name, count_name) = (self.names.next(), self.names.next());
+        let (plan, value) = if subquery.max_rows().is_some_and(|rows| rows <= 1) {
+            (project(plan, [self.keys.clone(), vec![value.alias(&value_name)]].concat())?, named(value_name))
+        } else {
+            let call = |name: &str, arg| SESSION.aggregate_functions()[name].call(vec![arg]);
+            let calls = vec![call("min", value).alias(&value_name), call("count", lit(1_i64)).alias(&count_name)];
+            let plan = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(plan), self.keys.clone(), calls)?);
+            (plan, ONLY.call(vec![named(value_name), named(count_name)]))
+        };
+        Ok((left_join(outer, self.references.iter().map(column_of).collect(), plan)?, value))
+    }
+
+    fn bound(&self, expr: Expr) -> Result<Expr> {
+        let bind = |part: Expr| match self.references.iter().position(|reference| *reference == part) {
+            Some(place) => Ok(Transformed::yes(self.keys[place].clone())),
+            None => Ok(Transformed::no(part)),
+        };
+        Ok(expr.transform_up(bind)?.data)
+    }
+
+    /// Under the names that they had.
+    fn all_bound(&self, exprs: &[Expr]) -> Result<Vec<Expr>> {
+        let one = |expr: &Expr| {
+            let ((table, name), bound) = (expr.qualified_name(), self.bound(expr.clone())?);
+            Ok(if bound == *expr { bound } else { bound.unalias().alias_qualified(table, name) })
+        };
+        exprs.iter().map(one).collect()
+    }
+
+    /// The rows of `plan` for each row of the domain, with the domain's columns, and the order that a LIMIT would see.
+    fn push(&mut self, plan: &LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+        let keys = self.keys.clone();
+        match plan {
+            LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
+                let bound = |key: &SortExpr| Ok(key.with_expr(self.bound(key.expr.clone())?));
+                let order = sort.expr.iter().map(bound).collect::<Result<_>>()?;
+                Ok((self.push(&sort.input)?.0, order))
+            }
+            _ if references(plan).is_empty() && !is_sorted(plan) => {
+                Ok((LogicalPlanBuilder::from(plan.clone()).cross_join(self.rows.clone())?.build()?, Vec::new()))
+            }
+            LogicalPlan::Filter(node) => {
+                let (input, order) = self.push(&node.input)?;
+                Ok((filter(self.bound(node.predicate.clone())?, input)?, order))
+            }
+            LogicalPlan::Projection(node) => self.carry(&node.input, self.all_bound(&node.expr)?),
+            LogicalPlan::SubqueryAlias(node) => {
+                self.carry(&node.input, aliased(columns(node.input.schema()), &node.schema))
+            }
+            LogicalPlan::Limit(limit) => self.first_rows(limit),
+            LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
+                Ok((self.groups(aggregate)?, Vec::new()))
+            }
+            LogicalPlan::Window(window) => {
+                let apart = |expr: &Expr| {
+                    let mut call = self.bound(expr.clone().unalias_nested().data)?;
+                    if let Expr::WindowFunction(call) = &mut call {
+                        call.params.partition_by.extend(keys.clone());
+                    }
+                    Ok(call.alias(expr.schema_name().to_string()))
+                };
+                let calls = window.window_expr.iter().map(apart).collect::<Result<_>>()?;
+                Ok((LogicalPlan::Window(Window::try_new(calls, Arc::new(self.push(&window.input)?.0))?), Vec::new()))
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                let rows = project(self.push(input)?.0, [columns(input.schema()), keys].concat())?;
+                Ok((LogicalPlan::Distinct(Distinct::All(Arc::new(rows))), Vec::new()))
+            }
+            LogicalPlan::Unnest(node) => {
+                let input = self.push(&node.input)?.0;
+                Ok((unnest_with_options(input, node.exec_columns.clone(), node.options.clone())?, Vec::new()))
+            }
+            LogicalPlan::Join(join)
+                if matches!(join.join_type, JoinType::Inner | JoinType::Left) && references(&join.right).is_empty() =>
+            {
+                let (left, filter) =
+                    (self.push(&join.left)?.0, join.filter.clone().map(|it| self.bound(it)).transpose()?);
+                let join = LogicalPlan::Join(Join { left: Arc::new(left), filter, ..join.clone() });
+                Ok((join.recompute_schema()?, Vec::new()))
+            }
+            _ => plan_err!("this subquery uses the outer query's columns in a way that is not supported: write a join"),
+        }
+    }
+
+    /// Projects `exprs`, the domain's columns, and the keys of the input's order.
+    fn carry(&mut self, input: &LogicalPlan, mut exprs: Vec<Expr>) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+        let (input, mut order) = self.push(input)?;
+        exprs.extend(self.keys.clone());
+        for key in &mut order {
+            let name = self.names.next();
+            exprs.push(std::mem::replace(&mut key.expr, named(&name)).alias(name));
+        }
+        Ok((project(input, exprs)?, order))
+    }
+
+    fn first_rows(&mut self, limit: &Limit) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) = (limit.get_skip_type()?, limit.get_fetch_type()?)
+        else {
+            return plan_err!("LIMIT and OFFSET must be constants");
+        };
+        let ((input, order), place) = (self.push(&limit.input)?, self.names.next());
+        let number = row_number().partition_by(self.keys.clone()).order_by(order.clone()).build()?.alias(&place);
+        let numbered = LogicalPlan::Window(Window::try_new(vec![number], Arc::new(input))?);
+        let last = fetch.map(|fetch| named(&place).lt_eq(lit(fetch.saturating_add(skip) as u64)));
+        let first = (skip > 0).then(|| named(&place).gt(lit(skip as u64)));
+        Ok((filter(conjunction(last.into_iter().chain(first)).unwrap_or(lit(true)), numbered)?, order))
+    }
+
+    fn groups(&mut self, aggregate: &Aggregate) -> Result<LogicalPlan> {
+        let group = [self.keys.clone(), self.all_bound(&aggregate.group_expr)?].concat();
+        let (calls, input) = (self.all_bound(&aggregate.aggr_expr)?, self.push(&aggregate.input)?.0);
+        let groups = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), group, calls)?);
+        if !aggregate.group_expr.is_empty() {
+            return Ok(groups);
+        }
+        // With no GROUP BY there is a row even for no rows, in which a count is 0.
+        let results = columns(&aggregate.schema);
+        let found = self.keys.iter().map(|key| key.clone().alias(self.names.next())).chain(results.clone());
+        let keys = self.keys.iter().filter_map(Expr::try_as_col).cloned().collect();
+        let all = left_join(self.rows.clone(), keys, project(groups, found.collect())?)?;
+        let or_default = |(call, result): (&Expr, Expr)| match call.clone().unalias_nested().data {
+            Expr::AggregateFunction(call) => {
+                let default = call.func.default_value(&result.get_type(&aggregate.schema)?)?;
+                when(result.clone().is_null(), lit(default)).otherwise(result)
+            }
+            _ => Ok(result),
+        };
+        let results = aggregate.aggr_expr.iter().zip(results).map(or_default).try_collect()?;
+        project(all, [aliased(results, &aggregate.schema), self.keys.clone()].concat())
+    }
+}
+
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Sort(_) => true,
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {
+            is_sorted(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+/// Matches `keys` with the first columns of `right`, and a NULL with a NULL.
+fn left_join(left: LogicalPlan, keys: Vec<Column>, right: LogicalPlan) -> Result<LogicalPlan> {
+    let firsts = right.schema().columns().into_iter().take(keys.len()).collect_vec();
+    let joined = LogicalPlanBuilder::from(left);
+    joined.join_detailed(right, JoinType::Left, (keys, firsts), None, NullEquality::NullEqualsNull)?.build()
+}

@@ -1,0 +1,100 @@
+//! Gives operators and calls DuckDB's types, while the query is read.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
+
+/// Their arguments are brought to one type.
+pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
+
+#[derive(Debug)]
+pub struct Planner;
+
+impl ExprPlanner for Planner {
+    /// `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a timestamp.
+    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Plus};
+        let type_of = |side: &Expr| side.get_type(schema).ok();
+        let (Some(mut left), Some(mut right)) = (type_of(&raw.left), type_of(&raw.right)) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        let both = |test: fn(&DataType) -> bool| [&left, &right].iter().all(|side| test(side) || side.is_null());
+        let double = |expr| cast(expr, DataType::Float64);
+        Ok(PlannerResult::Planned(match raw.op {
+            Divide if both(DataType::is_numeric) => double(raw.left) / double(raw.right),
+            Divide if is_span(&left) => intervals::DIVIDE.call(vec![raw.left, raw.right]),
+            Multiply if is_span(&left) => intervals::MULTIPLY.call(vec![raw.left, raw.right]),
+            Multiply if is_span(&right) => intervals::MULTIPLY.call(vec![raw.right, raw.left]),
+            BitwiseXor => return plan_err!("^ means different things in different dialects: use power(a, b)"),
+            DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
+            DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
+            _ => {
+                let is_sum = matches!(raw.op, Plus | Minus);
+                // A time of day is the time since midnight.
+                if is_sum && left.is_temporal() && right.is_temporal() && !is_span(&left) && !is_span(&right) {
+                    for (side, own) in [(&mut raw.left, &mut left), (&mut raw.right, &mut right)] {
+                        if matches!(own, DataType::Time32(_) | DataType::Time64(_)) {
+                            *side = [TIME, DataType::Int64, DURATION].into_iter().fold(std::mem::take(side), cast);
+                            *own = DURATION;
+                        }
+                    }
+                }
+                for (side, own, other) in [(&mut raw.left, &left, &right), (&mut raw.right, &right, &left)] {
+                    if let Some(wanted) = operand_type(side, own, other, is_sum) {
+                        *side = cast(std::mem::take(side), wanted);
+                    }
+                }
+                return Ok(PlannerResult::Original(raw));
+            }
+        }))
+    }
+
+    fn plan_at_time_zone(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        Ok(PlannerResult::Planned(time::TIMEZONE.call(args)))
+    }
+
+    fn plan_scalar(&self, mut call: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
+        if call.func.name() == "now" {
+            return Ok(PlannerResult::Planned(cast(call.func.call(call.args), time::timestamp_in_utc())));
+        }
+        if UNIFY_ARGUMENTS.contains(&call.func.name()) {
+            let times = call.args.iter().flat_map(|arg| arg.get_type(schema)).filter(DataType::is_temporal);
+            if let Some(time) = times.max_by_key(|time| *time != DataType::Date32) {
+                let wanted = if is_span(&time) { INTERVAL } else { time };
+                let texts = call.args.iter_mut().filter(|arg| quoted(arg).is_some());
+                texts.for_each(|text| *text = cast(std::mem::take(text), wanted.clone()));
+            }
+        }
+        Ok(PlannerResult::Original(call))
+    }
+}
+
+fn is_span(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
+}
+
+fn quoted(expr: &Expr) -> Option<&str> {
+    expr.as_literal()?.try_as_str()?
+}
+
+/// What `side` must be cast to, if it is a date or text in quotes beside some other kind of time.
+fn operand_type(side: &Expr, own: &DataType, other: &DataType, is_sum: bool) -> Option<DataType> {
+    let is_point = matches!(other, DataType::Date32 | DataType::Timestamp(..));
+    match quoted(side) {
+        Some(text) if is_sum && is_point && time::is_time(text) => Some(other.clone()),
+        Some(text) if is_sum && is_span(other) && time::is_time(text) => Some(TIMESTAMP),
+        Some(_) if is_sum && matches!(other, DataType::Timestamp(..)) => Some(INTERVAL),
+        Some(text)
+            if matches!(other, DataType::Duration(_))
+                && text.starts_with(|it: char| it.is_ascii_digit() || it == '-') =>
+        {
+            Some(INTERVAL)
+        }
+        None if is_sum && *own == DataType::Date32 && (is_span(other) || *other == TIMESTAMP) => Some(TIMESTAMP),
+        _ => None,
+    }
+}

@@ -1,0 +1,226 @@
+//! Writes DuckDB's functions and table functions in terms of those that the planner has.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    Interval, Query, SelectItem, SetExpr, TableAlias, TableFactor, TimezoneInfo, UnaryOperator, Value, ValueWithSpan,
+    Visit, Visitor,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use super::dialect::{Verdict, cast, text};
+use super::time::AT_ZONE;
+
+/// Each `part(time)` is `date_part('part', time)`.
+const DATE_PARTS: [(&str, &str); 18] = [
+    ("year", "year"),
+    ("isoyear", "isoyear"),
+    ("quarter", "quarter"),
+    ("month", "month"),
+    ("week", "week"),
+    ("weekofyear", "week"),
+    ("day", "day"),
+    ("dayofmonth", "day"),
+    ("dayofweek", "dow"),
+    ("weekday", "dow"),
+    ("isodow", "isodow"),
+    ("dayofyear", "doy"),
+    ("hour", "hour"),
+    ("minute", "minute"),
+    ("second", "second"),
+    ("millisecond", "millisecond"),
+    ("microsecond", "microsecond"),
+    ("epoch", "epoch"),
+];
+/// Each `name(time)` is `strftime(time, pattern)`.
+const DATE_NAMES: [(&str, &str); 2] = [("dayname", "%A"), ("monthname", "%B")];
+const SYNONYMS: [(&str, &str); 10] = [
+    ("first", "first_value"),
+    ("last", "last_value"),
+    ("list", "array_agg"),
+    ("quantile", "quantile_disc"),
+    ("max_by", "arg_max"),
+    ("argmax", "arg_max"),
+    ("min_by", "arg_min"),
+    ("argmin", "arg_min"),
+    ("regexp_matches", "regexp_like"),
+    ("string_split", "string_to_array"),
+];
+
+/// Rewrites the top of `expr`.
+pub fn respell(expr: &mut Expr) -> Verdict {
+    match expr {
+        Expr::Function(call) => {
+            let reads_a_zone = respell_call(call)?;
+            if reads_a_zone {
+                *expr = cast(expr.clone(), DataType::Timestamp(None, TimezoneInfo::Tz));
+            }
+        }
+        Expr::AtTimeZone { timestamp, time_zone }
+            if !matches!(**time_zone, Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. })) =>
+        {
+            *expr = call(AT_ZONE.name, [*time_zone.clone(), *timestamp.clone()].map(argument).into());
+        }
+        Expr::Interval(interval) => {
+            if let Some(product) = counted_interval(interval)? {
+                *expr = product;
+            }
+        }
+        _ => {}
+    }
+    ControlFlow::Continue(())
+}
+
+/// Returns whether the call reads a time that names its zone, which makes it an instant.
+fn respell_call(call: &mut Function) -> ControlFlow<&'static str, bool> {
+    let name = call.name.to_string().to_lowercase();
+    let find = |names: &[(&str, &'static str)]| names.iter().find(|(theirs, _)| *theirs == name).map(|(_, ours)| *ours);
+    let FunctionArguments::List(list) = &mut call.args else { return ControlFlow::Continue(false) };
+    let args = &mut list.args;
+    let starts_with_text = args.first_mut().and_then(pattern_of).is_some();
+    let ours = match name.as_str() {
+        "strftime" => {
+            if args.len() == 2 && pattern_of(&mut args[0]).is_some_and(|first| first.contains('%')) {
+                args.swap(0, 1);
+            }
+            args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, false))?;
+            return ControlFlow::Continue(false);
+        }
+        "strptime" | "try_strptime" => {
+            args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, true))?;
+            let has_zone =
+                |pattern: &mut String| pattern.replace("%%", "").to_lowercase().replace(':', "").contains("%z");
+            return ControlFlow::Continue(args.iter_mut().skip(1).filter_map(pattern_of).any(has_zone));
+        }
+        "timezone" if !starts_with_text => AT_ZONE.name,
+        // A sum, so that it is NULL for no rows, as in DuckDB.
+        "count_if" | "countif" => {
+            let [FunctionArg::Unnamed(FunctionArgExpr::Expr(test))] = &mut args[..] else {
+                return ControlFlow::Break("count_if takes one condition");
+            };
+            let negated = |expr| Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) };
+            *test = cast(negated(negated(Expr::Nested(Box::new(test.clone())))), DataType::BigInt(None));
+            "sum"
+        }
+        _ => match (find(&DATE_PARTS), find(&DATE_NAMES), find(&SYNONYMS)) {
+            (Some(part), ..) => {
+                args.insert(0, argument(text(part)));
+                "date_part"
+            }
+            (_, Some(pattern), _) => {
+                args.push(argument(text(pattern)));
+                "strftime"
+            }
+            (.., Some(synonym)) => synonym,
+            _ => return ControlFlow::Continue(false),
+        },
+    };
+    call.name = Ident::new(ours).into();
+    ControlFlow::Continue(false)
+}
+
+/// In DuckDB `%f` is microseconds and `%g` milliseconds. Chrono would read ".25" as 25 nanoseconds, and `%g` as a year.
+fn respell_fractions(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
+    let Some(pattern) = pattern_of(argument) else {
+        return ControlFlow::Break("the pattern of strftime or strptime must be text in quotes");
+    };
+    let respell = |part: &str| {
+        let part = if is_parsing { part.replace(".%f", "%.f").replace(".%g", "%.f") } else { part.to_owned() };
+        part.replace("%f", "%6f").replace("%g", "%3f")
+    };
+    *pattern = pattern.split("%%").map(respell).collect::<Vec<_>>().join("%%");
+    ControlFlow::Continue(())
+}
+
+/// `INTERVAL (n) HOUR` is `n * INTERVAL '1' HOUR`.
+fn counted_interval(interval: &mut Interval) -> ControlFlow<&'static str, Option<Expr>> {
+    match &*interval.value {
+        // A window frame takes `INTERVAL '30' SECOND`, but not `INTERVAL 30 SECOND`.
+        Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => *interval.value = text(digits),
+        Expr::Value(_) => {}
+        Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Value(_)) => {}
+        _ if interval.leading_field.is_none() => {
+            return ControlFlow::Break("write a computed interval as n * INTERVAL '1 minute'");
+        }
+        count => {
+            use DateTimeField::{Millisecond, Milliseconds, Second, Seconds};
+            // As in DuckDB, only these have a fraction.
+            let is_seconds = matches!(interval.leading_field, Some(Second | Seconds | Millisecond | Milliseconds));
+            let count = if is_seconds { count.clone() } else { call("trunc", vec![argument(count.clone())]) };
+            let unit = Expr::Interval(Interval { value: Box::new(text("1")), ..interval.clone() });
+            let product = Expr::BinaryOp { left: Box::new(count), op: BinaryOperator::Multiply, right: Box::new(unit) };
+            return ControlFlow::Continue(Some(Expr::Nested(Box::new(product))));
+        }
+    }
+    ControlFlow::Continue(None)
+}
+
+/// DataFusion's table function takes only constants, and times only up to 2262. Any other series unnests a list.
+pub fn respell_series(table: &mut TableFactor) {
+    let (name, args, alias) = match table {
+        TableFactor::Table { name, args: Some(args), alias, .. } => (name, &args.args, alias),
+        TableFactor::Function { name, args, alias, .. } => (name, &*args, alias),
+        _ => return,
+    };
+    let name = name.to_string().to_lowercase();
+    let is_integer = |arg: &FunctionArg| arg.to_string().parse::<i64>().is_ok();
+    if !matches!(name.as_str(), "generate_series" | "range") || args.iter().all(is_integer) {
+        return;
+    }
+    let lateral = args.visit(&mut FindsColumn::default()).is_break();
+    let mut subquery = parser("SELECT 1").parse_query().expect("it is SQL");
+    if let SetExpr::Select(select) = &mut *subquery.body {
+        let expr = call("unnest", vec![argument(call(&name, args.clone()))]);
+        select.projection = vec![SelectItem::ExprWithAlias { expr, alias: Ident::new("value") }];
+    }
+    let unnamed = TableAlias { explicit: true, name: Ident::new(name), columns: Vec::new(), at: None };
+    *table = TableFactor::Derived { lateral, subquery, alias: Some(alias.take().unwrap_or(unnamed)), sample: None };
+}
+
+/// Stops at the first column that is not inside a subquery.
+#[derive(Default)]
+struct FindsColumn {
+    depth: usize,
+}
+
+impl Visitor for FindsColumn {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        let is_column = self.depth == 0 && matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        if is_column { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
+
+fn parser(sql: &str) -> Parser<'static> {
+    Parser::new(&GenericDialect).try_with_sql(sql).expect("it is SQL")
+}
+
+fn call(name: &str, args: Vec<FunctionArg>) -> Expr {
+    let mut call = parser("f()").parse_expr().expect("it is SQL");
+    if let Expr::Function(Function { name: own, args: FunctionArguments::List(list), .. }) = &mut call {
+        (*own, list.args) = (Ident::new(name).into(), args);
+    }
+    call
+}
+
+fn argument(expr: Expr) -> FunctionArg {
+    FunctionArg::Unnamed(expr.into())
+}
+
+fn pattern_of(argument: &mut FunctionArg) -> Option<&mut String> {
+    let FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(constant))) = argument else { return None };
+    if let Value::SingleQuotedString(text) = &mut constant.value { Some(text) } else { None }
+}
