@@ -74,12 +74,16 @@ fn length_us(span: &IntervalMonthDayNano) -> i128 {
     i128::from(days) * i128::from(DAY_US) + i128::from(span.nanoseconds / 1000)
 }
 
-/// The first argument whose length times `sign` is least.
+/// The argument whose length times `sign` is least. As in DuckDB, a month counts for a little more than 30 days.
 fn extreme(args: &Args, sign: i128) -> Result<ArrayRef> {
     let all: Vec<_> =
         (0..args.arrays.len()).map(|index| args.values::<IntervalMonthDayNanoType>(index)).try_collect()?;
     each_interval(args, |row| {
-        all.iter().filter_map(|spans| spans.get(row)).min_by_key(|span| sign * length_us(span)).copied().map(Ok)
+        all.iter()
+            .filter_map(|spans| spans.get(row))
+            .min_by_key(|span| [length_us(span), span.months.into(), span.days.into()].map(|part| sign * part))
+            .copied()
+            .map(Ok)
     })
 }
 
