@@ -3,7 +3,7 @@
 ## The problem, and how we knew
 
 Ten small queries of ordinary meter work gave a wrong answer or an unreadable refusal in 0.3.0. To see how far each kind went, we
-ran about 520 time, date and text expressions, 120 whole queries and 100 mistakes through `xorcast reference` and DuckDB 2.0.1.
+ran about 700 time, date and text expressions, 120 whole queries and 100 mistakes through `xorcast reference` and DuckDB 2.0.1.
 The table had seven rows, chosen to hurt: both changes of the clocks, a month's end, a time before 1970, the year 9999, and NULLs.
 
 Of the 371 time expressions, 134 agreed in 0.3.0, 137 were refused though DuckDB answered, and 37 differed. Most of those 37 only
