@@ -1,38 +1,71 @@
 #!/usr/bin/env python3
-"""Reads the newest result of the schedule `load` into a data frame. It needs pandas and requests.
+"""Reads each new result of the schedule `load` into a data frame. It needs pandas and requests.
 
-Usage: forecaster.py URL TOKEN_FILE [CERTIFICATE], where URL is the `api` of any box.
+Usage: forecaster.py [--follow] URL TOKEN_FILE [CERTIFICATE], where URL is the `api` of any box. Without --follow it
+stops after the newest result.
 """
 
+import argparse
 import io
-import sys
+import time
+from http import HTTPStatus
 from pathlib import Path
 
 import pandas as pd
 import requests  # type: ignore[import-untyped, unused-ignore]
 
+WAIT_S = 30
+RETRY_DELAY_S = 1
 
-def newest_load(url: str, token: str, certificate: str | None = None) -> pd.DataFrame:
-    """A row for each feeder and minute. `missing_share` is 0 where nothing is missing, and NaN where nobody knows."""
 
-    def get(path: str, **query: str) -> requests.Response:
+def newest_load(url: str, token: str, certificate: str | None = None, after: str | None = None) -> pd.DataFrame:
+    """The newest result, once there is one that is newer than the job `after`. `attrs["job_id"]` names its job.
+
+    It has a row for each feeder and minute. `missing_share` is 0 where nothing is missing, and NaN where nobody knows.
+    """
+
+    def get(path: str, **query: str | None) -> requests.Response:
         headers, query = {"Authorization": f"Bearer {token}"}, {**query, "provisional": "true"}
-        response = requests.get(url + path, query, headers=headers, verify=certificate or True, timeout=30)
-        response.raise_for_status()
-        return response
+        while True:
+            response = requests.get(url + path, query, headers=headers, verify=certificate or True, timeout=2 * WAIT_S)
+            # 409 means that the wait is over and nothing new has committed.
+            if response.status_code == HTTPStatus.SERVICE_UNAVAILABLE:
+                time.sleep(RETRY_DELAY_S)
+            elif response.status_code != HTTPStatus.CONFLICT:
+                response.raise_for_status()
+                return response
 
-    result = get("/v1/result", schedule="load").json()
+    result = get("/v1/result", schedule="load", after=after, wait_ms=str(WAIT_S * 1000), shares="true").json()
     output = get("/v1/job/output", id=result["job_id"]).content
     load = pd.read_csv(io.BytesIO(output), converters={"feeder_id": str}, parse_dates=["minute"])
-    if not result["provisional"]:
-        return load.assign(missing_share=0.0)
     shares = pd.DataFrame(result["keys"], columns=["key", "missing_share"]).astype({"missing_share": float})
     # An outer join, so that a feeder with no readings at all still has a row.
-    return load.merge(shares.rename(columns={"key": "feeder_id"}), on="feeder_id", how="outer")
+    load = load.merge(shares.rename(columns={"key": "feeder_id"}), on="feeder_id", how="outer")
+    if not result["provisional"]:
+        load = load.fillna({"missing_share": 0.0})
+    load.attrs["job_id"] = result["job_id"]
+    return load
+
+
+def show(load: pd.DataFrame) -> None:
+    peaks = load.groupby("feeder_id").agg(peak_kw=("feeder_peak_kw", "max"), missing_share=("missing_share", "max"))
+    print(f"Readings up to {load['minute'].max()}")
+    print(peaks.sort_values(["missing_share", "peak_kw"], ascending=False, na_position="first").head(20), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("url")
+    parser.add_argument("token_file", type=Path)
+    parser.add_argument("certificate", nargs="?")
+    parser.add_argument("--follow", action="store_true", help="go on, and show each result as it commits")
+    args = parser.parse_args()
+    token, after = args.token_file.read_text().strip(), None
+    while after is None or args.follow:
+        load = newest_load(args.url, token, args.certificate, after)
+        show(load)
+        after = load.attrs["job_id"]
 
 
 if __name__ == "__main__":
-    frame = newest_load(sys.argv[1], Path(sys.argv[2]).read_text().strip(), *sys.argv[3:])
-    peaks = frame.groupby("feeder_id").agg(peak_kw=("feeder_peak_kw", "max"), missing_share=("missing_share", "max"))
-    print(f"Readings up to {frame['minute'].max()}")
-    print(peaks.sort_values(["missing_share", "peak_kw"], ascending=False, na_position="first").head(20))
+    main()

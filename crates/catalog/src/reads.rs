@@ -60,5 +60,8 @@ reads! {
     fn unlisted(ids: Vec<ObjectId>) -> Vec<ObjectId> = |state| state.unlisted(&ids);
     fn results(schedule: String, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> =
         |state| state.results(&schedule, through, only_final, limit);
+    fn ranked_schedules() -> Vec<RankedSchedule> = |state| state.ranked_schedules();
+    fn backfill_plan(schedule: String, from: Window, to: Window) -> Option<BackfillPlan> =
+        |state| state.backfill_plan(&schedule, from, to);
     fn position() -> Position = |state| state.position();
 }

@@ -8,3 +8,4 @@ pub const HAS_FOLDER: Service = Service(66);
 pub const IS_STALLING: Service = Service(67);
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);
+pub const RESULT: Service = Service(82);

@@ -150,7 +150,12 @@ impl State {
                 return Err(Refusal::Invalid("the job names no window".into()));
             }
             let has_files = |window| windowed.iter().any(|it| it.windows.get(window).is_some_and(|w| w.changed_at > 0));
-            if let Some(&empty) = windows.iter().find(|window| !has_files(window)) {
+            // Every source has said that there was nothing to deliver.
+            let is_vouched_empty = |&window: &Window| {
+                windowed.iter().any(|it| it.ledger.has_receipt(window))
+                    && self.gaps(tables, &[window].into()).is_empty()
+            };
+            if let Some(&empty) = windows.iter().find(|window| !has_files(window) && !is_vouched_empty(window)) {
                 let has_expired = pin.gaps.expired.contains(&empty);
                 return Err(if has_expired { Refusal::WindowExpired(empty) } else { Refusal::EmptyWindow(empty) });
             }

@@ -1,13 +1,13 @@
-//! The jobs of a schedule. A window has one for each time that its input changed.
+//! The jobs of a schedule, and which of them is a window's result. A window has a job for each time that its input changed.
 
 use std::borrow::Cow;
 
 use itertools::Itertools;
 use xorcast_model::Window;
 
-use super::{Job, PAGE_ITEMS_MAX, State};
+use super::{Job, PAGE_ITEMS_MAX, Position, State};
 
-const LATEST: Window = Window { start_unix_s: i64::MAX };
+pub(super) const LATEST: Window = Window { start_unix_s: i64::MAX };
 
 impl State {
     /// Newest first, and without their statistics.
@@ -15,18 +15,45 @@ impl State {
         self.jobs.of_schedule(schedule, window).take_while(move |job| job.windows.contains(&window))
     }
 
-    /// The result of each window, newest window first: of its committed jobs that read most rows, the last. So a final
-    /// result that a provisional one has followed, and that is known to lack readings, is not given.
+    /// The windows for which a schedule has had a job, newest first.
+    pub fn windows_run(&self, schedule: &str) -> impl Iterator<Item = Window> {
+        self.jobs.of_schedule(schedule, LATEST).filter_map(|job| job.windows.last().copied()).dedup()
+    }
+
+    /// The last result of each window, or its last final one, newest window first.
     pub fn results(&self, schedule: &str, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> {
-        let jobs = self.jobs.of_schedule(schedule, through.unwrap_or(LATEST));
-        let is_result =
-            |job: &Cow<Job>| job.output().is_some() && !(job.is_provisional() && job.pin.window_rows() == 0);
-        let by_window = jobs.filter(is_result).chunk_by(|job| job.windows.last().copied());
-        let fullest = by_window
-            .into_iter()
-            .filter_map(|(_, jobs)| jobs.max_by_key(|job| (job.pin.window_rows(), job.pin.position)));
-        let given = fullest.filter(|job| !(only_final && job.is_provisional())).take(limit.min(PAGE_ITEMS_MAX));
-        given.map(|job| self.read_job(job.pin.position)).collect()
+        let by_window = self.jobs.of_schedule(schedule, through.unwrap_or(LATEST)).chunk_by(|job| job.windows.clone());
+        let given = by_window.into_iter().filter_map(|(_, jobs)| {
+            self.result_among(&jobs.collect::<Vec<_>>(), only_final).map(|job| job.pin.position)
+        });
+        given.take(limit.min(PAGE_ITEMS_MAX)).map(|position| self.read_job(position)).collect()
+    }
+
+    /// Of one window's jobs, which come newest first.
+    ///
+    /// A final result stays when a provisional one follows it, unless it has rows that have since been taken back.
+    pub fn result_among<'a>(&self, jobs: &'a [Cow<Job>], only_final: bool) -> Option<&'a Job> {
+        let mut results = Vec::<&Job>::new();
+        for job in jobs.iter().rev().filter(|job| job.output().is_some()) {
+            results.extend(replaces(job, results.last().copied()).then_some(&**job));
+        }
+        let last = *results.last()?;
+        if !(only_final && last.is_provisional()) {
+            return Some(last);
+        }
+        results.into_iter().rfind(|job| !job.is_provisional()).filter(|job| !self.is_taken_back(job, last))
+    }
+
+    /// Once the window has expired, only the number of rows shows it.
+    fn is_taken_back(&self, job: &Job, later: &Job) -> bool {
+        let tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
+        let mut windows = tables.flat_map(|data| job.windows.iter().filter_map(|window| data.windows.get(window)));
+        let between = job.pin.position..later.pin.position;
+        (job.pin.tables.keys().eq(later.pin.tables.keys()) && later.pin.window_rows() < job.pin.window_rows())
+            || windows.any(|files| {
+                let mut withdrawn = files.withdrawn_at.iter().filter(|(_, at)| between.contains(at));
+                withdrawn.any(|(key, _)| files.files()[key].added_at < between.start)
+            })
     }
 
     /// Whether its schedule has yet to give any result for this job's window or a later one.
@@ -35,4 +62,18 @@ impl State {
         let mut as_new = self.jobs.of_schedule(schedule, LATEST).take_while(|it| it.windows.last() >= Some(window));
         as_new.all(|it| it.output().is_none())
     }
+
+    /// The job that ended last. No schedule has a new result until this changes.
+    pub fn last_ended(&self) -> Option<Position> {
+        self.jobs.ended.back().copied()
+    }
+}
+
+/// A later job may have fewer rows because a file was withdrawn, but not because it could not read them. And a first
+/// answer from no rows would pass for the window's, and hide the last window that has a real one.
+fn replaces(job: &Job, earlier: Option<&Job>) -> bool {
+    let Some(earlier) = earlier else { return !job.is_provisional() || job.pin.window_rows() > 0 };
+    let could_read_as_much =
+        job.pin.gaps.left_out.is_subset(&earlier.pin.gaps.left_out) && job.pin.gaps.expired.is_empty();
+    could_read_as_much || job.pin.window_rows() >= earlier.pin.window_rows()
 }

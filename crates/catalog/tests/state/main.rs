@@ -2,6 +2,7 @@
 
 mod commands;
 mod receipts;
+mod results;
 
 use std::collections::BTreeSet;
 
@@ -189,26 +190,6 @@ fn an_old_job_keeps_its_result_in_little_room_and_can_still_be_repaired() {
     let owner = Owner::Output { job: "1".into() };
     state.apply(Command::ReplaceObject { owner, old: object(1), new: new.clone() }).unwrap();
     assert_eq!(state.job("1").unwrap().output().unwrap().parts[0].object, new);
-}
-
-#[test]
-fn a_windows_result_is_never_empty_nor_emptier_than_one_that_has_committed() {
-    let submit = |id: &str, leave_out: &[u16]| {
-        let (schedule, leave_out) = (Some("s".into()), leave_out.iter().copied().map(SegmentId).collect());
-        Command::Submit(Submission { schedule, leave_out, provisional: true, ..submission(id) })
-    };
-    let mut state = after([add(file(0, 1)), add(file(10, 2))]);
-    let mut result_after = |id: &str, leave_out: &[u16]| {
-        state.apply(submit(id, leave_out)).unwrap();
-        let (job, output, stats) = (id.into(), Output { parts: Vec::new() }, JobStats::default());
-        state.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0 }).unwrap();
-        state.results("s", None, false, 10).pop().map(|job| job.id)
-    };
-    assert_eq!(result_after("nothing", &[0, 1]), None);
-    assert_eq!(result_after("half", &[1]).unwrap(), "half");
-    assert_eq!(result_after("nothing again", &[0, 1]).unwrap(), "half");
-    assert_eq!(result_after("all", &[]).unwrap(), "all");
-    assert_eq!(result_after("half again", &[0]).unwrap(), "all");
 }
 
 #[test]

@@ -16,10 +16,46 @@ pub struct SetSchedule {
     pub from: Option<String>,
     /// How long after a window's close to wait for boxes that are up.
     pub grace_s: Option<f64>,
-    /// The output column for whose values a provisional result gives missing shares.
+    /// The output column for whose values a result gives missing shares.
     pub key_column: Option<String>,
     /// The output column that counts the readings behind each row.
     pub count_column: Option<String>,
+    /// A higher one goes first. By default the one that it has, or 0.
+    pub priority: Option<i32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backfill {
+    pub name: String,
+    pub from: String,
+    /// The first window that is not run. By default the one that is open.
+    pub to: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Backfilled {
+    /// Those that will run.
+    pub windows: Vec<String>,
+    /// Those of them that lack something now.
+    pub provisional_windows: Vec<String>,
+    /// Those that cannot run, and keep the results that they have.
+    pub expired_windows: Vec<String>,
+}
+
+/// Asks for a schedule's newest result, or a window's.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ResultQuery {
+    pub schedule: String,
+    pub window: Option<String>,
+    #[serde(default)]
+    pub provisional: bool,
+    /// A job's ID. Only a result that is newer than this one will do.
+    pub after: Option<String>,
+    #[serde(default)]
+    pub wait_ms: u64,
+    /// Whether to estimate the missing shares. By default yes, but for a final result that was waited for.
+    pub shares: Option<bool>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +75,7 @@ pub struct Schedule {
     pub grace_s: f64,
     pub key_column: Option<String>,
     pub count_column: Option<String>,
+    pub priority: i32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,12 +87,11 @@ pub struct ScheduleResult {
 }
 
 /// Shares are from 0 to 1, and null where earlier windows give nothing to judge by.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Missing {
-    /// Of all input rows.
+    /// Of all input rows, but those of lookup tables.
     pub missing_share: Option<f64>,
     pub key_column: Option<String>,
-    /// Empty for a final result.
     pub keys: Vec<KeyShare>,
 }
 

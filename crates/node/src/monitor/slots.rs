@@ -1,10 +1,9 @@
 //! Each scheduled window's time against its slot, which runs from its close to the next window's.
 
-use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use xorcast_catalog::{Job, JobState, Schedule, State};
+use xorcast_catalog::{Job, JobState, RankedSchedule, Schedule, State};
 use xorcast_model::Window;
 
 const WINDOWS_MAX: usize = 24;
@@ -14,11 +13,22 @@ pub struct Slot {
     pub schedule: String,
     pub window: String,
     pub state: SlotState,
-    /// The newest that committed, or else the newest.
+    /// The window's result, or else its newest job.
     pub job_id: Option<String>,
     /// From the close to the first result, or to now if there is none.
     pub elapsed_s: f64,
     pub slot_s: u32,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+}
+
+/// One of a window's jobs. Its times are from the close.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub job_id: String,
+    pub state: SlotState,
+    pub submitted_s: f64,
+    pub ended_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,42 +52,43 @@ impl Slot {
 
 pub(super) fn recent(state: &State, now_unix_ms: i64) -> Vec<Slot> {
     let mut slots = Vec::new();
-    for (name, schedule) in state.schedules() {
+    for RankedSchedule { name, schedule, .. } in state.ranked_schedules() {
         let length_s = i64::from(schedule.window_s.max(1));
         let closed = (now_unix_ms / 1000 - schedule.from.start_unix_s).div_euclid(length_s);
         for index in (0..closed).rev().take(WINDOWS_MAX) {
             let window = Window { start_unix_s: schedule.from.start_unix_s + index * length_s };
-            let jobs: Vec<_> = state.revisions(&name, window).collect();
-            slots.push((window, slot(&name, &schedule, window, &jobs, now_unix_ms)));
+            slots.push((window, slot(state, &name, &schedule, window, now_unix_ms)));
         }
     }
     slots.sort_by_key(|&(window, _)| Reverse(window));
     slots.into_iter().map(|(_, slot)| slot).collect()
 }
 
-/// `jobs` are newest first.
-fn slot(name: &str, schedule: &Schedule, window: Window, jobs: &[Cow<Job>], now_unix_ms: i64) -> Slot {
-    let committed_at = |job: &Cow<Job>| match &job.state {
-        JobState::Committed(committed) => Some(committed.unix_ms),
-        _ => None,
+fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix_ms: i64) -> Slot {
+    let since_close_s = |unix_ms: i64| unix_ms.saturating_sub(window.close_unix_ms(schedule.window_s)) as f64 / 1e3;
+    let run = |job: &Job| {
+        let (state, ended_unix_ms) = match &job.state {
+            JobState::Running(_) => (SlotState::Running, None),
+            JobState::Committed(it) if job.is_provisional() => (SlotState::Provisional, Some(it.unix_ms)),
+            JobState::Committed(it) => (SlotState::Final, Some(it.unix_ms)),
+            JobState::Failed(it) => (SlotState::Failed, Some(it.unix_ms)),
+            JobState::Cancelled(it) => (SlotState::Failed, Some(it.by.unix_ms)),
+        };
+        let (submitted_s, ended_s) = (since_close_s(job.submitted.unix_ms), ended_unix_ms.map(since_close_s));
+        Run { job_id: job.id.clone(), state, submitted_s, ended_s }
     };
-    let close_unix_ms = window.close_unix_ms(schedule.window_s);
-    let elapsed_s = (jobs.iter().filter_map(committed_at).min().unwrap_or(now_unix_ms) - close_unix_ms) as f64 / 1e3;
-    let shown = jobs.iter().find(|job| job.output().is_some()).or(jobs.first());
-    let state = match shown.map(|job| (&job.state, job.is_provisional())) {
-        Some((JobState::Committed(_), false)) => SlotState::Final,
-        Some((JobState::Committed(_), true)) => SlotState::Provisional,
-        Some((JobState::Running(_), _)) => SlotState::Running,
-        Some(_) => SlotState::Failed,
-        None if elapsed_s < schedule.window_s.into() => SlotState::Waiting,
-        None => SlotState::Absent,
-    };
+    let jobs: Vec<_> = state.revisions(name, window).collect();
+    let first_result = jobs.iter().rfind(|job| job.output().is_some());
+    let elapsed_s = first_result.and_then(|job| run(job).ended_s).unwrap_or(since_close_s(now_unix_ms));
+    let shown = state.result_among(&jobs, false).or(jobs.first().map(|job| &**job)).map(run);
+    let without_job = if elapsed_s < schedule.window_s.into() { SlotState::Waiting } else { SlotState::Absent };
     Slot {
         schedule: name.to_owned(),
         window: window.to_string(),
-        state,
-        job_id: shown.map(|job| job.id.clone()),
+        state: shown.as_ref().map_or(without_job, |run| run.state),
+        job_id: shown.map(|run| run.job_id),
         elapsed_s: elapsed_s.max(0.0),
         slot_s: schedule.window_s,
+        runs: jobs.iter().rev().map(|job| run(job)).collect(),
     }
 }

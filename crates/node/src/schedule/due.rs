@@ -1,22 +1,27 @@
 //! Decides what the schedules need next, from the log's state, the time and the boxes' health.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, File, Gaps, Job, JobState, PAGE_ITEMS_MAX, Schedule, Stamp, State, Submission, WindowSummary,
+    Command, File, Gaps, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange, Shortfall, Source, Stamp,
+    State, Submission,
 };
-use xorcast_model::{Grid, JobError, NodeId, SegmentId, Window};
+use xorcast_model::{Grid, NodeId, SegmentId, Window};
 
+use super::RECENT_WINDOWS;
+use super::close::{Nearness, nearness};
+use super::history::{Ending, History, Query, SCHEDULER};
 use crate::retention::DEFAULT_RETENTION_S;
 
-/// Stands for the schedules in the audit trail.
-const SCHEDULER: &str = "(scheduler)";
-/// Late readings come in dribs and drabs, so a window waits this share of its length before it runs again, and twice as
-/// long for each further time.
+/// A schedule that is slower than its windows skips some, and catches them up when it can.
+const RUNNING_JOBS_MAX: usize = 4;
+/// Late readings come in dribs and drabs. A recent window gathers them for this long after its last job began.
+const GATHERING_MS: i64 = 3_000;
+/// Revisions of recent windows suspend other jobs, so each leaves those as much time as it took, up to this.
+const REST_MS_MAX: i64 = 5_000;
+/// An older window waits this share of its length before it runs again, and twice as long for each further time.
 const RERUN_DELAY_DIVISOR: i64 = 3;
 const RERUN_DOUBLINGS_MAX: usize = 4;
-/// Before a close, nothing is caught up or run again.
-const LULL_MS_MAX: i64 = 30_000;
 /// After a failure for want of boxes.
 const RETRY_DELAY_MS: i64 = 5_000;
 
@@ -30,155 +35,203 @@ pub(super) struct Outlook<'a> {
 
 /// A closed window of one schedule.
 struct Slot<'a> {
-    name: &'a str,
-    schedule: &'a Schedule,
+    of: &'a RankedSchedule,
     window: Window,
-    /// By table.
-    input: BTreeMap<&'a str, WindowSummary>,
+    history: History<'a>,
+    is_recent: bool,
+}
+
+/// Why a window gets a job. Of older windows, the first of these go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    BecameFinal,
+    /// It has had none, its last job was cut short, or a backfill asks for it.
+    Owed,
+    /// It was final, and is so again with other rows.
+    Corrected,
+    /// It will only get another provisional result.
+    Refresh,
 }
 
 impl Outlook<'_> {
-    /// A window that is newer than any result starts at once. Of the others, one runs at a time, newest first,
-    /// but an older window's provisional result is refreshed only when there is nothing else to do.
+    /// The first schedule's come first.
     pub fn commands(&self) -> Vec<Command> {
-        let (schedules, cut_off) = (self.state.schedules(), self.cut_off_segments());
-        let running: Vec<_> = self.state.running_jobs().filter(|job| job.schedule.is_some()).collect();
-        let mut commands: Vec<_> = running.iter().filter_map(|job| self.cancel_if_stuck(job, &cut_off)).collect();
-        let is_near_a_close = schedules.values().any(|schedule| self.is_near_a_close(schedule));
-        let mut backlog = Vec::new();
-        for (name, schedule) in &schedules {
-            let slots = self.slots(name, schedule);
-            let newest_window = slots.first().map(|slot| slot.window);
-            let mut slots = slots.into_iter().peekable();
-            let has_no_result = |slot: &Slot| self.state.revisions(name, slot.window).all(|job| job.output().is_none());
-            if let Some(newest) = slots.next_if(has_no_result) {
-                commands.extend(self.submission(&newest, &cut_off).map(Command::Submit));
-            }
-            if running.is_empty() && !is_near_a_close {
-                let is_whole = |slot: &Slot| self.state.gaps(&schedule.tables, &[slot.window].into()).is_empty();
-                let (pressing, refreshes): (Vec<_>, Vec<_>) =
-                    slots.partition(|slot| Some(slot.window) == newest_window || has_no_result(slot) || is_whole(slot));
-                let first_due = |slots: &[Slot]| slots.iter().find_map(|slot| self.submission(slot, &cut_off));
-                let due = first_due(&pressing).map(|it| (true, it));
-                backlog.extend(due.or_else(|| Some((false, first_due(&refreshes)?))));
-            }
+        if self.state.has_unranked_schedules() {
+            return vec![Command::Schedules(ScheduleChange::Adopt)];
         }
-        if commands.is_empty() {
-            let next = backlog.into_iter().max_by_key(|(is_pressing, it)| (*is_pressing, it.windows.last().copied()));
-            commands.extend(next.map(|(_, submission)| Command::Submit(submission)));
+        let (schedules, cut_off) = (self.state.ranked_schedules(), self.cut_off_segments());
+        let running = self.state.running_jobs().filter(|job| job.schedule.is_some());
+        let cancellations = running.filter_map(|job| self.cancel_if_stuck(job, &cut_off));
+        let is_near_a_close = schedules.iter().any(|it| nearness(self.state, it, self.now_unix_ms) != Nearness::Far);
+        let submissions = schedules.iter().flat_map(|it| self.submissions(it, is_near_a_close, &cut_off));
+        let submit =
+            |submission| Command::Schedules(ScheduleChange::Submit { submission, seen: self.state.position() });
+        cancellations.chain(submissions.map(submit)).collect()
+    }
+
+    /// The recent windows start as soon as they are due. The older ones run one at a time, newest first.
+    fn submissions(
+        &self,
+        of: &RankedSchedule,
+        is_near_a_close: bool,
+        cut_off: &BTreeSet<SegmentId>,
+    ) -> Vec<Submission> {
+        let running: Vec<_> = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)).collect();
+        let mut slots = self.slots(of);
+        let recent: Vec<_> = slots.by_ref().take(RECENT_WINDOWS).collect();
+        let has_rested = recent.iter().filter_map(|slot| slot.history.jobs.first()).all(|job| self.has_rested(job));
+        let due = recent.iter().filter_map(|slot| self.submission(slot, cut_off));
+        let due = due.filter(|(reason, _)| has_rested || *reason < Reason::Corrected).map(|(_, submission)| submission);
+        let due: Vec<_> = due.take(RUNNING_JOBS_MAX.saturating_sub(running.len())).collect();
+        if !due.is_empty() || !running.is_empty() {
+            return due;
         }
-        commands
+        let older = slots.filter_map(|slot| self.submission(&slot, cut_off));
+        let older =
+            older.filter(|(reason, _)| !is_near_a_close || matches!(reason, Reason::BecameFinal | Reason::Corrected));
+        Vec::from_iter(older.min_by_key(|(reason, _)| *reason).map(|(_, submission)| submission))
     }
 
     /// Whether a window whose input is past its time still waits for its turn, or for a segment that is cut off.
     pub fn needs_expired_input(&self) -> bool {
         let overdue = self.state.overdue_windows(self.now_unix_ms, DEFAULT_RETENTION_S);
-        let is_past_its_time = |(table, summary): (&&str, &WindowSummary)| {
-            overdue.iter().any(|(name, window)| name == table && *window == summary.window)
-        };
-        let schedules = self.state.schedules();
-        let mut slots = schedules.iter().flat_map(|(name, schedule)| self.slots(name, schedule));
-        slots.any(|slot| slot.input.iter().any(is_past_its_time) && self.submission(&slot, &BTreeSet::new()).is_some())
-    }
-
-    /// A job that started now would slow the window's last files down, and then be stopped for its first result.
-    fn is_near_a_close(&self, schedule: &Schedule) -> bool {
-        let window_ms = i64::from(schedule.window_s) * 1000;
-        window_ms - self.now_unix_ms.rem_euclid(window_ms) < (window_ms / 15).min(LULL_MS_MAX)
-    }
-
-    /// Newest first. A window without files has none.
-    fn slots<'a>(&self, name: &'a str, schedule: &'a Schedule) -> Vec<Slot<'a>> {
-        let mut windows = BTreeMap::<Window, BTreeMap<_, _>>::new();
-        let first_open = Window { start_unix_s: self.now_unix_ms / 1000 - i64::from(schedule.window_s) + 1 };
-        for table in &schedule.tables {
-            for summary in self.state.windows(table, Some(first_open), PAGE_ITEMS_MAX) {
-                if summary.window >= schedule.from && summary.changed_at > 0 {
-                    windows.entry(summary.window).or_default().insert(table.as_str(), summary);
-                }
-            }
-        }
-        windows.into_iter().rev().map(|(window, input)| Slot { name, schedule, window, input }).collect()
-    }
-
-    fn submission(&self, slot: &Slot, cut_off: &BTreeSet<SegmentId>) -> Option<Submission> {
-        let Slot { name, schedule, window, .. } = *slot;
-        let windows = BTreeSet::from([window]);
-        let gaps = self.state.gaps(&schedule.tables, &windows);
-        let revisions: Vec<_> = self.state.revisions(name, window).collect();
-        let is_due = match revisions.first() {
-            None => {
-                let grace_end_unix_ms = window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
-                gaps.missing_boxes.is_subset(self.down) || self.now_unix_ms >= grace_end_unix_ms
-            }
-            Some(last) => self.is_due_again(slot, last, revisions.len(), &gaps, cut_off),
-        };
-        if !is_due {
-            return None;
-        }
-        let mut leave_out = BTreeSet::new();
-        if !cut_off.is_empty() {
-            slot.input.keys().for_each(|table| leave_out.extend(self.unreadable(self.files(table, window), cut_off)));
-        }
-        // An answer from no rows would pass for the window's, and hide the last window that has a real one.
-        let has_rows = |(table, summary): (&&str, &WindowSummary)| match leave_out.is_empty() {
-            true => summary.totals.rows > 0,
-            false => self.files(table, window).iter().any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
-        };
-        let is_final = gaps.is_empty() && leave_out.is_empty();
-        if !(is_final || slot.input.iter().any(has_rows)) {
-            return None;
-        }
-        // A new result must have all that the last one had.
-        if let Some(result) = revisions.iter().find(|job| job.output().is_some())
-            && (!leave_out.is_subset(&result.pin.gaps.left_out) || self.state.pinned_input(&result.id).is_err())
-        {
-            return None;
-        }
-        // Someone may have taken an ID by hand.
-        let id = (revisions.len() + 1..).map(|it| job_id(name, window, it)).find(|id| self.state.job(id).is_none())?;
-        Some(Submission {
-            id,
-            sql: schedule.sql.clone(),
-            windows,
-            tables: schedule.tables.clone(),
-            lookups: BTreeMap::new(),
-            format: schedule.format,
-            options: schedule.options,
-            provisional: true,
-            leave_out,
-            schedule: Some(name.to_owned()),
-            by: self.stamp(),
+        let schedules = self.state.ranked_schedules();
+        let slots = schedules.iter().flat_map(|it| self.slots(it));
+        let slots = slots.filter(|slot| overdue.iter().any(|(_, window)| *window == slot.window));
+        let mut due = slots.filter_map(|slot| self.submission(&slot, &BTreeSet::new()));
+        due.any(|(_, it)| {
+            overdue.iter().any(|(table, window)| it.tables.contains(table) && it.windows.contains(window))
         })
     }
 
-    fn is_due_again(&self, slot: &Slot, last: &Job, runs: usize, gaps: &Gaps, cut_off: &BTreeSet<SegmentId>) -> bool {
-        match &last.state {
-            JobState::Running(_) => return false,
-            JobState::Cancelled(cancelled) if cancelled.by.who == SCHEDULER => return true,
-            JobState::Failed(failed) if matches!(failed.error, JobError::Unavailable { .. }) => {
-                return self.now_unix_ms >= failed.unix_ms + RETRY_DELAY_MS;
+    /// Newest first. A window with neither files nor receipts has none.
+    fn slots<'a>(&'a self, of: &'a RankedSchedule) -> impl Iterator<Item = Slot<'a>> {
+        let first_open = Window { start_unix_s: self.now_unix_ms / 1000 - i64::from(of.schedule.window_s) + 1 };
+        self.state.scheduled_windows(&of.name, first_open).into_iter().enumerate().map(move |(newer, window)| Slot {
+            of,
+            window,
+            history: History::new(self.state, of, window),
+            is_recent: newer < RECENT_WINDOWS,
+        })
+    }
+
+    fn submission(&self, slot: &Slot, cut_off: &BTreeSet<SegmentId>) -> Option<(Reason, Submission)> {
+        let Slot { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *slot;
+        let (query, windows) = (history.query()?, BTreeSet::from([window]));
+        let input = Vec::from_iter(query.tables.iter().filter(|it| self.state.window_change(it, window).is_some()));
+        let gaps = self.state.gaps(&query.tables, &windows);
+        let reason = self.reason(slot, &query, &gaps, cut_off).filter(|_| !input.is_empty() || gaps.is_empty())?;
+        let mut leave_out = BTreeSet::new();
+        if !cut_off.is_empty() {
+            input.iter().for_each(|table| leave_out.extend(self.unreadable(self.files(table, window), cut_off)));
+        }
+        let has_rows = |table: &&String| match leave_out.is_empty() {
+            true => self.state.window_change(table, window).is_some_and(|(rows, _)| rows > 0),
+            false => self.files(table, window).iter().any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
+        };
+        let would_be_a_result = match self.state.result_among(&history.jobs, false) {
+            // It must be able to read all that the last one could.
+            Some(result) => gaps.expired.is_empty() && leave_out.is_subset(&result.pin.gaps.left_out),
+            None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
+        };
+        if !would_be_a_result {
+            return None;
+        }
+        // Someone may have taken an ID by hand.
+        let id =
+            (history.jobs.len() + 1..).map(|it| job_id(name, window, it)).find(|id| self.state.job(id).is_none())?;
+        let Query { sql, format, tables, lookups } = query;
+        let submission = Submission {
+            id,
+            sql: sql.to_owned(),
+            windows,
+            tables,
+            lookups,
+            format,
+            options: schedule.options,
+            provisional: true,
+            leave_out,
+            schedule: Some(name.clone()),
+            by: self.stamp(),
+        };
+        Some((reason, submission))
+    }
+
+    fn reason(&self, slot: &Slot, query: &Query, gaps: &Gaps, cut_off: &BTreeSet<SegmentId>) -> Option<Reason> {
+        let (schedule, history) = (&slot.of.schedule, &slot.history);
+        let Some(last) = history.jobs.first() else {
+            let grace_end_unix_ms = slot.window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
+            return (self.now_unix_ms >= grace_end_unix_ms || !self.expects_more(gaps)).then_some(Reason::Owed);
+        };
+        match history.ending(last) {
+            Ending::Running => return None,
+            _ if history.is_backfill_due() => return Some(Reason::Owed),
+            Ending::Interrupted => return Some(Reason::Owed),
+            Ending::Unreadable(unix_ms) => return self.has_passed(unix_ms, RETRY_DELAY_MS).then_some(Reason::Owed),
+            Ending::GivenUp if last.sql != query.sql && history.last_committed().is_none() => {
+                return Some(Reason::Owed);
             }
-            JobState::Failed(_) if last.sql != slot.schedule.sql => return true,
-            _ => {}
+            Ending::GivenUp | Ending::Committed => {}
         }
         let pinned = &last.pin.gaps;
-        let has_changed = if pinned.left_out.is_empty() {
-            slot.input.values().any(|summary| summary.changed_at > last.pin.position)
-                || (gaps.is_empty() && !pinned.is_empty())
-                || gaps.refused_files.iter().any(|file| !pinned.refused_files.contains(file))
-        } else {
-            let is_left_out = |node| self.grid.segment_of(node).is_some_and(|it| pinned.left_out.contains(&it));
-            !pinned.left_out.is_subset(cut_off)
-                || pinned.missing_boxes.difference(&gaps.missing_boxes).any(|&node| !is_left_out(node))
-        };
+        let is_back = !pinned.left_out.is_subset(cut_off);
         let is_final_now = gaps.is_empty() && pinned.left_out.is_disjoint(cut_off);
-        let delay_ms =
-            (i64::from(slot.schedule.window_s) * 1000 / RERUN_DELAY_DIVISOR) << RERUN_DOUBLINGS_MAX.min(runs - 1);
-        let has_waited = self.now_unix_ms >= last.submitted.unix_ms + delay_ms;
+        if is_final_now && last.is_provisional() {
+            return Some(Reason::BecameFinal);
+        }
+        if !(is_back || self.has_other_rows(last, slot.window) || lacks_other_things(pinned, gaps)) {
+            return None;
+        }
+        if is_final_now {
+            return Some(Reason::Corrected);
+        }
+        let share_ms = i64::from(schedule.window_s) * 1000 / RERUN_DELAY_DIVISOR;
+        let delay_ms = match slot.is_recent {
+            true => share_ms.min(GATHERING_MS),
+            false => share_ms << RERUN_DOUBLINGS_MAX.min(history.jobs.len() - 1),
+        };
         // After a power cut the first result may lack most boxes, and with a few always away no final one comes soon.
         let is_far_better = pinned.missing_boxes.len() > self.faults_max && gaps.missing_boxes.len() <= self.faults_max;
-        has_changed && (has_waited || is_far_better || is_final_now == last.is_provisional())
+        let is_now = is_far_better || self.has_lost_rows(last, slot.window);
+        (is_now || self.has_passed(last.submitted.unix_ms, delay_ms)).then_some(Reason::Refresh)
+    }
+
+    /// Whether a box that is up still owes a receipt, or a file that one names and that it has not refused.
+    fn expects_more(&self, gaps: &Gaps) -> bool {
+        shortfalls(gaps).filter(|(source, _)| !self.down.contains(&source.node)).any(|(source, it)| {
+            let refused = gaps.refused_files.iter().filter(|file| file.node == source.node).count();
+            it.lacks_receipt || it.awaited_files as usize > refused
+        })
+    }
+
+    fn has_other_rows(&self, job: &Job, window: Window) -> bool {
+        job.pin.tables.iter().any(|(table, pinned)| {
+            // A lost file that is stored again keeps its place, but need not have the same number of rows.
+            self.state.window_change(table, window).is_some_and(|(rows, changed_at)| {
+                changed_at > job.pin.position || (rows != pinned.rows && job.pin.gaps.left_out.is_empty())
+            })
+        })
+    }
+
+    fn has_lost_rows(&self, job: &Job, window: Window) -> bool {
+        let mut tables = job.pin.tables.iter();
+        tables
+            .any(|(table, pinned)| self.state.window_change(table, window).is_some_and(|(rows, _)| rows < pinned.rows))
+    }
+
+    fn has_rested(&self, job: &Job) -> bool {
+        match &job.state {
+            JobState::Running(_) => false,
+            JobState::Committed(it) => {
+                self.has_passed(it.unix_ms, it.unix_ms.saturating_sub(job.submitted.unix_ms).min(REST_MS_MAX))
+            }
+            JobState::Failed(_) | JobState::Cancelled(_) => true,
+        }
+    }
+
+    /// A time that is still to come was noted by a wrong clock, and is not waited for.
+    fn has_passed(&self, since_unix_ms: i64, delay_ms: i64) -> bool {
+        self.now_unix_ms.abs_diff(since_unix_ms) >= delay_ms.max(0).unsigned_abs()
     }
 
     /// A job that was pinned just before a segment was cut off would wait for it.
@@ -231,4 +284,17 @@ impl Outlook<'_> {
 
 fn job_id(schedule: &str, window: Window, revision: usize) -> String {
     if revision == 1 { format!("{schedule}@{window}") } else { format!("{schedule}@{window}.{revision}") }
+}
+
+fn shortfalls(gaps: &Gaps) -> impl Iterator<Item = &(Source, Shortfall)> {
+    gaps.shortfalls.iter().flat_map(|it| &it.sources)
+}
+
+/// Whether a result of the same rows would say something new about what it lacks. A receipt that has merely come to be
+/// owed is no news: that is so of every window after an upgrade from 0.3.0, or when a source is added.
+fn lacks_other_things(pinned: &Gaps, now: &Gaps) -> bool {
+    let was_refused = |node, name| pinned.refused_files.iter().any(|it| (it.node, &it.name) == (node, name));
+    now.refused_files.iter().any(|file| !was_refused(file.node, &file.name))
+        || shortfalls(pinned).any(|(source, _)| !now.missing_boxes.contains(&source.node))
+        || shortfalls(now).any(|(source, it)| it.awaited_files > 0 && !pinned.missing_boxes.contains(&source.node))
 }

@@ -1,17 +1,17 @@
-//! What share of each key a provisional result probably lacks.
+//! What share of each key a result probably lacks.
 //!
 //! The schedule names two columns of its output: a key, and a count of input rows. A key's count is compared with the
 //! highest that it had in the results just before, and in the last final one. That takes no further job, and a key
 //! that is missing altogether shows up too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use xorcast_catalog::{Coverage, Job};
-use xorcast_model::Window;
+use xorcast_model::{NodeId, Window};
 
 use crate::{Error, ErrorKind, Node, Result, api};
 
@@ -33,10 +33,10 @@ impl Node {
     }
 
     pub(super) async fn missing_of(&self, job: &Job) -> Result<api::Missing> {
+        // Its sources have vouched for a final result, so nothing is missing from it that no comparison shows.
+        let unknown = (!job.is_provisional()).then_some(0.0);
         let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
-        let (Some(name), Some(window), true) = (&job.schedule, job.windows.last(), job.is_provisional()) else {
-            return Ok(overall((!job.is_provisional()).then_some(0.0)));
-        };
+        let (Some(name), Some(window)) = (&job.schedule, job.windows.last()) else { return Ok(overall(unknown)) };
         let before = Some(Window { start_unix_s: window.start_unix_s - 1 });
         let (schedules, recent, last_final) = tokio::try_join!(
             self.catalog.schedules(self.deadline()),
@@ -46,9 +46,9 @@ impl Node {
         let mut earlier: Vec<_> = recent.into_iter().chain(last_final).collect();
         earlier.sort_by_key(|job| job.pin.position);
         earlier.dedup_by_key(|job| job.pin.position);
-        let rows = |job: &Job| job.pin.tables.values().map(|totals| totals.rows).sum::<u64>();
-        let usual_rows = earlier.iter().map(rows).max().filter(|_| can_judge(job, &earlier));
-        let missing_share = share(rows(job), usual_rows);
+        earlier.retain(|it| windowed_tables(it).eq(windowed_tables(job)));
+        let usual_rows = earlier.iter().map(|it| it.pin.window_rows()).max().filter(|_| can_judge(job, &earlier));
+        let missing_share = share(job.pin.window_rows(), usual_rows).or(unknown);
         let Some(coverage) = schedules.get(name).and_then(|it| it.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
@@ -56,7 +56,7 @@ impl Node {
         let tallies = try_join_all(earlier.iter().map(|job| self.tally_of(job, coverage)));
         let (own, tallies) = match try_join(self.tally_of(job, coverage), tallies).await {
             // The result itself must not be held back, and shares that are unknown mislead nobody.
-            Err(error) if error.kind == ErrorKind::Invalid => {
+            Err(error) if error.kind == ErrorKind::Invalid || !job.is_provisional() => {
                 tracing::warn!(job = ?job.id, %error, "cannot judge the missing shares");
                 return Ok(overall(missing_share));
             }
@@ -70,7 +70,7 @@ impl Node {
         }
         let keys = usual.into_iter().map(|(key, usual)| api::KeyShare {
             key: key.clone(),
-            missing_share: share(own.get(key).copied().unwrap_or(0), usual.filter(|_| is_judged)),
+            missing_share: share(own.get(key).copied().unwrap_or(0), usual.filter(|_| is_judged)).or(unknown),
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }
@@ -92,13 +92,26 @@ impl Node {
     }
 }
 
+fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
+    job.pin.tables.keys().filter(|table| !job.pin.versions.contains_key(*table))
+}
+
 /// Earlier windows say nothing about a box that they lacked too.
 fn can_judge(job: &Job, earlier: &[Job]) -> bool {
-    let lacks = |job: &Job, node| {
-        job.pin.gaps.missing_boxes.contains(node) || job.pin.gaps.refused_files.iter().any(|it| it.node == *node)
-    };
-    let mut lacking = job.pin.gaps.missing_boxes.iter().chain(job.pin.gaps.refused_files.iter().map(|it| &it.node));
-    lacking.all(|node| earlier.iter().any(|job| !lacks(job, node)))
+    let earlier: Vec<_> = earlier.iter().map(short_boxes).collect();
+    short_boxes(job).iter().all(|node| earlier.iter().any(|short| !short.contains(node)))
+}
+
+/// The boxes whose rows a job is known to lack. One that has delivered files, and only owes a receipt for them, is not
+/// among them, or a grid without receipts would never have an estimate.
+fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
+    let gaps = &job.pin.gaps;
+    let sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
+    let (delivering, short): (Vec<_>, Vec<_>) =
+        sources.partition(|(_, it)| it.unnamed_files > 0 && it.awaited_files == 0 && gaps.left_out.is_empty());
+    let delivering: BTreeSet<_> = delivering.into_iter().map(|(source, _)| source.node).collect();
+    let short = short.into_iter().map(|(source, _)| source.node).chain(gaps.refused_files.iter().map(|it| it.node));
+    gaps.missing_boxes.difference(&delivering).copied().chain(short).collect()
 }
 
 /// To a hundredth of a percent, rounded up.

@@ -3,10 +3,11 @@
 //! It remembers nothing: what is due follows from the log. A job's ID follows from the log too, so two leaders that
 //! submit the same window make one job.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
-use xorcast_catalog::Leadership;
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_catalog::{Applied, Command, Leadership, ScheduleChange};
 
 use super::due::Outlook;
 use crate::{Node, Result, retention};
@@ -15,10 +16,11 @@ use crate::{Node, Result, retention};
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(25);
 /// For a close, the end of a grace, and a change in health.
 const LOOK_INTERVAL_MAX: Duration = Duration::from_millis(75);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(node: Node) {
+    super::results::serve(&node);
     let duties = async |lead: Leadership| {
         let is_needed = |now_unix_ms| look(&node, &lead, now_unix_ms, |outlook| outlook.needs_expired_input());
         tokio::join!(serve(&node, lead.clone()), retention::keep(&node, lead.clone(), is_needed));
@@ -27,11 +29,11 @@ pub(crate) async fn run(node: Node) {
 }
 
 async fn serve(node: &Node, mut lead: Leadership) {
+    let mut refused = BTreeMap::new();
     loop {
         let has_schedules = lead.state(|state| !state.schedules().is_empty());
-        if has_schedules && let Err(error) = submit_due(node, &lead).await {
+        if has_schedules && let Err(error) = submit_due(node, &lead, &mut refused).await {
             tracing::debug!(%error, "the schedules will try again");
-            sleep(RETRY_DELAY).await;
         }
         sleep(LOOK_INTERVAL_MIN).await;
         _ = timeout(if has_schedules { LOOK_INTERVAL_MAX } else { IDLE_INTERVAL }, lead.changed()).await;
@@ -44,21 +46,28 @@ fn look<T>(node: &Node, lead: &Leadership, now_unix_ms: i64, read: impl FnOnce(O
     lead.state(|state| read(Outlook { state, grid: &grid, down: &health.down, faults_max, now_unix_ms }))
 }
 
-async fn submit_due(node: &Node, lead: &Leadership) -> Result<()> {
+/// A job that was refused waits in `refused`, by ID, and holds up no other.
+async fn submit_due(node: &Node, lead: &Leadership, refused: &mut BTreeMap<String, Instant>) -> Result<()> {
+    refused.retain(|_, at| at.elapsed() < RETRY_DELAY);
     let commands = look(node, lead, node.grid_unix_ms().await?, |outlook| outlook.commands());
-    let mut outcome = Ok(());
     for command in commands {
-        match lead.propose(command).await {
-            Ok(applied) => {
-                if let Some(job) = applied.into_job() {
-                    tracing::info!(job = ?job.id, is_running = job.is_running(), lacks = %job.pin.gaps, "scheduled");
-                }
+        let id = match &command {
+            Command::Schedules(ScheduleChange::Submit { submission, .. }) => Some(submission.id.clone()),
+            _ => None,
+        };
+        if id.as_ref().is_some_and(|id| refused.contains_key(id)) {
+            continue;
+        }
+        match lead.propose(command).await.map(Applied::into_job) {
+            Ok(Some(job)) => {
+                tracing::info!(job = ?job.id, is_running = job.is_running(), lacks = %job.pin.gaps, "scheduled")
             }
+            Ok(None) => {}
             Err(error) => {
-                tracing::warn!(%error, "a scheduled job was refused");
-                outcome = Err(error.into());
+                tracing::warn!(job = ?id, %error, "a scheduled job was refused");
+                refused.extend(id.map(|id| (id, Instant::now())));
             }
         }
     }
-    outcome
+    Ok(())
 }

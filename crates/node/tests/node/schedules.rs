@@ -8,8 +8,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::{Command, Intake, Source};
 use xorcast_model::{Cpu, Grid, NodeId, SegmentId, Window};
 use xorcast_net::sim::Network;
-use xorcast_node::api::{Job, JobState, Phase, SetRetention, SetSchedule, Submit};
-use xorcast_node::{ErrorKind, Node, Parts, Receipt};
+use xorcast_node::api::{Backfill, Job, JobState, Phase, ResultQuery, SetRetention, SetSchedule, Submit};
+use xorcast_node::{Delivery, ErrorKind, Node, Parts, Receipt};
 use xorcast_toy::Row;
 
 use crate::{ingest, output, parts, start_all};
@@ -83,12 +83,24 @@ impl Site {
     async fn deliver(&self, nodes: std::ops::Range<usize>, index: i64) {
         for node in nodes {
             self.ingest(node, index, "a").await;
-            let sha256 = ring::digest::digest(&ring::digest::SHA256, xorcast_toy::file(&rows(node)).as_bytes());
-            let files = Receipt::parse(&format!("{}  a", hex::encode(sha256))).unwrap().0;
-            let source = Source::new(NodeId(node as u16), Source::SPOOL);
-            let intake = Intake::Receipt { source, window: window(index), window_s: 900, files };
-            self.propose(Command::Intake { table: "t".into(), intake }).await;
+            self.vouch(node, index, &rows(node)).await;
         }
+    }
+
+    async fn vouch(&self, node: usize, index: i64, rows: &[Row]) {
+        let sha256 = ring::digest::digest(&ring::digest::SHA256, xorcast_toy::file(rows).as_bytes());
+        let files = Receipt::parse(&format!("{}  a", hex::encode(sha256))).unwrap().0;
+        let source = Source::new(NodeId(node as u16), Source::SPOOL);
+        let intake = Intake::Receipt { source, window: window(index), window_s: 900, files };
+        self.propose(Command::Intake { table: "t".into(), intake }).await;
+    }
+
+    async fn set(&self, name: &str, sql: &str, first: i64, priority: Option<i32>) {
+        let (name, sql, from) = (name.into(), sql.into(), Some(window(first).to_string()));
+        self.nodes[0]
+            .set_schedule("test", SetSchedule { name, sql, from, priority, ..Default::default() })
+            .await
+            .unwrap();
     }
 
     async fn until_after_close(&self, ms: i64) {
@@ -97,9 +109,13 @@ impl Site {
 
     /// The job of this ID once it has ended, which must be within `wait_s` of now.
     async fn job(&self, index: i64, revision: &str, wait_s: u64) -> Job {
-        let (id, deadline) = (format!("s@{}{revision}", window(index)), Instant::now() + Duration::from_secs(wait_s));
+        self.ended(&format!("s@{}{revision}", window(index)), wait_s).await
+    }
+
+    async fn ended(&self, id: &str, wait_s: u64) -> Job {
+        let deadline = Instant::now() + Duration::from_secs(wait_s);
         loop {
-            match self.nodes[0].job(&id, Duration::ZERO).await {
+            match self.nodes[0].job(id, Duration::ZERO).await {
                 Ok(job) if job.state != JobState::Running => return job,
                 other => assert!(Instant::now() < deadline, "{id}: {other:?}"),
             }
@@ -158,7 +174,7 @@ async fn a_late_box_gets_its_grace_and_then_a_new_result() {
 
     // A correction to an older window makes a new result there, which is not the newest.
     site.ingest(2, -1, "correction").await;
-    site.assert_output(&site.job(-1, ".2", 310).await, (0..5).chain([2])).await;
+    site.assert_output(&site.job(-1, ".2", 10).await, (0..5).chain([2])).await;
     assert_eq!(site.nodes[1].result("s", None, true).await.unwrap().job.job_id, second.job_id);
 }
 
@@ -177,14 +193,20 @@ async fn a_box_that_is_down_is_not_waited_for_nor_judged_by_windows_that_lacked_
 #[tokio::test(start_paused = true)]
 async fn a_result_that_lacks_most_boxes_is_replaced_as_soon_as_they_deliver() {
     let site = Site::small().await;
-    site.schedule(0).await;
-    site.deliver(0..1, 0).await;
-    assert_eq!(site.job(0, "", 30).await.missing_boxes.len(), 4);
-    site.deliver(1..3, 0).await;
-    site.assert_output(&site.job(0, ".2", 5).await, 0..3).await;
-    site.deliver(3..4, 0).await;
+    site.until_after_close(5_000).await;
+    site.deliver(0..5, 0).await;
+    site.deliver(0..5, -1).await;
+    site.deliver(0..1, -2).await;
+    site.schedule(-2).await;
+    assert_eq!(site.job(-2, "", 30).await.missing_boxes.len(), 4);
+    site.deliver(1..3, -2).await;
+    site.assert_output(&site.job(-2, ".2", 5).await, 0..3).await;
+    // Other late rows of an older window wait.
+    site.deliver(3..4, -2).await;
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(site.nodes[0].jobs(None, 10).await.unwrap().len(), 2);
+    assert_eq!(site.nodes[0].jobs(None, 10).await.unwrap().len(), 4);
+    site.deliver(4..5, -2).await;
+    assert!(!site.job(-2, ".3", 2).await.provisional);
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,23 +222,23 @@ async fn missed_windows_are_caught_up_newest_first() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_final_result_goes_before_a_newer_windows_provisional_one() {
+async fn of_older_windows_a_final_result_goes_before_a_provisional_one() {
     let site = Site::small().await;
-    for index in -3..0 {
+    for index in -4..0 {
         site.deliver(0..3, index).await;
     }
-    site.schedule(-3).await;
-    site.job(-3, "", 30).await;
+    site.schedule(-4).await;
+    site.job(-4, "", 30).await;
     site.nodes[0].remove_schedule("test", "s".into()).await.unwrap();
-    site.deliver(3..5, -3).await;
-    site.deliver(3..4, -2).await;
+    site.deliver(3..5, -4).await;
+    site.deliver(3..4, -3).await;
     site.deliver(3..4, -1).await;
     sleep(Duration::from_secs(310)).await;
-    site.schedule(-3).await;
-    site.job(-2, ".2", 30).await;
+    site.schedule(-4).await;
+    site.job(-3, ".2", 30).await;
     let jobs = site.nodes[0].jobs(None, 3).await.unwrap();
     let order: Vec<_> = jobs.iter().rev().map(|job| (job.windows[0].clone(), job.provisional)).collect();
-    assert_eq!(order, [(-1, true), (-3, false), (-2, true)].map(|(index, it)| (window(index).to_string(), it)));
+    assert_eq!(order, [(-1, true), (-4, false), (-3, true)].map(|(index, it)| (window(index).to_string(), it)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -358,4 +380,214 @@ async fn a_leader_with_a_wild_clock_neither_expires_input_nor_runs_early() {
         site.nodes.iter().for_each(Node::shut_down);
     }
     assert!(led);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correction_gives_a_provisional_result_and_its_receipt_a_final_one() {
+    let (site, correction) = (Site::small().await, [(7, 3), (7, 4)]);
+    site.deliver(0..5, -1).await;
+    site.schedule(-1).await;
+    let first = site.job(-1, "", 5).await;
+    ingest(&site.nodes[2], window(-1), "correction", &correction).await.unwrap();
+    assert!(site.job(-1, ".2", 10).await.provisional);
+    let served = site.nodes[1].result("s", None, false).await.unwrap().job;
+    assert_eq!((served.job_id, served.later_rows), (first.job_id, 2));
+    site.vouch(2, -1, &correction).await;
+    assert!(!site.job(-1, ".3", 1).await.provisional);
+
+    let (node, file) = (NodeId(2), "correction".into());
+    let intake = Intake::Withdraw { node, window: window(-1), file, by: Default::default() };
+    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    let last = site.job(-1, ".4", 1).await;
+    assert_eq!(site.nodes[1].result("s", None, false).await.unwrap().job.job_id, last.job_id);
+    site.assert_output(&last, 0..5).await;
+    let slots = site.nodes[1].slots().await.unwrap();
+    assert!(slots[0].runs.iter().map(|run| run.ended_s >= Some(run.submitted_s)).eq([true; 4]), "{slots:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_grace_is_spent_on_a_box_whose_named_files_are_all_in() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..5, 0).await;
+    ingest(&site.nodes[2], window(0), "unnamed", &[(7, 3)]).await.unwrap();
+    // The file is the spool's, but no receipt for this window or a later one names it.
+    site.vouch(2, -1, &[(7, 3)]).await;
+    let job = site.job(0, "", 30).await;
+    assert!((0..500).contains(&started_after_close_ms(&job)) && job.provisional, "{job:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_result_shows_a_meter_that_its_collector_lost() {
+    let site = Site::small().await;
+    site.deliver(0..5, -2).await;
+    site.deliver(0..4, -1).await;
+    ingest(&site.nodes[4], window(-1), "a", &[(100, 1); 10]).await.unwrap();
+    site.vouch(4, -1, &[(100, 1); 10]).await;
+    site.schedule(-2).await;
+    site.job(-2, "", 10).await;
+    let result = site.nodes[1].result("s", None, false).await.unwrap();
+    assert_eq!((result.job.provisional, result.missing.missing_share), (false, Some(0.1)));
+    let short = site.shares().await.into_iter().filter(|(_, share)| *share != Some(0.0));
+    assert_eq!(Vec::from_iter(short), [("4".into(), Some(1.0))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_keeps_its_query_until_a_backfill_which_outlives_its_leader() {
+    let site = Site::small().await;
+    for index in -4..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.schedule(-3).await;
+    site.job(-3, "", 30).await;
+    site.set("s", "group t", -3, None).await;
+    site.ingest(2, -1, "late").await;
+    assert_eq!(site.job(-1, ".2", 10).await.sql, "sort t");
+
+    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(200)));
+    let request = Backfill { name: "s".into(), from: window(-4).to_string(), to: Some(window(-1).to_string()) };
+    assert_eq!(site.nodes[0].backfill("test", request).await.unwrap().windows.len(), 3);
+    site.network.cut(leader);
+    sleep(Duration::from_secs(60)).await;
+    site.network.heal(leader);
+    sleep(Duration::from_secs(5)).await;
+    let all = Vec::from_iter((0..5).flat_map(rows));
+    for (index, revision) in [(-2, ".2"), (-3, ".2"), (-4, "")] {
+        let job = site.job(index, revision, 1).await;
+        assert_eq!(output(&site.nodes[0], &job.job_id, 0).await, xorcast_toy::reference("group", &all));
+    }
+
+    site.set("s", "rekey t", -3, None).await;
+    site.ingest(2, -2, "late").await;
+    site.ingest(2, -1, "later").await;
+    assert_eq!([site.job(-2, ".3", 30).await.sql, site.job(-1, ".3", 30).await.sql], ["group t", "sort t"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backfill_says_which_windows_have_expired() {
+    let site = Site::small().await;
+    site.deliver(0..5, -2).await;
+    site.schedule(-2).await;
+    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(20), by: Default::default() }).await;
+    sleep(Duration::from_secs(40)).await;
+    site.deliver(0..4, -1).await;
+    site.ingest(1, -2, "straggler").await;
+    let request = Backfill { name: "s".into(), from: window(-9).to_string(), to: None };
+    let answer = site.nodes[1].backfill("test", request).await.unwrap();
+    let lists = [answer.windows, answer.provisional_windows, answer.expired_windows];
+    assert_eq!(lists, [-1, -1, -2].map(|index| vec![window(index).to_string()]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_is_woken_by_the_commit_even_under_another_leader() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.schedule(-1).await;
+    site.deliver(0..5, 0).await;
+    let after = Some(site.job(-1, "", 5).await.job_id);
+    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
+    let reader = &site.nodes[usize::from(leader.0 == 0)];
+    let query = |wait_ms| ResultQuery { schedule: "s".into(), after: after.clone(), wait_ms, ..Default::default() };
+    assert_eq!(reader.await_result(&query(1_000)).await.unwrap_err().kind, ErrorKind::NotNow);
+    let (query, cut) = (query(60_000), async {
+        site.until_after_close(-8_000).await;
+        site.network.cut(leader);
+    });
+    let job = tokio::join!(reader.await_result(&query), cut).0.unwrap().job;
+    let woken_unix_ms = CLOSE_UNIX_MS - LEAD_MS + site.started.elapsed().as_millis() as i64;
+    assert_eq!(job.windows, [window(0).to_string()]);
+    assert!(woken_unix_ms - job.ended_unix_ms.unwrap() < 30, "{woken_unix_ms}: {job:?}");
+}
+
+/// Every map and every reduce takes 4 s. The others are at work on an earlier window when the first one's closes.
+async fn first_result_after_close_ms(others: &[&str]) -> i64 {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.deliver(0..5, 0).await;
+    site.until_after_close(-6_000).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(4)));
+    for name in others {
+        site.set(name, "rekey t", -1, None).await;
+    }
+    site.set("s", "sort t", 0, Some(1)).await;
+    let first = site.job(0, "", 60).await;
+    site.assert_output(&first, 0..5).await;
+    let (mut last_unix_ms, all) = (first.ended_unix_ms, Vec::from_iter((0..5).flat_map(rows)));
+    for name in others {
+        let job = site.ended(&format!("{name}@{}", window(0)), 300).await;
+        assert!(job.ended_unix_ms > std::mem::replace(&mut last_unix_ms, job.ended_unix_ms), "{job:?}");
+    }
+    for name in others {
+        let job = site.ended(&format!("{name}@{}", window(-1)), 300).await;
+        assert_eq!(output(&site.nodes[0], &job.job_id, 0).await, xorcast_toy::reference("rekey", &all));
+    }
+    site.nodes.iter().for_each(Node::shut_down);
+    first.ended_unix_ms.unwrap() - CLOSE_UNIX_MS
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_schedules_do_not_delay_the_first_and_end_in_their_order() {
+    let (alone_ms, beside_ms) =
+        (first_result_after_close_ms(&[]).await, first_result_after_close_ms(&["z", "a"]).await);
+    assert!(beside_ms - alone_ms <= 300, "{alone_ms} ms alone, and {beside_ms} ms beside others");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_removal_cancelled_runs_when_its_schedule_is_made_again() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(2)));
+    site.schedule(-1).await;
+    sleep(Duration::from_secs(1)).await;
+    site.nodes[1].remove_schedule("test", "s".into()).await.unwrap();
+    assert_eq!(site.job(-1, "", 0).await.state, JobState::Cancelled);
+    site.schedule(-1).await;
+    site.assert_output(&site.job(-1, ".2", 30).await, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_in_which_every_source_had_nothing_has_a_final_empty_result() {
+    let site = Site::small().await;
+    site.schedule(-1).await;
+    for node in 0..5 {
+        sleep(Duration::from_secs(1)).await;
+        assert!(site.nodes[0].jobs(None, 1).await.unwrap().is_empty());
+        let source = Source::new(NodeId(node), Source::SPOOL);
+        let intake = Intake::Receipt { source, window: window(-1), window_s: 900, files: Vec::new() };
+        site.propose(Command::Intake { table: "t".into(), intake }).await;
+    }
+    site.assert_output(&site.job(-1, "", 1).await, []).await;
+    assert!(site.nodes[1].result("s", Some(window(-1)), false).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_starves_behind_a_schedule_that_is_slower_than_its_windows() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.nodes[0].create_table("test", "fast 5".into()).await.unwrap();
+    let first = Window { start_unix_s: CLOSE_UNIX_MS / 1000 };
+    for index in 0..30 {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, xorcast_toy::file(&[(1, index)])).unwrap();
+        let delivery = Delivery { name: "a".into(), path: file.path().into(), content: None };
+        let window = Window { start_unix_s: first.start_unix_s + 5 * index as i64 };
+        site.nodes[1].ingest("test", "fast", Some(window), vec![delivery]).await.unwrap();
+    }
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(3)));
+    site.set("slow", "rekey fast", 1, None).await;
+    site.until_after_close(30_000).await;
+    site.set("s", "sort t", -1, None).await;
+    let windows = vec![window(-1).to_string()];
+    let request = Submit { job_id: "query".into(), sql: "sort t".into(), windows, ..Submit::default() };
+    site.nodes[1].submit("analyst", request).await.unwrap();
+    let (lower, query) = tokio::join!(site.job(-1, "", 110), site.ended("query", 110));
+    site.assert_output(&lower, 0..5).await;
+    site.assert_output(&query, 0..5).await;
+    let running = site.nodes[0].jobs(None, 100).await.unwrap().into_iter().filter(|job| job.state == JobState::Running);
+    assert!((1..=4).contains(&running.count()), "it is still behind, by a bounded number of jobs");
+    for index in 0..30 {
+        let window = Window { start_unix_s: first.start_unix_s + 5 * index };
+        assert_eq!(site.ended(&format!("slow@{window}"), 900).await.state, JobState::Committed);
+    }
 }

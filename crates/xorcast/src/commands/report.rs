@@ -28,6 +28,10 @@ impl ReportArg {
         self.report.as_deref().into_iter().chain([output]).try_for_each(WholeFile::check)
     }
 
+    pub fn is_wanted(&self) -> bool {
+        self.report.is_some()
+    }
+
     /// Writes the report, if one was asked for, and prints its gist.
     pub fn give(&self, report: &Report) -> Result<()> {
         self.report.iter().try_for_each(|path| write_json(path, report))?;

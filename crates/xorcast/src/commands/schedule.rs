@@ -1,15 +1,23 @@
 //! `xorcast schedule`.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::api::{RemoveSchedule, Schedule, ScheduleResult, SetSchedule};
+use xorcast_node::ErrorKind;
+use xorcast_node::api::{
+    Backfill, Backfilled, Job, RemoveSchedule, ResultQuery, Schedule, ScheduleResult, SetSchedule,
+};
 
 use super::{ClusterArg, FormatArg, ReportArg};
+use crate::client::Client;
 use crate::exit::{bad_input, print};
 use crate::files::read_text;
+
+/// Several hedges fall inside one wait, so several boxes are always watching for the result.
+const ONE_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -19,7 +27,7 @@ pub enum Command {
         schedule: ScheduleArg,
         #[arg(long, value_name = "FILE")]
         sql: PathBuf,
-        /// A provisional result gives the probable missing share of each value of this output column
+        /// A result gives the probable missing share of each value of this output column
         #[arg(long, value_name = "COLUMN", requires = "count")]
         key: Option<String>,
         /// The output column that counts the readings behind each row
@@ -33,10 +41,24 @@ pub enum Command {
         grace: Option<f64>,
         #[arg(long, value_enum, default_value = "csv")]
         format: FormatArg,
+        /// A higher one goes first, and among equals the schedule that was made first [default: as it is, or 0]
+        #[arg(long, value_name = "N", allow_negative_numbers = true)]
+        priority: Option<i32>,
     },
-    /// Print every schedule, as JSON
+    /// Run past windows again, with the present SQL and lookup tables
+    Backfill {
+        #[command(flatten)]
+        schedule: ScheduleArg,
+        /// The first window
+        #[arg(long, value_name = "W")]
+        from: Window,
+        /// Stop before this window [default: the one that is open]
+        #[arg(long, value_name = "W")]
+        to: Option<Window>,
+    },
+    /// Print every schedule, as JSON, in the order in which they go
     List(ClusterArg),
-    /// Stop running a schedule. Its results stay
+    /// Stop running a schedule, and cancel its running jobs. Its results stay
     Remove(ScheduleArg),
     /// Write the result of the newest window that has one
     Result {
@@ -52,6 +74,12 @@ pub enum Command {
         /// Accept a result that lacks some readings. The report gives the missing shares
         #[arg(long)]
         provisional: bool,
+        /// Accept only a result that is newer than this job's
+        #[arg(long, value_name = "JOB_ID")]
+        after: Option<String>,
+        /// Wait this long for a result, if there is none yet
+        #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
+        wait: Duration,
     },
 }
 
@@ -65,7 +93,7 @@ pub struct ScheduleArg {
 
 pub async fn execute(command: Command) -> Result<()> {
     match command {
-        Command::Set { schedule: ScheduleArg { cluster, name }, sql, key, count, from, grace, format } => {
+        Command::Set { schedule: ScheduleArg { cluster, name }, sql, key, count, from, grace, format, priority } => {
             let request = SetSchedule {
                 name,
                 sql: read_text(&sql)?,
@@ -74,9 +102,14 @@ pub async fn execute(command: Command) -> Result<()> {
                 grace_s: grace,
                 key_column: key,
                 count_column: count,
+                priority,
             };
             let Schedule { name, window_s, from, .. } = cluster.client()?.post("/v1/schedules", &request).await?;
             print(format_args!("schedule {name} runs every {window_s} s, from window {from} on"))
+        }
+        Command::Backfill { schedule: ScheduleArg { cluster, name }, from, to } => {
+            let request = Backfill { name, from: from.to_string(), to: to.map(|window| window.to_string()) };
+            announce_backfill(cluster.client()?.post("/v1/schedule/backfill", &request).await?)
         }
         Command::List(cluster) => {
             let schedules: Vec<Schedule> = cluster.client()?.get("/v1/schedules", &()).await?;
@@ -90,14 +123,58 @@ pub async fn execute(command: Command) -> Result<()> {
             client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: name.clone() }).await?;
             print(format_args!("schedule {name} is removed"))
         }
-        Command::Result { schedule: ScheduleArg { cluster, name }, window, output, report, provisional } => {
+        Command::Result {
+            schedule: ScheduleArg { cluster, name },
+            window,
+            output,
+            report,
+            provisional,
+            after,
+            wait,
+        } => {
             report.check_with(&output)?;
-            let client = cluster.client()?;
-            let mut query = vec![("schedule", name), ("provisional", provisional.to_string())];
-            query.extend(window.map(|window| ("window", window.to_string())));
-            let ScheduleResult { job, .. } = client.get("/v1/result", &query).await?;
-            let fetched = client.fetch(job, &output).await?;
+            let (client, window) = (cluster.client()?, window.map(|window| window.to_string()));
+            let query = ResultQuery { schedule: name, window, provisional, after, wait_ms: 0, shares: Some(false) };
+            let mut fetched = client.fetch(await_result(&client, query, wait).await?, &output).await?;
+            // The estimate comes after the output, and does not hold back a caller who only waits for a final one.
+            if fetched.missing.is_none() && (wait.is_zero() || report.is_wanted()) {
+                fetched.missing = Some(client.get("/v1/job/missing", &[("id", &fetched.job.job_id)]).await?);
+            }
             report.give(&fetched)
         }
     }
+}
+
+fn seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+async fn await_result(client: &Client, mut query: ResultQuery, wait: Duration) -> Result<Job> {
+    let began = Instant::now();
+    loop {
+        query.wait_ms = wait.saturating_sub(began.elapsed()).min(ONE_WAIT_MAX).as_millis() as u64;
+        match client.get::<ScheduleResult>("/v1/result", &query).await {
+            Err(error) if error.kind == ErrorKind::NotNow && began.elapsed() < wait => {}
+            Err(error) if error.kind == ErrorKind::Unavailable && began.elapsed() < wait => {
+                tokio::time::sleep(ONE_WAIT_MAX / 10).await
+            }
+            outcome => return Ok(outcome?.job),
+        }
+    }
+}
+
+fn announce_backfill(Backfilled { windows, provisional_windows, expired_windows }: Backfilled) -> Result<()> {
+    let expired = format!("these windows have expired, and cannot run again: {}", expired_windows.join(" "));
+    if windows.is_empty() {
+        let reason = if expired_windows.is_empty() { "no closed window in that range has input" } else { &expired };
+        anyhow::bail!("there is nothing to backfill: {reason}");
+    }
+    print(format_args!("these windows will run again: {}", windows.join(" ")))?;
+    if !provisional_windows.is_empty() {
+        print(format_args!(
+            "these lack something, so their new results are provisional: {}",
+            provisional_windows.join(" ")
+        ))?;
+    }
+    if expired_windows.is_empty() { Ok(()) } else { print(expired) }
 }

@@ -1,0 +1,97 @@
+//! What a window's earlier jobs say about its next one: how the last ended, and which query it runs.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_catalog::{Job, JobState, Position, RankedSchedule, Refusal, State};
+use xorcast_model::engine::OutputFormat;
+use xorcast_model::{JobError, Window};
+
+/// Stands for the schedules in the audit trail.
+pub(super) const SCHEDULER: &str = "(scheduler)";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    Running,
+    Committed,
+    /// Stopped by the scheduler, or with a schedule that has since been made again.
+    Interrupted,
+    /// Its input could not be read at this time, or was stored again under it.
+    Unreadable(i64),
+    /// Its query failed, or someone cancelled it.
+    GivenUp,
+}
+
+pub(super) struct Query<'a> {
+    pub sql: &'a str,
+    pub format: OutputFormat,
+    pub tables: BTreeSet<String>,
+    /// The other lookup tables are read as they are now.
+    pub lookups: BTreeMap<String, Position>,
+}
+
+pub(super) struct History<'a> {
+    state: &'a State,
+    of: &'a RankedSchedule,
+    /// Newest first.
+    pub jobs: Vec<Cow<'a, Job>>,
+    backfilled_at: Option<Position>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(state: &'a State, of: &'a RankedSchedule, window: Window) -> Self {
+        let jobs = state.revisions(&of.name, window).collect();
+        Self { state, of, jobs, backfilled_at: state.backfilled_at(&of.name, window) }
+    }
+
+    pub fn last_committed(&self) -> Option<&Job> {
+        self.jobs.iter().find(|job| job.output().is_some()).map(|job| &**job)
+    }
+
+    pub fn ending(&self, job: &Job) -> Ending {
+        match &job.state {
+            JobState::Running(_) => Ending::Running,
+            JobState::Committed(_) => Ending::Committed,
+            JobState::Cancelled(it) if it.by.who == SCHEDULER || job.pin.position < self.of.rank.made_at => {
+                Ending::Interrupted
+            }
+            JobState::Cancelled(_) => Ending::GivenUp,
+            JobState::Failed(it) => match &it.error {
+                JobError::Query(reason) if *reason != Refusal::InputExpired(job.id.clone()).to_string() => {
+                    Ending::GivenUp
+                }
+                _ => Ending::Unreadable(it.unix_ms),
+            },
+        }
+    }
+
+    /// Whether a backfill has yet to get its first job.
+    pub fn is_backfill_due(&self) -> bool {
+        self.backfilled_at.is_some_and(|at| self.jobs.first().is_none_or(|last| last.pin.position < at))
+    }
+
+    /// A backfill is over once a job of it has committed or been given up.
+    fn is_backfilling(&self) -> bool {
+        self.backfilled_at.is_some_and(|at| {
+            let mut since = self.jobs.iter().take_while(|job| job.pin.position > at);
+            !since.any(|job| matches!(self.ending(job), Ending::Committed | Ending::GivenUp))
+        })
+    }
+
+    /// That of the first job that committed, or of the last backfill that did. Until then, the schedule's own.
+    ///
+    /// 0.3.0 let lookup versions expire under a window. If no result's versions are left, it takes a backfill to run.
+    pub fn query(&self) -> Option<Query<'_>> {
+        let (schedule, mut committed) = (&self.of.schedule, self.jobs.iter().filter(|job| job.output().is_some()));
+        if self.last_committed().is_none() || self.is_backfilling() {
+            let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
+            return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups });
+        }
+        let can_run =
+            |job: &&Cow<Job>| job.pin.versions.iter().all(|(name, &it)| self.state.has_lookup_version(name, it));
+        let job =
+            if self.backfilled_at.is_some() { committed.next().filter(can_run) } else { committed.rfind(can_run) }?;
+        let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());
+        Some(Query { sql: &job.sql, format: job.format, tables, lookups })
+    }
+}

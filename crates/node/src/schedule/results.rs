@@ -1,0 +1,154 @@
+//! Gives a schedule's newest result, or waits at the leader for the commit that makes one.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use xorcast_catalog::{Job, Position};
+use xorcast_model::{Window, wire};
+use xorcast_net::Class;
+
+use super::no_schedule;
+use crate::services::RESULT;
+use crate::{Error, ErrorKind, Node, Result, api};
+
+/// After this long the leader says that there is nothing yet, and is asked again.
+const WATCH_MAX: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A final result does not wait longer for the outputs from which its missing shares are estimated.
+const SHARES_WAIT_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+struct Wanted {
+    schedule: String,
+    window: Option<Window>,
+    only_final: bool,
+    after: Option<Recency>,
+}
+
+/// A later window's result is newer, and so is a later result of the same window.
+type Recency = (Option<Window>, Position);
+
+fn recency(job: &Job) -> Recency {
+    (job.windows.last().copied(), job.pin.position)
+}
+
+impl Wanted {
+    fn is_met_by(&self, job: &Job) -> bool {
+        self.window.is_none_or(|window| job.windows.contains(&window)) && Some(recency(job)) > self.after
+    }
+}
+
+/// A commit is final, so even a leader that has been replaced may tell of it.
+pub(super) fn serve(node: &Node) {
+    let catalog = node.catalog.clone();
+    node.link.serve(RESULT, move |_, request| {
+        let lead = catalog.lead().now_or_never();
+        let watch = async move {
+            let (mut lead, wanted) = (lead?, wire::decode::<Wanted>(&request).ok()?);
+            let (mut lost, mut looked_at) = (std::pin::pin!(lead.lost()), None);
+            loop {
+                // The log changes with every file, and few changes end a job.
+                let newest = lead.state(|state| {
+                    let has_news = looked_at.replace(state.last_ended()) != Some(state.last_ended());
+                    has_news.then(|| state.results(&wanted.schedule, wanted.window, wanted.only_final, 1).pop())?
+                });
+                if let Some(job) = newest.filter(|job| wanted.is_met_by(job)) {
+                    return Some(job);
+                }
+                tokio::select! { biased;
+                    () = &mut lost => return None,
+                    () = lead.changed() => {}
+                }
+            }
+        };
+        timeout(WATCH_MAX, watch).map(|job| wire::encode_compressed(&job.ok().flatten()))
+    });
+}
+
+impl Node {
+    /// The last result of `window`, or of the newest window that has one.
+    pub async fn result(
+        &self,
+        schedule: &str,
+        window: Option<Window>,
+        provisional: bool,
+    ) -> Result<api::ScheduleResult> {
+        let (schedule, window) = (schedule.to_owned(), window.map(|window| window.to_string()));
+        self.await_result(&api::ResultQuery { schedule, window, provisional, ..Default::default() }).await
+    }
+
+    pub async fn await_result(&self, query: &api::ResultQuery) -> Result<api::ScheduleResult> {
+        let deadline = Instant::now() + Duration::from_millis(query.wait_ms);
+        let wanted = self.wanted(query).await?;
+        let (name, only_final) = (&wanted.schedule, wanted.only_final);
+        let newest = self.catalog.results(name.clone(), wanted.window, only_final, 1, self.deadline()).await?.pop();
+        let job = match newest {
+            Some(job) if wanted.is_met_by(&job) => job,
+            older => {
+                self.find_schedule(name).await?.ok_or_else(|| no_schedule(name))?;
+                // The next result's shares need the outputs that this one's do, so those are fetched meanwhile.
+                let wants_shares = query.wait_ms > 0 && query.shares.unwrap_or(!only_final);
+                let prepare = async {
+                    if let Some(older) = older.filter(|_| wants_shares) {
+                        _ = self.missing_of(&older).await;
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! { biased;
+                    job = timeout_at(deadline, self.watch_for(&wanted)) => job.map_err(|_| none_yet(query))?,
+                    never = prepare => never,
+                }
+            }
+        };
+
+        let missing = match (query.shares, job.is_provisional()) {
+            (Some(false), _) => api::Missing::default(),
+            (None, false) if query.wait_ms > 0 => api::Missing::default(),
+            (_, false) => {
+                timeout(SHARES_WAIT_MAX, self.missing_of(&job)).await.unwrap_or(Ok(api::Missing::default()))?
+            }
+            (_, true) => self.missing_of(&job).await?,
+        };
+        Ok(api::ScheduleResult { missing, job: self.view(job) })
+    }
+
+    async fn wanted(&self, query: &api::ResultQuery) -> Result<Wanted> {
+        let window = query.window.as_ref().map(|window| window.parse()).transpose().map_err(Error::invalid)?;
+        let mut wanted =
+            Wanted { schedule: query.schedule.clone(), window, only_final: !query.provisional, after: None };
+        if let Some(id) = &query.after {
+            let job = self.find_job(id).await?;
+            if job.schedule.as_ref() != Some(&query.schedule) {
+                return Err(Error::invalid(format!("job {id:?} is not one of schedule {:?}", query.schedule)));
+            }
+            wanted.after = Some(recency(&job));
+        }
+        Ok(wanted)
+    }
+
+    async fn watch_for(&self, wanted: &Wanted) -> Job {
+        let mut leader = self.catalog.leader();
+        loop {
+            let asked = *leader.borrow_and_update();
+            let ask = async {
+                let reply = self.link.call(asked?, RESULT, Class::Control, wire::encode(wanted)).await;
+                wire::decode_compressed::<Option<Job>>(&reply.ok()?).ok()?
+            };
+            tokio::select! { biased;
+                answer = timeout(2 * WATCH_MAX, ask) => if let Ok(Some(job)) = answer { return job },
+                () = leader.wait_for(|now| *now != asked).map(drop) => continue,
+            }
+            // A box learns of a new leader when it has something to ask the log.
+            _ = tokio::join!(self.catalog.position(self.deadline()), sleep(RETRY_DELAY));
+        }
+    }
+}
+
+fn none_yet(query: &api::ResultQuery) -> Error {
+    let kind = if query.provisional { "result" } else { "final result" };
+    let of = query.window.as_ref().map_or(String::new(), |window| format!(" for window {window}"));
+    let after = query.after.as_ref().map_or(String::new(), |id| format!(" newer than {id:?}"));
+    Error::new(ErrorKind::NotNow, format!("schedule {:?} has no {kind}{of}{after} yet", query.schedule))
+}
