@@ -12,6 +12,8 @@ use crate::commands::ShuffleArg;
 use crate::generate::{Workload, count};
 
 const FULL_GRID: &str = "--segments 16 --nodes-per-segment 25";
+const QUARTER_GRID: &str = "--segments 4 --nodes-per-segment 25";
+const STANDING: &str = "--clock standing --faults 12 --repeats 20";
 const TWELVE_FAULTS: &str = "--faults 12 --repeats 10";
 
 #[derive(Clone, Debug, Parser)]
@@ -45,10 +47,16 @@ pub struct Args {
     pub seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub clock: Clock,
-    /// The length of a window, with the scheduled clock. Each fault lasts for two, or for --fault-span
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u16).range(1..))]
-    pub window_seconds: u16,
-    /// Timed runs of each shuffle
+    /// On the standing clock: between a box's files
+    #[arg(long, value_name = "SECONDS", default_value_t = 3.0, value_parser = seconds)]
+    pub file_gap: f64,
+    /// On the standing clock: between the last file but one and the close
+    #[arg(long, value_name = "SECONDS", default_value_t = 12.0, value_parser = seconds)]
+    pub last_gap: f64,
+    /// On the standing clock: the cluster starts again, empty, before a machine's boxes would store more than this
+    #[arg(long, value_name = "GB", default_value_t = 10.0)]
+    pub disk_gb: f64,
+    /// Timed runs of each shuffle, or windows
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     pub repeats: u16,
     /// One or both
@@ -60,16 +68,26 @@ pub struct Args {
     /// Dealt in turn
     #[arg(long, value_name = "KINDS", value_delimiter = ',', default_value = "kill,pause,slow,cut", value_parser = harm)]
     pub fault_kinds: Vec<Fault>,
-    /// Faults fall within this time [default: that of the quickest run so far, after an extra one without faults]
-    #[arg(long, value_name = "SECONDS")]
+    /// Faults fall within this time [default: that of the quickest run so far, after an extra one without faults.
+    /// On the standing clock, 0.5 s from each box's own acknowledgement]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub fault_span: Option<f64>,
     /// Strike only boxes of the segment with the most input
     #[arg(long)]
     pub busiest: bool,
+    /// On the standing clock: make the leader one of the faulty boxes
+    #[arg(long)]
+    pub strike_leader: bool,
+    /// On the standing clock: strike before each box's last two files. Times the provisional result, then the final one
+    #[arg(long)]
+    pub early_faults: bool,
+    /// With --early-faults: the boxes come back in this many groups, each after a result with the group before it
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub returns: u16,
     /// Where to write every figure
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
-    /// Where to keep the boxes' logs
+    /// Where to keep the boxes' logs and, on the standing clock, each job's timeline
     #[arg(long, value_name = "DIR")]
     pub logs: Option<PathBuf>,
     /// A folder from `cluster init --hosts`, whose configuration to use. The boxes' data goes under TMPDIR all the same
@@ -92,8 +110,9 @@ pub enum Clock {
     Cold,
     /// From the submission, all files being acknowledged
     Placed,
-    /// From each window's close to its first result, through spools and a schedule. Each repeat is a window
-    Scheduled,
+    /// From a window's close to its result, through spools and a schedule. Each repeat is a window
+    #[value(alias = "scheduled")]
+    Standing,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -122,7 +141,17 @@ pub enum Preset {
     Thousand,
     /// As main, with every fault on the busiest segment
     Busiest,
-    /// 4 x 25 boxes with the scheduled clock, a changing dozen of them faulty all the time
+    /// The main job as a schedule on 16 x 25 boxes, from the close: 20 windows with 12 faults each
+    Standing,
+    /// As standing, with the leader among the 12
+    StandingLeader,
+    /// As standing, with every fault on the busiest segment
+    StandingBusiest,
+    /// As standing, with no locality
+    StandingScattered,
+    /// As standing, on 4 x 25 boxes at 20 Mbit/s
+    StandingNarrow,
+    /// As standing, on 4 x 25 boxes, with another dozen faulty from before each close. Add --segments 16 for the full grid
     OrdinaryDay,
 }
 
@@ -143,7 +172,12 @@ impl Preset {
             Self::Tenfold => &["--segments 1 --nodes-per-segment 25 --rows 1.2625e9 --compact"],
             Self::Thousand => &["--segments 40 --nodes-per-segment 25 --rows 1e6 --clock placed"],
             Self::Busiest => &[FULL_GRID, TWELVE_FAULTS, "--busiest"],
-            Self::OrdinaryDay => &["--segments 4 --nodes-per-segment 25 --clock scheduled --faults 12 --repeats 4"],
+            Self::Standing => &[FULL_GRID, STANDING],
+            Self::StandingLeader => &[FULL_GRID, STANDING, "--repeats 5 --strike-leader"],
+            Self::StandingBusiest => &[FULL_GRID, STANDING, "--repeats 5 --busiest"],
+            Self::StandingScattered => &[FULL_GRID, STANDING, "--repeats 5 --shape scattered"],
+            Self::StandingNarrow => &[QUARTER_GRID, STANDING, "--repeats 3 --mbps 20 --file-gap 20 --last-gap 60"],
+            Self::OrdinaryDay => &[QUARTER_GRID, STANDING, "--early-faults"],
         }
     }
 }
@@ -156,6 +190,14 @@ impl Args {
         let before = ["xorcast bench"].into_iter().chain(preset).map(OsString::from);
         Self::parse_from(before.chain(std::env::args_os().skip(2)))
     }
+
+    pub fn seed_of_run(&self, run: usize) -> u64 {
+        self.seed.wrapping_mul(1 << 16).wrapping_add(run as u64)
+    }
+}
+
+fn seconds(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|seconds| (0.0..=1e6).contains(seconds)).ok_or("must be from 0 to 1,000,000 seconds")
 }
 
 fn harm(text: &str) -> Result<Fault, &'static str> {

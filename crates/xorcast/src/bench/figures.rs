@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use xorcast_model::{SegmentId, Shuffle};
 use xorcast_net::{Airtime, Class};
 use xorcast_node::api::Job;
 
+use super::Args;
 use super::faults::Strike;
+use crate::config::Config;
 
 /// One segment in one run, as the machine that has it saw it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,9 +123,14 @@ impl Spread {
 
 impl Summary {
     pub fn of(runs: &[Run], shuffle: Shuffle, bits_per_second: u64) -> Self {
-        let runs: Vec<_> = runs.iter().filter(|run| run.job.shuffle == shuffle).collect();
+        let runs = runs.iter().filter(|run| run.job.shuffle == shuffle);
+        Self::new(shuffle, runs.map(|run| run.figures(bits_per_second)).collect())
+    }
+
+    /// From each run's figures, by name.
+    pub fn new(shuffle: Shuffle, runs: Vec<Vec<(String, f64)>>) -> Self {
         let (mut values, mut order) = (BTreeMap::<String, Vec<f64>>::new(), Vec::new());
-        for (name, value) in runs.iter().flat_map(|run| run.figures(bits_per_second)) {
+        for (name, value) in runs.iter().flatten().cloned() {
             if !values.contains_key(&name) {
                 order.push(name.clone());
             }
@@ -140,6 +148,20 @@ impl Summary {
         let header = format!("\n{title:<48}{:>10}{:>10}", "median", "worst");
         [header].into_iter().chain(self.order.iter().map(row)).collect::<Vec<_>>().join("\n")
     }
+}
+
+/// What the JSON of every clock starts with.
+pub fn header(args: &Args, config: &Config, output_sha256: &str) -> Value {
+    json!({
+        "version": 1,
+        "command": std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect::<Vec<_>>(),
+        "cores": crate::host::cores(),
+        "boxes": config.network.boxes.len(),
+        "bits_per_second": config.network.segments[0].share_bits_per_second,
+        "policy": config.policy,
+        "clock": args.clock,
+        "output_sha256": output_sha256,
+    })
 }
 
 /// Each segment's airtime in one run.

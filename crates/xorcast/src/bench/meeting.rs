@@ -13,7 +13,7 @@ use xorcast_model::{SegmentId, Window};
 use xorcast_node::api::{CreateTable, Submit, Table, WindowTotals};
 
 use crate::client::Client;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, TemporaryCluster};
 use crate::files::temporary_folder;
 use crate::host::now_unix_ms;
 use crate::input::InputFile;
@@ -22,6 +22,8 @@ const TABLE: &str = "bench_notes";
 const POLL: Duration = Duration::from_millis(15);
 /// Another machine may be making, ingesting or checking a great deal of data.
 const OTHERS_WAIT_MAX: Duration = Duration::from_secs(1800);
+/// Time for every machine to read the last notes before the cluster stops, and then before another takes its ports.
+const STOP_DELAYS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(7)];
 
 pub struct Meeting {
     segments: usize,
@@ -76,6 +78,17 @@ impl Meeting {
         self.met_unix_ms = job.ended_unix_ms.context("a committed job has an end")?;
         client.fetch(job, &path).await?;
         csv::Reader::from_path(&path)?.records().map(|row| Ok(serde_json::from_str(&row?[1])?)).collect()
+    }
+
+    /// When the last notes were shared, which is the same time on every machine.
+    pub fn met_unix_ms(&self) -> i64 {
+        if self.is_alone() { now_unix_ms() } else { self.met_unix_ms }
+    }
+
+    pub async fn part(self, cluster: TemporaryCluster) {
+        self.moment(STOP_DELAYS[0]).await;
+        drop(cluster);
+        self.moment(STOP_DELAYS[1]).await;
     }
 
     /// Waits until `delay` after the last notes were shared, which is the same moment on every machine.

@@ -1,11 +1,11 @@
 //! `xorcast bench`: times jobs on a cluster of its own, and checks every answer.
 
 mod args;
-mod day;
 mod faults;
 mod figures;
 mod meeting;
 mod session;
+mod standing;
 
 use std::path::Path;
 
@@ -16,7 +16,7 @@ use xorcast_model::engine::OutputFormat;
 
 pub use self::args::Args;
 use self::args::Clock;
-use self::figures::{Run, Summary, airtime_table};
+use self::figures::{Run, Summary, airtime_table, header};
 use self::session::Session;
 use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_input, print};
@@ -32,14 +32,14 @@ const ROWS_PER_BOX: u64 = 5_050_000;
 pub async fn bench(args: Args) -> Result<()> {
     let mut args = args.with_preset();
     args.json.iter().try_for_each(|path| WholeFile::check(path))?;
-    if args.fault_span.is_some_and(|span| !(0.0..=1e6).contains(&span)) {
-        return Err(bad_input("--fault-span must be from 0 to 1,000,000 seconds"));
+    if (args.early_faults || args.strike_leader) && args.clock != Clock::Standing {
+        return Err(bad_input("--early-faults and --strike-leader need --clock standing"));
     }
     let folder = temporary_folder()?;
     let output = folder.path().join("output.csv");
     let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;
-    if args.clock == Clock::Scheduled {
-        return day::run(&args, &task, &expected_sha256, &output).await;
+    if args.clock == Clock::Standing {
+        return standing::run(&args, &task, &expected_sha256, &output).await;
     }
 
     let shuffles: Vec<Shuffle> = args.shuffle.iter().map(|&shuffle| shuffle.into()).collect();
@@ -51,7 +51,7 @@ pub async fn bench(args: Args) -> Result<()> {
             session = Session::start(&args, &task).await?;
         }
         let (repeat, shuffle) = (runs.len() / shuffles.len(), shuffles[runs.len() % shuffles.len()]);
-        let seed = args.seed.wrapping_mul(1 << 16).wrapping_add(repeat as u64);
+        let seed = args.seed_of_run(repeat);
         let strikes = fault_span_s.map(|span_s| session.draw_faults(span_s, seed)).unwrap_or_default();
         let run = session.run(shuffle, strikes, &output).await?;
         let sha256 = run.output_sha256.as_deref().unwrap_or_default();
@@ -75,21 +75,12 @@ pub async fn bench(args: Args) -> Result<()> {
         .max_by(|a, b| a.seconds.total_cmp(&b.seconds))
         .into_iter()
         .try_for_each(|run| print(airtime_table(run)))?;
-    let figures = json!({
-        "version": 1,
-        "command": std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect::<Vec<_>>(),
-        "cores": crate::host::cores(),
-        "boxes": config.network.boxes.len(),
-        "bits_per_second": bits_per_second,
-        "policy": config.policy,
-        "clock": args.clock,
-        "output_sha256": expected_sha256,
-        "input": session.inputs(),
-        "explanation": session.explanation().await?,
-        "summary": summaries,
-        "without_faults": without_faults,
-        "runs": runs,
-    });
+    let mut figures = header(&args, config, &expected_sha256);
+    figures["input"] = json!(session.inputs());
+    figures["explanation"] = json!(session.explanation().await?);
+    figures["summary"] = json!(summaries);
+    figures["without_faults"] = json!(without_faults);
+    figures["runs"] = json!(runs);
     args.json.iter().try_for_each(|path| write_json(path, &figures))?;
     session.stop().await;
     Ok(())
@@ -123,8 +114,9 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             seed: args.seed,
             boxes,
             is_compact: args.compact,
-            // A spool takes only recent rows.
-            start_unix_s: (args.clock == Clock::Scheduled).then(|| (now_unix_ms() / 3_600_000 - 1) * 3600),
+            // A spool takes only recent rows. But an answer that is known is for their usual time.
+            start_unix_s: (args.clock == Clock::Standing && known_sha256.is_none())
+                .then(|| (now_unix_ms() / 3_600_000 - 1) * 3600),
         }
         .write(folder)
         .await?;

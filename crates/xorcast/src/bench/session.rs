@@ -1,15 +1,14 @@
 //! One cluster's life in a benchmark: the untimed ingest, and then timed runs.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use xorcast_model::{SegmentId, Shuffle, Window};
 use xorcast_net::Airtime;
-use xorcast_node::api::{Explain, Explanation, Job, Status, Submit};
+use xorcast_node::api::{Explain, Explanation, Job, Submit};
 
 use super::args::{Args, Clock};
 use super::faults::{self, Strike};
@@ -17,7 +16,7 @@ use super::figures::{Run, SegmentFigures};
 use super::meeting::{Meeting, wait_for_files};
 use crate::client::Client;
 use crate::cluster::process::Usage;
-use crate::cluster::{Cluster, Fault, TemporaryCluster};
+use crate::cluster::{Cluster, TemporaryCluster};
 use crate::input::{InputFile, deal};
 use crate::progress::Step;
 use crate::task::Task;
@@ -26,10 +25,6 @@ use crate::task::Task;
 const WINDOW: Window = Window { start_unix_s: 900 << 20 };
 /// Time for every machine to read the notes before the clock starts.
 const START_DELAY: Duration = Duration::from_secs(2);
-/// Likewise before the cluster stops, and then before another takes its ports.
-const STOP_DELAYS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(7)];
-const MEND_WAIT_MAX: Duration = Duration::from_secs(60);
-const MEND_POLL: Duration = Duration::from_millis(100);
 
 pub struct Session<'a> {
     args: &'a Args,
@@ -83,7 +78,7 @@ impl<'a> Session<'a> {
                 files.clear();
             }
             timed_files.push(files.split_off(match args.clock {
-                Clock::Cold | Clock::Scheduled => 0,
+                Clock::Cold | Clock::Standing => 0,
                 Clock::Warm => files.len().saturating_sub(1),
                 Clock::Placed => files.len(),
             }));
@@ -125,9 +120,8 @@ impl<'a> Session<'a> {
 
     pub fn draw_faults(&self, span_s: f64, seed: u64) -> Vec<Strike> {
         let busiest = self.inputs.iter().max_by_key(|input| input.bytes).map(|input| input.segment);
-        let boxes =
-            self.cluster.config.network.boxes.iter().filter(|it| !self.args.busiest || Some(it.segment) == busiest);
-        faults::draw(boxes.map(|it| it.name.clone()).collect(), &self.args.fault_kinds, self.args.faults, span_s, seed)
+        let targets = faults::targets(&self.cluster, busiest.filter(|_| self.args.busiest));
+        faults::draw(targets, &self.args.fault_kinds, self.args.faults, span_s, seed)
     }
 
     /// The timed files go into a window of their own each time, and the job reads it with that of the untimed ones.
@@ -169,7 +163,8 @@ impl<'a> Session<'a> {
                 figures.output_sha256 = Some(self.client.fetch(job.clone(), output).await?.output_sha256);
             }
         }
-        self.mend(struck.into_iter().map(|(strike, _)| strike)).await?;
+        faults::end(&mut self.cluster, struck.iter().map(|(strike, _)| strike)).await?;
+        faults::wait_until_all_are_up(&self.cluster, &self.client).await?;
         Ok(Run::new(job, self.meeting.share(&self.client, figures).await?))
     }
 
@@ -222,26 +217,8 @@ impl<'a> Session<'a> {
         self.cluster.state.emulators.iter().map(|it| it.segment).enumerate().map(figures_of).collect()
     }
 
-    /// Returns once the whole grid is up again, so that the next run starts as the first did.
-    async fn mend(&mut self, strikes: impl Iterator<Item = Strike>) -> Result<()> {
-        let mut remedies = BTreeMap::<Fault, Vec<String>>::new();
-        strikes.for_each(|strike| remedies.entry(faults::remedy(strike.fault)).or_default().push(strike.node));
-        for (remedy, nodes) in remedies {
-            self.cluster.fault(remedy, &nodes).await?;
-        }
-        self.cluster.wait_until_ready().await?;
-        let deadline = Instant::now() + MEND_WAIT_MAX;
-        while !self.client.get::<Status>("/v1/status", &()).await?.boxes.iter().all(|it| it.is_up) {
-            ensure!(Instant::now() < deadline, "some boxes are still down {MEND_WAIT_MAX:?} after their faults ended");
-            sleep(MEND_POLL).await;
-        }
-        Ok(())
-    }
-
     pub async fn stop(self) {
-        self.meeting.moment(STOP_DELAYS[0]).await;
-        drop(self.cluster);
-        self.meeting.moment(STOP_DELAYS[1]).await;
+        self.meeting.part(self.cluster).await;
     }
 }
 
