@@ -42,7 +42,8 @@ impl Cluster {
         self.state.save(&self.dir).and(struck)
     }
 
-    async fn strike(&mut self, fault: Fault, positions: &[usize]) -> Result<()> {
+    /// Does not save the state, so it never waits for the disk.
+    pub async fn strike(&mut self, fault: Fault, positions: &[usize]) -> Result<()> {
         match fault {
             Fault::Kill => self.kill(positions),
             Fault::Pause => {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IteratorRandom;
+use rustix::process::Signal;
 use tokio::time::sleep;
 use xorcast_node::api::{Job, Status};
 
@@ -214,7 +215,11 @@ impl<'a> Trial<'a> {
         let position = self.cluster.state.position(&strike.node)?;
         self.meter.update(self.cluster, position);
         let fell_s = self.plan.close.now_s();
-        self.cluster.fault(strike.fault, std::slice::from_ref(&strike.node)).await?;
+        match (strike.fault, self.cluster.state.nodes[position].process()) {
+            // Waiting for its end would delay the next strike. The restart does that.
+            (Fault::Kill, Some(process)) => process.signal(Signal::KILL)?,
+            (fault, _) => self.cluster.strike(fault, &[position]).await?,
+        }
         strike.at_s = self.acknowledged_s.get(&strike.node).map_or(0.0, |acknowledged_s| fell_s - acknowledged_s);
         self.falls.push(Fall { strike, fell_s });
         Ok(())
