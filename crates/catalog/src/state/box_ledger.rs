@@ -2,19 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, Window};
 
+use super::content::{Content, Progress, SourceIndex};
 use super::digest_map::DigestMap;
-use super::{File, Refusal, Rejection, Shortfall, Source};
+use super::{Refusal, Rejection, Shortfall, Source};
 
 const SOURCES_PER_BOX_MAX: usize = 256;
 /// Forgetting one loses only its reason: a receipt still waits for the file.
 const REJECTIONS_MAX: usize = 1_000;
 const AWAITED_NAMES_MAX: usize = 3;
-
-/// A place in [`BoxLedger::sources`].
-pub(super) type SourceIndex = u16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct BoxLedger {
@@ -29,7 +28,7 @@ pub(super) struct SourceRecord {
     standing: Standing,
     pub receipts: Option<(Window, Window)>,
     has_held_files: bool,
-    /// The files that are its own. A push of a file that a spool accounts for does not make the box a second source.
+    /// The files that are its own, withdrawn or not. A push of a file that a spool accounts for does not make the box a second source.
     files: u64,
     /// An operator has given up its receipts for earlier windows.
     excused_before: Window,
@@ -48,42 +47,10 @@ enum Standing {
 struct Account {
     /// By a receipt, or by an operator in its place.
     is_vouched_for: bool,
-    awaited: BTreeMap<Digest, String>,
+    /// Each with its name or, if a pusher has named twins, their names.
+    awaited: BTreeMap<Digest, Vec<String>>,
     struck_off: BTreeSet<Digest>,
     unnamed_files: u32,
-}
-
-/// A file that has been delivered, or named by a receipt, or both.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Content {
-    pub source: SourceIndex,
-    pub progress: Progress,
-    /// Its rows went to windows by their time, as a spool puts them.
-    pub is_split: bool,
-    /// Tells its listings from the box's others in a window.
-    blake3_start: [u8; 8],
-    /// Where it is listed.
-    pub windows: Vec<Window>,
-    /// The last window whose receipt names it.
-    pub named_through: Option<Window>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Progress {
-    /// Some of its rows may be listed.
-    Awaited,
-    Acknowledged,
-    Withdrawn,
-}
-
-impl Content {
-    pub fn set_blake3(&mut self, blake3: Digest) {
-        self.blake3_start = std::array::from_fn(|index| blake3.0[index]);
-    }
-
-    pub fn is_listed_as(&self, file: &File) -> bool {
-        file.content.0.starts_with(&self.blake3_start)
-    }
 }
 
 impl SourceRecord {
@@ -91,7 +58,8 @@ impl SourceRecord {
         let mut shortfall = Shortfall { lacks_receipt: !self.is_vouched_for(window), ..Shortfall::default() };
         if let Some(account) = self.accounts.get(&window) {
             shortfall.awaited_files = account.awaited.len() as u32;
-            shortfall.awaited_names = account.awaited.values().take(AWAITED_NAMES_MAX).cloned().collect();
+            shortfall.awaited_names =
+                account.awaited.values().take(AWAITED_NAMES_MAX).map(|names| names.join(" or ")).collect();
             shortfall.unnamed_files = account.unnamed_files;
         }
         Some(shortfall).filter(|it| *it != Shortfall::default())
@@ -219,23 +187,21 @@ impl BoxLedger {
 
     /// Every change to a file goes through here, which keeps its source's accounts in step.
     pub fn update(&mut self, sha256: Digest, source: SourceIndex, change: impl FnOnce(&mut Content)) {
-        let mut content = self.take(sha256).unwrap_or(Content {
-            source,
-            progress: Progress::Awaited,
-            is_split: false,
-            blake3_start: [0; 8],
-            windows: Vec::new(),
-            named_through: None,
-        });
-        let was_awaited = content.progress == Progress::Awaited && content.named_through.is_some();
+        let mut content = self.take(sha256).unwrap_or(Content::of_source(source));
         change(&mut content);
         if self.sources[usize::from(source)].is_spool() && !self.sources[usize::from(content.source)].is_spool() {
             content.source = source;
         }
         if content.progress != Progress::Awaited {
             self.rejections.retain(|&(_, rejected, _)| rejected != sha256);
-            let accounts = self.sources.iter_mut().filter(|_| was_awaited).flat_map(|it| it.accounts.values_mut());
-            accounts.for_each(|account| _ = account.awaited.remove(&sha256));
+        }
+        for source in self.sources.iter_mut().filter(|_| content.named_through.is_some()) {
+            let is_spool = source.is_spool();
+            let settled = source
+                .accounts
+                .iter_mut()
+                .filter(|(window, it)| !it.awaited.is_empty() && content.settles(**window, is_spool));
+            settled.for_each(|(_, account)| _ = account.awaited.remove(&sha256));
         }
         self.book(&content, 1);
         self.contents.set(sha256, Some(content));
@@ -250,10 +216,10 @@ impl BoxLedger {
 
     fn book(&mut self, content: &Content, sign: i8) {
         let source = &mut self.sources[usize::from(content.source)];
-        if content.progress == Progress::Acknowledged {
+        if content.progress != Progress::Awaited {
             source.files = source.files.saturating_add_signed(sign.into());
         }
-        for &window in content.windows.iter().filter(|&&window| Some(window) > content.named_through) {
+        for window in content.unnamed() {
             let unnamed = &mut source.accounts.entry(window).or_default().unnamed_files;
             *unnamed = unnamed.saturating_add_signed(sign.into());
         }
@@ -264,12 +230,15 @@ impl BoxLedger {
         let source = &mut self.sources[usize::from(index)];
         source.receipts = Some(source.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
         source.accounts.entry(window).or_default().is_vouched_for = true;
-        for (sha256, name) in files {
-            self.update(sha256, index, |content| content.named_through = content.named_through.max(Some(window)));
-            let is_awaited = self.content(sha256).is_some_and(|content| content.progress == Progress::Awaited);
+        let (is_spool, mut named) = (source.is_spool(), BTreeMap::<_, Vec<_>>::new());
+        files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
+        for (sha256, mut names) in named {
+            names.truncate(if is_spool { 1 } else { names.len() });
+            self.update(sha256, index, |content| content.name(window, names.len()));
+            let is_awaited = self.content(sha256).is_some_and(|content| !content.settles(window, is_spool));
             let account = self.sources[usize::from(index)].accounts.entry(window).or_default();
             if is_awaited && !account.struck_off.contains(&sha256) {
-                account.awaited.insert(sha256, name);
+                account.awaited.insert(sha256, names);
             }
         }
     }
@@ -302,7 +271,9 @@ impl BoxLedger {
     /// The files that receipts for the window name and that have not come, each with its name.
     pub fn awaited(&self, window: Window) -> impl Iterator<Item = (Digest, &String)> {
         let accounts = self.sources().filter_map(move |source| source.accounts.get(&window));
-        accounts.flat_map(|account| account.awaited.iter().map(|(&sha256, name)| (sha256, name)))
+        accounts
+            .flat_map(|account| &account.awaited)
+            .flat_map(|(&sha256, names)| names.iter().map(move |name| (sha256, name)))
     }
 
     /// The window no longer waits for this file. If it comes after all, it counts.
@@ -319,9 +290,10 @@ impl BoxLedger {
         let (chosen, is_meant) = (self.chosen(name), |window: Window| only.map_or(window < before, |it| it == window));
         for &index in &chosen {
             let own = self.contents().filter(|(_, content)| usize::from(content.source) == index);
-            let last = |content: &Content| content.windows.iter().copied().filter(|&it| is_meant(it)).max();
-            for (sha256, window) in Vec::from_iter(own.filter_map(|(sha256, it)| Some((sha256, last(&it)?)))) {
-                self.update(sha256, index as SourceIndex, |it| it.named_through = it.named_through.max(Some(window)));
+            for (sha256, content) in Vec::from_iter(own.filter(|(_, content)| content.unnamed().any(is_meant))) {
+                for window in content.unnamed().filter(|&window| is_meant(window)) {
+                    self.update(sha256, index as SourceIndex, |it| it.name(window, it.listings_in(window)));
+                }
             }
             let source = &mut self.sources[index];
             match only {
@@ -342,7 +314,7 @@ impl BoxLedger {
         let awaited = self.sources.iter().flat_map(|it| it.accounts.values().flat_map(|it| it.awaited.keys()));
         let awaited: BTreeSet<_> = awaited.collect();
         self.contents.retain(|sha256, content| {
-            content.windows.retain(|window| is_kept(*window));
+            content.retain_windows(&is_kept);
             !content.windows.is_empty() || content.named_through.is_some_and(&is_kept) || awaited.contains(sha256)
         });
     }
@@ -356,7 +328,7 @@ impl BoxLedger {
             content.progress = if is_spooled { Progress::Awaited } else { Progress::Acknowledged };
             content.set_blake3(blake3);
             content.is_split |= is_spooled;
-            content.windows.extend((!content.windows.contains(&window)).then_some(window));
+            content.windows.extend((!is_spooled || !content.windows.contains(&window)).then_some(window));
         });
     }
 
@@ -371,9 +343,7 @@ impl BoxLedger {
     /// A file that 0.3.0 listed has come again, and can now be named by a receipt.
     pub fn learn_sha256(&mut self, blake3: Digest, sha256: Digest) {
         if let Some(old) = self.take(blake3) {
-            self.update(sha256, old.source, |content| {
-                *content = Content { named_through: content.named_through.max(old.named_through), ..old }
-            });
+            self.update(sha256, old.source, |content| content.take_over(old));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, Window};
 
-use super::box_ledger::{Content, Progress};
+use super::content::{Content, Progress};
 use super::{Applied, File, Position, Refusal, Source, State, Verdict, check_name};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,7 @@ impl State {
         let (was_split, mut windows) =
             known.as_ref().map_or_else(Default::default, |it| (it.is_split, it.windows.clone()));
         let mut earlier = known.as_ref().map(|it| self.listings(table, node, it)).unwrap_or_default();
+        let expired = known.as_ref().map(|it| it.expired.clone()).unwrap_or_default();
         let was_whole = was_split && known.is_some_and(|it| it.progress == Progress::Acknowledged);
         let shape = |listings: &[(Window, File)]| Vec::from_iter(listings.iter().map(|(at, file)| (*at, file.rows)));
         if !is_pushed && !was_split && shape(&earlier) != shape(&delivery.parts) {
@@ -80,13 +81,13 @@ impl State {
                 }
                 Some(_) if is_settled && is_pushed => {}
                 Some(listed) => standing_in.push((window, listed.clone())),
-                None if is_settled => {}
+                None if is_settled && (is_pushed || !expired.contains(&window)) => {}
                 None => {
                     (delivered.is_new, delivered.twin) = (true, twin);
                     self.objects.list(&file.objects);
                     let files = self.windowed_mut(table)?.touch(window, window_s, !is_pushed);
                     files.add_with_strays(file, set_aside_rows, position);
-                    windows.extend((!windows.contains(&window)).then_some(window));
+                    windows.push(window);
                 }
             }
         }
@@ -100,6 +101,7 @@ impl State {
                 content.named_through = content.named_through.max(Some(arrived_in));
             }
             content.set_blake3(blake3);
+            content.expired.retain(|window| !windows.contains(window));
             (content.windows, content.is_split) = (windows, was_split || !is_pushed);
             if !is_settled {
                 content.progress = if is_complete { Progress::Acknowledged } else { Progress::Awaited };
@@ -165,13 +167,15 @@ impl State {
         let (gone, kept): (Vec<_>, Vec<_>) =
             listings.partition(|(at, file)| content.is_split || (*at == window && file.name == name));
         gone.iter().for_each(|(window, file)| self.retire(table, *window, node, &file.name));
-        self.windowed_mut(table)?.ledger.of_mut(node).update(sha256, content.source, |content| {
+        let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
+        ledger.strike_off(window, sha256);
+        ledger.update(sha256, content.source, |content| {
             let last = content.windows.iter().copied().max();
-            content.windows.retain(|window| kept.iter().any(|(at, _)| at == window));
+            content.windows = kept.iter().map(|&(at, _)| at).collect();
             if content.windows.is_empty() {
                 // It is remembered for as long as that window is.
                 content.named_through = content.named_through.max(last);
-                (content.progress, content.is_split) = (Progress::Withdrawn, false);
+                (content.progress, content.is_split, content.expired) = (Progress::Withdrawn, false, Vec::new());
             }
         });
         self.pack_idle_windows();

@@ -2,6 +2,7 @@
 
 mod box_ledger;
 mod command;
+mod content;
 mod delivery;
 mod digest_map;
 mod files;

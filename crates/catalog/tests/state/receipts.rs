@@ -140,6 +140,46 @@ fn two_pushed_files_with_the_same_bytes_both_count() {
 }
 
 #[test]
+fn a_pushers_receipt_names_each_twin_and_each_window_of_the_same_bytes() {
+    let twin = || add(File { name: "copy".into(), objects: vec![object(2)], ..file(0, 1) });
+    let naming = |window, names: &[&str]| {
+        let files = names.iter().map(|&name| (sha256(1), name.into())).collect();
+        intake(Intake::Receipt { source: Source::new(BOX, Source::INGEST), window, window_s: 900, files })
+    };
+    let mut state = after([add(file(0, 1)), naming(WINDOW, &["1.csv", "copy"])]);
+    assert_eq!(lacks(&state), "n000/.ingest has not delivered \"1.csv or copy\"");
+    assert_eq!(lacks_after(&mut state.clone(), twin()), "");
+    assert_eq!((lacks_after(&mut state, withdraw("copy")), rows(&state)), (String::new(), vec![5]));
+
+    let mut state = after([add(file(0, 1)), twin(), naming(WINDOW, &["1.csv"])]);
+    assert_eq!(lacks(&state), "n000/.ingest has delivered a file that no receipt names");
+    assert_eq!(lacks_after(&mut state, naming(WINDOW, &["1.csv", "copy"])), "");
+
+    let mut state = after([push(NEXT, File { objects: vec![object(2)], ..file(0, 1) }), naming(WINDOW, &["1.csv"])]);
+    assert_eq!(lacks(&state), "n000/.ingest has not delivered \"1.csv\"");
+    assert_eq!(lacks_after(&mut state, add(file(0, 1))), "");
+}
+
+#[test]
+fn a_push_does_not_stand_in_for_a_file_that_a_spool_would_split() {
+    let mut state = after([add(File { objects: vec![object(9)], ..file(0, 1) }), receipt(WINDOW, &[1])]);
+    assert_eq!(lacks(&state), "n000 has not delivered \"1.csv\"");
+    assert_eq!(lacks_after(&mut state, spool(1, &[WINDOW, NEXT])), "");
+}
+
+#[test]
+fn a_pusher_stays_a_source_when_its_only_file_is_withdrawn() {
+    assert_eq!(lacks(&after([add(file(0, 1)), withdraw("1.csv")])), "n000/.ingest has sent no receipt");
+}
+
+#[test]
+fn a_file_that_spans_an_expired_window_and_a_kept_one_can_fill_the_first_again() {
+    let mut state = after([spool(1, &[WINDOW, NEXT]), expire(0), expire(2_000_000), receipt(WINDOW, &[1]), dismiss()]);
+    assert_eq!((lacks(&state), rows(&state)), ("n000 has not delivered \"1.csv\"".into(), vec![0, 5]));
+    assert_eq!((lacks_after(&mut state, spool(1, &[WINDOW, NEXT])), rows(&state)), (String::new(), vec![5, 5]));
+}
+
+#[test]
 fn a_withdrawn_file_leaves_later_jobs_only_and_does_not_come_back_through_the_spool() {
     let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW, NEXT]), receipt(WINDOW, &[1, 3])]);
     state.apply(Command::Submit(Submission { provisional: true, ..submission("before") })).unwrap();

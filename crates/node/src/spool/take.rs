@@ -124,11 +124,14 @@ impl Taker {
         }
         let (set_aside_rows, windows) = (tally.stray_rows, files.keys().copied().collect());
         let too_many_strays = self.set_strays_aside(&label, tally).await?;
+        // A box whose time is wrong finds only strays, which must not take the place of a pushed copy's rows.
+        let has_something_to_list = !files.is_empty() || too_many_strays.is_none();
         let mut parts = files.into_iter().rev().peekable();
-        loop {
+        let mut is_last = !has_something_to_list;
+        while !is_last {
             let mut some: Vec<_> = parts.by_ref().take(PARTS_PER_ENTRY_MAX).collect();
             some.reverse();
-            let is_last = parts.peek().is_none();
+            is_last = parts.peek().is_none();
             let delivery = Delivery {
                 source: self.source(),
                 sha256,
@@ -143,7 +146,7 @@ impl Taker {
             };
             match self.node.list(&self.table.name, delivery).await {
                 Err(error) if error == Refusal::Withdrawn.into() => return self.set_aside(label, error.message).await,
-                Ok(_) if is_last => break,
+
                 outcome => outcome?,
             };
         }

@@ -1,0 +1,102 @@
+//! What a box's ledger knows of one file, and when that is all that a receipt asks for.
+
+use serde::{Deserialize, Serialize};
+use xorcast_model::{Digest, Window};
+
+use super::File;
+
+/// A place among a box's sources.
+pub(super) type SourceIndex = u16;
+
+/// A file that has been delivered, or named by a receipt, or both.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Content {
+    pub source: SourceIndex,
+    pub progress: Progress,
+    /// Its rows went to windows by their time, as a spool puts them.
+    pub is_split: bool,
+    /// Tells its listings from the box's others in a window.
+    blake3_start: [u8; 8],
+    /// The window of each listing. Pushed files with the same bytes are twins, and have one each.
+    pub windows: Vec<Window>,
+    /// It had rows in these too, which have expired.
+    pub expired: Vec<Window>,
+    /// The last window whose receipt names it.
+    pub named_through: Option<Window>,
+    /// A window for each name beyond the first that a pusher's receipt gives it there.
+    named_twins: Vec<Window>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Progress {
+    /// Some of its rows may be listed.
+    #[default]
+    Awaited,
+    Acknowledged,
+    Withdrawn,
+}
+
+impl Content {
+    pub fn of_source(source: SourceIndex) -> Self {
+        Self { source, ..Self::default() }
+    }
+
+    pub fn set_blake3(&mut self, blake3: Digest) {
+        self.blake3_start = std::array::from_fn(|index| blake3.0[index]);
+    }
+
+    pub fn is_listed_as(&self, file: &File) -> bool {
+        file.content.0.starts_with(&self.blake3_start)
+    }
+
+    pub fn listings_in(&self, window: Window) -> usize {
+        count(&self.windows, window)
+    }
+
+    pub fn name(&mut self, window: Window, listings: usize) {
+        self.named_through = self.named_through.max(Some(window));
+        let further = listings.saturating_sub(self.named_in(window));
+        self.named_twins.extend(std::iter::repeat_n(window, further));
+    }
+
+    fn named_in(&self, window: Window) -> usize {
+        usize::from(Some(window) <= self.named_through) + count(&self.named_twins, window)
+    }
+
+    /// The window of each listing that no receipt accounts for.
+    pub fn unnamed(&self) -> impl Iterator<Item = Window> {
+        let is_unnamed =
+            |&(index, &window): &(usize, &Window)| count(&self.windows[..index], window) >= self.named_in(window);
+        self.windows.iter().enumerate().filter(is_unnamed).map(|(_, &window)| window)
+    }
+
+    /// Whether a receipt for this window that names it has nothing more to wait for. A push puts all of a file into one
+    /// window, whatever its rows' times, so it cannot stand in for a spool.
+    pub fn settles(&self, window: Window, is_spools_receipt: bool) -> bool {
+        match self.progress {
+            Progress::Awaited => false,
+            Progress::Withdrawn => true,
+            Progress::Acknowledged if self.is_split => !self.expired.contains(&window),
+            Progress::Acknowledged => !is_spools_receipt && self.listings_in(window) >= self.named_in(window),
+        }
+    }
+
+    /// Joins what was listed under another digest to what receipts have said of this one.
+    pub fn take_over(&mut self, listed: Self) {
+        let named_through = self.named_through.max(listed.named_through);
+        *self = Self { named_through, named_twins: std::mem::take(&mut self.named_twins), ..listed };
+    }
+
+    /// With its last listing gone, it is as if it had not come.
+    pub fn retain_windows(&mut self, is_kept: impl Fn(Window) -> bool) {
+        self.expired.extend(self.windows.extract_if(.., |window| !is_kept(*window)));
+        self.named_twins.retain(|&window| is_kept(window));
+        if self.windows.is_empty() && !self.expired.is_empty() {
+            (self.progress, self.is_split, self.expired) = (Progress::Awaited, false, Vec::new());
+        }
+    }
+}
+
+fn count(windows: &[Window], window: Window) -> usize {
+    windows.iter().filter(|&&it| it == window).count()
+}
