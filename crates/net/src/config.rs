@@ -41,6 +41,9 @@ pub enum Medium {
         wire_bits_per_second: u64,
         /// The share of frames that each receiver loses, independently.
         loss: f64,
+        /// The round trip between segments. A frame from another segment takes half of it to arrive.
+        #[serde(default)]
+        round_trip_ms: u16,
     },
 }
 
@@ -76,7 +79,12 @@ impl NetworkConfig {
         let segment = |id| SegmentConfig {
             id,
             share_bits_per_second: bits_per_second,
-            medium: Medium::Emulated { address: address_of(id), wire_bits_per_second: bits_per_second, loss },
+            medium: Medium::Emulated {
+                address: address_of(id),
+                wire_bits_per_second: bits_per_second,
+                loss,
+                round_trip_ms: 0,
+            },
         };
         let boxes = grid.members.iter().map(|(&id, member)| BoxConfig {
             id,

@@ -54,6 +54,8 @@ struct State {
     started: Instant,
     random: SmallRng,
     conditions: Conditions,
+    /// One way, between any two segments.
+    far_delay: Duration,
     channels: BTreeMap<SegmentId, Channel>,
     ports: BTreeMap<NodeId, Port>,
     /// By the millisecond in which they are due, since tokio's timers are no finer.
@@ -91,6 +93,7 @@ impl Network {
             started: Instant::now(),
             random: SmallRng::seed_from_u64(seed),
             conditions: Conditions::default(),
+            far_delay: Duration::ZERO,
             channels,
             ports: BTreeMap::new(),
             hops: BTreeMap::new(),
@@ -193,6 +196,11 @@ impl Network {
         self.0.lock().conditions = conditions;
     }
 
+    /// A frame takes half of it from one segment to another, on top of the conditions.
+    pub fn set_round_trip_between_segments(&self, round_trip: Duration) {
+        self.0.lock().far_delay = round_trip / 2;
+    }
+
     pub fn set_multicast_blocked(&self, segment: SegmentId, blocked: bool) {
         let segments = &mut self.0.lock().multicast_blocked;
         _ = if blocked { segments.insert(segment) } else { segments.remove(&segment) };
@@ -279,7 +287,7 @@ impl State {
         match to {
             Some(node) if !joined(self, node) => {}
             Some(node) if topology.grid.segment_of(node) == Some(segment) => self.approach(at, node, &datagram),
-            Some(node) => self.schedule(at, Hop::Enter(node, datagram)),
+            Some(node) => self.schedule(at + self.far_delay, Hop::Enter(node, datagram)),
             None if self.multicast_blocked.contains(&segment) => {}
             None => {
                 let audience =

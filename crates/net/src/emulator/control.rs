@@ -22,6 +22,7 @@ pub enum Command {
     Report,
     Cut(NodeId, bool),
     BlockMulticast(bool),
+    DelayMs(u16),
 }
 
 pub struct EmulatorControl(NetworkConfig);
@@ -43,6 +44,11 @@ impl EmulatorControl {
 
     pub async fn set_multicast_blocked(&self, segment: SegmentId, blocked: bool) -> io::Result<()> {
         self.ask(segment, &Command::BlockMulticast(blocked)).await.map(drop)
+    }
+
+    /// Every frame takes this much longer to cross the segment.
+    pub async fn set_delay_ms(&self, segment: SegmentId, ms: u16) -> io::Result<()> {
+        self.ask(segment, &Command::DelayMs(ms)).await.map(drop)
     }
 
     async fn ask(&self, segment: SegmentId, command: &Command) -> io::Result<SegmentTraffic> {

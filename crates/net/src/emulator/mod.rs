@@ -72,7 +72,8 @@ fn unfragmented_bytes_max(to: SocketAddr) -> io::Result<usize> {
 pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Result<()> {
     config.validate()?;
     _ = rustix::process::nice(NICENESS);
-    let Medium::Emulated { address, wire_bits_per_second, loss } = config.segment(segment)?.medium else {
+    let Medium::Emulated { address, wire_bits_per_second, loss, round_trip_ms } = config.segment(segment)?.medium
+    else {
         return Err(ConfigError(format!("segment {} is not emulated", segment.0)).into());
     };
     let explain = |error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"));
@@ -84,6 +85,7 @@ pub async fn run_emulator(config: NetworkConfig, segment: SegmentId) -> io::Resu
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     let listener = UnixListener::bind(socket_path(address)).map_err(explain)?;
     let mut segment = Segment::new(segment, wire_bits_per_second, loss);
+    segment.far_delay = Duration::from_millis(round_trip_ms.into()) / 2;
     // One lost fragment loses a whole bundle, which would turn 2% of loss between two machines into 37%.
     let others = config.segments.iter().filter_map(|other| emulator_address(&config, other.id).ok());
     segment.bundle_bytes_max = others.flat_map(unfragmented_bytes_max).fold(segment.bundle_bytes_max, usize::min);

@@ -20,6 +20,9 @@ const BUNDLE_BYTES_MAX: usize = 32 << 10;
 /// With less than this to carry, frames are passed on as they come.
 const BUSY_TIME_MIN: Duration = Duration::from_micros(500);
 
+/// Two seconds' worth at 200 Mbit/s.
+const APPROACHING_FRAMES_MAX: usize = 32 << 10;
+
 struct Queued {
     leaves_at: Time,
     from: Option<NodeId>,
@@ -30,6 +33,12 @@ pub struct Segment {
     id: SegmentId,
     channel: Channel,
     queue: VecDeque<Queued>,
+    /// Added to every frame's time in the queue.
+    delay: Duration,
+    /// How long a frame from another segment takes to reach the queue.
+    pub far_delay: Duration,
+    /// Such frames, each with the time when it gets there.
+    approaching: VecDeque<(Time, Record)>,
     /// The last two ticks of a busy channel. A wire does not stall when its emulator does, so a frame that is read late
     /// may use the airtime since then.
     ticks: Option<[Time; 2]>,
@@ -46,12 +55,15 @@ pub struct Segment {
 
 impl Segment {
     pub fn new(id: SegmentId, bits_per_second: u64, loss: f64) -> Self {
-        let (queue, cut, ports, bundles) = Default::default();
+        let (queue, delay, far_delay, approaching, cut, ports, bundles) = Default::default();
         let (channel, random) = (Channel::new(bits_per_second), SmallRng::from_os_rng());
         Self {
             id,
             channel,
             queue,
+            delay,
+            far_delay,
+            approaching,
             ticks: None,
             loss,
             random,
@@ -69,29 +81,41 @@ impl Segment {
             Command::Cut(node, true) => _ = self.cut.insert(node),
             Command::Cut(node, false) => _ = self.cut.remove(&node),
             Command::BlockMulticast(blocked) => self.multicast_blocked = blocked,
+            Command::DelayMs(ms) => self.delay = Duration::from_millis(ms.into()),
         }
         self.channel.traffic
     }
 
     /// `from` is `None` for a frame that another emulator has passed on.
     pub fn offer(&mut self, now: Time, from: Option<NodeId>, record: Record) {
+        if from.is_some() || self.far_delay.is_zero() {
+            self.enqueue(now, from, record);
+        } else if self.approaching.len() < APPROACHING_FRAMES_MAX {
+            self.approaching.push_back((now + self.far_delay, record));
+        }
+    }
+
+    fn enqueue(&mut self, now: Time, from: Option<NodeId>, record: Record) {
         let allowed = from.map_or(record.segment == self.id && record.to.is_some(), |node| !self.cut.contains(&node));
         if allowed
             && record.datagram.len() <= DATAGRAM_BYTES_MAX
             && let Some(leaves_at) =
                 self.channel.admit_late(self.ticks.map_or(now, |[before, _]| before), now, &record.datagram)
         {
-            self.queue.push_back(Queued { leaves_at, from, record });
+            self.queue.push_back(Queued { leaves_at: leaves_at + self.delay, from, record });
         }
     }
 
     /// While it is, `depart` must be called every few milliseconds.
     pub fn is_busy(&self) -> bool {
-        self.ticks.is_some() || !self.queue.is_empty()
+        self.ticks.is_some() || !self.queue.is_empty() || !self.approaching.is_empty()
     }
 
     /// Moves the frames that have crossed the channel by now to `ports` and `bundles`.
     pub fn depart(&mut self, now: Time) {
+        while let Some((_, record)) = self.approaching.pop_front_if(|(due_at, _)| *due_at <= now) {
+            self.enqueue(now, None, record);
+        }
         let last = self.ticks.map_or(now, |[_, last]| last);
         self.ticks = self.channel.is_busy(last + BUSY_TIME_MIN).then_some([last, now]);
         while let Some(Queued { from, record, .. }) = self.queue.pop_front_if(|queued| queued.leaves_at <= now) {

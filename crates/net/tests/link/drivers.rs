@@ -51,6 +51,22 @@ async fn emulators_carry_count_and_cut() {
 }
 
 #[tokio::test]
+async fn emulators_delay_what_passes_between_them() {
+    let mut config = NetworkConfig::emulated_on(&Grid::uniform(2, 3), 200_000_000, 0.0, own_host().into(), 7400);
+    for segment in &mut config.segments {
+        let Medium::Emulated { round_trip_ms, .. } = &mut segment.medium else { unreachable!() };
+        *round_trip_ms = 60;
+    }
+    for segment in [0, 1] {
+        tokio::spawn(run_emulator(config.clone(), SegmentId(segment)));
+    }
+    let links = open_all(&config).await;
+    exchange(&links).await;
+    let (reply, ms) = timed(links[0].call(NodeId(4), ECHO, Class::Control, noise(1))).await;
+    assert!(reply.is_ok() && ms >= 60, "{ms} ms");
+}
+
+#[tokio::test]
 async fn udp_carries_unicast_and_multicast() {
     let (host, mut config) =
         (own_host(), NetworkConfig::emulated_on(&Grid::uniform(2, 3), 200_000_000, 0.0, own_host().into(), 1));
