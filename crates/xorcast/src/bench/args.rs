@@ -111,7 +111,6 @@ pub enum Clock {
     /// From the submission, all files being acknowledged
     Placed,
     /// From a window's close to its result, through spools and a schedule. Each repeat is a window
-    #[value(alias = "scheduled")]
     Standing,
 }
 

@@ -19,4 +19,5 @@ mod random;
 mod schedules;
 mod several_machines;
 mod spool;
+mod standing_bench;
 mod stored_formats;

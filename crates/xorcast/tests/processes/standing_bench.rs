@@ -1,0 +1,102 @@
+//! `xorcast bench` on the standing clock.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Site, entries, expect};
+
+const QUICK: &str = "--data . --file-gap 0.05 --last-gap 1 --json bench.json";
+const ONE_SEGMENT: &str = "--segments 1 --nodes-per-segment 5";
+
+fn windows(site: &Site) -> Vec<Value> {
+    site.json("bench.json")["windows"].as_array().unwrap().clone()
+}
+
+fn faults(window: &Value) -> Vec<&Value> {
+    window["segments"].as_array().unwrap().iter().flat_map(|it| it["faults"].as_array().unwrap()).collect()
+}
+
+#[test]
+fn each_window_is_ingested_afresh_and_struck_between_acknowledgement_and_commit() {
+    let site = Site::with_readings(1, 5, 100_000);
+    let options = "--faults 1 --fault-span 0 --repeats 2 --disk-gb 0 --logs logs";
+    site.ok(&format!("bench --preset standing {ONE_SEGMENT} {QUICK} {options}"));
+    let counted: Vec<_> = windows(&site).into_iter().filter(|window| window["counts"] == true).collect();
+    assert_eq!(counted.len(), 2);
+    for window in &counted {
+        assert_eq!((&window["job"]["provisional"], &window["is_first_of_its_cluster"]), (&false.into(), &true.into()));
+        assert!(window["figures"]["whole_window.busiest_segment.ingest_s"].as_f64() > Some(0.0));
+        let [fault] = faults(window)[..] else { panic!("one fault in {window}") };
+        assert_ne!(fault["node"], window["segments"][0]["leader"]);
+        assert!((0.0..window["commit_s"].as_f64().unwrap()).contains(&fault["fell_s"].as_f64().unwrap()));
+        assert_eq!(site.json(&format!("logs/window-{}-jobs.json", window["window"])), window["jobs"]);
+    }
+    assert!(site.processes().is_empty());
+}
+
+#[test]
+fn the_leader_is_struck_on_request() {
+    let site = Site::with_readings(1, 5, 100_000);
+    let options = "--faults 1 --fault-kinds kill --fault-span 0 --repeats 1";
+    site.ok(&format!("bench --preset standing-leader {ONE_SEGMENT} {QUICK} {options}"));
+    let window = windows(&site).pop().unwrap();
+    assert_eq!(faults(&window)[0]["node"], window["segments"][0]["leader"]);
+}
+
+#[test]
+fn a_window_whose_faults_come_too_late_does_not_count() {
+    let site = Site::with_readings(1, 5, 10_000);
+    let bench = format!("bench --preset standing {ONE_SEGMENT} {QUICK} --faults 1 --fault-span 1e6 --repeats 1");
+    site.fails(&bench, 4, "only 0 of 3 windows");
+    assert!(windows(&site).iter().all(|window| window["counts"] == false && faults(window).is_empty()));
+}
+
+#[test]
+fn a_wrong_answer_or_a_refused_file_ends_the_benchmark() {
+    let site = Site::with_readings(1, 5, 10_000);
+    let bench = format!("bench --clock standing {ONE_SEGMENT} {QUICK} --repeats 1");
+    site.write("expected.csv", "something else");
+    site.fails(&bench, 4, "WRONG ANSWER");
+    site.write("input/n002/03.csv", "not,the,columns\n1,2,3\n");
+    site.fails(&bench, 4, "n002 refused 03.csv");
+    assert!(site.processes().is_empty());
+}
+
+#[test]
+fn an_ordinary_day_gives_a_provisional_result_and_then_a_final_one() {
+    let site = Site::with_readings(1, 5, 100_000);
+    site.ok(&format!(
+        "bench --preset ordinary-day {ONE_SEGMENT} {QUICK} --faults 1 --fault-kinds kill,pause --repeats 2"
+    ));
+    let windows = windows(&site);
+    assert_eq!(windows.len(), 2);
+    for window in &windows {
+        assert_eq!(window["job"]["missing_boxes"], Value::from(vec![faults(window)[0]["node"].clone()]));
+        assert_eq!(window["jobs"].as_array().unwrap().last().unwrap()["provisional"], false);
+        assert!(window["return_to_final_s"].is_f64());
+    }
+    assert!(site.processes().is_empty());
+}
+
+#[test]
+fn two_machines_share_an_ordinary_day() {
+    let site = Site::with_readings(2, 4, 100_000);
+    let host = |last: u8| format!("127.{}.{}.{last}", rand::random_range(1..255), rand::random_range(1..255));
+    site.ok(&format!("cluster init --cluster c --hosts {},{} --nodes-per-segment 4", host(1), host(2)));
+    fs::create_dir(site.path("d")).unwrap();
+    for file in entries(&site.path("c")) {
+        fs::copy(&file, site.path("d").join(file.file_name().unwrap())).unwrap();
+    }
+    let bench = |machine: &str| {
+        site.spawn(&format!(
+            "bench --clock standing --early-faults --faults 1 --fault-kinds kill --repeats 1 {QUICK} {machine}"
+        ))
+    };
+    let machines = ["--cluster c --only-segment 0", "--cluster d --only-segment 1 --json d.json"];
+    machines.map(bench).into_iter().for_each(|bench| drop(expect(bench, 0)));
+    let window = windows(&site).pop().unwrap();
+    assert_eq!((faults(&window).len(), &window["job"]["provisional"]), (1, &true.into()));
+    assert_eq!(window["jobs"].as_array().unwrap().last().unwrap()["input"]["readings_1"]["files"], 120);
+    assert_eq!(site.json("bench.json")["summary"], site.json("d.json")["summary"]);
+}
