@@ -1,31 +1,20 @@
-// The console in a real browser, on a cluster of real processes. It needs target/release/xorcast and Chromium.
+// The console in a real browser. The tests share one cluster, and each builds on those before it.
 
+/** @import {Page} from "playwright-core" */
+/** @import {Slot} from "../../crates/node/console/api.js" */
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { close, deliver, once, open, read, write, xorcast } from "./site.js";
 
-const PROGRAM = fileURLToPath(new URL("../../target/release/xorcast", import.meta.url));
 const WINDOW = "2027-01-05T10:15Z";
 const MARKUP = '<img src=x onerror="document.title=1">, & "more"';
-const QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
+const [OLDEST = "", WHOLE = "", SHORT = ""] = [4, 3, 2].map(
+  (back) => `${new Date((Math.floor(Date.now() / 9e5) - back) * 9e5).toISOString().slice(0, 16)}Z`,
+);
 
-const site = mkdtempSync(join(tmpdir(), "xorcast-console-"));
-const executablePath = process.env["CHROMIUM"] ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath, args: QUIET });
-
-/** @type {(words: string, ...more: string[]) => string} */
-const xorcast = (words, ...more) =>
-  execFileSync(PROGRAM, [...words.split(" "), ...more, "--cluster", "c"], { cwd: site, encoding: "utf8", stdio: "pipe" });
-/** @type {(name: string) => string} */
-const read = (name) => readFileSync(join(site, name), "utf8");
-/** @type {(name: string, text: string) => void} */
-const write = (name, text) => writeFileSync(join(site, name), text);
+/** @type {(id: string) => string} */
+const query = (id) => xorcast(`submit --window ${WINDOW} --sql job.sql --output out.csv --job-id`, id);
 
 before(() => {
   write("t.sql", "CREATE TABLE t (feeder_id VARCHAR, meter BIGINT, kw DECIMAL(9,3))");
@@ -35,63 +24,62 @@ before(() => {
   xorcast("cluster up --segments 2 --nodes-per-segment 5");
   xorcast("table create --schema t.sql");
   xorcast(`ingest --node n001 --table t --window ${WINDOW} a.csv`);
-  for (const id of [MARKUP, "newest"]) xorcast(`submit --window ${WINDOW} --sql job.sql --output out.csv --job-id`, id);
+  for (const id of [MARKUP, "by-hand"]) query(id);
 });
 
-after(async () => {
-  await browser.close();
-  xorcast("cluster down");
-  rmSync(site, { recursive: true });
-});
+after(close);
 
-/**
- * The console of one box, in a tab that fails the test on any script error or outside request.
- * @param {import("node:test").TestContext} t
- */
-async function open(t, box = 0, token = read("c/read.token")) {
-  /** @type {string} */
-  const api = JSON.parse(read("c/cluster.json")).nodes[box].api;
-  const page = await browser.newPage();
-  /** @type {string[]} */
-  const faults = [];
-  page.setDefaultTimeout(90_000);
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("request", (request) => {
-    if (!request.url().startsWith(api) || request.url().includes(token.trim())) faults.push(request.url());
-  });
-  t.after(async () => {
-    await page.close();
-    assert.deepEqual(faults, []);
-  });
-  await page.goto(api);
-  await page.getByLabel("Token").fill(token.trim());
-  await page.getByRole("button", { name: "Sign in" }).click();
-  return page;
+/** @type {(window: string, meters: [circuit: string, kw: string][]) => string} */
+const readings = (window, meters) => `circuit,ts,kw\n${meters.map(([circuit, kw]) => `${circuit},${window.replace("Z", ":00Z")},${kw}\n`).join("")}`;
+
+/** @type {(length: number, name: (index: number) => string, kw: string) => [string, string][]} */
+const meters = (length, name, kw) => Array.from({ length }, (_, index) => [name(index), kw]);
+
+/** One box has most meters. The other has a tenth of 150 circuits' meters, and the one that is most of the mill's load. */
+const MOST = [...meters(1350, (i) => `c${i % 150}`, "1"), ...meters(240, () => "Mill", "0.125"), ...meters(1, () => "whole", "inf")];
+const REST = [...meters(150, (i) => `c${i}`, "1"), ...meters(1, () => "Mill", "400"), ...meters(1, () => "gone", "5")];
+
+/** @type {(window: string, state: string, otherThan?: string | null) => Promise<Slot>} */
+const slotOnce = (window, state, otherThan) =>
+  once("/v1/slots", (/** @type {Slot[]} */ slots) =>
+    slots.find((it) => it.schedule === "load" && it.window === window && it.state === state && it.job_id !== otherThan),
+  );
+
+/** @type {(page: Page) => Promise<string[][]>} */
+const linesOf = async (page) => (await page.locator("#feeders tbody tr").allInnerTexts()).map((line) => line.trim().split(/\s*\t\s*/));
+
+/** @type {(page: Page, selector: string) => Promise<string>} */
+const textOf = (page, selector) => page.locator(selector).innerText();
+
+/** @param {Page} page */
+async function nextRefresh(page) {
+  await page.locator("#viewpoint").filter({ hasNotText: await textOf(page, "#viewpoint") }).waitFor();
 }
 
 test("a wrong token shows nothing, and signing out forgets a right one", async (t) => {
-  const stranger = await open(t, 0, "wrong-token");
+  const stranger = await open(t, { token: "wrong-token" });
   await stranger.getByText("That token is not valid here.").waitFor();
   assert.equal(await stranger.locator(".box").count(), 0);
 
-  const page = await open(t);
-  await page.locator("#feeders").waitFor();
+  const page = await open(t, { address: { job: "by-hand" } });
+  await page.locator("#feeders table").waitFor();
   await page.reload();
-  await page.locator("#feeders").waitFor();
+  await page.locator("#feeders table").waitFor();
   await page.getByRole("button", { name: "Sign out" }).click();
-  assert.equal(await page.locator(".box, td").count(), 0);
+  assert.equal(await page.locator(".box, td, option").count(), 0);
   assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length + document.cookie.length), 0);
 });
 
-test("it shows the grid, the newest job and its result by feeder", async (t) => {
-  const page = await open(t, 7);
-  await page.locator("#feeders").waitFor();
-  assert.equal(await page.locator(".segment").count(), 2);
-  assert.equal(await page.locator(".box").count(), 10);
-  assert.equal(await page.locator(".box.leader").count(), 1);
-  assert.match(await page.locator("#slots").innerText(), new RegExp(WINDOW));
-  assert.match(await page.locator("#job").innerText(), /^newest final[^]*40,001[^]*Timeline[^]*Airtime saved by coding/);
-  await page.getByLabel("Find").fill("f17");
+test("it shows the grid, and a query only when it is chosen", async (t) => {
+  const page = await open(t, { box: 7 });
+  await page.getByText("No schedule is set.").waitFor();
+  assert.deepEqual(await Promise.all([".segment", ".box", ".box.leader"].map((it) => page.locator(it).count())), [2, 10, 1]);
+  assert.match(await textOf(page, "#slots"), new RegExp(WINDOW));
+  await page.getByRole("link", { name: "by-hand" }).click();
+  await page.locator("#feeders table").waitFor();
+  assert.match(await textOf(page, "#verdict"), new RegExp(`^Query by-hand for ${WINDOW} final[^]*no schedule's result`));
+  assert.match(await textOf(page, "#job"), /^by-hand final[^]*40,001[^]*Timeline[^]*Airtime saved by coding/);
+  await page.getByLabel("Find").fill("F17");
   const peaks = await page.locator("#feeders td:nth-child(2)").allInnerTexts();
   assert.deepEqual([peaks.length, peaks[0], peaks.at(-1)], [11, "179.500", "17.500"]);
 });
@@ -100,43 +88,163 @@ test("users' text stays text", async (t) => {
   const page = await open(t);
   await page.getByRole("link", { name: MARKUP }).click();
   await page.locator("#job h2").getByText(MARKUP).waitFor();
-  await page.locator("#result").waitFor();
   assert.equal(await page.locator("#feeders td").first().innerText(), MARKUP);
   assert.equal(await page.locator("#job pre").textContent(), read("job.sql"));
   assert.deepEqual([await page.locator("img").count(), await page.title()], [0, "xorcast"]);
 });
 
-test("a provisional result cannot be taken for a final one", async (t) => {
-  write("u.sql", "CREATE TABLE u (feeder_id VARCHAR, ts TIMESTAMP, kw BIGINT)");
-  write("load.sql", "SELECT feeder_id, count(*) AS readings, sum(kw) AS kw FROM u GROUP BY 1");
+test("a link to an unknown job or schedule says just that", async (t) => {
+  for (const kind of ["job", "schedule"]) {
+    const page = await open(t, { address: { [kind]: `no ${MARKUP}` } });
+    await page.getByText(`There is no ${kind} "no ${MARKUP}".`).waitFor();
+    assert.equal(await page.locator("#trouble").isVisible(), false);
+  }
+});
+
+test("a result is downloaded byte for byte, also one that cannot be shown", async (t) => {
+  for (const format of ["csv", "parquet"]) {
+    xorcast(`submit --window ${WINDOW} --sql job.sql --output saved --format ${format} --job-id ${format}`);
+    const page = await open(t, { address: { job: format } });
+    const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download" }).click()]);
+    assert.equal(download.suggestedFilename(), `${format}.${format}`);
+    assert.equal(readFileSync(await download.path(), "latin1"), read("saved", "latin1"));
+  }
+});
+
+test("a final result goes by its schedule's key, and keeps a column that has an infinity", async (t) => {
+  write("u.sql", "CREATE TABLE u (circuit VARCHAR, ts TIMESTAMP, kw DOUBLE)");
+  write("load.sql", "SELECT 'all' AS feeder_id, circuit, count(*) AS readings, sum(kw) AS peak_kw FROM u GROUP BY circuit");
   xorcast("table create --schema u.sql");
-  const [earlier = "", later = ""] = [3, 2].map((back) => new Date((Math.floor(Date.now() / 9e5) - back) * 9e5).toISOString());
-  /** @type {(box: string, window: string, feeders: string[]) => void} */
-  const deliver = (box, window, feeders) => {
-    const lastSecond = new Date(Date.parse(window) + 899_000).toISOString();
-    mkdirSync(join(site, `c/spool/${box}/u`), { recursive: true });
-    write(`c/spool/${box}/u/${Date.parse(window)}.csv`, `feeder_id,ts,kw\n${feeders.map((it) => `${it},${lastSecond},5\n`).join("")}`);
-  };
-  deliver("n002", earlier, ["whole", "half"]);
-  deliver("n003", earlier, ["half", "gone"]);
-  deliver("n002", later, ["whole", "half"]);
-  while (xorcast("table feeds --table u").match(/Z$/gm)?.length !== 2) await sleep(100);
-  xorcast(`schedule set --name load --sql load.sql --key feeder_id --count readings --from ${earlier}`);
+  for (const window of [OLDEST, WHOLE]) {
+    deliver("n002/u", window, readings(window, MOST));
+    deliver("n003/u/scada", window, readings(window, REST));
+  }
+  await once("/v1/windows?table=u", (/** @type {{input: {files: number}, missing_boxes: string[]}[]} */ windows) =>
+    windows.filter((it) => it.input.files === 2 && !it.missing_boxes.length).at(1),
+  );
+  xorcast(`schedule set --name load --sql load.sql --key circuit --count readings --from ${OLDEST}`);
+  await slotOnce(WHOLE, "final");
+
+  const page = await open(t, { address: { job: String((await slotOnce(OLDEST, "final")).job_id) } });
+  await page.locator("#feeders table").waitFor();
+  assert.equal(await page.locator(".warning, section.provisional, .lacking").count(), 0);
+  assert.deepEqual((await linesOf(page)).slice(0, 2).map((line) => [line[0], line.at(-1)]), [["whole", "inf"], ["Mill", "430.0"]]);
+  assert.match(await textOf(page, "#verdict"), new RegExp(`load for ${OLDEST} final[^]*This is not the newest window`));
+});
+
+test("no feeder that lacks readings is hidden, and the result says who owes them", async (t) => {
+  deliver("n002/u", SHORT, readings(SHORT, MOST));
+  await slotOnce(SHORT, "provisional");
+  const page = await open(t);
+  await page.locator("#result.provisional").getByText("Highest at").waitFor();
+  assert.equal(await textOf(page, ".warning li"), "n003/scada has sent no receipt for table u");
+  assert.match(await textOf(page, "#lacking"), /^Probably missing: 8.7% of all readings. Short of readings: 152 of 153 feeders./);
+  const first = await linesOf(page);
+  assert.deepEqual(first.slice(0, 2), [["gone", "100%", "no rows", "5.0"], ["Mill", "0.42%", "30.0", "430.0"]]);
+  assert.equal(await page.locator(".lacking").count(), 100);
+  await page.getByRole("button", { name: "Next" }).click();
+  const second = await linesOf(page);
+  assert.equal(await textOf(page, "#page"), "101–153 of 153");
+  assert.equal(new Set([...first, ...second].map(([name]) => name)).size, 153);
+  assert.deepEqual([await page.locator(".lacking").count(), second.at(-1)], [52, ["whole", "0%", "inf", "inf"]]);
+});
+
+test("neither a rerun of an old window, a query nor a lesser schedule displaces the result", async (t) => {
+  const { job_id: replaced } = await slotOnce(WHOLE, "final");
+  const implausible = "late,1970-01-01T00:00:00Z,1\n";
+  deliver("n002/u", WHOLE, readings(WHOLE, meters(200, () => "c0", "0")) + implausible);
+  await slotOnce(WHOLE, "final", replaced);
+  xorcast(`schedule set --name aside --sql load.sql --from ${SHORT}`);
+  query("analyst");
 
   const page = await open(t);
-  await page.locator("#slots tr", { hasText: "final" }).getByRole("link").click();
-  await page.locator("#result").getByText("final").waitFor();
-  assert.equal(await page.locator(".warning, section.provisional").count(), 0);
-  await page.locator("#slots tr", { hasText: "provisional" }).getByRole("link").click();
-  await page.locator("#result.provisional").getByText("Probably missing").waitFor();
-  assert.match(await page.locator(".warning").innerText(), /^PROVISIONAL[^]*Missing boxes: n003$/);
-  const lines = (await page.locator("#feeders tbody tr").allInnerTexts()).map((line) => line.trim().split(/\s*\t\s*/));
-  assert.deepEqual(lines, [["gone", "nothing arrived", "100%"], ["half", "1", "50%"], ["whole", "1", "0.0%"]]);
+  await page.locator("#feeders table").waitFor();
+  assert.equal(await textOf(page, "#verdict h2"), `load for ${SHORT} PROVISIONAL`);
+  assert.match(await textOf(page, "#verdict .notice"), /^This is not the newest window. .* no result/);
+
+  const slot = page.locator("#slots tr", { hasText: WHOLE });
+  await slot.getByRole("link", { name: "missed" }).click();
+  await page.getByText("It lacks 200 rows that arrived after").waitFor();
+  assert.equal(await textOf(page, "#job h2"), `${replaced} final`);
+  assert.match(await textOf(page, "#job"), /from the close[^]*This run was submitted \d+ min after the close/);
+  await page.locator("#job .lane a").last().click();
+  await page.getByText("It lacks 1 row set aside").waitFor();
+  assert.equal(await page.getByText("arrived after").count(), 0);
+});
+
+test("at 390 px nothing is cut off or broken in the middle", async (t) => {
+  const page = await open(t, { width: 390 });
+  await page.getByText("Highest at").waitFor();
+  const faults = await page.evaluate(() => {
+    const wide = [...document.querySelectorAll("html, #slots, #jobs, #feeders")].filter((it) => it.scrollWidth > it.clientWidth);
+    const whole = document.querySelectorAll("#slots a, #jobs a[href*=load], .badge, .figures b, .lacking");
+    const broken = [...whole].filter((it) => it.getClientRects().length > 1);
+    return [...wide, ...broken].map((it) => it.id || it.textContent);
+  });
+  assert.deepEqual(faults, []);
+});
+
+test("the focus, the search and an open list outlast refreshes and a new result", async (t) => {
+  const page = await open(t);
+  const focused = () => page.evaluate(() => document.activeElement?.id || document.activeElement?.textContent);
+  await page.getByLabel("Column").selectOption("readings");
+  await page.locator("#job summary", { hasText: "SQL" }).click();
+  await page.locator("#slots").getByRole("link", { name: WHOLE }).focus();
+  await nextRefresh(page);
+  assert.equal(await focused(), WHOLE);
+
+  await page.getByLabel("Find").fill("mill");
+  deliver("n003/u/scada", SHORT, readings(SHORT, REST));
+  await page.locator("#feeders").getByText("241").first().waitFor();
+  await page.locator("#verdict h2", { hasText: "final" }).waitFor();
+  assert.deepEqual((await linesOf(page)).map((line) => line.slice(0, 3)), [["Mill", "0%", "241"]]);
+  assert.deepEqual([await focused(), await page.locator("#job pre").isVisible()], ["search", true]);
+
+  // The window before had 200 more readings of c0, and a final result says so too.
+  await page.getByText("Short of readings: 1 of 153 feeders").waitFor();
+});
+
+test("the figures of reuse and of further times show when a job has them", async (t) => {
+  const page = await open(t);
+  await page.locator("#feeders table").waitFor();
+  await page.route("**/v1/jobs?*", async (route) => {
+    const jobs = await (await route.fetch()).json();
+    for (const { counts, bytes, seconds } of jobs) {
+      Object.assign(counts, { results_reused: 30, results_reduced: 10 });
+      Object.assign(bytes, { reused: 2500 });
+      Object.assign(seconds, { some_wait: 99 });
+    }
+    await route.fulfill({ json: jobs });
+  });
+  await page.getByText("Work reused: 75%").waitFor();
+  assert.match(await textOf(page, "#job"), /some wait: 99.0 s[^]*2.5 kB/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("an output that does not come leaves no other on show, and is given up and asked for again", async (t) => {
+  const page = await open(t);
+  await page.locator("#feeders table").waitFor();
+  await page.route("**/v1/job/output?id=analyst*", () => {}, { times: 1 });
+  await page.getByRole("link", { name: "analyst" }).click();
+  await page.getByText("Loading the result").waitFor();
+  await nextRefresh(page);
+  assert.equal(await page.locator("#feeders td").count(), 0);
+  await page.getByText("The result cannot be loaded: the box does not answer").waitFor();
+  await page.locator("#feeders").getByText(MARKUP).waitFor();
+});
+
+test("a paused box's console says that it is out of date while it still waits, and recovers", async (t) => {
+  const page = await open(t, { box: 8 });
+  await page.locator("#feeders table").waitFor();
+  xorcast("cluster fault pause n008");
+  await page.getByText("This page is out of date: the box has not answered yet.").waitFor();
+  xorcast("cluster fault resume n008");
+  await page.locator("#trouble").waitFor({ state: "hidden" });
 });
 
 test("a dead box turns red, and its own console says that it is out of date", async (t) => {
-  const [page, ofTheDead] = [await open(t), await open(t, 9)];
-  await ofTheDead.locator("#feeders").waitFor();
+  const [page, ofTheDead] = [await open(t), await open(t, { box: 9 })];
+  await ofTheDead.locator("#feeders table").waitFor();
   xorcast("cluster fault kill n009");
   await page.getByRole("img", { name: "n009: down" }).waitFor();
   await ofTheDead.getByText("This page is out of date").waitFor();

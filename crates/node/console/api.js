@@ -3,6 +3,7 @@
 /** @typedef {{name: string, segment: number, is_up: boolean, is_voter: boolean}} Box */
 /** @typedef {{name: string, leader: string | null, faults_max: number, boxes: Box[]}} Status */
 /** @typedef {{at_s: number, kind: string, boxes: string[], detail: string}} JobEvent */
+/** @typedef {{table: string, window: string, node: string, source: string, reason: string}} MissingSource */
 /**
  * @typedef {object} Job
  * @property {string} job_id
@@ -20,6 +21,12 @@
  * @property {string[]} missing_boxes
  * @property {{node: string, name: string, reason: string}[]} refused_files
  * @property {number[]} left_out_segments
+ * @property {MissingSource[]} missing_sources
+ * @property {string[]} tables_without_sources
+ * @property {string[]} expired_windows
+ * @property {number} later_rows
+ * @property {number} set_aside_rows
+ * @property {string | null} schedule
  * @property {number | null} output_bytes
  * @property {string[]} output_copies
  * @property {Record<string, number>} seconds
@@ -27,6 +34,8 @@
  * @property {Record<string, number>} counts
  * @property {JobEvent[]} timeline
  */
+/** @typedef {{name: string, window_s: number, key_column: string | null}} Schedule */
+/** @typedef {{job_id: string, state: string, submitted_s: number, ended_s: number | null}} Run Its times are from the close. */
 /**
  * @typedef {object} Slot
  * @property {string} schedule
@@ -35,14 +44,16 @@
  * @property {string | null} job_id
  * @property {number} elapsed_s
  * @property {number} slot_s
+ * @property {Run[]} runs Oldest first.
  */
 /** @typedef {{key: string, missing_share: number | null}} KeyShare */
 /** @typedef {{missing_share: number | null, key_column: string | null, keys: KeyShare[]}} Missing */
 
 const TOKEN_KEY = "xorcast-token";
-const ANSWER_WAIT_MS_MAX = 20_000;
+const SILENCE_MS_MAX = 20_000;
 
 export class Unauthorized extends Error {}
+class NotFound extends Error {}
 
 /** It lasts as long as the tab, and never appears in a URL or a cookie. */
 export const token = {
@@ -52,17 +63,35 @@ export const token = {
 };
 
 /**
+ * A body of any length may take its time, but a box that falls silent is given up.
  * @param {string} path
  * @param {Record<string, string>} query
- * @param {AbortSignal | null} signal
- * @returns {Promise<Response>}
  */
-async function request(path, query, signal) {
-  const headers = { authorization: `Bearer ${token.get()}` };
-  const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal, cache: "no-store" });
-  if (response.status === 401) throw new Unauthorized("That token is not valid here.");
-  if (!response.ok) throw new Error((await response.json()).message);
-  return response;
+async function request(path, query) {
+  const abort = new AbortController();
+  let timer = 0;
+  const heard = () => {
+    clearTimeout(timer);
+    timer = window.setTimeout(() => abort.abort(new Error("the box does not answer")), SILENCE_MS_MAX);
+  };
+  heard();
+  try {
+    const headers = { authorization: `Bearer ${token.get()}` };
+    const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal: abort.signal, cache: "no-store" });
+    if (response.status === 401) throw new Unauthorized("That token is not valid here.");
+    if (!response.ok) throw new (response.status === 404 ? NotFound : Error)((await response.json()).message);
+    const watch = new TransformStream({
+      transform(piece, next) {
+        heard();
+        next.enqueue(piece);
+      },
+    });
+    return await new Response(response.body?.pipeThrough(watch)).blob();
+  } catch (error) {
+    throw abort.signal.reason ?? error;
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 /**
@@ -70,18 +99,20 @@ async function request(path, query, signal) {
  * @param {Record<string, string>} query
  */
 async function json(path, query = {}) {
-  return (await request(path, query, AbortSignal.timeout(ANSWER_WAIT_MS_MAX))).json();
+  return JSON.parse(await (await request(path, query)).text());
 }
 
 /** @type {() => Promise<Status>} */
 export const status = () => json("/v1/status");
-/** @type {() => Promise<Slot[]>} */
+/** @type {() => Promise<Schedule[]>} In the order of their priority. */
+export const schedules = () => json("/v1/schedules");
+/** @type {() => Promise<Slot[]>} The newest window first. */
 export const slots = () => json("/v1/slots");
 /** @type {(limit: number) => Promise<Job[]>} */
 export const jobs = (limit) => json("/v1/jobs", { limit: String(limit) });
-/** @type {(id: string) => Promise<Job>} */
-export const job = (id) => json("/v1/job", { id });
+/** @type {(id: string) => Promise<Job | null>} Null if there is no such job. */
+export const job = (id) => json("/v1/job", { id }).catch((error) => (error instanceof NotFound ? null : Promise.reject(error)));
 /** @type {(job: Job) => Promise<Missing>} */
 export const missing = ({ job_id }) => json("/v1/job/missing", { id: job_id });
-/** @type {(job: Job) => Promise<Response>} */
-export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, provisional: "true" }, null);
+/** @type {(job: Job) => Promise<Blob>} */
+export const output = ({ job_id }) => request("/v1/job/output", { id: job_id, provisional: "true" });

@@ -2,8 +2,6 @@
 
 /** @typedef {Node | string} Child */
 
-const NAMES_SHOWN_MAX = 30;
-
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -20,22 +18,76 @@ export function el(tag, attributes = {}, ...children) {
 /** @type {(selector: string) => HTMLElement} */
 export const find = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
-/** @type {(text: string) => HTMLElement} */
-export const note = (text) => el("p", { class: "faint" }, text);
+/**
+ * Changes only what differs, so that the focus, a selection, a scrolled list and an open one all outlast a refresh.
+ * Children are matched by `data-key`, or else by their place among those of their tag.
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function draw(parent, children) {
+  const wanted = byKey(children.filter((child) => child !== "").map((child) => (typeof child === "string" ? new Text(child) : child)));
+  const present = byKey([...parent.childNodes]);
+  for (const [key, node] of present) if (!wanted.has(key)) parent.removeChild(node);
+  /** @type {Node | null} */
+  let place = parent.firstChild;
+  for (const [key, model] of wanted) {
+    const node = present.get(key) ?? model;
+    if (node === place) place = node.nextSibling;
+    else parent.insertBefore(node, place);
+    if (!node.isEqualNode(model)) makeLike(node, model);
+  }
+}
+
+/** @param {Node[]} nodes */
+function byKey(nodes) {
+  const alike = new Map();
+  const entries = nodes.map((node) => {
+    const kind = `${node.nodeName} ${node instanceof HTMLElement ? node.dataset["key"] : ""}`;
+    alike.set(kind, (alike.get(kind) ?? 0) + 1);
+    return /** @type {const} */ ([`${alike.get(kind)} ${kind}`, node]);
+  });
+  return new Map(entries);
+}
+
+/**
+ * @param {Node} node
+ * @param {Node} model
+ */
+function makeLike(node, model) {
+  if (!(node instanceof Element && model instanceof Element)) {
+    node.nodeValue = model.nodeValue;
+    return;
+  }
+  for (const name of node.getAttributeNames()) if (name !== "open" && !model.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of model.attributes) {
+    // The security policy refuses styles as attributes.
+    if (name === "style" && node instanceof HTMLElement) node.style.cssText = value;
+    else if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  }
+  draw(node, [...model.childNodes]);
+}
+
+/** @type {(...text: Child[]) => HTMLElement} */
+export const note = (...text) => el("p", { class: "faint" }, ...text);
+
+/** @type {(...text: Child[]) => HTMLElement} */
+export const alarm = (...text) => el("p", { class: "bad" }, ...text);
 
 /** @type {(state: string) => HTMLElement} */
 export const badge = (state) => el("span", { class: `badge ${state}` }, state);
 
-/** @type {(id: string, label?: string) => HTMLElement} */
-export const jobLink = (id, label = id) => el("a", { href: `#${new URLSearchParams({ job: id })}` }, label);
+/** @type {(address: Record<string, string>, label: string, isCurrent?: boolean) => HTMLElement} */
+export const link = (address, label, isCurrent = false) =>
+  el("a", { href: `#${new URLSearchParams(address)}`, ...(isCurrent && { "aria-current": "true" }) }, label);
 
 /**
  * @param {string[]} headings
  * @param {Child[][]} rows
+ * @param {string[]} keys What each row is about, where rows come and go.
  */
-export function table(headings, rows) {
+export function table(headings, rows, keys = []) {
   const head = el("tr", {}, ...headings.map((heading) => el("th", {}, heading)));
-  const body = rows.map((row) => el("tr", {}, ...row.map((cell) => el("td", {}, cell))));
+  const body = rows.map((row, index) => el("tr", { "data-key": keys[index] ?? "" }, ...row.map((cell) => el("td", {}, cell))));
   return el("table", {}, el("thead", {}, head), el("tbody", {}, ...body));
 }
 
@@ -61,24 +113,5 @@ export function bar(kind, from, to, title) {
 /** @type {(...bars: HTMLElement[]) => HTMLElement} */
 export const track = (...bars) => el("div", { class: "track" }, ...bars);
 
-/** @param {string[]} all */
-export function names(all) {
-  const more = all.length - NAMES_SHOWN_MAX;
-  return all.slice(0, NAMES_SHOWN_MAX).join(", ") + (more > 0 ? ` and ${more} more` : "");
-}
-
-/** @type {(value: number) => string} */
-export const count = (value) => value.toLocaleString("en");
-
-/** @type {(share: number) => string} */
-export const percent = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
-
-/** @type {(seconds: number) => string} */
-export const duration = (seconds) =>
-  seconds < 120 ? `${seconds.toFixed(seconds < 1 ? 2 : 1)} s` : `${(seconds / 60).toFixed(0)} min`;
-
-/** @param {number} bytes */
-export function size(bytes) {
-  const power = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
-  return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
-}
+/** @type {(name: Child, bars: HTMLElement[], end: string) => HTMLElement} */
+export const lane = (name, bars, end) => el("div", { class: "lane" }, el("span", {}, name), track(...bars), el("span", {}, end));

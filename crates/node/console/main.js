@@ -1,69 +1,55 @@
-// Signs in, and keeps the page up to date. The address names the chosen job, so that a link can be passed on.
+// Signs in, and keeps the page up to date. The address names the chosen job or schedule, so that a link can be passed on.
 
 import * as api from "./api.js";
-import { find, note } from "./dom.js";
+import { draw, find } from "./dom.js";
+import { timeOfDay } from "./format.js";
 import { describe } from "./job.js";
 import * as overview from "./overview.js";
-import { result } from "./result.js";
+import { forgetResult, showResult } from "./result.js";
+import { subjectOf } from "./subject.js";
+import { verdict } from "./verdict.js";
 
 /** Every refresh asks the leader, over the shared segments. */
 const REFRESH_MS = 3000;
+/** A refresh that takes longer goes on, but the page says that it is out of date. */
+const ANSWER_MS_USUAL_MAX = 2000;
 const JOBS_SHOWN = 12;
 
-/** What each part of the page was last drawn from. Drawing it again would lose a selection or an open list. */
-const drawn = new Map();
 /** Answers to an earlier refresh are dropped. */
 let round = 0;
+/** Runs to the next refresh or, during one, to the warning. */
 let timer = 0;
-
-/**
- * @param {string} selector
- * @param {unknown} source
- * @param {() => (Node | string)[]} build
- */
-function draw(selector, source, build) {
-  const text = JSON.stringify(source);
-  if (drawn.get(selector) !== text) find(selector).replaceChildren(...build());
-  drawn.set(selector, text);
-}
 
 /** @param {() => boolean} isCurrent */
 async function update(isCurrent) {
   const status = await api.status();
   if (!isCurrent()) return;
   showSignIn(false);
-  find("#viewpoint").textContent = `as ${status.name} sees it, at ${new Date().toISOString().slice(11, 19)}Z`;
-  draw("#grid", status, () => overview.grid(status));
+  draw(find("#grid"), overview.grid(status));
 
-  const [slots, jobs] = await Promise.all([api.slots(), api.jobs(JOBS_SHOWN)]);
-  const newest = jobs.find((job) => job.state === "committed") ?? jobs[0];
-  const id = new URLSearchParams(location.hash.slice(1)).get("job") ?? newest?.job_id;
+  const [schedules, slots, jobs] = await Promise.all([api.schedules(), api.slots(), api.jobs(JOBS_SHOWN)]);
+  const subject = await subjectOf(new URLSearchParams(location.hash.slice(1)), schedules, slots, jobs);
   if (!isCurrent()) return;
-  const ticking = jobs.some((job) => job.state === "running") && round;
-  draw("#slots", [slots, jobs, ticking], () => overview.slots(slots, jobs));
-  draw("#jobs", [jobs, id, ticking], () => overview.jobs(jobs, id));
-  if (id === undefined) return draw("#job", null, () => [note("A job's timeline and result will appear here.")]);
-
-  const job = jobs.find((it) => it.job_id === id && it.state !== "running") ?? (await api.job(id));
-  if (!isCurrent()) return;
-  draw("#job", job, () => describe(job));
-  for (const part of ["#job", "#result"]) find(part).classList.toggle("provisional", job.provisional);
-  // One job's numbers must never stand under another's heading.
-  find("#result").hidden = drawn.get("#result") !== JSON.stringify(id);
-  if (job.state !== "committed" || !find("#result").hidden) return;
-  const content = await result(job);
-  if (!isCurrent()) return;
-  draw("#result", id, () => content);
-  find("#result").hidden = false;
+  const { job } = subject;
+  draw(find("#viewpoint"), [`as ${status.name} saw it at ${timeOfDay(Date.now())}`]);
+  draw(find("#slots"), overview.slots(slots, jobs));
+  draw(find("#jobs"), overview.jobs(jobs, job?.job_id));
+  draw(find("#verdict"), verdict(subject, schedules));
+  draw(find("#job"), job ? describe(job, subject) : []);
+  find("#job").hidden = !job;
+  find("#result").classList.toggle("provisional", Boolean(job?.provisional));
+  showResult(subject);
 }
 
 async function refresh() {
   clearTimeout(timer);
   const mine = ++round;
   if (api.token.get() === null) return showSignIn(true);
-  if (document.hidden) return;
+  if (document.hidden) return showTrouble("This page is out of date: it was in the background.");
+  timer = window.setTimeout(() => showTrouble("This page is out of date: the box has not answered yet."), ANSWER_MS_USUAL_MAX);
   const error = await update(() => mine === round).then(() => null, (/** @type {Error} */ cause) => cause);
   if (mine !== round) return;
+  clearTimeout(timer);
   if (error instanceof api.Unauthorized) return signOut(error.message);
   showTrouble(error ? `This page is out of date: ${error.message}` : "");
   timer = window.setTimeout(refresh, REFRESH_MS);
@@ -84,8 +70,8 @@ function showSignIn(isShown) {
 /** @param {string} reason */
 function signOut(reason) {
   api.token.forget();
-  for (const selector of [...drawn.keys(), "#viewpoint"]) find(selector).replaceChildren();
-  drawn.clear();
+  for (const part of ["#viewpoint", "#verdict", "#job", "#slots", "#grid", "#jobs"]) draw(find(part), []);
+  forgetResult();
   showTrouble(reason);
   void refresh();
 }
@@ -98,6 +84,9 @@ find("#sign-in").addEventListener("submit", (event) => {
   void refresh();
 });
 find("#sign-out").addEventListener("click", () => signOut(""));
-window.addEventListener("hashchange", refresh);
+window.addEventListener("hashchange", async () => {
+  await refresh();
+  find("#verdict").scrollIntoView({ block: "nearest" });
+});
 document.addEventListener("visibilitychange", refresh);
 void refresh();

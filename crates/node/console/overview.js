@@ -1,16 +1,12 @@
 // The grid's health, the slots and the list of jobs.
 
 /** @import {Box, Job, Slot, Status} from "./api.js" */
-import { badge, bar, duration, el, figures, jobLink, names, note, percent, table, track } from "./dom.js";
+import { alarm, badge, bar, el, figures, link, note, table, track } from "./dom.js";
+import { duration, names, percent, timeOfDay } from "./format.js";
+import { hasResult, secondsOf, stateOf } from "./subject.js";
 
 /** What a job without a schedule is held against. */
 const USUAL_SLOT_S = 900;
-
-/** @type {(job: Job) => string} */
-export const stateOf = (job) => (job.state === "committed" ? (job.provisional ? "provisional" : "final") : job.state);
-
-/** @type {(job: Job) => number} */
-export const secondsOf = (job) => Math.max(0, (job.ended_unix_ms ?? Date.now()) - job.submitted_unix_ms) / 1000;
 
 /** @param {Status} status */
 export function grid({ boxes, leader, faults_max }) {
@@ -30,11 +26,11 @@ export function grid({ boxes, leader, faults_max }) {
     figures([
       [upOf(boxes), "boxes up"],
       [upOf(voters), "voters up"],
-      [String(faults_max), "faults survived"],
+      [String(faults_max), "boxes may fail at once"],
       [leader ?? "none", "leader"],
     ]),
     ...rows,
-    down.length ? el("p", { class: "bad" }, `Down: ${names(down)}`) : "",
+    down.length ? alarm(`Down: ${names(down)}`) : "",
     note("× is down, • votes, and ★ leads."),
   ];
 }
@@ -54,29 +50,32 @@ function square(box, leader) {
 }
 
 /**
+ * A window links to its result, and its time to the run that took that time.
  * @param {Slot[]} scheduled
  * @param {Job[]} recent Stand in while no schedule has a closed window.
  */
 export function slots(scheduled, recent) {
   const byHand = recent.map((job) => {
-    const window = job.windows.at(-1) ?? "";
-    return { schedule: "", window, state: stateOf(job), job_id: job.job_id, elapsed_s: secondsOf(job), slot_s: USUAL_SLOT_S };
+    const [window, state] = [job.windows.at(-1) ?? "", stateOf(job)];
+    return { schedule: "", window, state, job_id: job.job_id, elapsed_s: secondsOf(job), slot_s: USUAL_SLOT_S, runs: [] };
   });
+  /** @type {Slot[]} */
   const shown = scheduled.length ? scheduled : byHand.filter((slot) => slot.window);
   if (!shown.length) return [note("No window has had a job yet.")];
-  const rows = shown.map(({ schedule, window, state, job_id, elapsed_s, slot_s }) => {
+  const rows = shown.map(({ schedule, window, state, job_id, elapsed_s, slot_s, runs }) => {
     const share = elapsed_s / slot_s;
     const text = `${duration(elapsed_s)}, ${share > 1 ? "missed" : percent(share)}`;
+    const first = runs.find(hasResult);
     return [
-      job_id === null ? window : jobLink(job_id, window),
-      schedule,
+      job_id === null ? window : link({ job: job_id }, window),
       badge(state),
+      schedule,
       track(bar(share > 1 ? "late" : state, 0, share, `The slot is ${duration(slot_s)}`)),
-      el("span", { class: share > 1 ? "bad" : "" }, text),
+      el("span", { class: share > 1 ? "bad" : "" }, first ? link({ job: first.job_id }, text) : text),
     ];
   });
-  const since = scheduled.length ? "Since the close" : "Since submission";
-  return [table(["Window", "Schedule", "Result", "Slot", since], rows)];
+  const keys = shown.map((slot) => (slot.schedule ? `${slot.window} ${slot.schedule}` : String(slot.job_id)));
+  return [table(["Window", "Result", "Schedule", "Slot", scheduled.length ? "From the close" : "From submission"], rows, keys)];
 }
 
 /**
@@ -85,11 +84,11 @@ export function slots(scheduled, recent) {
  */
 export function jobs(recent, chosen) {
   if (!recent.length) return [note("No job has been submitted yet.")];
-  const rows = recent.map((job) => {
-    const link = jobLink(job.job_id);
-    if (job.job_id === chosen) link.setAttribute("aria-current", "true");
-    const submitted = `${new Date(job.submitted_unix_ms).toISOString().slice(5, 19).replace("T", " ")}Z`;
-    return [link, badge(stateOf(job)), submitted, duration(secondsOf(job))];
-  });
-  return [table(["ID", "Result", "Submitted", "Took"], rows)];
+  const rows = recent.map((job) => [
+    link({ job: job.job_id }, job.job_id, job.job_id === chosen),
+    badge(stateOf(job)),
+    `${new Date(job.submitted_unix_ms).toISOString().slice(5, 10)} ${timeOfDay(job.submitted_unix_ms)}`,
+    duration(secondsOf(job)),
+  ]);
+  return [table(["ID", "Result", "Submitted", "Took"], rows, recent.map((job) => job.job_id))];
 }

@@ -1,105 +1,198 @@
-// A committed job's result, by feeder: its schedule's key column, or else `feeder_id`, or else the first column.
+// Loads a committed job's result, and lets the reader search it, page through it and save it.
 
 /** @import {Job, Missing} from "./api.js" */
+/** @import {Feeder, Sheet} from "./feeders.js" */
+/** @import {Subject} from "./subject.js" */
 import * as api from "./api.js";
-import { badge, count, el, note, percent, size, table } from "./dom.js";
-import { stateOf } from "./overview.js";
+import { parseCsv } from "./csv.js";
+import { alarm, draw, el, find, note, table } from "./dom.js";
+import { feedersOf, feederTable, sheetOf, summary } from "./feeders.js";
+import { count, size } from "./format.js";
+import { earlierResults } from "./subject.js";
 
 const RESULT_BYTES_MAX = 16e6;
-const ROWS_SHOWN_MAX = 100;
-/** Counts differ by about this much from one complete window to the next. */
-const SHARE_FLAGGED_MIN = 0.01;
-const SVG = "http://www.w3.org/2000/svg";
+const PAGE_ROWS = 100;
 
-/** @param {Job} job */
-export async function result(job) {
-  const heading = el("h2", {}, "Result by feeder ", badge(stateOf(job)));
-  const bytes = job.output_bytes ?? 0;
-  if (job.format !== "csv" || bytes > RESULT_BYTES_MAX) {
-    const limit = `The console shows CSV of up to ${size(RESULT_BYTES_MAX)}`;
-    return [heading, note(`${limit}, and this is ${size(bytes)} of ${job.format}. Use \`xorcast job fetch\`.`)];
+const search = /** @type {HTMLInputElement} */ (find("#search"));
+const everyRow = /** @type {HTMLInputElement} */ (find("#every-row"));
+const measure = /** @type {HTMLSelectElement} */ (find("#measure"));
+
+/**
+ * All that is known of one job. A late answer goes to the job that asked, and so never stands under another's heading.
+ * @typedef {object} Result
+ * @property {Job} job
+ * @property {string} keyColumn
+ * @property {Sheet | null} sheet
+ * @property {Missing | null} missing
+ * @property {Sheet | null} before An earlier window's, if some feeder is short.
+ * @property {string | null} windowBefore
+ * @property {Feeder[]} feeders
+ * @property {string | null} judgedBy The earlier results that `missing` and `before` rest on.
+ * @property {boolean} isLoading
+ * @property {string} failure
+ */
+
+/** @type {Result | null} */
+let shown = null;
+let page = 0;
+/** The column that the reader chose. It outlasts a result, as the search does. */
+let chosenMeasure = "";
+
+/** @type {(job: Job) => boolean} */
+const fits = (job) => job.format === "csv" && (job.output_bytes ?? 0) <= RESULT_BYTES_MAX;
+
+/** @type {(job: Job, keyColumn: string) => Promise<Sheet>} */
+const fetchSheet = async (job, keyColumn) => sheetOf(parseCsv(await (await api.output(job)).text()), keyColumn);
+
+/**
+ * Returns at once, so that a slow output holds up nothing else. What failed is tried again at the next call.
+ * @param {Subject | null} subject
+ */
+export function showResult(subject) {
+  const job = subject?.job?.state === "committed" ? subject.job : null;
+  const keyColumn = subject?.schedule?.key_column ?? "feeder_id";
+  if (shown?.job.job_id !== job?.job_id || shown?.keyColumn !== keyColumn) {
+    const nothing = { sheet: null, missing: null, before: null, windowBefore: null, judgedBy: null };
+    shown = job && { job, keyColumn, ...nothing, feeders: [], isLoading: false, failure: "" };
+    page = 0;
+    draw(find("#download-state"), []);
+    rank();
   }
-  const [header = [], ...rows] = parseCsv(await (await api.output(job)).text());
-  const missing = job.provisional ? await api.missing(job) : null;
-  const key = Math.max(0, header.indexOf(missing?.key_column ?? "feeder_id"));
-  const isNumeric = (/** @type {number} */ column) => rows.every((row) => Number.isFinite(Number(row[column])));
-  const measures = [...header.entries()].filter(([column]) => column !== key && isNumeric(column));
-  const measure = el("select", {}, ...measures.map(([column, name]) => new Option(name, String(column))));
-  measure.selectedIndex = Math.max(0, measures.findIndex(([, name]) => name.includes("peak")));
-  const search = el("input", { type: "search", placeholder: `Find a ${header[key]}`, "aria-label": "Find" });
-  const [summary, all] = [el("div", { class: "scroll", id: "feeders" }), el("div", { class: "scroll", id: "rows" })];
-  const shown = note("");
+  if (shown && subject && !shown.isLoading) void load(shown, subject);
+}
 
-  const draw = () => {
-    const found = rows.filter((row) => row[key]?.includes(search.value.trim()));
-    const feeders = Map.groupBy(found, (row) => row[key] ?? "");
-    // A feeder of which nothing arrived has no row, and matters most.
-    for (const { key: feeder } of missing?.keys ?? []) {
-      if (feeder.includes(search.value.trim()) && !feeders.has(feeder)) feeders.set(feeder, []);
-    }
-    const column = Number(measure.value);
-    if (measures.length) summary.replaceChildren(byFeeder(feeders, header[key] ?? "", column, missing));
-    all.replaceChildren(table(header, found.slice(0, ROWS_SHOWN_MAX)));
-    shown.textContent = `${count(Math.min(feeders.size, ROWS_SHOWN_MAX))} of ${count(feeders.size)} shown`;
-  };
-  search.addEventListener("input", draw);
-  measure.addEventListener("change", draw);
-  draw();
-  const controls = el("div", { class: "controls" }, search, measures.length ? el("label", {}, "Column ", measure) : "", shown);
-  return [heading, controls, summary, el("details", measures.length ? {} : { open: "" }, el("summary", {}, "Rows"), all)];
+/** After a sign-out. */
+export function forgetResult() {
+  search.value = chosenMeasure = "";
+  showResult(null);
 }
 
 /**
- * Those that lack most come first, and then the highest.
- * @param {Map<string, string[][]>} feeders
- * @param {string} keyName
- * @param {number} column
- * @param {Missing | null} missing Null for a final result.
+ * @param {Result} result
+ * @param {Subject} subject
  */
-function byFeeder(feeders, keyName, column, missing) {
-  const shares = new Map(missing?.keys.map(({ key, missing_share }) => [key, missing_share]));
-  const lines = [...feeders].map(([feeder, rows]) => {
-    const cells = rows.map((row) => row[column] ?? "").filter((cell) => cell !== "");
-    // Shown as written, since a decimal may have more digits than a float.
-    const peak = cells.reduce((best, cell) => (Number(cell) > Number(best) ? cell : best), cells[0] ?? "");
-    const share = shares.get(feeder) ?? null;
-    const doubt = share === null ? 1 : share < SHARE_FLAGGED_MIN ? 0 : share;
-    return { feeder, peak, share, doubt, values: cells.map(Number) };
-  });
-  lines.sort((a, b) => b.doubt - a.doubt || Number(b.peak) - Number(a.peak));
-  const rows = lines.slice(0, ROWS_SHOWN_MAX).map(({ feeder, peak, share, doubt, values }) => {
-    if (!missing) return [feeder, peak, sparkline(values)];
-    const flag = el("span", { class: doubt ? "lacking" : "faint" }, share === null ? "unknown" : percent(share));
-    return [feeder, peak || "nothing arrived", flag, sparkline(values)];
-  });
-  return table([keyName, ...(missing ? ["Highest, of what arrived", "Probably missing"] : ["Highest"]), "Row by row"], rows);
-}
-
-/** @param {number[]} values */
-function sparkline(values) {
-  const low = values.reduce((a, b) => Math.min(a, b), 0);
-  const range = values.reduce((a, b) => Math.max(a, b), 0) - low || 1;
-  const points = values.map((value, i) => `${(150 * i) / (values.length - 1 || 1)},${17 - (16 * (value - low)) / range}`);
-  const [svg, line] = [document.createElementNS(SVG, "svg"), document.createElementNS(SVG, "polyline")];
-  line.setAttribute("points", points.join(" "));
-  svg.append(line);
-  return svg;
+async function load(result, subject) {
+  const earlier = earlierResults(subject);
+  const basis = JSON.stringify(earlier.map((slot) => slot.job_id));
+  if (result.judgedBy === basis) return;
+  const { job, keyColumn } = result;
+  result.isLoading = true;
+  const [sheet, missing] = await Promise.allSettled([result.sheet ?? (fits(job) ? fetchSheet(job, keyColumn) : null), api.missing(job)]);
+  if (sheet.status === "fulfilled") result.sheet = sheet.value;
+  if (missing.status === "fulfilled") result.missing = missing.value;
+  try {
+    if (sheet.status === "rejected") throw new Error(`The result cannot be loaded: ${sheet.reason.message}`);
+    if (missing.status === "rejected") throw new Error(`What each feeder lacks is unknown: ${missing.reason.message}`);
+    result.failure = "";
+    if (result === shown) rank();
+    const baseline = earlier.find((slot) => slot.state === "final") ?? earlier[0];
+    if (baseline?.job_id && result.sheet && missing.value.keys.some((key) => key.missing_share)) {
+      await compare(result, baseline.job_id, baseline.window).catch((error) => {
+        throw new Error(`It cannot be compared with ${baseline.window}: ${error.message}`);
+      });
+    }
+    result.judgedBy = basis;
+  } catch (error) {
+    result.failure = /** @type {Error} */ (error).message;
+  }
+  result.isLoading = false;
+  if (result === shown) rank();
 }
 
 /**
- * Reads what the engine writes: commas, LF after every row, and doubled quotes.
- * @param {string} text
+ * @param {Result} result
+ * @param {string} id
+ * @param {string} window
  */
-function parseCsv(text) {
-  /** @type {string[][]} */
-  const rows = [];
-  let row = [];
-  for (const [, quoted, bare = "", end] of text.matchAll(/(?:"([^"]*(?:""[^"]*)*)"|([^,\n]*))([,\n])/gy)) {
-    row.push(quoted?.replaceAll('""', '"') ?? bare);
-    if (end === "\n") {
-      rows.push(row);
-      row = [];
-    }
-  }
-  return rows;
+async function compare(result, id, window) {
+  const job = await api.job(id);
+  if (!job || !fits(job) || job.sql !== result.job.sql) return;
+  result.before = await fetchSheet(job, result.keyColumn);
+  result.windowBefore = window;
 }
+
+function rank() {
+  const measures = shown?.sheet?.measures ?? [];
+  draw(measure, measures.map((name) => el("option", { value: name }, name)));
+  measure.value = measures.find((name) => name === chosenMeasure) ?? measures.find((name) => name.includes("peak")) ?? measures[0] ?? "";
+  if (shown) shown.feeders = feedersOf(shown, measure.value, shown.job.provisional);
+  redraw();
+}
+
+function redraw() {
+  find("#browse").hidden = !shown;
+  if (!shown) {
+    for (const part of ["#lacking", "#feeders", "#page"]) draw(find(part), []);
+    return;
+  }
+  const { job, sheet, missing, feeders, windowBefore, failure } = shown;
+  const limit = `The console shows CSV of up to ${size(RESULT_BYTES_MAX)}, and this is ${size(job.output_bytes ?? 0)} of ${job.format}.`;
+  draw(find("#lacking"), [
+    missing ? summary(feeders, missing, job.provisional) : "",
+    failure ? alarm(failure) : missing ? "" : note("Loading the result…"),
+    fits(job) ? "" : note(`${limit} Download it to see the values.`),
+  ]);
+  const keyName = sheet?.header[sheet.key] ?? shown.keyColumn;
+  search.placeholder = `Find a ${keyName}`;
+  const wanted = search.value.trim().toLowerCase();
+  const matches = (name = "") => name.toLowerCase().includes(wanted);
+  const hasShares = job.provisional || Boolean(missing?.keys.length);
+  const hasValues = Boolean(sheet?.measures.length);
+  const isByRow = sheet && (everyRow.checked || !(hasValues || missing?.keys.length));
+  const layout = { keyName, hasValues, windowBefore, hasShares, isProvisional: job.provisional };
+  const content = isByRow
+    ? table(sheet.header, turnTo(sheet.rows.filter((row) => matches(row[sheet.key]))))
+    : feederTable(turnTo(feeders.filter((feeder) => matches(feeder.name))), layout);
+  find("#feeders").classList.toggle("every-row", Boolean(isByRow));
+  draw(find("#feeders"), [sheet || feeders.length ? content : ""]);
+}
+
+/**
+ * The present page of the items, which it also tells the reader.
+ * @template Item
+ * @param {Item[]} items
+ */
+function turnTo(items) {
+  const last = Math.max(0, Math.ceil(items.length / PAGE_ROWS) - 1);
+  page = Math.max(0, Math.min(page, last));
+  const [from, to] = [page * PAGE_ROWS, Math.min(items.length, (page + 1) * PAGE_ROWS)];
+  draw(find("#page"), [items.length ? `${count(from + 1)}–${count(to)} of ${count(items.length)}` : "None"]);
+  // A button that is really disabled would drop the focus.
+  find("#previous").ariaDisabled = String(page === 0);
+  find("#next").ariaDisabled = String(page === last);
+  return items.slice(from, to);
+}
+
+/** @param {number} wanted */
+function goTo(wanted) {
+  page = wanted;
+  redraw();
+  find("#feeders").scrollTop = 0;
+}
+
+/** A plain link could not carry the token. */
+async function download() {
+  if (!shown) return;
+  const { job } = shown;
+  const tell = (/** @type {Node | string} */ text) => shown?.job === job && draw(find("#download-state"), [text]);
+  tell(`Fetching ${size(job.output_bytes ?? 0)}…`);
+  try {
+    const href = URL.createObjectURL(await api.output(job));
+    el("a", { href, download: `${job.provisional ? "PROVISIONAL-" : ""}${job.job_id}.${job.format}` }).click();
+    URL.revokeObjectURL(href);
+    tell("");
+  } catch (error) {
+    tell(el("span", { class: "bad" }, `The download failed: ${/** @type {Error} */ (error).message}`));
+  }
+}
+
+search.addEventListener("input", () => goTo(0));
+everyRow.addEventListener("change", () => goTo(0));
+measure.addEventListener("change", () => {
+  chosenMeasure = measure.value;
+  rank();
+  goTo(0);
+});
+find("#previous").addEventListener("click", () => goTo(page - 1));
+find("#next").addEventListener("click", () => goTo(page + 1));
+find("#download").addEventListener("click", download);
