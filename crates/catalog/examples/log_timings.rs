@@ -80,6 +80,16 @@ async fn full_grid(loss: f64) {
     assert!(join_all(burst).await.iter().all(Result::is_ok));
     println!("loss {loss}, 400 boxes: 400 proposals at once took {:?}", began.elapsed());
 
+    let mut witnessing = Vec::new();
+    for job in 0..20 {
+        let began = Instant::now();
+        leadership.have_witnessed(&job.to_string()).await.unwrap();
+        witnessing.push(began.elapsed());
+        wait(1).await;
+    }
+    witnessing.sort();
+    println!("loss {loss}, 400 boxes: a job is witnessed after {:?}, worst {:?}", witnessing[10], witnessing[19]);
+
     let segments = cluster.network.grid().segments();
     let airtime = || segments.iter().map(|&segment| cluster.network.traffic(segment).bytes).collect::<Vec<_>>();
     let before = airtime();
@@ -91,5 +101,11 @@ async fn full_grid(loss: f64) {
         "loss {loss}, 400 boxes: idle bytes a second, {} to {} a segment; leader kept: {is_kept}",
         rates[0], rates[15]
     );
+
+    cluster.crash(&cluster.nodes());
+    let began = Instant::now();
+    cluster.start(&cluster.nodes()[12..]);
+    cluster.write("second").await.unwrap();
+    println!("loss {loss}, 400 boxes: 388 commit again {:?} after a power cut", began.elapsed());
     cluster.crash(&cluster.nodes());
 }

@@ -128,9 +128,7 @@ async fn follow(parts: &Parts, from: NodeId, leader: &Vote) -> Answer<Arc<Voter>
         }
     }
     let voter = parts.log.join().await?;
-    // Raft itself turns away a leader that has been replaced, and tells it so.
-    let is_replaced = voter.log.vote().is_some_and(|vote| vote.leader_id > leader.leader_id);
-    if !is_replaced && context.standing.lock().checked_leader != Some(leader.leader_id) {
+    if context.standing.lock().checked_leader != Some(leader.leader_id) {
         let ask = |entry| witness::ask_about(context, leader.leader_id, entry);
         match tokio::try_join!(biased; ask(voter.committed()), ask(parts.witness.entry()))? {
             (Finding::Lacking, _) | (_, Finding::Lacking) => return Err(NoAnswer::Disputed),

@@ -108,7 +108,7 @@ impl Peer {
             if refusal.last_log_id > own_last {
                 tally.send_modify(Tally::saw_newer_log);
             }
-            return Ok(refusal.clone());
+            return Ok(VoteResponse { vote: as_hearsay(refusal.vote), ..refusal.clone() });
         }
         tally.send_modify(|tally| tally.grant(self.node, support));
         if timeout(PATIENCE, wait_until(|it| it.is_granted() || it.lacks_only_a_mandate())).await.is_err() {
@@ -128,6 +128,11 @@ impl Peer {
     }
 }
 
+/// Told that it won an election which it has forgotten, openraft would lead that term again, with other entries.
+fn as_hearsay(vote: Vote) -> Vote {
+    Vote { committed: false, ..vote }
+}
+
 fn unreachable(cause: NoAnswer) -> RPCError<Types> {
     RPCError::Unreachable(Unreachable::new(&cause))
 }
@@ -140,7 +145,10 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        self.call::<Appended>(Request::Append(request)).await.map(Into::into).map_err(unreachable)
+        match self.call(Request::Append(request)).await.map_err(unreachable)? {
+            Appended::HigherVote(vote) => Ok(Appended::HigherVote(as_hearsay(vote)).into()),
+            appended => Ok(appended.into()),
+        }
     }
 
     async fn vote(
@@ -175,7 +183,8 @@ impl RaftNetworkV2<Types> for Peer {
                 response =
                     self.peers.context.call_within(SNAPSHOT_PART_TIMEOUT, self.node, Class::Repair, &part).await?;
             }
-            response.ok_or(NoAnswer::Malformed)
+            let SnapshotResponse::<Types> { vote: theirs } = response.ok_or(NoAnswer::Malformed)?;
+            Ok(SnapshotResponse::new(if theirs == vote { vote } else { as_hearsay(theirs) }))
         };
         tokio::select! { biased;
             closed = cancel => Err(closed.into()),

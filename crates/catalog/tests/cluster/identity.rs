@@ -221,6 +221,28 @@ async fn a_late_witness_halts_a_log_that_has_grown_past_its_entry() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_has_forgotten_its_term_is_not_given_it_back_by_a_late_voter() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::up(1, 12, Config::new(2, seed)).await;
+        let images = cluster.images();
+        cluster.crash(&cluster.nodes());
+        cluster.start(&cluster.nodes());
+        cluster.commit("job", "first").await;
+        let late = [&cluster.with_role(Role::Follower)[..1], &HOLDERS].concat();
+        cluster.crash(&late);
+        cluster.reimage(&Vec::from_iter(cluster.running.keys().copied()), Some(&images));
+        for name in 0..20 {
+            cluster.write(&name.to_string()).await.unwrap();
+        }
+        cluster.start(&late);
+        wait(2).await;
+        assert!(matches!(cluster.obstacle().await, Obstacle::Halted { .. }), "seed {seed}");
+        cluster.force().await;
+        cluster.assert_first_output_stands().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_voter_of_the_log_that_was_given_up_never_brings_it_back() {
     let mut cluster = Cluster::up(1, 8, Config { compaction_entries: 2, ..Config::new(1, 1) }).await;
     for name in 0..20 {
