@@ -14,7 +14,7 @@ A schedule can work ahead only while its window is open by the grid's clock.
 | Shift the boxes' clocks | It would put a switch for the benchmark into the product |
 | A table for each window, whose window runs from 1970 to the close | Chosen. The files are hard links, and the answer is known |
 
-The price is that the window is 57 years long. Whatever the product paces by a share of the window's length does not happen, and no window has an earlier one
+The price is that the window is 57 years long. Whatever the product paces by a share of the window's length is at its cap, or never happens, and no window has an earlier one
 to learn from.
 
 ## Disk
@@ -26,7 +26,7 @@ the figures worse. The JSON marks those windows.
 ## Not disturbing the close
 
 Receipts are hashed once, and all drafts are linked before the window opens. Each box has a thread that only sleeps and renames. On 2 x 8 boxes
-of a busy machine the last move came at most about 10 ms after the close. Acknowledgements are seen through inotify on the files themselves, so
+of a busy machine the last move came about 10 ms after the close, and up to 70 ms with six runnable threads for each core. Acknowledgements are seen through inotify on the files themselves, so
 nothing polls, and nothing depends on where a box keeps a file that it is taking.
 
 The first version struck through the same call as `cluster fault`, which saves the cluster's state with two fsyncs and waits for a killed
