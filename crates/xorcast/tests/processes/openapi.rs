@@ -74,10 +74,12 @@ async fn the_description_matches_the_router_and_its_answers() {
     assert_eq!(paths.keys().cloned().collect::<BTreeSet<_>>(), routed_paths());
 
     let sql = site.read("sum.sql");
-    let example = |name: &str| match name {
+    let example = |path: &str, name: &str| match name {
         "id" | "job_id" => json!("j"),
         "table" => json!("t"),
         "schedule" => json!("s"),
+        "name" if path.ends_with("/backfill") => json!("s"),
+        "from" => json!(WINDOW),
         "name" => json!("other"),
         "node" => json!("n001"),
         "part" => json!("0"),
@@ -105,13 +107,17 @@ async fn the_description_matches_the_router_and_its_answers() {
                 assert!([401, 403].contains(&status.as_u16()), "{method} {path} lets in {lesser:?}");
             }
             let required = operation["parameters"].as_array().unwrap().iter().filter(|it| it["required"] == true);
-            let pair = |name: &str| format!("{name}={}&", example(name).as_str().unwrap());
+            let pair = |name: &str| format!("{name}={}&", example(path, name).as_str().unwrap());
             let query: String = required.map(|parameter| pair(parameter["name"].as_str().unwrap())).collect();
             let body = operation["requestBody"]["content"]["application/json"]["schema"]["$ref"].as_str();
             let fields = body.and_then(|name| document.pointer(&name[1..])?["properties"].as_object());
-            let fields = fields.into_iter().flatten().map(|(name, _)| (name.clone(), example(name)));
+            let fields = fields.into_iter().flatten().map(|(name, _)| (name.clone(), example(path, name)));
             let body = fields.filter(|(_, value)| !value.is_null()).collect();
             let (status, answer) = call(&site, role, method, &format!("{path}?{query}"), &body).await;
+            if path == "/v1/found" {
+                assert_eq!(status, StatusCode::CONFLICT, "a running cluster was founded again: {answer}");
+                continue;
+            }
             assert_eq!(status, StatusCode::OK, "{method} {path}: {answer}");
             if let Some(schema) = operation["responses"]["200"]["content"]["application/json"].get("schema") {
                 assert!(fits(&serde_json::from_str(&answer).unwrap(), schema, &document), "{method} {path}: {answer}");

@@ -123,3 +123,10 @@ fn a_marker_or_an_empty_receipt_is_set_aside_and_vouches_for_nothing() {
     spools.vouch("n000", 0, &[&file]);
     assert_eq!(spools.ends_final(0, "a,10,10\n")["refused_files"], json!([]));
 }
+
+#[test]
+fn a_window_for_which_every_source_says_none_is_final_and_empty() {
+    let spools = Spools::new(&["n000", "n001"]);
+    ["n000", "n001"].iter().for_each(|source| spools.vouch(source, 0, &[]));
+    spools.result(0, "", |rows, _| rows.is_empty());
+}
