@@ -40,7 +40,7 @@ pub use layout::TimeGrain;
 pub use map::{Key, MapOutput};
 pub use reader::StreamReader;
 pub use run_set::RunSet;
-pub use stream::write_stream;
+pub use stream::{write_slots, write_stream};
 use xorcast_model::engine::EngineError;
 
 /// The bytes are not what any writer gives for this schema.

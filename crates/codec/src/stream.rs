@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
-use xorcast_model::engine::{Mapped, Result, TokenRange};
+use xorcast_model::engine::{Mapped, Result, SLOTS, Slots, TokenRange};
 
 use crate::bits::prefetch;
 use crate::frame::{self, FRAME_RUNS_MAX};
@@ -59,7 +59,17 @@ struct Family<'a> {
 
 /// Appends the rows of `mapped`, which must be [`MapOutput`]s, whose tokens lie in the sorted and disjoint `ranges`.
 /// It appends nothing if there are none. The bytes do not depend on the machine, or on where the blobs are kept.
-pub fn write_stream<'a>(mapped: &[&'a dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+pub fn write_stream(mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+    write_slots(mapped, ranges, Slots::MAX, out)
+}
+
+/// The same, for the tokens of some slots only.
+pub fn write_slots<'a>(
+    mapped: &[&'a dyn Mapped],
+    ranges: &[TokenRange],
+    slots: Slots,
+    out: &mut Vec<u8>,
+) -> Result<()> {
     let outputs = mapped.iter().map(|&mapped| (mapped as &dyn Any).downcast_ref::<MapOutput>().expect("a MapOutput"));
     // All spans are found before any is read, so that the processor can overlap its cache misses.
     let mut spans = Vec::with_capacity(ranges.len());
@@ -80,7 +90,9 @@ pub fn write_stream<'a>(mapped: &[&'a dyn Mapped], ranges: &[TokenRange], out: &
     let mut last: Option<(&Format, usize)> = None;
     for span @ Span { output, range, bytes, .. } in &spans {
         let records = output.formats.read(&from_start(span)[bytes.start..], bytes.len());
-        for record in records.filter(|record| (range.first..=range.last).contains(&record.token)) {
+        let is_wanted =
+            |token| (range.first..=range.last).contains(&token) && slots >> (token as usize % SLOTS) & 1 == 1;
+        for record in records.filter(|record| is_wanted(record.token)) {
             let (input, layout) = (output.input, &record.format.layout);
             let family = match last {
                 Some((known, family)) if std::ptr::eq(known, record.format) => family,

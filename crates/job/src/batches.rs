@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{Layout, Mask, Want, members_of};
-use xorcast_model::{Cell, Digest, NodeId, Object};
+use xorcast_model::{Cell, Design, Digest, NodeId, Object};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::protocol::{Lengths, SCHEDULED_TASK_BYTES_MAX, TaskOrder};
@@ -19,10 +19,22 @@ const SLICE_BYTES_MIN: u64 = 2 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CellOutline {
     pub cell: Cell,
-    /// The distinct sets of members that kept the cell's objects.
+    pub dealing: Dealing,
+    /// The distinct sets of members that kept the cell's objects or, if they are overheard, the set of each object.
     pub kept: Vec<Mask>,
     pub manifest: Digest,
     pub input_bytes: u64,
+}
+
+/// How a cell's chunks are dealt into batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Dealing {
+    /// By the design, whose batches are cut in slices if they are few and large.
+    Sliced,
+    /// By the design alone, so that a chunk stays in its batch as the input grows.
+    Whole,
+    /// Each object is a batch, which all its keepers have heard and mapped. This is r at its highest: nothing is left to shuffle.
+    Overheard,
 }
 
 impl CellOutline {
@@ -64,10 +76,24 @@ pub struct Batches {
 
 impl Batches {
     pub fn of(outline: &CellOutline) -> Self {
+        if outline.dealing == Dealing::Overheard {
+            let members = outline.cell.members.len();
+            let layout = Layout::new(Design::Subsets { r: members as u8 }, members).expect("one batch fits any cell");
+            return Self {
+                layout,
+                list: outline.kept.iter().map(|&kept| (0, kept)).collect(),
+                starts: Vec::new(),
+                slices: 1,
+            };
+        }
         let layout = Layout::of(&outline.cell).expect("objects are placed only in cells that their design fits");
         let wanted =
             (BATCHES_PER_MEMBER_WANTED * outline.cell.members.len() as u64).min(outline.input_bytes / SLICE_BYTES_MIN);
-        let slices = if layout.r() == 1 { 1 } else { (wanted as u32 / layout.batches()).max(1) };
+        let slices = if layout.r() == 1 || outline.dealing == Dealing::Whole {
+            1
+        } else {
+            (wanted as u32 / layout.batches()).max(1)
+        };
         let (mut list, mut starts) = (Vec::new(), Vec::new());
         for batch in 0..layout.batches() {
             let (start, holders) = (list.len(), layout.holders(batch));
@@ -170,8 +196,13 @@ mod tests {
     #[test]
     fn all_members_share_a_large_input_that_each_of_them_holds_whole() {
         let cell = Cell { members: (0..8).map(NodeId).collect(), design: Design::Subsets { r: 8 } };
-        let outline =
-            CellOutline { cell: cell.clone(), kept: vec![0xff, 0x7f], manifest: Digest::of(b""), input_bytes: 1 << 30 };
+        let outline = CellOutline {
+            cell: cell.clone(),
+            dealing: Dealing::Sliced,
+            kept: vec![0xff, 0x7f],
+            manifest: Digest::of(b""),
+            input_bytes: 1 << 30,
+        };
         let keepers = (0..7).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
         let placement = Placement { cell, first_slot: 0, k: 1, shards: 7, keepers };
         let object = Object { id: ObjectId(5), digest: outline.manifest, chunks: 7000, bytes: 1 << 30, placement };

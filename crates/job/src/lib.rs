@@ -15,6 +15,8 @@
 //! The first wave's tasks pull from other cells while the map still runs. A large result stays on its reducer until the
 //! shuffle is over (`coordinator::copies`), and a job can make way for a more urgent one (`worker::suspension`).
 //!
+//! A scheduled job finds most of this done already, by rounds while its window was open (`coordinator::standing`).
+//!
 //! Two rules make every chunk count exactly once, whatever fails. A task takes each batch from one source only, whole
 //! (`worker::gather`). The coordinator takes each bucket from one task only (`coordinator::ledger`). Everything else,
 //! from health to timeouts, decides only how long the job takes.
@@ -24,6 +26,7 @@ mod census;
 mod coordinator;
 mod protocol;
 mod results;
+mod slots;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -60,4 +63,18 @@ pub struct JobSpec {
     /// While this is true, the job leaves the boxes to others, and they keep its progress. Its sender must
     /// not be dropped then.
     pub is_suspended: watch::Receiver<bool>,
+    /// Without one, it builds on no earlier work.
+    pub series: Option<Series>,
+}
+
+/// Rounds and jobs of one query over an input that grows. Each does only what the input has gained since the last.
+#[derive(Clone, Debug)]
+pub struct Series {
+    pub name: Digest,
+    /// By table, the topic that its new files are broadcast under.
+    pub topics: BTreeMap<String, Digest>,
+    /// How many boxes the input is from. Tokens are dealt anew once that has doubled.
+    pub origins: usize,
+    /// Rounds too take their own cell's rows from what boxes have overheard, and not from a coded wave.
+    pub always_overhears: bool,
 }

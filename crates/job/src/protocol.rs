@@ -5,7 +5,7 @@ use futures::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::Mask;
-use xorcast_model::engine::{EngineError, Query, StageInfo, TokenRange};
+use xorcast_model::engine::{EngineError, Query, Slots, StageInfo, TokenRange};
 use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire};
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
@@ -32,6 +32,7 @@ macro_rules! requests {
 }
 
 requests! {
+    45: Update => Updated;
     47: AllLengths => Vec<u32>;
     48: PrepareCell => Prepared;
     49: Prepare => Prepared;
@@ -141,10 +142,40 @@ pub struct StageSpec {
     pub info: StageInfo,
     pub sides: Vec<Vec<Bytes>>,
     pub cells: Vec<CellOutline>,
+    pub standing: Option<StandingSpec>,
 }
 
-/// A cell's part of a stage's input: each object, with the number of the input that it belongs to.
-pub type Manifest = Vec<(u16, Object)>;
+/// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandingSpec {
+    /// The same for all its rounds and jobs.
+    pub key: Digest,
+    pub generation: u32,
+    /// Otherwise all tokens count as slot 0.
+    pub has_slots: bool,
+    pub is_round: bool,
+    /// In a stage of new files only: the stage of all that came before. That one has the query and the side inputs.
+    pub history: Option<Digest>,
+    /// In the stage of a history: the inputs whose further files are to be mapped as they are overheard.
+    pub topics: Vec<(u16, Digest)>,
+}
+
+impl StandingSpec {
+    pub fn slots(&self) -> Slots {
+        if self.has_slots { Slots::MAX } else { 1 }
+    }
+}
+
+/// A cell's part of a stage's input.
+pub type Manifest = Vec<Entry>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub input: u16,
+    /// The round in which it came. No call of the map spans two, so each round's map output stays of use.
+    pub layer: u32,
+    pub object: Object,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StageRef {
@@ -167,6 +198,8 @@ pub struct Prepare {
     /// A compressed [`Manifest`].
     pub manifest: Bytes,
     pub usable: Mask,
+    /// Otherwise the member only learns of the stage, and maps what it has never mapped.
+    pub counts: bool,
 }
 
 impl Prepare {
@@ -261,12 +294,6 @@ pub struct TaskOrder {
     pub is_scheduled: bool,
 }
 
-impl TaskOrder {
-    pub fn is_large(&self) -> bool {
-        self.bytes > SCHEDULED_TASK_BYTES_MAX
-    }
-}
-
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct WaveSummary {
     /// The members that took part. Others' tasks never began.
@@ -326,6 +353,8 @@ pub struct Pull {
     pub cell: u16,
     pub selection: Selection,
     pub ranges: Vec<TokenRange>,
+    /// Only a standing stage heeds this.
+    pub slots: Slots,
     /// The answer may be large, so it comes in short pages.
     pub is_large: bool,
     /// Others have refused, so answer even if that means fetching much.
@@ -335,6 +364,7 @@ pub struct Pull {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
+    /// Sealed, under the number of its first unit.
     pub stream: Bytes,
     pub next_unit: Option<u32>,
 }
@@ -368,6 +398,69 @@ pub enum TaskOutput {
     Inline(Vec<Bytes>),
     Stored(Vec<OutputPart>),
     Held(Held),
+    Founded(Founded),
+}
+
+/// A task of a round whose box has kept its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Founded {
+    pub owner: NodeId,
+    pub id: WaveId,
+    pub ranges: Vec<TokenRange>,
+    pub bytes: u64,
+    pub output: ShareOutput,
+}
+
+/// Asks a box to bring a share of the tokens up to date with a stage of new files.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub stage: StageRef,
+    /// These two spare the box a round trip: the stage's spec, and the manifest of its own cell.
+    pub spec: Option<Bytes>,
+    pub manifest: Option<(u16, Bytes)>,
+    /// What the box keeps afterwards goes by this.
+    pub id: WaveId,
+    /// The wave that has brought it its own cell's rows. It is over.
+    pub wave: Option<WaveId>,
+    pub ranges: Vec<TokenRange>,
+    /// Its earlier tasks, which together have exactly these tokens' history.
+    pub follows: Vec<WaveId>,
+    /// No task will follow one that is older.
+    pub oldest_generation: u32,
+    pub reduce: Reduce,
+    /// Estimates.
+    pub new_bytes: u64,
+    pub past_bytes: u64,
+    pub maps_once: bool,
+    pub stragglers: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Reduce {
+    /// Each slot that has new rows, and these.
+    Touched {
+        and: Slots,
+    },
+    /// All slots at once, as an ordinary task does.
+    Whole,
+    Nothing,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Updated {
+    pub output: ShareOutput,
+    pub traffic: TaskTraffic,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShareOutput {
+    /// The chunks of each slot that was reduced. The other slots have no new rows.
+    BySlot(Vec<(u8, Vec<Bytes>)>),
+    Whole(Box<TaskOutput>),
+    /// Too large for the coordinator to keep.
+    TooLarge,
+    /// The reduce failed on the input so far.
+    Unknown,
 }
 
 /// A result that only its reducer has, until it is asked to [`Store`] it.
@@ -395,6 +488,14 @@ pub struct TaskTraffic {
     pub pulled_across: u64,
     /// Streams that failed their digest.
     pub streams_rejected: u64,
+    /// Rows of the past that an owner had to get again.
+    pub rebuilt: u64,
+}
+
+impl TaskTraffic {
+    pub fn new_bytes(&self) -> u64 {
+        self.held + self.decoded + self.repaired + self.pulled_in_cell + self.pulled_across
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

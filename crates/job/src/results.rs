@@ -55,10 +55,12 @@ impl Results {
     }
 
     pub async fn read(self, env: &Env) -> Outcome<Vec<Bytes>> {
-        Ok(env
-            .cpu
-            .brief(move || self.chunks.iter().map(|(chunk, _)| chunk.read_all()).collect::<Result<_, _>>())
-            .await?)
+        env.cpu.brief(move || self.chunks()).await
+    }
+
+    /// It may block.
+    pub fn chunks(&self) -> Outcome<Vec<Bytes>> {
+        Ok(self.chunks.iter().map(|(chunk, _)| chunk.read_all()).collect::<Result<_, _>>()?)
     }
 
     /// Returns once every part would survive the loss of any s boxes.

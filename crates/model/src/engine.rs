@@ -19,7 +19,7 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Scratch, Window};
+use crate::{Blob, Digest, Scratch, Window};
 
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
 /// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
@@ -37,7 +37,25 @@ pub struct TokenRange {
 
 impl TokenRange {
     pub const ALL: Self = Self { first: 0, last: Token::MAX };
+
+    /// Sorts disjoint ranges, and joins those that touch.
+    pub fn tidy(ranges: &mut Vec<Self>) {
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, range| {
+            let joins = range.last.checked_add(1) == Some(next.first);
+            if joins {
+                range.last = next.last;
+            }
+            joins
+        });
+    }
 }
+
+/// A token's slot is its remainder by this. Keys that differ only in their minute differ only in their slot.
+pub const SLOTS: usize = 32;
+
+/// A set of slots: bit `i` stands for slot `i`.
+pub type Slots = u32;
 
 #[derive(Debug, thiserror::Error)]
 pub enum EngineError {
@@ -72,7 +90,7 @@ pub enum OutputFormat {
 }
 
 /// All that planning depends on. Every box plans for itself, and gets the same plan.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
     pub sql: String,
     pub tables: Vec<QueryTable>,
@@ -108,9 +126,6 @@ pub enum Timed {
     Chunk(Window, Bytes),
     /// So many more rows belong to no plausible window. The pieces join to a CSV file of them.
     Strays(u64, Bytes),
-    /// Seconds of Unix time, ascending, of which the file has a fair share of rows. One meter whose clock is off does not
-    /// count.
-    Seconds(Vec<i64>),
 }
 
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
@@ -184,12 +199,26 @@ pub enum Step {
     Finish(Vec<Source>),
 }
 
+/// What lets a stage's streams and results be used again, when more input has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reuse {
+    /// Stages with the same fingerprint and side inputs map and reduce alike, whatever the sizes of their tables.
+    pub fingerprint: Digest,
+    /// Its key has a time, and the rows of one slot may be reduced without the others.
+    pub has_slots: bool,
+    /// The map only sorts stored runs, so every box of a cell can afford to map all of a file.
+    pub is_map_light: bool,
+}
+
 pub trait Plan: Send + Sync {
     /// The tables that the query reads.
     fn tables(&self) -> Vec<String>;
 
     /// What follows these stages, given the bytes that each one gave. The first call gets none.
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step>;
+
+    /// `None` if the stage's result depends on more than its input, as on the job's time.
+    fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
 
     /// `sides[i]` has the chunks of `info.sides[i]`, in the same order on every box.
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>>;
@@ -217,7 +246,18 @@ pub trait Stage: Send + Sync {
 
     /// Appends the rows of `mapped` whose tokens lie in `ranges`, which are sorted and disjoint. It appends nothing if
     /// there are none. XOR needs the same bytes from every box that mapped the same chunks.
-    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()>;
+    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+        self.stream_slots(mapped, ranges, Slots::MAX, out)
+    }
+
+    /// The same, for the tokens of some slots only.
+    fn stream_slots(
+        &self,
+        mapped: &[&dyn Mapped],
+        ranges: &[TokenRange],
+        slots: Slots,
+        out: &mut Vec<u8>,
+    ) -> Result<()>;
 
     /// Each blob holds one or more whole streams, end to end. `ranges` are the task's own; it may have no rows.
     /// Gives up soon after `cancelled` is set.

@@ -12,6 +12,7 @@ mod link;
 mod protocol;
 mod pump;
 pub mod sim;
+mod stragglers;
 mod types;
 
 pub use config::{BoxConfig, ClusterKey, ConfigError, KeyRing, Medium, NetworkConfig, SegmentConfig};

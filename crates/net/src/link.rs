@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 use xorcast_model::{Grid, NodeId, SegmentId};
@@ -18,6 +19,7 @@ use xorcast_model::{Grid, NodeId, SegmentId};
 use crate::driver::{self, Addresses};
 use crate::protocol::{Endpoint, Identity, Order, Spray, Ticket, Topology};
 use crate::pump::{Reply, Shared, ShutDownOnDrop};
+use crate::stragglers::{PING, Paces};
 use crate::{
     CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NetworkConfig,
     SPRAY_BYTES_MAX, Service,
@@ -33,6 +35,7 @@ pub struct Link(Arc<Owner>);
 struct Owner {
     shared: ShutDownOnDrop,
     addresses: Addresses,
+    paces: Mutex<Paces>,
 }
 
 impl Link {
@@ -62,7 +65,13 @@ impl Link {
     }
 
     pub(crate) fn new(shared: Arc<Shared>, addresses: Addresses) -> Self {
-        Self(Arc::new(Owner { shared: ShutDownOnDrop(shared), addresses }))
+        let link = Self(Arc::new(Owner { shared: ShutDownOnDrop(shared), addresses, paces: Mutex::default() }));
+        link.serve(PING, |_, _| std::future::ready(Bytes::new()));
+        link
+    }
+
+    pub(crate) fn paces(&self) -> &Mutex<Paces> {
+        &self.0.paces
     }
 
     fn shared(&self) -> &Arc<Shared> {

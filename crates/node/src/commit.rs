@@ -13,7 +13,6 @@ use futures::future::try_join;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, Job, Leadership};
-use xorcast_job::JobSpec;
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
@@ -77,12 +76,8 @@ async fn compute(
     loop {
         let input = lead.state(|state| state.pinned_input(&job.id));
         let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
-        let objects = |(table, files): (String, Vec<xorcast_catalog::File>)| {
-            (table, files.into_iter().flat_map(|file| file.objects).collect())
-        };
-        let tables = input.files.into_iter().map(objects).collect();
-        let (shuffle, is_suspended) = (job.options.shuffle, is_suspended.clone());
-        let spec = JobSpec { key: key_of(job), query: input.query, tables, shuffle, is_suspended };
+        let scheduled = job.schedule.as_deref().zip(job.windows.last().copied());
+        let spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, is_suspended.clone());
         let mut outcome = node.worker.coordinate(spec).await;
         if let Ok((output, _)) = &mut outcome
             && let Err(error) = node.vault.secure_output(output).await

@@ -19,6 +19,7 @@ use xorcast_vault::{BROADCAST_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose,
 
 use crate::api::Acknowledged;
 use crate::listing::Digests;
+use crate::standing::topic;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
@@ -150,7 +151,10 @@ impl Node {
             let rows = engine.read_file(&definition, &path, &name, &mut |chunk| packer.push(chunk))?;
             packer.flush().map(|()| rows)
         });
-        let objects = filled.map(|(window, chunks)| self.put(chunks, window)).buffered(PUTS_AT_ONCE_MAX).try_collect();
+        let objects = filled
+            .map(|(window, chunks)| self.put(&table.name, chunks, window))
+            .buffered(PUTS_AT_ONCE_MAX)
+            .try_collect();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
         let ((rows, digests), objects) = futures::try_join!(read, objects)?;
@@ -174,13 +178,17 @@ impl Node {
         )
     }
 
-    pub(crate) async fn put(&self, blobs: Vec<Blob>, window: Window) -> Result<Object> {
+    pub(crate) async fn put(&self, table: &str, blobs: Vec<Blob>, window: Window) -> Result<Object> {
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
         let design = self.design_for(window).await?;
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
         let deadline = self.deadline();
         loop {
-            match self.vault.put_by(Vec::clone(&chunks), Purpose::Input { window }, design).await {
+            match self
+                .vault
+                .put_by(Vec::clone(&chunks), Purpose::Input { window }, design, Some(topic(table, window)))
+                .await
+            {
                 Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,
                 outcome => return Ok(outcome?),
             }

@@ -22,6 +22,7 @@ mod schedule;
 mod services;
 mod spool;
 mod stalls;
+mod standing;
 mod status;
 mod tables;
 mod time;

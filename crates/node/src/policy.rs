@@ -20,6 +20,12 @@ pub struct Policy {
     /// What a box may write, if `r` is left open. A lower budget means a lower r, and slower jobs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flash_gb_per_day: Option<u32>,
+    /// Every round of a standing job takes its own cell's rows from the ingest broadcast, as the job at the close does. That
+    /// saves the rounds' coded airtime and nothing after the close, and has every box map all of its segment's input. It is
+    /// off because the coded shuffle is what rebuilds lost state, and so should be in daily use. Turn it on where a
+    /// segment's share is nearly full. See journal/standing-jobs.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub always_overhears: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

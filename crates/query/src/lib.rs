@@ -11,6 +11,7 @@ mod files;
 mod leaf;
 mod plan;
 mod reference;
+mod reuse;
 mod rewrite;
 mod run;
 mod sql;

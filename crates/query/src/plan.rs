@@ -6,15 +6,16 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use itertools::Itertools;
-use xorcast_model::Blob;
 use xorcast_model::engine::{
-    EngineError, OutputFormat, Plan, Query, Resources, Result, Sink, Source, Stage, StageId, StageInfo, Step,
+    EngineError, OutputFormat, Plan, Query, Resources, Result, Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
 };
+use xorcast_model::{Blob, Digest};
 use xorcast_table::{ParquetWriter, Table, csv_header};
 
-use crate::cut::{self, Cut, Sizes};
+use crate::cut::{self, Cut, Sizes, StageSpec};
 use crate::error::{failed, invalid};
 use crate::leaf::collect_sources;
+use crate::reuse;
 use crate::run::{self, Limits, Sides, SqlStage};
 use crate::sql::{self, Compiled};
 
@@ -23,6 +24,8 @@ pub struct SqlPlan {
     format: OutputFormat,
     table_bytes: BTreeMap<String, u64>,
     output: SchemaRef,
+    /// Of the SQL and the tables' definitions. A query that reads the time has none.
+    fingerprint: Option<Digest>,
 }
 
 impl SqlPlan {
@@ -38,9 +41,16 @@ impl SqlPlan {
             format: query.format,
             table_bytes: sizes.collect(),
             output: Arc::new(Schema::new(fields)),
+            fingerprint: reuse::of_query(query),
         };
         plan.cut(Sizes::default())?;
         Ok(plan)
+    }
+
+    fn spec(&self, info: &StageInfo) -> Result<StageSpec> {
+        let cut = self.cut(Sizes { behind: info.id, measured: &[] })?;
+        let spec = cut.stages.into_iter().nth(cut::ordinal(info.id));
+        spec.filter(|spec| spec.info() == *info).ok_or_else(planned_otherwise)
     }
 
     fn cut(&self, sizes: Sizes) -> Result<Cut> {
@@ -67,11 +77,12 @@ impl Plan for SqlPlan {
         Ok(Step::Finish(sources))
     }
 
+    fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
+        Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
+    }
+
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
-        let cut = self.cut(Sizes { behind: info.id, measured: &[] })?;
-        let spec = cut.stages.into_iter().nth(cut::ordinal(info.id));
-        let spec = spec.filter(|spec| spec.info() == *info).ok_or_else(planned_otherwise)?;
-        Ok(Arc::new(SqlStage::new(spec, &Sides::new(&info.sides, sides, resources), resources)?))
+        Ok(Arc::new(SqlStage::new(self.spec(info)?, &Sides::new(&info.sides, sides, resources), resources)?))
     }
 
     fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()> {

@@ -197,6 +197,11 @@ impl Plan for ToyPlan {
         })
     }
 
+    fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
+        let fingerprint = xorcast_model::Digest::of(format!("{} {:?}", self.explain(), self.lookup).as_bytes());
+        Some(Reuse { fingerprint, has_slots: self.verb != "filter", is_map_light: !info.combines })
+    }
+
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
         let rows = sides.first().map(|side| decode_all(side)).transpose()?;
         let side = rows.map(|rows| if info.id == 0 { Side::Lookup(rows) } else { Side::Groups(checksum(&rows)) });
@@ -246,9 +251,18 @@ impl Stage for ToyPlan {
         Ok(Arc::new(MappedRows { rows: rows.into_iter().map(|row| (token(row.0), row)).collect(), _kept }))
     }
 
-    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
-        let is_wanted = |token| {
-            ranges.get(ranges.partition_point(|range| range.last < token)).is_some_and(|range| range.first <= token)
+    fn stream_slots(
+        &self,
+        mapped: &[&dyn Mapped],
+        ranges: &[TokenRange],
+        slots: Slots,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let is_wanted = |token: Token| {
+            slots >> (token as usize % SLOTS) & 1 == 1
+                && ranges
+                    .get(ranges.partition_point(|range| range.last < token))
+                    .is_some_and(|range| range.first <= token)
         };
         let all =
             mapped.iter().flat_map(|&mapped| &(mapped as &dyn Any).downcast_ref::<MappedRows>().expect("our own").rows);

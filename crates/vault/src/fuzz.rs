@@ -15,7 +15,7 @@ pub fn run(bytes: &[u8]) {
         let (header, body) = rest.split_at(rest.len().min(header_bytes.into()));
         read_pack(&pack::assemble(header, body));
     }
-    if let Some(kept) = own_pack(bytes, NodeId(1)) {
+    if let Some(kept) = own_pack(bytes, NodeId(1), &Default::default()) {
         read_pack(&kept.pack);
     }
     if let Some((numbers, chunk)) = bytes.split_first_chunk::<17>() {
@@ -53,5 +53,5 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let object = Object { id: ObjectId(7), digest: manifest.digest(), chunks: 3, bytes: manifest.bytes(), placement };
     let pack = pack::build(&object, &manifest, &chunks, NodeId(1), 1).to_vec();
     let without_prefix = [&pack[4..5], &pack[pack::PREFIX_BYTES..]].concat();
-    vec![pack, without_prefix, wire::encode(&KeepChunks { object, job: None, manifest, chunks }).into()]
+    vec![pack, without_prefix, wire::encode(&KeepChunks { object, job: None, topic: None, manifest, chunks }).into()]
 }

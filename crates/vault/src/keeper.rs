@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Cpu, Digest, NodeId, Object, ObjectId, wire};
 use xorcast_net::{CallError, Link, Service};
 
+use crate::listener::Listener;
 use crate::pack::{self, Manifest};
 use crate::shelf::Shelf;
 use crate::{KEEP_CHUNKS, KEEP_PACK, READ};
@@ -32,6 +33,7 @@ pub enum Refusal {
 pub struct KeepChunks {
     pub object: Object,
     pub job: Option<Digest>,
+    pub topic: Option<Digest>,
     pub manifest: Manifest,
     pub chunks: Vec<Bytes>,
 }
@@ -88,7 +90,7 @@ pub fn serve_typed<Q: DeserializeOwned, R: Serialize, F: Future<Output = R> + Se
     });
 }
 
-pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
+pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     let (me, parts) = (link.id(), (shelf.clone(), cpu.clone()));
     let with_parts = || {
         let parts = parts.clone();
@@ -96,9 +98,9 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
     };
     let parts = with_parts();
     link.serve(KEEP_CHUNKS, move |_, request| {
-        let (shelf, cpu) = parts();
+        let ((shelf, cpu), listener) = (parts(), listener.clone());
         async move {
-            let kept: Kept = match cpu.brief(move || own_pack(&request, me)).await {
+            let kept: Kept = match cpu.brief(move || own_pack(&request, me, &listener)).await {
                 Some(KeepPack { job, pack }) => shelf.keep(pack, job, &cpu).await,
                 None => Err(Refusal::Malformed),
             };
@@ -117,8 +119,9 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
     });
 }
 
-pub fn own_pack(request: &[u8], me: NodeId) -> Option<KeepPack> {
-    let KeepChunks { object, job, manifest, chunks } = wire::decode(request).ok()?;
+pub fn own_pack(request: &[u8], me: NodeId, listener: &Listener) -> Option<KeepPack> {
+    let KeepChunks { object, job, topic, manifest, chunks } = wire::decode(request).ok()?;
+    listener.tell(topic, object.digest, &chunks);
     let shard = object.placement.keepers.iter().find(|keeper| keeper.node == me)?.shard;
     (object.placement.k > 0).then(|| KeepPack { job, pack: pack::build(&object, &manifest, &chunks, me, shard) })
 }

@@ -9,6 +9,7 @@ mod fetch;
 #[doc(hidden)]
 pub mod fuzz;
 mod keeper;
+mod listener;
 mod pack;
 mod peers;
 mod plan;
@@ -36,6 +37,7 @@ use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
 pub use confirm::{Audit, Generation, Look, packs_of};
+pub use listener::Broadcast;
 pub use plan::margin;
 pub use reader::HeldReader;
 pub use shelf::PackInfo;
@@ -102,6 +104,7 @@ struct Inner {
     cpu: Cpu,
     shelf: Arc<shelf::Shelf>,
     peers: peers::Peers,
+    listener: listener::Listener,
     asker: Arc<asker::Asker>,
     /// The size of the objects that this box is placing now.
     sending_bytes: AtomicU64,
@@ -111,14 +114,15 @@ struct Inner {
 impl Vault {
     pub async fn open(config: VaultConfig, link: Link, disk: Arc<dyn Disk>, cpu: Cpu) -> io::Result<Self> {
         let shelf = Arc::new(shelf::Shelf::open(disk).await?);
-        keeper::serve(&link, &shelf, &cpu);
+        let listener = listener::Listener::default();
+        keeper::serve(&link, &shelf, &cpu, listener.clone());
         confirm::serve(&link, &shelf, &cpu);
         slots::serve(&link);
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
         let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
         let (peers, sending_bytes) = Default::default();
-        let vault = Self(Arc::new(Inner { config, link, cpu, shelf, peers, asker, sending_bytes, rng }));
+        let vault = Self(Arc::new(Inner { config, link, cpu, shelf, peers, listener, asker, sending_bytes, rng }));
         upkeep::serve(&vault);
         Ok(vault)
     }

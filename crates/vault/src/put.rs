@@ -23,6 +23,7 @@ pub struct Content {
     pub chunks: Vec<Bytes>,
     pub manifest: Manifest,
     pub job: Option<Digest>,
+    pub topic: Option<Digest>,
     pub protection: Protection,
     pub class: Class,
 }
@@ -33,15 +34,16 @@ pub type Failures = BTreeMap<NodeId, Refusal>;
 impl Vault {
     /// Returns when every chunk is fsynced so as to survive the loss of any s more boxes.
     pub async fn put(&self, chunks: Vec<Bytes>, purpose: Purpose) -> Result<Object, VaultError> {
-        self.put_by(chunks, purpose, None).await
+        self.put_by(chunks, purpose, None, None).await
     }
 
-    /// `put`, with a design for [`Self::cell`].
+    /// `put`, with a design for [`Self::cell`], and a topic for those who [`Self::overhear`].
     pub async fn put_by(
         &self,
         chunks: Vec<Bytes>,
         purpose: Purpose,
         design: Option<Design>,
+        topic: Option<Digest>,
     ) -> Result<Object, VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > OBJECT_BYTES_MAX || count > OBJECT_CHUNKS_MAX {
@@ -63,7 +65,8 @@ impl Vault {
         };
         let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
-        let content = Arc::new(Content { chunks, manifest, job, protection, class });
+        self.0.listener.tell(topic, manifest.digest(), &chunks);
+        let content = Arc::new(Content { chunks, manifest, job, topic, protection, class });
         self.place(&content, &cell, first_slot, Failures::new()).await
     }
 

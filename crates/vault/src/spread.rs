@@ -285,9 +285,10 @@ impl<'a> Spread<'a> {
             let nodes: Vec<_> = asked.placement.keepers.iter().map(|keeper| keeper.node).collect();
             let (link, cpu, content, asked) = (link.clone(), cpu.clone(), content.clone(), asked.clone());
             let call = async move {
-                let Content { job, class, .. } = *content;
+                let Content { job, topic, class, .. } = *content;
                 let (object, manifest, chunks) = ((*asked).clone(), content.manifest.clone(), content.chunks.clone());
-                let request = cpu.brief(move || wire::encode(&KeepChunks { object, job, manifest, chunks })).await;
+                let request =
+                    cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, manifest, chunks })).await;
                 link.multicall(&nodes, KEEP_CHUNKS, class, request).map(|(node, kept)| (node, reply(kept).flatten()))
             };
             self.answers.push(call.flatten_stream().boxed());

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use xorcast_model::engine::{Token, TokenRange};
+use xorcast_model::engine::{SLOTS, Token, TokenRange};
 
 use crate::census::Census;
 
@@ -18,6 +18,8 @@ const LIGHT_BUCKET_BYTES: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 20;
 const LIGHT_BUCKETS_MAX: u64 = 1 << 16;
 /// A cell with this share of a bucket gets it, however busy it is.
 const HOME_PERCENT_MIN: u64 = 40;
+/// Odd, and near the golden section of the slots, so that any stretch of places is spread evenly over them.
+const STRIPE_STRIDE: Token = 13;
 const TOKENS: u64 = 1 << Token::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,21 @@ pub struct Bucket {
     pub range: TokenRange,
     pub bytes: u64,
     pub cell: u16,
+    /// One slot of a block that is too large for one box.
+    pub is_stripe: bool,
+}
+
+impl Bucket {
+    pub fn new(range: TokenRange, bytes: u64, cell: u16) -> Self {
+        Self { range, bytes, cell, is_stripe: false }
+    }
+
+    /// Buckets with neighbouring places are dealt to one box. Neighbouring minutes of a large key must not be, because
+    /// they are reduced at the same time.
+    pub fn place(&self) -> Token {
+        let (token, slots) = (self.range.first, SLOTS as Token);
+        if self.is_stripe { token - token % slots + token % slots * STRIPE_STRIDE % slots } else { token }
+    }
 }
 
 pub struct CellCensus {
@@ -67,13 +84,33 @@ pub fn cut(cells: &[CellCensus], finished: &[TokenRange], whole_task_bytes: Opti
     let mut buckets = Vec::new();
     for (stretch, cell) in stretches.iter().zip(assign(cells, &stretches)) {
         let pieces = subtract(stretch.range, finished);
-        buckets.extend(pieces.iter().map(|&range| Bucket {
-            range,
-            bytes: stretch.bytes() / pieces.len() as u64,
-            cell,
-        }));
+        buckets.extend(pieces.iter().map(|&range| Bucket::new(range, stretch.bytes() / pieces.len() as u64, cell)));
     }
     buckets
+}
+
+/// Cuts each block that is more than a box's part of its cell into its slots. A heavy block ends its bucket.
+pub fn stripe(buckets: Vec<Bucket>, cells: &[CellCensus]) -> Vec<Bucket> {
+    let mut loads = vec![0; cells.len()];
+    buckets.iter().for_each(|bucket| loads[usize::from(bucket.cell)] += bucket.bytes);
+    let (slots, mut striped) = (SLOTS as Token, Vec::new());
+    for bucket @ Bucket { range, bytes, cell, .. } in buckets {
+        let (part, first) =
+            (loads[usize::from(cell)] / u64::from(cells[usize::from(cell)].reducers), range.last - range.last % slots);
+        if bytes <= part || range.last % slots != slots - 1 || first < range.first {
+            striped.push(bucket);
+            continue;
+        }
+        striped.extend((range.first < first).then(|| Bucket::new(TokenRange { last: first - 1, ..range }, 0, cell)));
+        let stripe = |token| Bucket {
+            range: TokenRange { first: token, last: token },
+            bytes: bytes / u64::from(slots),
+            cell,
+            is_stripe: true,
+        };
+        striped.extend((first..=range.last).map(stripe));
+    }
+    striped
 }
 
 fn stretches(cells: &[CellCensus]) -> Vec<Stretch> {

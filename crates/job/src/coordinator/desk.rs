@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, wire};
+use xorcast_net::Link;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::outline::Outlined;
 use crate::protocol::*;
 
 const REPORTS_QUEUED_MAX: usize = 256;
@@ -33,33 +37,33 @@ impl Phase {
 
 #[derive(Default)]
 pub struct Desk {
-    stages: Mutex<BTreeMap<Digest, Entry>>,
+    /// A stage runs for as long as anything holds its outline.
+    stages: Mutex<BTreeMap<Digest, Weak<Outlined>>>,
+    inboxes: Mutex<BTreeMap<Digest, mpsc::Sender<(NodeId, TaskEnded)>>>,
     phases: Mutex<BTreeMap<Digest, Phase>>,
     attempts: AtomicU64,
 }
 
-struct Entry {
-    spec: Bytes,
-    manifests: Vec<Bytes>,
-    reports: mpsc::Sender<(NodeId, TaskEnded)>,
-}
-
-/// A stage's reports. The stage is listed until this is dropped.
-pub struct Inbox<'a> {
-    desk: &'a Desk,
-    stage: Digest,
-    pub reports: mpsc::Receiver<(NodeId, TaskEnded)>,
-}
-
 impl Desk {
-    pub(super) fn open(&self, stage: Digest, spec: Bytes, manifests: Vec<Bytes>) -> Inbox<'_> {
-        let (sender, reports) = mpsc::channel(REPORTS_QUEUED_MAX);
-        self.stages.lock().insert(stage, Entry { spec, manifests, reports: sender });
-        Inbox { desk: self, stage, reports }
+    /// Boxes may ask about the stage until the last clone is dropped.
+    pub(super) fn publish(&self, outlined: Arc<Outlined>) -> Arc<Outlined> {
+        let mut stages = self.stages.lock();
+        stages.retain(|_, stage| stage.strong_count() > 0);
+        let known = stages.entry(outlined.key()).or_insert_with(|| Arc::downgrade(&outlined));
+        known.upgrade().unwrap_or(outlined)
     }
 
-    pub(super) fn next_attempt(&self) -> u64 {
-        self.attempts.fetch_add(1, Ordering::Relaxed)
+    pub(super) fn open_inbox(&self, stage: Digest) -> mpsc::Receiver<(NodeId, TaskEnded)> {
+        let ((sender, reports), mut inboxes) = (mpsc::channel(REPORTS_QUEUED_MAX), self.inboxes.lock());
+        inboxes.retain(|_, inbox| !inbox.is_closed());
+        inboxes.insert(stage, sender);
+        reports
+    }
+
+    /// Differs from that of any other attempt at any stage, from any box.
+    pub(super) fn next_attempt(&self, link: &Link, stage: Digest) -> u32 {
+        let attempt = (stage, link.id(), link.incarnation(link.id()), self.attempts.fetch_add(1, Ordering::Relaxed));
+        xxh3_64(&wire::encode(&attempt)) as u32
     }
 
     pub(super) fn set_phase(&self, job: Digest, phase: Option<Phase>) {
@@ -75,7 +79,7 @@ impl Desk {
 
     pub async fn report(&self, from: NodeId, ended: TaskEnded) -> Outcome<()> {
         // A report that nobody awaits needs no repeating.
-        let reports = self.stages.lock().get(&ended.stage).map(|entry| entry.reports.clone());
+        let reports = self.inboxes.lock().get(&ended.stage).cloned();
         if let Some(reports) = reports {
             drop(reports.send((from, ended)).await);
         }
@@ -83,21 +87,12 @@ impl Desk {
     }
 
     pub fn describe(&self, request: &Describe) -> Outcome<Bytes> {
-        let part = self.stages.lock().get(&request.stage).and_then(|entry| match request.part {
-            StagePart::Nothing => Some(Bytes::new()),
-            StagePart::Spec => Some(entry.spec.clone()),
-            StagePart::Manifest(cell) => entry.manifests.get(usize::from(cell)).cloned(),
-        });
+        let part =
+            self.stages.lock().get(&request.stage).and_then(Weak::upgrade).and_then(|entry| match request.part {
+                StagePart::Nothing => Some(Bytes::new()),
+                StagePart::Spec => Some(entry.spec.clone()),
+                StagePart::Manifest(cell) => entry.manifests.get(usize::from(cell)).cloned(),
+            });
         part.ok_or_else(|| Failure::of_box("the stage is not running"))
-    }
-}
-
-impl Drop for Inbox<'_> {
-    fn drop(&mut self) {
-        self.reports.close();
-        let mut stages = self.desk.stages.lock();
-        if stages.get(&self.stage).is_some_and(|entry| entry.reports.is_closed()) {
-            stages.remove(&self.stage);
-        }
     }
 }

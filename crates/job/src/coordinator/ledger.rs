@@ -11,7 +11,7 @@ use xorcast_model::{Blob, NodeId, OutputPart};
 use super::buckets::{Bucket, is_exact_cover};
 use super::copies::Part;
 use super::deal::Waiting;
-use crate::protocol::Held;
+use crate::protocol::{Founded, Held};
 
 /// A task is late when it has taken so many times as long as its peers for its size, and this much more.
 const LATENESS: (f64, Duration) = (2.0, Duration::from_millis(800));
@@ -28,6 +28,9 @@ pub enum Kept {
     Inline(Vec<Blob>),
     Stored(Vec<OutputPart>),
     Held(Held),
+    Founded(Founded),
+    /// The stage was not asked for these tokens.
+    Elsewhere,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,7 +102,7 @@ impl Ledger {
         let covered = self.results.iter().flat_map(|(ranges, _)| ranges).copied().collect();
         assert!(is_exact_cover(covered), "a stage's results must cover every token exactly once");
         self.results.sort_by_key(|(ranges, _)| ranges[0]);
-        self.results.into_iter().map(|(_, kept)| kept).collect()
+        self.results.into_iter().map(|(_, kept)| kept).filter(|kept| !matches!(kept, Kept::Elsewhere)).collect()
     }
 
     /// Takes out the results that are not stored yet. Each must come back, by `add_stored` or `reopen`.
@@ -121,7 +124,7 @@ impl Ledger {
     /// The result was lost, and its tokens wait in `cell` to be reduced again.
     pub fn reopen(&mut self, part: Part, cell: u16) {
         for &range in &part.ranges {
-            let bucket = Bucket { range, bytes: part.held.task_bytes / part.ranges.len() as u64, cell };
+            let bucket = Bucket::new(range, part.held.task_bytes / part.ranges.len() as u64, cell);
             self.pools[usize::from(cell)].insert(self.entries.len() as u32);
             self.entries.push(Entry { bucket, owner: Owner::Pool, taken_from: None, moves: 0, failures: 0 });
             self.buckets_left += 1;
@@ -137,7 +140,7 @@ impl Ledger {
         let describe = |&number: &u32| {
             let Entry { bucket, taken_from, .. } = self.entries[number as usize];
             let rival = taken_from.filter(|task| self.tasks.contains_key(task));
-            Waiting { number, first: bucket.range.first, bytes: bucket.bytes, rival }
+            Waiting { number, first: bucket.place(), bytes: bucket.bytes, rival }
         };
         let mut waiting: Vec<_> = self.pools[usize::from(cell)].iter().map(describe).collect();
         waiting.sort_by_key(|bucket| Reverse(bucket.bytes));
@@ -285,14 +288,7 @@ impl Ledger {
 
     fn ranges(&self, buckets: &[u32]) -> Vec<TokenRange> {
         let mut ranges: Vec<_> = buckets.iter().map(|&number| self.entries[number as usize].bucket.range).collect();
-        ranges.sort_unstable();
-        ranges.dedup_by(|next, range| {
-            let joins = range.last + 1 == next.first;
-            if joins {
-                range.last = next.last;
-            }
-            joins
-        });
+        TokenRange::tidy(&mut ranges);
         ranges
     }
 }
@@ -319,7 +315,7 @@ mod tests {
         Ledger::new(
             1,
             (0..buckets)
-                .map(|i| Bucket { range: TokenRange { first: i, last: last(i) }, bytes: 10, cell: 0 })
+                .map(|i| Bucket { range: TokenRange { first: i, last: last(i) }, bytes: 10, cell: 0, is_stripe: false })
                 .collect(),
             vec![],
         )

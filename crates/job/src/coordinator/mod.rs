@@ -9,6 +9,7 @@ mod ledger;
 mod outline;
 mod prepare;
 mod stage;
+mod standing;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -18,12 +19,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use tokio::sync::watch;
-use xorcast_model::engine::{Plan, Source, StageId, StageInfo, Step};
+use xorcast_model::engine::{Plan, Source, StageId, StageInfo, Step, TokenRange};
 use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
 pub use self::desk::{Desk, Phase};
+use self::outline::{Outlined, Work};
+pub use self::standing::Standings;
 use self::timeline::Timeline;
+use crate::batches::Dealing;
 use crate::protocol::*;
 use crate::results::Results;
 use crate::worker::Shared;
@@ -48,19 +52,30 @@ struct Run<'a> {
     scratch: Scratch,
     datasets: BTreeMap<Source, Dataset>,
     timeline: Timeline<'a>,
+    /// It only brings its series' shares up to date, and has no output.
+    is_round: bool,
+    /// The round could not take all of its input at once.
+    has_more: bool,
+    /// Histories that the boxes are told of once the job no longer needs the air.
+    to_announce: Vec<Arc<Outlined>>,
 }
 
-pub async fn run(worker: &Arc<Shared>, env: &Env, mut job: JobSpec) -> Outcome<(Output, JobStats)> {
-    let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
-    let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
-    let timeline = Timeline::begin(&worker.desk, job.key);
-    let mut run = Run { worker, env, job, scratch: env.resources.scratch.for_job(), datasets, timeline };
+pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
+    let mut run = Run::new(worker, env, job, false);
     let announcing = announce_suspensions(worker, run.job.key, run.job.is_suspended.clone());
     let parts = tokio::select! { biased;
         parts = run.all_steps() => parts?,
         never = announcing => match never {},
     };
+    run.to_announce.drain(..).for_each(|history| worker.spawn(prepare::announce(env.link.clone(), history)));
     Ok((Output { parts }, run.timeline.end()))
+}
+
+/// Runs the stages that can stand, from the first on. Says whether some of the input is left for another round.
+pub async fn round(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<bool> {
+    let mut run = Run::new(worker, env, job, true);
+    run.all_steps().await?;
+    Ok(run.has_more)
 }
 
 /// Apart from the stages, because the boxes hold a stage's memory after its end too.
@@ -76,7 +91,14 @@ async fn announce_suspensions(worker: &Shared, job: Digest, mut is_suspended: wa
     future::pending().await
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(worker: &'a Arc<Shared>, env: &'a Env, mut job: JobSpec, is_round: bool) -> Self {
+        let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
+        let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
+        let (timeline, scratch) = (Timeline::begin(&worker.desk, job.key), env.resources.scratch.for_job());
+        Self { worker, env, job, scratch, datasets, timeline, is_round, has_more: false, to_announce: Vec::new() }
+    }
+
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
         let plan = self.env.cpu.brief(move || engine.plan(&query)).await?;
@@ -86,9 +108,10 @@ impl Run<'_> {
             let (planner, so_far) = (plan.clone(), finished.clone());
             let info = match self.env.cpu.brief(move || planner.next_step(&so_far)).await? {
                 Step::Run(info) => info,
+                Step::Finish(_) if self.is_round => return Ok(Vec::new()),
                 Step::Finish(sources) => return self.finish(plan, sources).await,
             };
-            let outputs = self.run_stage(&info).await?;
+            let Some(outputs) = self.run_stage(&plan, &info).await? else { return Ok(Vec::new()) };
             if info.writes_output {
                 return self.join_parts(&*plan, outputs).await;
             }
@@ -103,7 +126,7 @@ impl Run<'_> {
                         bytes += parts.iter().map(|part| part.bytes).sum::<u64>();
                         dataset.objects.extend(parts.into_iter().map(|part| part.object));
                     }
-                    ledger::Kept::Held(_) => unreachable!("a stage ends with its results stored"),
+                    _ => unreachable!("a stage ends with its results stored"),
                 }
             }
             finished.push((info.id, bytes));
@@ -111,11 +134,20 @@ impl Run<'_> {
         }
     }
 
-    /// The tasks' outputs, in token order.
-    async fn run_stage(&mut self, info: &StageInfo) -> Outcome<Vec<ledger::Kept>> {
+    /// The tasks' outputs, in token order if they write the output. A round that can go no further gives none.
+    async fn run_stage(&mut self, plan: &Arc<dyn Plan>, info: &StageInfo) -> Outcome<Option<Vec<ledger::Kept>>> {
+        let may_stand = !info.writes_output && info.inputs.iter().all(|source| matches!(source, Source::Table(_)));
+        let (planner, asked) = (plan.clone(), info.clone());
+        let reuse = match self.job.series.clone().filter(|_| may_stand) {
+            Some(series) => self.env.cpu.brief(move || planner.reuse(&asked)).await.map(|reuse| (series, reuse)),
+            None => None,
+        };
+        if self.is_round && reuse.is_none() {
+            return Ok(None);
+        }
         let mut inputs = Manifest::new();
         for (input, source) in (0..).zip(&info.inputs) {
-            inputs.extend(self.stored(source).await?.into_iter().map(|object| (input, object)));
+            inputs.extend(self.stored(source).await?.into_iter().map(|object| Entry { input, layer: 0, object }));
         }
         let mut sides = Vec::new();
         for source in &info.sides {
@@ -125,10 +157,36 @@ impl Run<'_> {
             let reason = format!("the query needs more than {} MiB to be copied to every box", SIDE_BYTES_MAX >> 20);
             return Err(Failure::Job(JobError::Query(reason)));
         }
-        let outlined = outline::outline(self.env, &self.job, info, sides, inputs);
+        let mut reused = Vec::new();
+        if let Some((series, reuse)) = reuse {
+            let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs };
+            if self.is_round {
+                return self.round(&stage).await;
+            }
+            self.until_resumed().await;
+            reused = self.reuse(&stage).await?;
+        }
+        let covered: Vec<_> = reused.iter().flat_map(|(ranges, _)| ranges).copied().collect();
+        let mut outputs: Vec<_> = reused.into_iter().map(|(_, kept)| kept).collect();
+        if !buckets::is_exact_cover(covered.clone()) {
+            let work = Work { job: self.job.key, query: &self.job.query, info, sides: &sides };
+            let outlined = outline::outline(self.env, work, &inputs, None, Dealing::Sliced);
+            outputs.extend(self.run_outlined(info, outlined, &covered).await?);
+        }
+        Ok(Some(outputs))
+    }
+
+    async fn run_outlined(
+        &mut self,
+        info: &StageInfo,
+        outlined: Outlined,
+        covered: &[TokenRange],
+    ) -> Outcome<Vec<ledger::Kept>> {
         let mut is_suspended = self.job.is_suspended.clone();
         loop {
-            let run = stage::run(self.worker, &self.job, info, outlined.clone(), &self.scratch, &mut self.timeline);
+            // A copy for each try, so that the boxes do not take a suspended stage for a running one.
+            let outlined = Arc::new(outlined.clone());
+            let run = stage::run(self.worker, &self.job, info, outlined, covered, &self.scratch, &mut self.timeline);
             tokio::select! { biased;
                 Ok(()) = is_suspended.wait_for(|&it| it).map_ok(drop) => {}
                 outputs = run => return outputs,

@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use xorcast_coding::CELL_MEMBERS_MAX;
-use xorcast_model::engine::{STAGE_SEMANTICS, StageInfo};
+use xorcast_model::engine::{Query, STAGE_SEMANTICS, StageInfo};
 use xorcast_model::{Cell, Design, Digest, wire};
 use xorcast_net::Link;
 
-use crate::batches::CellOutline;
-use crate::protocol::{Manifest, StageSpec};
-use crate::{Env, JobSpec};
+use crate::Env;
+use crate::batches::{CellOutline, Dealing};
+use crate::protocol::{Entry, Manifest, StageSpec, StandingSpec};
 
 #[derive(Clone)]
 pub struct Outlined {
+    key: Digest,
+    pub standing: Option<StandingSpec>,
     /// A compressed [`StageSpec`].
     pub spec: Bytes,
     pub cells: Vec<CellOutline>,
@@ -21,33 +23,65 @@ pub struct Outlined {
     pub manifests: Vec<Bytes>,
 }
 
-pub fn outline(env: &Env, job: &JobSpec, info: &StageInfo, sides: Vec<Vec<Bytes>>, inputs: Manifest) -> Outlined {
+impl Outlined {
+    pub fn key(&self) -> Digest {
+        self.key
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.cells.iter().map(|cell| cell.input_bytes).sum()
+    }
+}
+
+/// What a stage runs, apart from its input.
+#[derive(Clone, Copy)]
+pub struct Work<'a> {
+    pub job: Digest,
+    pub query: &'a Query,
+    pub info: &'a StageInfo,
+    pub sides: &'a [Vec<Bytes>],
+}
+
+pub fn outline(
+    env: &Env,
+    work: Work<'_>,
+    inputs: &Manifest,
+    standing: Option<StandingSpec>,
+    dealing: Dealing,
+) -> Outlined {
     let link = &env.link;
-    let mut by_cell = BTreeMap::<Cell, Manifest>::new();
-    for (input, object) in inputs {
-        by_cell.entry(object.placement.cell.clone()).or_default().push((input, object));
+    let mut by_cell = BTreeMap::<Cell, Vec<&Entry>>::new();
+    for entry in inputs {
+        by_cell.entry(entry.object.placement.cell.clone()).or_default().push(entry);
     }
     if !by_cell.keys().flat_map(|cell| &cell.members).any(|&node| link.is_up(node)) {
         by_cell.entry(guest_cell(link)).or_default();
     }
     let manifests: Vec<_> = by_cell.values().map(wire::encode_compressed).collect();
-    let outline = |((cell, objects), manifest): ((Cell, Manifest), &Bytes)| {
-        let kept: BTreeSet<_> = objects.iter().map(|(_, object)| object.placement.kept_mask()).collect();
-        let input_bytes = objects.iter().map(|(_, object)| object.bytes).sum();
-        CellOutline { cell, kept: kept.into_iter().collect(), manifest: Digest::of(manifest), input_bytes }
+    let outline = |((cell, entries), manifest): ((Cell, Vec<&Entry>), &Bytes)| {
+        let mut kept: Vec<_> = entries.iter().map(|entry| entry.object.placement.kept_mask()).collect();
+        if dealing != Dealing::Overheard {
+            kept = BTreeSet::from_iter(kept).into_iter().collect();
+        }
+        let input_bytes = entries.iter().map(|entry| entry.object.bytes).sum();
+        CellOutline { cell, dealing, kept, manifest: Digest::of(manifest), input_bytes }
     };
     let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
+    // The stage of the history has these, and this spec goes to every box at the close.
+    let has_history = standing.as_ref().is_some_and(|it| it.history.is_some());
     let spec = StageSpec {
         semantics: STAGE_SEMANTICS,
         zone_rules: env.engine.zone_rules().map(str::to_owned),
-        job: job.key,
+        job: work.job,
         is_background: env.cpu.is_background(),
-        query: job.query.clone(),
-        info: info.clone(),
-        sides,
+        query: if has_history { Query::default() } else { work.query.clone() },
+        info: work.info.clone(),
+        sides: if has_history { work.sides.iter().map(|_| Vec::new()).collect() } else { work.sides.to_vec() },
         cells,
+        standing,
     };
-    Outlined { spec: wire::encode_compressed(&spec), cells: spec.cells, manifests }
+    let encoded = wire::encode_compressed(&spec);
+    Outlined { key: Digest::of(&encoded), spec: encoded, cells: spec.cells, manifests, standing: spec.standing }
 }
 
 /// Boxes that hold nothing but can reduce, for when there is no input or all of its cells are down.

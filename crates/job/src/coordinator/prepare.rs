@@ -1,6 +1,7 @@
 //! Has every cell map its batches, and turns what they counted into the stage's ledger.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use xorcast_coding::{Mask, members_of};
@@ -19,11 +20,22 @@ use crate::protocol::*;
 /// To send a smaller spec again costs less than to ask whether a cell has it.
 const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
 
-pub async fn prepare(link: &Link, stage: StageRef, outlined: &Outlined) -> Outcome<Vec<Prepared>> {
-    try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, stage, outlined, cell))).await
+pub async fn prepare(link: &Link, stage: StageRef, outlined: &Outlined, counts: bool) -> Outcome<Vec<Prepared>> {
+    try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, stage, outlined, cell, counts))).await
 }
 
-async fn prepare_cell(link: &Link, stage: StageRef, outlined: &Outlined, cell: usize) -> Outcome<Prepared> {
+/// Tells the boxes of a stage before any task needs it. One that does not hear asks for it then.
+pub async fn announce(link: Link, outlined: Arc<Outlined>) {
+    _ = prepare(&link, StageRef { key: outlined.key(), coordinator: link.id() }, &outlined, false).await;
+}
+
+async fn prepare_cell(
+    link: &Link,
+    stage: StageRef,
+    outlined: &Outlined,
+    cell: usize,
+    counts: bool,
+) -> Outcome<Prepared> {
     let outline = &outlined.cells[cell];
     let (mut failed, mut excuse): (Mask, _) = (0, None);
     let mut sends_spec = outlined.spec.len() <= UNASKED_SPEC_BYTES_MAX;
@@ -32,7 +44,7 @@ async fn prepare_cell(link: &Link, stage: StageRef, outlined: &Outlined, cell: u
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
         let Some(lead) = members_of(usable).last() else { break };
         let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
-        let request = Prepare { stage, spec, cell: cell as u16, manifest, usable };
+        let request = Prepare { stage, spec, cell: cell as u16, manifest, usable, counts };
         match call(link, outline.node(lead), request.class(), &PrepareCell(request)).await {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
@@ -53,6 +65,7 @@ pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
         }
         TaskOutput::Stored(parts) => Kept::Stored(parts),
         TaskOutput::Held(held) => Kept::Held(held),
+        TaskOutput::Founded(founded) => Kept::Founded(founded),
     })
 }
 
@@ -61,15 +74,27 @@ pub fn no_reducers(nodes: Vec<NodeId>, excuse: Option<&String>) -> Failure {
     Failure::Job(JobError::Unavailable { reason: format!("no box that holds the input {state}"), nodes })
 }
 
+/// What a stage's buckets must be like.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    Tokens,
+    /// A task writes one range of the output.
+    OneForEachTask,
+    /// The counts are by blocks of all slots, most of whose rows have yet to come.
+    Blocks,
+}
+
 /// The ledger, and how many results of earlier attempts it starts with.
 pub fn open_ledger(
     prepared: Vec<Prepared>,
     reducers: &[u32],
     batches: &[Batches],
-    writes_output: bool,
+    shape: Shape,
+    elsewhere: &[TokenRange],
     scratch: &Scratch,
 ) -> Outcome<(Ledger, usize)> {
     let (mut cells, mut results, mut covered) = (Vec::new(), Vec::new(), BTreeMap::<Token, Token>::new());
+    covered.extend(elsewhere.iter().map(|range| (range.first, range.last)));
     for (Prepared { census, finished, .. }, &reducers) in prepared.into_iter().zip(reducers) {
         cells.push(CellCensus { census, reducers });
         for TaskResult { ranges, output, .. } in finished {
@@ -83,9 +108,14 @@ pub fn open_ledger(
         }
     }
     let bytes: u64 = cells.iter().map(|cell| cell.census.bytes()).sum();
-    let whole_task_bytes =
-        writes_output.then(|| deal::quota(&batches[0], bytes / u64::from(reducers.iter().sum::<u32>())));
+    let whole_task_bytes = (shape == Shape::OneForEachTask)
+        .then(|| deal::quota(&batches[0], bytes / u64::from(reducers.iter().sum::<u32>())));
     let covered: Vec<_> = covered.into_iter().map(|(first, last)| TokenRange { first, last }).collect();
     let adopted = results.len();
-    Ok((Ledger::new(cells.len(), buckets::cut(&cells, &covered, whole_task_bytes), results), adopted))
+    results.extend((!elsewhere.is_empty()).then(|| (elsewhere.to_vec(), Kept::Elsewhere)));
+    let mut buckets = buckets::cut(&cells, &covered, whole_task_bytes);
+    if shape == Shape::Blocks {
+        buckets = buckets::stripe(buckets, &cells);
+    }
+    Ok((Ledger::new(cells.len(), buckets, results), adopted))
 }

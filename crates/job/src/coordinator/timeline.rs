@@ -4,6 +4,7 @@ use tokio::time::Instant;
 use xorcast_model::{Digest, JobStats, NodeId, TimelineEvent};
 
 use super::desk::{Desk, Phase};
+use crate::protocol::TaskTraffic;
 
 /// The timeline goes into the log with the commit.
 const EVENTS_MAX: usize = 280;
@@ -44,6 +45,17 @@ impl<'a> Timeline<'a> {
 
     pub fn add_bytes(&mut self, name: &str, bytes: u64) {
         *self.stats.bytes.entry(name.to_owned()).or_default() += bytes;
+    }
+
+    pub fn add_task(&mut self, traffic: &TaskTraffic) {
+        self.count("tasks", 1);
+        self.count("streams_rejected", traffic.streams_rejected);
+        self.add_bytes("held", traffic.held);
+        self.add_bytes("decoded", traffic.decoded);
+        self.add_bytes("repaired", traffic.repaired);
+        self.add_bytes("pulled_in_cell", traffic.pulled_in_cell);
+        self.add_bytes("cross_segment", traffic.pulled_across);
+        self.add_bytes("rebuilt", traffic.rebuilt);
     }
 
     pub fn count(&mut self, name: &str, count: u64) {

@@ -8,16 +8,19 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Either, OptionFuture, select, try_join_all};
+use futures::future::{BoxFuture, Either, OptionFuture, pending, select, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
+use xorcast_coding::Mask;
+use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Blob, JobError, NodeId};
 use xorcast_net::Class;
 
+use super::seal::Seal;
 use super::stage::StageState;
 use super::window::{PULLS_MAX, PULLS_MIN};
-use crate::batches::{Servers, rendezvous};
+use crate::batches::{Dealing, Servers, rendezvous};
 use crate::protocol::*;
 
 /// When none of a task's pulls has moved for this long, another holder is asked too. It doubles with each one asked.
@@ -35,12 +38,40 @@ const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// A page takes at least its bytes at this speed before it counts as stuck.
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
 const SERVERS_TRIED_MAX: usize = 40;
+/// If so many have not overheard a file, it is quicker to shuffle it.
+const OVERHEARERS_TRIED_MAX: usize = 6;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
+
+/// What a task wants of every batch, and whom to ask.
+pub struct Wanted {
+    pub stage: StageRef,
+    /// For each cell, the members that are up and keeping pace.
+    pub usable: Vec<Mask>,
+    pub own_cell: Option<u16>,
+    pub maps_once: bool,
+    pub ranges: Vec<TokenRange>,
+    pub slots: Slots,
+    /// An estimate.
+    pub bytes: u64,
+    /// Its pulls are small and a result waits for them, so another box is asked as soon as one straggles.
+    pub is_urgent: bool,
+}
+
+impl Wanted {
+    pub fn of(order: &WaveOrder, task: &TaskOrder) -> Self {
+        let WaveOrder { stage, maps_once, .. } = *order;
+        let (usable, own_cell, ranges) = (order.usable.clone(), Some(order.cell), task.ranges.clone());
+        Self { stage, usable, own_cell, maps_once, ranges, slots: Slots::MAX, bytes: task.bytes, is_urgent: false }
+    }
+
+    fn is_large(&self) -> bool {
+        self.bytes > SCHEDULED_TASK_BYTES_MAX
+    }
+}
 
 pub struct Gatherer<'a> {
     stage: &'a StageState,
-    order: &'a WaveOrder,
-    task: &'a TaskOrder,
+    pub wanted: &'a Wanted,
     permits: Semaphore,
     /// When the last page came, and how many have.
     progress: Mutex<(Instant, usize)>,
@@ -48,12 +79,11 @@ pub struct Gatherer<'a> {
 }
 
 impl<'a> Gatherer<'a> {
-    pub fn new(stage: &'a StageState, order: &'a WaveOrder, task: &'a TaskOrder) -> Self {
-        let permits_max = if task.is_large() { PULLS_MIN } else { PULLS_MAX };
+    pub fn new(stage: &'a StageState, wanted: &'a Wanted) -> Self {
+        let permits_max = if wanted.is_large() { PULLS_MIN } else { PULLS_MAX };
         Self {
             stage,
-            order,
-            task,
+            wanted,
             permits: Semaphore::new(permits_max),
             progress: Mutex::new((Instant::now(), 0)),
             permits_max,
@@ -78,7 +108,7 @@ impl<'a> Gatherer<'a> {
             let parts = self.split(cell, batches, &tried)?;
             if parts.iter().any(|(&server, (part, _))| self.is_unforeseen_rebuild(cell, server, part)) {
                 // A box that is cut off, or wakes after the job, finds every holder gone. It must not rebuild them all.
-                check_running(&self.stage.env.link, self.order.stage).await?;
+                check_running(&self.stage.env.link, self.wanted.stage).await?;
             }
             let gathering =
                 parts.into_iter().map(|(server, (part, selection))| self.part(cell, server, part, selection, &tried));
@@ -91,7 +121,7 @@ impl<'a> Gatherer<'a> {
         let (batches, server) = (self.stage.batches(cell), self.stage.outline(cell).member(server));
         let is_rebuilt = |batch| server.is_none_or(|server| !batches.is_held_by(batch, server));
         part.iter()
-            .any(|&batch| is_rebuilt(batch) && batches.holders(batch) & self.order.usable[usize::from(cell)] != 0)
+            .any(|&batch| is_rebuilt(batch) && batches.holders(batch) & self.wanted.usable[usize::from(cell)] != 0)
     }
 
     fn split(&self, cell: u16, wanted: Vec<u32>, tried: &[NodeId]) -> Outcome<BTreeMap<NodeId, (Vec<u32>, Selection)>> {
@@ -99,18 +129,19 @@ impl<'a> Gatherer<'a> {
         let is_candidate = |node: NodeId| link.is_up(node) && !tried.contains(&node);
         let candidates = outline.members_where(is_candidate);
         let usable =
-            Some(candidates & self.order.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
-        let turn = (!self.order.maps_once).then_some(link.id().0.into());
+            Some(candidates & self.wanted.usable[usize::from(cell)]).filter(|&mask| mask != 0).unwrap_or(candidates);
+        let turn = (!self.wanted.maps_once).then_some(link.id().0.into());
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
 
         let servers = Servers { usable, benched: candidates & !usable, turn };
         let is_share = wanted.len() == batches.len() && usable != 0;
+        let tries_max = if outline.dealing == Dealing::Overheard { OVERHEARERS_TRIED_MAX } else { SERVERS_TRIED_MAX };
         let mut parts = BTreeMap::<_, Vec<_>>::new();
         for batch in wanted {
             let member = batches.server(batch, servers).map(|member| outline.node(member));
             let server = member.or_else(|| rendezvous(batch, outsiders.iter().copied(), |node| node.0.into()));
-            let server = server.filter(|_| tried.len() < SERVERS_TRIED_MAX).ok_or_else(|| {
+            let server = server.filter(|_| tried.len() < tries_max).ok_or_else(|| {
                 let reason = "no box could give some of the input".to_owned();
                 Failure::Job(JobError::Unavailable { reason, nodes: outline.nodes(batches.holders(batch)) })
             })?;
@@ -136,7 +167,12 @@ impl<'a> Gatherer<'a> {
         let permit = (place, self.permits.acquire().await);
         let asked_at = Instant::now();
         let mut pulling = pin!(self.pull(server, cell, selection, tried.len() >= SERVERS_TRIED_BEFORE_INSISTING));
-        let early = match select(pulling.as_mut(), pin!(self.stall(asked_at, patience))).await {
+        let straggling = match self.wanted.is_urgent {
+            true => self.stage.env.link.straggles(server).left_future(),
+            false => pending().right_future(),
+        };
+        let (stalling, straggling) = (pin!(self.stall(asked_at, patience)), pin!(straggling));
+        let early = match select(pulling.as_mut(), select(stalling, straggling)).await {
             Either::Left((outcome, _)) => Some(outcome),
             Either::Right(_) => None,
         };
@@ -156,12 +192,12 @@ impl<'a> Gatherer<'a> {
     fn patience(&self, cell: u16, server: NodeId, part: &[u32], tried: &[NodeId]) -> Duration {
         let batches = self.stage.batches(cell);
         let others = self.stage.outline(cell).members_where(|node| node != server && !tried.contains(&node));
-        let others = others & self.order.usable[usize::from(cell)];
+        let others = others & self.wanted.usable[usize::from(cell)];
         let irreplaceable = part.iter().filter(|&&batch| batches.holders(batch) & others == 0).count();
         let shares = irreplaceable as f64 * self.stage.outline(cell).cell.members.len() as f64 / batches.len() as f64;
         let expected_bytes =
-            self.task.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
-        let carrying = if cell == self.order.cell || self.task.is_large() { expected_bytes } else { 0.0 };
+            self.wanted.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
+        let carrying = if Some(cell) == self.wanted.own_cell || self.wanted.is_large() { expected_bytes } else { 0.0 };
         let base = PATIENCE.max(PATIENCE_BEFORE_REBUILDING.mul_f64(shares.min(1.0)));
         (base + Duration::from_secs_f64(carrying / SLOWEST_BYTES_PER_S)) * (1 << tried.len().min(6))
     }
@@ -177,7 +213,7 @@ impl<'a> Gatherer<'a> {
             let ((moved_at, pages), under_way) =
                 (*self.progress.lock(), self.permits_max - self.permits.available_permits());
             let lagging_max =
-                if self.task.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
+                if self.wanted.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
             let (is_crowded, quiet_for) = (under_way > lagging_max, since.max(moved_at).elapsed());
             if quiet_for >= patience * if is_crowded { CROWDED_PATIENCE_FACTOR } else { 1 } {
                 return;
@@ -187,8 +223,10 @@ impl<'a> Gatherer<'a> {
     }
 
     async fn pull(&self, server: NodeId, cell: u16, selection: Selection, insists: bool) -> Outcome<Vec<Blob>> {
-        let (ranges, is_large) = (self.task.ranges.clone(), self.task.is_large());
-        let mut request = Pull { stage: self.order.stage, cell, selection, ranges, is_large, insists, first_unit: 0 };
+        let (ranges, is_large) = (self.wanted.ranges.clone(), self.wanted.is_large());
+        let (seal, slots) = (Seal::new(self.stage.key, cell, &ranges), self.wanted.slots);
+        let mut request =
+            Pull { stage: self.wanted.stage, cell, selection, ranges, slots, is_large, insists, first_unit: 0 };
         let mut blobs = Vec::new();
         loop {
             let asked_at = Instant::now();
@@ -199,7 +237,11 @@ impl<'a> Gatherer<'a> {
             }
             if !page.stream.is_empty() {
                 let scratch = self.stage.env.resources.scratch.clone();
-                blobs.push(self.stage.env.cpu.brief(move || scratch.keep(page.stream)).await?);
+                let keep = move || match seal.open(request.first_unit, &page.stream) {
+                    Some(stream) => Ok(scratch.keep(page.stream.slice_ref(stream))?),
+                    None => Err(Failure::of_box("a pulled stream fails its digest")),
+                };
+                blobs.push(self.stage.env.cpu.brief(keep).await?);
             }
             match page.next_unit {
                 Some(next) => request.first_unit = next,

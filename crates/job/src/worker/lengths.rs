@@ -78,13 +78,18 @@ mod tests {
     use xorcast_model::{Cell, Design, Digest, NodeId, Shuffle};
 
     use super::*;
-    use crate::batches::CellOutline;
+    use crate::batches::{CellOutline, Dealing};
 
     #[test]
     fn offers_give_each_length_once_and_add_up_only_if_nothing_is_missing_or_disputed() {
         let cell = Cell { members: (0..6).map(NodeId).collect(), design: Design::Subsets { r: 3 } };
-        let batches =
-            Batches::of(&CellOutline { cell, kept: vec![0b111111], manifest: Digest::of(b""), input_bytes: 0 });
+        let batches = Batches::of(&CellOutline {
+            cell,
+            dealing: Dealing::Sliced,
+            kept: vec![0b111111],
+            manifest: Digest::of(b""),
+            input_bytes: 0,
+        });
         let order = WaveOrder {
             stage: StageRef { key: Digest::of(b""), coordinator: NodeId(0) },
             id: WaveId { attempt: 0, number: 0 },

@@ -3,9 +3,11 @@
 mod gather;
 mod lead;
 mod lengths;
+mod map;
 mod seal;
 mod serve;
 mod stage;
+mod standing;
 mod streams;
 mod suspension;
 mod task;
@@ -24,11 +26,14 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::{Cpu, Digest, JobError, JobStats, NodeId, Output, wire};
 use xorcast_net::Class;
+use xorcast_vault::Broadcast;
 
-use self::stage::StageState;
+use self::stage::{Progress, StageState};
+use self::standing::Caches;
+pub use self::standing::{OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
 use self::suspension::Suspensions;
 use self::wave::Waves;
-use crate::coordinator::{self, Desk, Phase};
+use crate::coordinator::{self, Desk, Phase, Standings};
 use crate::protocol::*;
 use crate::{Env, JobSpec};
 
@@ -45,6 +50,8 @@ pub struct Worker(Arc<Shared>, Cpu);
 pub(crate) struct Shared {
     pub env: Env,
     pub desk: Desk,
+    pub standings: Standings,
+    caches: Arc<Caches>,
     stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
     suspensions: Suspensions,
     /// Many requests may find a stage unknown at once. One asks for it.
@@ -65,6 +72,8 @@ impl Worker {
         let stop = CancellationToken::new();
         let shared = Arc::new(Shared {
             suspensions: Suspensions::new(&env.resources.scratch, reduces_at_once, stop.clone()),
+            caches: Arc::new(Caches::new(env.resources.scratch.budget().limit_bytes())),
+            standings: Standings::default(),
             env,
             desk: Desk::default(),
             stages: Mutex::default(),
@@ -81,6 +90,7 @@ impl Worker {
         shared.serve(|worker, _, request| serve::pull(worker, request));
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, request| task::store(worker, request));
+        shared.serve(|worker, _, request| standing::update::serve(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));
         shared.serve(async |worker: Arc<Shared>, _, AllLengths(wave)| worker.waves.held_lengths(wave));
         shared.serve(async |worker: Arc<Shared>, _, go: Go| worker.waves.go(go).await);
@@ -101,6 +111,11 @@ impl Worker {
         });
         let worker = shared.clone();
         shared.env.link.on_spray(PACKETS, move |from, packet| worker.waves.deliver(from, &packet));
+        let (worker, runtime) = (Arc::downgrade(&shared), tokio::runtime::Handle::current());
+        shared.env.vault.overhear(move |broadcast| {
+            let _runtime = runtime.enter();
+            worker.upgrade().inspect(|worker| worker.overhear(&broadcast));
+        });
         let cpu = shared.env.cpu.clone();
         Self(shared, cpu)
     }
@@ -116,6 +131,22 @@ impl Worker {
     pub async fn coordinate(&self, job: JobSpec) -> Result<(Output, JobStats), JobError> {
         let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
         coordinator::run(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+    }
+
+    /// Does now what the input so far allows, so that the next job of the series has less to do. It may be dropped at any
+    /// time. Says whether it has left some of that input for another round.
+    pub async fn round(&self, job: JobSpec) -> Result<bool, JobError> {
+        let env = Env { cpu: self.1.clone(), ..self.0.env.clone() };
+        coordinator::round(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
+    }
+
+    pub fn has_lost_owner(&self, series: Digest) -> bool {
+        self.0.standings.has_lost_owner(series, |node| self.0.env.link.is_up(node))
+    }
+
+    /// Frees what the other series keep, on every box.
+    pub fn retain_series(&self, is_wanted: impl Fn(&Digest) -> bool) {
+        self.0.standings.retain(is_wanted).into_iter().for_each(|key| self.release(key));
     }
 
     /// How far a job that this box coordinates has come.
@@ -172,8 +203,24 @@ impl Shared {
         timeout(LEASE, multicall(link, &nodes, Class::Control, &release).count()).map(drop)
     }
 
+    fn overhear(&self, broadcast: &Broadcast<'_>) {
+        for stage in self.stages.lock().values() {
+            let Some(standing) = &stage.spec.standing else { continue };
+            for &(input, _) in standing.topics.iter().filter(|(_, topic)| *topic == broadcast.topic) {
+                let heard =
+                    self.caches.overheard.add((standing.key, input, broadcast.digest), broadcast.chunks.to_vec());
+                let (mapper, has_slots) = (stage.clone(), standing.has_slots);
+                stage.spawn(async move {
+                    Outcome::Ok(heard.map(&mapper.env.cpu, mapper.engine().await?.clone(), input, has_slots).await?)
+                });
+            }
+        }
+    }
+
     fn suspend(&self, is_meant: impl Fn(&StageState) -> bool) {
-        self.drop_stages(is_meant).iter().for_each(|stage| self.suspensions.keep(stage));
+        self.drop_stages(|stage| is_meant(stage) && stage.spec.standing.is_none())
+            .iter()
+            .for_each(|stage| self.suspensions.keep(stage));
     }
 
     async fn forget(&self, job: Digest) {
@@ -217,11 +264,18 @@ impl Shared {
     }
 
     fn begin_stage(self: &Arc<Self>, named: StageRef, spec: StageSpec) -> Outcome<Arc<StageState>> {
-        let progress = self.suspensions.resume(&spec, named.key);
-        let stage = Arc::new(StageState::new(&self.env, named, spec, progress, self.stop.child_token())?);
-        self.drop_stages(|earlier| earlier.spec.job == stage.spec.job && earlier.spec.info.id < stage.spec.info.id);
-        let others: Vec<_> = self.stages.lock().keys().copied().collect();
+        let progress = match &spec.standing {
+            Some(standing) => Progress::new(&spec, &self.env.resources.scratch, Vec::new())
+                .with_engine(self.caches.engine(standing.key)),
+            None => self.suspensions.resume(&spec, named.key),
+        };
+        let stage =
+            Arc::new(StageState::new(&self.env, named, spec, progress, self.caches.clone(), self.stop.child_token())?);
+        // The others are asked about only if they may be a job's leftovers.
+        let others: Vec<_> =
+            self.stages.lock().values().filter(|it| it.spec.standing.is_none()).map(|it| it.key).collect();
         self.stages.lock().insert(named.key, stage.clone());
+        self.drop_stages(|earlier| stage.supersedes(earlier));
         stage.spawn(self.clone().hold_lease(stage.clone()));
         stage.spawn(self.clone().drop_finished(others, named.coordinator));
         Ok(stage)
@@ -258,11 +312,14 @@ impl Shared {
 
     fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) -> Vec<Arc<StageState>> {
         let mut stages = self.stages.lock();
-        stages
-            .extract_if(.., |_, stage| is_over(stage))
-            .map(|(_, stage)| stage)
-            .inspect(|it| it.stop.cancel())
-            .collect()
+        let dropped: Vec<_> = stages.extract_if(.., |_, stage| is_over(stage)).map(|(_, stage)| stage).collect();
+        dropped.iter().for_each(|stage| stage.stop.cancel());
+        if dropped.iter().any(|stage| stage.spec.standing.is_some()) {
+            let live: BTreeSet<_> =
+                stages.values().filter_map(|stage| Some(stage.spec.standing.as_ref()?.key)).collect();
+            self.caches.retain(|key| live.contains(key));
+        }
+        dropped
     }
 }
 

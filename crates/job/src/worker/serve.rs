@@ -1,12 +1,13 @@
 //! A box as a source of map output. These answers depend on no wave, so any box can give them at any time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
-use xorcast_model::engine::EngineError;
+use xorcast_model::engine::{EngineError, SLOTS, Slots, Token};
 
 use super::Shared;
 use super::seal::Seal;
@@ -33,6 +34,16 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     let share = batches.share(member, Servers { usable, benched: 0, turn: None });
     let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
     let held: Vec<_> = batches.all().filter(|&batch| batches.is_held_by(batch, member)).collect();
+    if !request.counts {
+        return learn_history(&stage, cell, member, held).await;
+    }
+    if stage.spec.standing.is_none() {
+        let needed_bytes = input.units(&held).iter().map(|unit| unit.bytes as usize).sum::<usize>();
+        let budget = stage.env.resources.scratch.budget();
+        if budget.used_bytes().saturating_add(needed_bytes) > budget.limit_bytes() {
+            stage.caches.maps.evict_all();
+        }
+    }
     let input_bytes = input.units(&counted).iter().map(|unit| unit.bytes).sum();
 
     // The lead may stop waiting for this box, which should still be ready for a later wave.
@@ -61,18 +72,39 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     })
 }
 
+/// Maps what only came by overhearing, so that the slots of every unit that this box holds are known.
+async fn learn_history(stage: &Arc<StageState>, cell: u16, member: u8, held: Vec<u32>) -> Outcome<Prepared> {
+    let (key, input, stage) = (stage.standing()?.key, stage.input(cell, None).await?, stage.clone());
+    let covered: BTreeSet<_> = input.entries().iter().map(|entry| (key, entry.input, entry.object.digest)).collect();
+    stage.caches.overheard.retain(|object| !covered.contains(object));
+    stage.clone().spawn(async move {
+        let input = stage.input(cell, None).await?;
+        stage.engine().await?;
+        for unit in input.units(&held).into_iter().filter(|unit| stage.slots_of(input, unit).is_none()) {
+            stage.map(input, vec![unit]).await?;
+        }
+        Outcome::Ok(())
+    });
+    Ok(Prepared { ready: 1 << member, ..Default::default() })
+}
+
 async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census> {
     let mapped = stage.map_batches(cell, batches).await?;
+    // A standing stage deals whole blocks, since the later minutes of a key will be where its first was.
+    let block = if stage.spec.standing.as_ref().is_some_and(|it| it.has_slots) { SLOTS as Token - 1 } else { 0 };
     let count = move || {
         let mut tally = Tally::default();
-        mapped.units.iter().try_for_each(|unit| unit.weigh(&mut |token, bytes| tally.add(token, bytes.into())))?;
+        mapped
+            .units
+            .iter()
+            .try_for_each(|unit| unit.output.weigh(&mut |token, bytes| tally.add(token | block, bytes.into())))?;
         Ok::<_, EngineError>(tally.into_census())
     };
     Ok(stage.env.cpu.brief(count).await?)
 }
 
 pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
-    let Pull { cell, ranges, first_unit, .. } = request;
+    let Pull { cell, ranges, slots, first_unit, .. } = request;
     let stage = worker.stage(request.stage).await?;
     let input = stage.input(cell, None).await?;
     if !request.insists {
@@ -88,11 +120,13 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
     let on_page = fitting.count().max(1);
     let next_unit = (on_page < units.len()).then_some(first_unit + on_page as u32);
     units.truncate(on_page);
+    units.retain(|unit| stage.slots_of(input, unit).is_none_or(|known| known & slots != 0));
 
-    let output = stage.map(input, units).await?;
+    let (output, seal) = (stage.map(input, units).await?, Seal::new(stage.key, cell, &ranges));
     let cut = move || {
         let mut stream = Vec::new();
-        output.stream(&ranges, &mut stream)?;
+        output.stream(&ranges, slots, &mut stream)?;
+        seal.close(first_unit, &mut stream, 0);
         Ok(Page { stream: stream.into(), next_unit })
     };
     stage.env.cpu.brief(cut).await
@@ -109,7 +143,7 @@ pub async fn repair(worker: Arc<Shared>, request: Repair) -> Outcome<Bytes> {
         for of_one_batch in pieces.chunk_by(|a, b| a.0 == b.0) {
             let batch = of_one_batch[0].0;
             sealed.clear();
-            outputs[&batch].stream(&ranges, &mut sealed)?;
+            outputs[&batch].stream(&ranges, Slots::MAX, &mut sealed)?;
             seal.close(batch, &mut sealed, 0);
             for &(_, offset, bytes) in of_one_batch {
                 let piece = sealed.get(offset as usize..offset as usize + bytes as usize);

@@ -11,14 +11,16 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_coding::Gap;
+use xorcast_model::engine::TokenRange;
 use xorcast_model::{Blob, OutputPart};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
 use super::Shared;
-use super::gather::Gatherer;
+use super::gather::{Gatherer, Wanted};
 use super::seal::Seal;
 use super::stage::StageState;
+use super::standing::update;
 use super::wave::Received;
 use crate::protocol::*;
 use crate::results::Results;
@@ -46,7 +48,19 @@ pub async fn run(
     let Some(task) = order.tasks.iter().find(|task| task.member == member) else { return };
     let outcome = async {
         let (began, _working) = (Instant::now(), stage.working.read().await);
-        let (streams, traffic) = collect(stage, order, task, received).await?;
+        let (wanted, mut traffic) = (Wanted::of(order, task), TaskTraffic::default());
+        let decode = async |lacking, traffic: &mut TaskTraffic| {
+            if !task.is_scheduled {
+                return Ok((Vec::new(), lacking));
+            }
+            let received = received.await.map_err(|_| Failure::of_box("the wave was abandoned"))?;
+            take_decoded(stage, order, task, received, lacking, traffic).await
+        };
+        let streams = collect(stage, &Gatherer::new(stage, &wanted), Some(order.cell), decode, &mut traffic).await?;
+        if stage.spec.standing.is_some() {
+            let founded = update::found(worker, stage, order.id, task, streams).await?;
+            return Ok(TaskResult { ranges: task.ranges.clone(), output: TaskOutput::Founded(founded), traffic });
+        }
         let finishing = finish(worker.clone(), stage.clone(), task.clone(), streams, traffic);
         worker.suspensions.see_through(stage, began, finishing).await
     };
@@ -59,50 +73,45 @@ pub async fn run(
     }
 }
 
-fn bytes_of(blobs: &[Blob]) -> u64 {
+pub fn bytes_of(blobs: &[Blob]) -> u64 {
     blobs.iter().map(|blob| blob.len() as u64).sum()
 }
 
-/// Other cells are pulled whole, while this cell's packets arrive.
-async fn collect(
+/// Other cells are pulled whole, while `decode` takes what a wave has brought of the batches that this box lacks.
+pub async fn collect(
     stage: &Arc<StageState>,
-    order: &WaveOrder,
-    task: &TaskOrder,
-    received: oneshot::Receiver<Received>,
-) -> Outcome<(Vec<Blob>, TaskTraffic)> {
-    let gatherer = Gatherer::new(stage, order, task);
+    gatherer: &Gatherer<'_>,
+    own_cell: Option<u16>,
+    decode: impl AsyncFnOnce(Vec<u32>, &mut TaskTraffic) -> Outcome<(Vec<Blob>, Vec<u32>)>,
+    traffic: &mut TaskTraffic,
+) -> Outcome<Vec<Blob>> {
     // Each member starts at another cell, or all would wait for the air of the first.
     let (cells, start) = (stage.spec.cells.len(), usize::from(stage.env.link.id().0));
-    let other_cells = (start..start + cells).map(|cell| (cell % cells) as u16).filter(|&cell| cell != order.cell);
+    let other_cells = (start..start + cells).map(|cell| (cell % cells) as u16).filter(|&cell| Some(cell) != own_cell);
     let across = try_join_all(other_cells.map(|cell| gatherer.whole_cell(cell)));
     let in_cell = async {
-        let mut traffic = TaskTraffic::default();
-        if order.maps_once {
-            let pulled = gatherer.whole_cell(order.cell).await?;
-            traffic.pulled_in_cell = bytes_of(&pulled);
-            return Ok((pulled, traffic));
+        let Some(cell) = own_cell else { return Ok(Vec::new()) };
+        if gatherer.wanted.maps_once {
+            return gatherer.whole_cell(cell).await.inspect(|pulled| traffic.pulled_in_cell = bytes_of(pulled));
         }
-        let batches = stage.batches(order.cell);
-        let (held, mut lacking): (Vec<_>, Vec<_>) =
-            batches.all().partition(|&batch| batches.is_held_by(batch, task.member));
-        let held = gatherer.held(order.cell, held).await?;
-        let mut decoded = Vec::new();
-        if task.is_scheduled {
-            let received = received.await.map_err(|_| Failure::of_box("the wave was abandoned"))?;
-            (decoded, lacking) = take_decoded(stage, order, task, received, lacking, &mut traffic).await?;
-        }
-        let pulled = gatherer.batches(order.cell, lacking).await?;
+        let (input, member) = (stage.input(cell, None).await?, stage.own_member(cell)?);
+        let (held, lacking) = stage.batches(cell).all().partition(|&batch| stage.holds(cell, input, batch, member));
+        let getting = async {
+            let (decoded, lacking) = decode(lacking, traffic).await?;
+            Ok((decoded, gatherer.batches(cell, lacking).await?))
+        };
+        let (held, (decoded, pulled)) = try_join(gatherer.held(cell, held), getting).await?;
         (traffic.held, traffic.pulled_in_cell) = (bytes_of(&held), bytes_of(&pulled));
-        Ok(([held, decoded, pulled].concat(), traffic))
+        Ok([held, decoded, pulled].concat())
     };
-    let (across, (mut streams, mut traffic)) = try_join(across, in_cell).await?;
+    let (across, mut streams) = try_join(across, in_cell).await?;
     traffic.pulled_across = across.iter().map(|blobs| bytes_of(blobs)).sum();
     streams.extend(across.into_iter().flatten());
-    Ok((streams, traffic))
+    Ok(streams)
 }
 
 /// Returns the streams of `lacking` that are whole and match their digests, and the batches that are still lacking.
-async fn take_decoded(
+pub async fn take_decoded(
     stage: &Arc<StageState>,
     order: &WaveOrder,
     task: &TaskOrder,
@@ -195,14 +204,26 @@ async fn finish(
     streams: Vec<Blob>,
     traffic: TaskTraffic,
 ) -> Outcome<TaskResult> {
-    let output = reduce(&worker, &stage, &task, streams).await?;
+    let results = reduce(&worker, &stage, task.ranges.clone(), streams).await?;
+    let bytes = results.stored_bytes();
+    let output = if is_inline(&stage, &results) || bytes * STORED_AT_ONCE_DIVISOR <= task.bytes {
+        hand_in(&stage, results).await?
+    } else {
+        stage.held.lock().insert(task.ranges.clone(), results);
+        TaskOutput::Held(Held { node: stage.env.link.id(), bytes, task_bytes: task.bytes })
+    };
     let result = TaskResult { ranges: task.ranges, output, traffic };
     stage.finished.lock().push(result.clone());
     Ok(result)
 }
 
-async fn reduce(worker: &Shared, stage: &StageState, task: &TaskOrder, streams: Vec<Blob>) -> Outcome<TaskOutput> {
-    let (env, engine, ranges) = (&stage.env, stage.engine().await?.clone(), task.ranges.clone());
+pub async fn reduce(
+    worker: &Shared,
+    stage: &StageState,
+    ranges: Vec<TokenRange>,
+    streams: Vec<Blob>,
+) -> Outcome<Results> {
+    let (env, engine) = (&stage.env, stage.engine().await?.clone());
     let (writes_output, mut results) = (stage.spec.info.writes_output, Results::new(env.resources.scratch.clone()));
     let permit = worker.reducing[usize::from(stage.spec.is_background)].clone().acquire_owned().await;
     let cancel = CancelOnDrop(Arc::default());
@@ -213,15 +234,17 @@ async fn reduce(worker: &Shared, stage: &StageState, task: &TaskOrder, streams: 
             |piece: bytes::Bytes| if writes_output { results.push_output(&piece) } else { results.push_chunk(piece) };
         engine.reduce(&ranges, streams, &cancelled, &mut sink).map(|()| results)
     };
-    let results = env.cpu.heavy(reduce).await?;
-    let bytes = results.stored_bytes();
-    Ok(if !writes_output && bytes <= INLINE_BYTES_MAX {
-        TaskOutput::Inline(results.read(env).await?)
-    } else if bytes * STORED_AT_ONCE_DIVISOR <= task.bytes {
-        TaskOutput::Stored(results.store(env, purpose(stage)).await?)
-    } else {
-        stage.held.lock().insert(task.ranges.clone(), results);
-        TaskOutput::Held(Held { node: env.link.id(), bytes, task_bytes: task.bytes })
+    Ok(env.cpu.heavy(reduce).await?)
+}
+
+fn is_inline(stage: &StageState, results: &Results) -> bool {
+    !stage.spec.info.writes_output && results.stored_bytes() <= INLINE_BYTES_MAX
+}
+
+pub async fn hand_in(stage: &StageState, results: Results) -> Outcome<TaskOutput> {
+    Ok(match is_inline(stage, &results) {
+        true => TaskOutput::Inline(results.read(&stage.env).await?),
+        false => TaskOutput::Stored(results.store(&stage.env, purpose(stage)).await?),
     })
 }
 

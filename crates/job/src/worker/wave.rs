@@ -211,6 +211,10 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
             Ok(())
         };
         let task = async {
+            if stage.spec.standing.as_ref().is_some_and(|standing| standing.history.is_some()) {
+                // The coordinator sends the task when the wave is over.
+                return drop(stage.deferred.lock().insert(wave.order.id, (wave.order.clone(), received)));
+            }
             // Its pulls would otherwise take airtime from the wave before.
             if !wave.order.is_first {
                 wave.on_air.cancelled().await;

@@ -5,7 +5,9 @@ mod close;
 mod due;
 mod history;
 mod missing;
+mod pace;
 mod results;
+mod rounds;
 mod submitter;
 
 use std::collections::BTreeSet;

@@ -23,7 +23,11 @@ pub(crate) async fn run(node: Node) {
     super::results::serve(&node);
     let duties = async |lead: Leadership| {
         let is_needed = |now_unix_ms| look(&node, &lead, now_unix_ms, |outlook| outlook.needs_expired_input());
-        tokio::join!(serve(&node, lead.clone()), retention::keep(&node, lead.clone(), is_needed));
+        tokio::join!(
+            serve(&node, lead.clone()),
+            super::rounds::run(&node, &lead),
+            retention::keep(&node, lead.clone(), is_needed)
+        );
     };
     node.catalog.while_leading(duties).await;
 }

@@ -48,7 +48,8 @@ impl Taker {
         }
         let _turn = self.node.ingesting.acquire().await;
         let (sender, filled) = self.node.turn_to_parse().await;
-        let put = async |(window, chunks)| Ok::<_, Error>((window, self.node.put(chunks, window).await?));
+        let put =
+            async |(window, chunks)| Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window).await?));
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((self.read(sender).await, self.digests().await)) };

@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicBool;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
-use xorcast_codec::{ChunkWriter, write_stream};
-use xorcast_model::engine::{Mapped, Resources, Result, Sink, Source, Stage, TokenRange};
+use xorcast_codec::{ChunkWriter, write_slots, write_stream};
+use xorcast_model::engine::{Mapped, Resources, Result, Sink, Slots, Source, Stage, TokenRange};
 use xorcast_model::{Blob, Scratch};
 
 use super::map::{Input, Parts, PartsWriter};
@@ -73,16 +73,24 @@ impl Stage for SqlStage {
         Ok(Arc::new(parts.finish()?))
     }
 
-    fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {
+    fn stream_slots(
+        &self,
+        mapped: &[&dyn Mapped],
+        ranges: &[TokenRange],
+        slots: Slots,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
         let parts = mapped.iter().flat_map(|mapped| Parts::of(*mapped).each()).collect_vec();
-        let (Role::Combines(merge), 2..) = (&self.role, mapped.len()) else { return write_stream(&parts, ranges, out) };
+        let (Role::Combines(merge), 2..) = (&self.role, mapped.len()) else {
+            return write_slots(&parts, ranges, slots, out);
+        };
         let kind = |is_uncombined| {
             let all = mapped.iter().map(|mapped| Parts::of(*mapped));
             all.filter(|parts| parts.is_uncombined == is_uncombined).flat_map(Parts::each).collect_vec()
         };
-        write_stream(&kind(true), ranges, out)?;
+        write_slots(&kind(true), ranges, slots, out)?;
         let mut states = Vec::new();
-        write_stream(&kind(false), ranges, &mut states)?;
+        write_slots(&kind(false), ranges, slots, &mut states)?;
         if states.is_empty() {
             return Ok(());
         }

@@ -123,6 +123,7 @@ impl GridArgs {
             r: self.r,
             design: self.design.map(Into::into),
             flash_gb_per_day: self.flash_gb_per_day,
+            always_overhears: false,
         };
         let memory_mib = self.memory_mib.unwrap_or(MEMORY_MIB);
         let node = NodeConfig {

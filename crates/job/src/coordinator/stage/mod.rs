@@ -10,18 +10,18 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
-use xorcast_model::engine::StageInfo;
-use xorcast_model::{Digest, JobError, NodeId, Scratch, Shuffle, wire};
+use xorcast_model::engine::{StageInfo, TokenRange};
+use xorcast_model::{JobError, NodeId, Scratch, Shuffle};
 use xorcast_net::{Class, Incarnation, Link};
-use xxhash_rust::xxh3::xxh3_64;
 
+pub(super) use self::waves::end_wave;
 use self::waves::{CellRun, reducers};
 use super::bench::{Bench, Offence};
 use super::copies;
 use super::desk::Phase;
 use super::ledger::{Kept, Ledger, TaskId};
 use super::outline::Outlined;
-use super::prepare::{keep, no_reducers, open_ledger, prepare};
+use super::prepare::{Shape, keep, no_reducers, open_ledger, prepare};
 use super::timeline::Timeline;
 use crate::JobSpec;
 use crate::batches::{Batches, CellOutline};
@@ -66,24 +66,25 @@ struct StageRun<'a, 'j> {
     events: FuturesUnordered<BoxFuture<'static, Event>>,
 }
 
-/// The tasks' outputs, in token order.
+/// The outputs for all tokens that are not `covered`, in token order.
 pub async fn run(
     worker: &Arc<Shared>,
     job: &JobSpec,
     info: &StageInfo,
-    outlined: Outlined,
+    outlined: Arc<Outlined>,
+    covered: &[TokenRange],
     scratch: &Scratch,
     timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
     let link = &worker.env.link;
-    let stage = StageRef { key: Digest::of(&outlined.spec), coordinator: link.id() };
-    let mut inbox = worker.desk.open(stage.key, outlined.spec.clone(), outlined.manifests.clone());
+    let (outlined, stage) =
+        (worker.desk.publish(outlined.clone()), StageRef { key: outlined.key(), coordinator: link.id() });
+    let mut reports = worker.desk.open_inbox(stage.key);
     timeline.enter(Phase::Map);
     let began = Instant::now();
-    let prepared = prepare(link, stage, &outlined).await?;
+    let prepared = prepare(link, stage, &outlined, true).await?;
 
     timeline.enter(Phase::Plan);
-    let input_bytes = outlined.cells.iter().map(|cell| cell.input_bytes).sum();
     let (mut bench, mut left_out) = (Bench::default(), Vec::new());
     for (outline, prepared) in outlined.cells.iter().zip(&prepared) {
         left_out.extend(outline.nodes(outline.members_where(|_| true) & !prepared.ready));
@@ -96,8 +97,13 @@ pub async fn run(
         return Err(no_reducers(left_out, prepared.iter().find_map(|cell| cell.excuse.as_ref())));
     }
     let output_bytes = prepared.iter().map(|cell| cell.census.bytes()).sum();
-    let maps_once = info.combines || is_sparse(output_bytes, input_bytes);
-    let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, info.writes_output, scratch)?;
+    let maps_once = info.combines || is_sparse(output_bytes, outlined.input_bytes());
+    let shape = match &outlined.standing {
+        _ if info.writes_output => Shape::OneForEachTask,
+        Some(standing) if standing.has_slots => Shape::Blocks,
+        _ => Shape::Tokens,
+    };
+    let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, shape, covered, scratch)?;
     timeline.count("tasks_adopted", adopted as u64);
     if !left_out.is_empty() {
         timeline.note("left_out", left_out, "not ready when the shuffle began".to_owned());
@@ -106,8 +112,7 @@ pub async fn run(
         let bytes: u64 = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
         CellRun::new(outline, batches, bytes / u64::from(reducers[usize::from(cell)].max(1)))
     };
-    let cells = (0..).zip(outlined.cells).zip(batches).map(cell_run).collect();
-    let attempt = (stage.key, link.id(), link.incarnation(link.id()), worker.desk.next_attempt());
+    let cells = (0..).zip(outlined.cells.clone()).zip(batches).map(cell_run).collect();
     let mut run = StageRun {
         worker,
         link,
@@ -117,7 +122,7 @@ pub async fn run(
         scratch,
         timeline,
         stage,
-        attempt: xxh3_64(&wire::encode(&attempt)) as u32,
+        attempt: worker.desk.next_attempt(link, stage.key),
         cells,
         ledger,
         bench,
@@ -134,7 +139,7 @@ pub async fn run(
     loop {
         while !run.ledger.is_complete() {
             tokio::select! { biased;
-                Some((node, ended)) = inbox.reports.recv() => run.on_report(node, ended)?,
+                Some((node, ended)) = reports.recv() => run.on_report(node, ended)?,
                 Some(event) = run.events.next() => run.on_event(event)?,
                 _ = ticks.tick() => run.on_tick()?,
             }
@@ -245,13 +250,7 @@ impl StageRun<'_, '_> {
             return Ok(());
         };
         losers.into_iter().for_each(|loser| self.cancel(loser));
-        self.timeline.count("tasks", 1);
-        self.timeline.count("streams_rejected", traffic.streams_rejected);
-        self.timeline.add_bytes("held", traffic.held);
-        self.timeline.add_bytes("decoded", traffic.decoded);
-        self.timeline.add_bytes("repaired", traffic.repaired);
-        self.timeline.add_bytes("pulled_in_cell", traffic.pulled_in_cell);
-        self.timeline.add_bytes("cross_segment", traffic.pulled_across);
+        self.timeline.add_task(&traffic);
         Ok(())
     }
 

@@ -172,7 +172,8 @@ impl StageRun<'_, '_> {
         }
         let leads = leads.into_iter().map(|member| run.outline.node(member)).collect();
         self.fail_absent(&end, end.invited & !end.senders, cause)?;
-        self.events.push(end_wave(self.link.clone(), leads, end).boxed());
+        let link = self.link.clone();
+        self.events.push(async move { Event::WaveEnded { drained: end_wave(&link, leads, &end).await, end } }.boxed());
         Ok(())
     }
 
@@ -194,11 +195,11 @@ impl StageRun<'_, '_> {
     }
 }
 
-async fn end_wave(link: Link, leads: Vec<NodeId>, end: EndWave) -> Event {
+pub async fn end_wave(link: &Link, leads: Vec<NodeId>, end: &EndWave) -> Drained {
     for lead in leads.into_iter().filter(|&lead| link.is_up(lead)) {
-        if let Ok(drained) = call(&link, lead, Class::Control, &end).await {
-            return Event::WaveEnded { end, drained };
+        if let Ok(drained) = call(link, lead, Class::Control, end).await {
+            return drained;
         }
     }
-    Event::WaveEnded { drained: Drained { absent: end.invited, lagging: 0 }, end }
+    Drained { absent: end.invited, lagging: 0 }
 }

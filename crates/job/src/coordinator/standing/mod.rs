@@ -1,0 +1,287 @@
+//! Standing execution: a scheduled job's stage is run in rounds while its window is open, and the job only adds the rest.
+//!
+//! ```text
+//! input so far = history + new files
+//!
+//! each share's owner:  kept rows + new rows --reduce the touched slots--> results, copied to the coordinator
+//! all other tokens:    the ordinary stage over the whole input, whose tasks become shares if this is a round
+//! ```
+//!
+//! A one-off job is the case in which there are no shares. Only the job's own input defines its answer: shares are used
+//! only if all of their history is part of it.
+
+mod attempts;
+mod increment;
+mod shares;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use xorcast_model::engine::{Reuse, Source, StageId, StageInfo, TokenRange};
+use xorcast_model::{Digest, wire};
+
+use self::increment::Increment;
+use self::shares::{Share, Shares};
+use super::ledger::Kept;
+use super::outline::{Outlined, Work, outline};
+use super::{Run, prepare};
+use crate::Series;
+use crate::batches::Dealing;
+use crate::census::is_sparse;
+use crate::protocol::*;
+use crate::worker::overheard_bytes_max;
+
+/// A stage whose plan or side inputs keep changing gains nothing from rounds.
+const FRESH_STARTS_MAX: u32 = 4;
+/// What one increment brings each member of a cell. More would not fit in one wave.
+const NEW_BYTES_PER_MEMBER_MAX: u64 = SCHEDULED_TASK_BYTES_MAX * 2 / 3;
+
+/// By series and stage.
+#[derive(Default)]
+pub struct Standings(Mutex<BTreeMap<(Digest, StageId), Standing>>);
+
+#[derive(Clone)]
+struct Standing {
+    /// The boxes file what they keep under this.
+    key: Digest,
+    /// Of the plan and the side inputs.
+    fingerprint: Digest,
+    /// How many boxes had delivered when the tokens were dealt.
+    origins: usize,
+    fresh_starts: u32,
+    generation: u32,
+    shares: Shares,
+    maps_once: bool,
+    /// The input that the shares reflect. It stays published, for boxes that lack some of their rows.
+    history: Option<Arc<Outlined>>,
+}
+
+impl Standings {
+    /// Returns the keys that the boxes may forget.
+    pub fn retain(&self, is_wanted: impl Fn(&Digest) -> bool) -> Vec<Digest> {
+        self.0.lock().extract_if(.., |(series, _), _| !is_wanted(series)).map(|(_, standing)| standing.key).collect()
+    }
+
+    /// Whether a round would have work to do even without new files.
+    pub fn has_lost_owner(&self, series: Digest, is_up: impl Fn(xorcast_model::NodeId) -> bool) -> bool {
+        let all = self.0.lock();
+        let mut stages = all.range((series, 0)..=(series, StageId::MAX));
+        stages.any(|(_, standing)| standing.shares.all().iter().any(|share| !is_up(share.owner)))
+    }
+}
+
+/// A stage that could stand, with all its input.
+pub(super) struct Candidate<'a> {
+    pub series: Series,
+    pub reuse: Reuse,
+    pub info: &'a StageInfo,
+    pub sides: &'a [Vec<Bytes>],
+    pub inputs: &'a Manifest,
+}
+
+impl Candidate<'_> {
+    fn id(&self) -> (Digest, StageId) {
+        (self.series.name, self.info.id)
+    }
+
+    fn fingerprint(&self) -> Digest {
+        Digest::of(&wire::encode(&(self.reuse.fingerprint, self.info, self.sides)))
+    }
+}
+
+impl Run<'_> {
+    /// The results that a job can take from the stage's shares. The ordinary stage must do all other tokens.
+    pub(super) async fn reuse(&mut self, stage: &Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
+        let known = self.worker.standings.0.lock().get(&stage.id()).cloned();
+        let Some(mut standing) = known.filter(|it| it.fingerprint == stage.fingerprint()) else {
+            return Ok(Vec::new());
+        };
+        let Some((history, new)) = standing.shares.split(stage.inputs) else { return Ok(Vec::new()) };
+        if fitting(new.clone()).len() < new.len() {
+            return Ok(Vec::new());
+        }
+        self.timeline.add_bytes("reused", bytes_of(&history));
+        let mut outputs = self.update(stage, &mut standing, &new).await?;
+        let mut results = Vec::new();
+        for share in standing.shares.all() {
+            match (outputs.remove(&share.ranges), &share.results) {
+                (Some(output), _) => results.push((share.ranges.clone(), prepare::keep(output, &self.scratch)?)),
+                (None, Some(slots)) => {
+                    let chunks = slots.values().flatten().map(|chunk| self.scratch.keep(chunk.clone()));
+                    results.push((share.ranges.clone(), Kept::Inline(chunks.collect::<Result<_, _>>()?)));
+                }
+                (None, None) => {}
+            }
+        }
+        if !new.is_empty() {
+            standing.shares.cover(&new);
+            let history = self.remember(stage, standing, [history, new].concat());
+            self.to_announce.push(history);
+        }
+        Ok(results)
+    }
+
+    /// Brings the stage's shares up to the input so far, or as near as one wave allows. Gives their results, if they have
+    /// all of them for all of the input.
+    pub(super) async fn round(&mut self, stage: &Candidate<'_>) -> Outcome<Option<Vec<Kept>>> {
+        let known = self.worker.standings.0.lock().get(&stage.id()).cloned();
+        let is_fit = |it: &&Standing| it.fingerprint == stage.fingerprint() && stage.series.origins < 2 * it.origins;
+        let fit = known.as_ref().filter(is_fit).and_then(|it| Some((it.clone(), it.shares.split(stage.inputs)?)));
+        let (mut standing, (history, all_new)) = match fit {
+            Some(fit) => fit,
+            None => {
+                // Boxes that deliver for the first time are no sign that the next start will be in vain too.
+                let in_vain = |it: &Standing| it.fresh_starts + u32::from(stage.series.origins < 2 * it.origins);
+                let fresh_starts = known.as_ref().map_or(0, in_vain);
+                if fresh_starts > FRESH_STARTS_MAX {
+                    return Ok(None);
+                }
+                let standing = Standing {
+                    key: Digest::of(&wire::encode(&(self.job.key, stage.info.id))),
+                    fingerprint: stage.fingerprint(),
+                    origins: stage.series.origins,
+                    fresh_starts,
+                    generation: 0,
+                    shares: Shares::default(),
+                    maps_once: stage.info.combines,
+                    history: None,
+                };
+                let split = standing.shares.split(stage.inputs).expect("it has no history");
+                (standing, split)
+            }
+        };
+        let new = if history.is_empty() { all_new.clone() } else { fitting(all_new.clone()) };
+        self.has_more |= new.len() < all_new.len();
+        self.update(stage, &mut standing, &new).await?;
+        standing.shares.retain(|share| self.env.link.is_up(share.owner));
+        standing.shares.cover(&new);
+        let so_far = [history, new].concat();
+        if !standing.shares.is_whole() {
+            let covered: Vec<_> = standing.shares.all().iter().flat_map(|share| share.ranges.clone()).collect();
+            let spec = standing.spec(stage, None, true);
+            let dealing = if standing.shares.all().is_empty() { Dealing::Sliced } else { Dealing::Whole };
+            let outlined = outline(self.env, self.work(stage), &so_far, Some(spec), dealing);
+            for kept in self.run_outlined(stage.info, outlined, &covered).await? {
+                let Kept::Founded(founded) = kept else { unreachable!("a round's tasks keep their rows") };
+                standing.shares.add(Share::of(founded, standing.generation));
+            }
+            standing.maps_once |= is_sparse(standing.shares.all().iter().map(|it| it.bytes).sum(), bytes_of(&so_far));
+        }
+        standing.shares.settle();
+        let results: Option<Vec<_>> = standing.shares.all().iter().map(|share| share.results.clone()).collect();
+        if let Some(old) = known.filter(|old| old.key != standing.key) {
+            self.worker.spawn(self.worker.tell_all(Release::Ended(old.key)));
+        }
+        let history = self.remember(stage, standing, so_far);
+        prepare::announce(self.env.link.clone(), history).await;
+        let Some(results) = results.filter(|_| !self.has_more) else { return Ok(None) };
+        let chunks =
+            results.into_iter().flat_map(BTreeMap::into_values).flatten().map(|chunk| self.scratch.keep(chunk));
+        Ok(Some(vec![Kept::Inline(chunks.collect::<Result<_, _>>()?)]))
+    }
+
+    /// Drops the shares that could not be brought up to date. Gives the outputs that are too large to keep.
+    async fn update(
+        &mut self,
+        stage: &Candidate<'_>,
+        standing: &mut Standing,
+        new: &Manifest,
+    ) -> Outcome<BTreeMap<Vec<TokenRange>, TaskOutput>> {
+        let is_round = self.is_round;
+        standing.generation += 1;
+        let is_current = |share: &Share| new.is_empty() && (is_round || share.results.is_some());
+        let (mut current, mut stale): (Vec<_>, Vec<_>) = standing.shares.take().into_iter().partition(is_current);
+        let (mut outputs, before) =
+            (BTreeMap::new(), current.iter().chain(&stale).map(Share::result_count).sum::<u64>());
+        let budget_bytes = self.env.resources.scratch.budget().limit_bytes();
+        let may_overhear = (!is_round || stage.series.always_overhears) && stage.reuse.is_map_light;
+        let overhears = may_overhear && fits_overheard(new, overheard_bytes_max(budget_bytes));
+        let mut replaced = 0;
+        for dealing in [Dealing::Overheard, Dealing::Whole].into_iter().skip(usize::from(!overhears)) {
+            let Some(history) = standing.history.as_ref().filter(|_| !stale.is_empty()) else { break };
+            let spec = standing.spec(stage, Some(history.key()), is_round);
+            let increment = Increment {
+                worker: self.worker,
+                outlined: Arc::new(outline(self.env, self.work(stage), new, Some(spec), dealing)),
+                history,
+                is_round,
+                shuffle: (dealing == Dealing::Whole && !standing.maps_once).then_some(self.job.shuffle),
+                maps_once: standing.maps_once && dealing == Dealing::Whole,
+                are_results_large: standing.shares.are_results_large,
+                oldest_generation: current.iter().chain(&stale).map(|share| share.generation).min().unwrap_or(0),
+            };
+            let updates = increment.run(&stale, &mut self.timeline).await?;
+            for (mut share, update) in std::mem::take(&mut stale).into_iter().zip(updates) {
+                let Some((owner, id, updated)) = update else {
+                    stale.push(share);
+                    continue;
+                };
+                let was = share.result_count();
+                let (output, reduced) = share.update(owner, id, standing.generation, updated);
+                replaced += was + reduced - share.result_count().min(was + reduced);
+                self.timeline.count("results_reduced", reduced);
+                outputs.extend(output.map(|output| (share.ranges.clone(), output)));
+                current.push(share);
+            }
+        }
+        let lost = stale.iter().map(Share::result_count).sum::<u64>();
+        self.timeline.count("results_reused", before.saturating_sub(replaced + lost));
+        current.into_iter().for_each(|share| standing.shares.add(share));
+        Ok(outputs)
+    }
+
+    fn work<'a>(&'a self, stage: &Candidate<'a>) -> Work<'a> {
+        Work { job: self.job.key, query: &self.job.query, info: stage.info, sides: stage.sides }
+    }
+
+    fn remember(&mut self, stage: &Candidate<'_>, mut standing: Standing, so_far: Manifest) -> Arc<Outlined> {
+        let topic = |(input, source): (u16, &Source)| match source {
+            Source::Table(table) if stage.reuse.is_map_light => Some((input, *stage.series.topics.get(table)?)),
+            _ => None,
+        };
+        let topics = (0..).zip(&stage.info.inputs).filter_map(topic).collect();
+        let spec = StandingSpec { topics, ..standing.spec(stage, None, false) };
+        // A later job may be urgent, whatever this one is.
+        let work = Work { job: standing.key, ..self.work(stage) };
+        let history = outline(&self.worker.env, work, &so_far, Some(spec), Dealing::Whole);
+        let history = self.worker.desk.publish(Arc::new(history));
+        standing.history = Some(history.clone());
+        self.worker.standings.0.lock().insert(stage.id(), standing);
+        history
+    }
+}
+
+impl Standing {
+    fn spec(&self, stage: &Candidate<'_>, history: Option<Digest>, is_round: bool) -> StandingSpec {
+        let (key, generation, has_slots) = (self.key, self.generation, stage.reuse.has_slots);
+        StandingSpec { key, generation, has_slots, is_round, history, topics: Vec::new() }
+    }
+}
+
+fn bytes_of(manifest: &Manifest) -> u64 {
+    manifest.iter().map(|entry| entry.object.bytes).sum()
+}
+
+/// As much of the new input as one increment can take.
+fn fitting(mut new: Manifest) -> Manifest {
+    let mut by_cell = BTreeMap::<_, u64>::new();
+    new.retain(|Entry { object, .. }| {
+        let (cell, bytes) = (&object.placement.cell, by_cell.entry(object.placement.cell.clone()).or_default());
+        *bytes += object.bytes;
+        *bytes == object.bytes || *bytes <= NEW_BYTES_PER_MEMBER_MAX * cell.members.len() as u64
+    });
+    new
+}
+
+fn fits_overheard(new: &Manifest, bytes_max: usize) -> bool {
+    let mut by_cell = BTreeMap::<_, (u64, usize)>::new();
+    for Entry { object, .. } in new {
+        let (bytes, objects) = by_cell.entry(&object.placement.cell).or_default();
+        (*bytes, *objects) = (*bytes + object.bytes, *objects + 1);
+    }
+    by_cell
+        .values()
+        .all(|&(bytes, objects)| bytes <= bytes_max as u64 && objects <= crate::worker::OVERHEARD_OBJECTS_MAX)
+}

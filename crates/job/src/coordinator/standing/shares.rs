@@ -1,0 +1,148 @@
+//! Who owns which tokens, their results, and exactly which input those reflect. It knows nothing of time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use xorcast_model::engine::TokenRange;
+use xorcast_model::{Digest, NodeId};
+
+use crate::coordinator::buckets::is_exact_cover;
+use crate::protocol::*;
+
+/// Of all shares together. One box finishes a job only if its results are about half of this.
+const RESULT_BYTES_MAX: usize = 16 << 20;
+
+/// Some tokens, whose rows one box keeps.
+#[derive(Clone)]
+pub struct Share {
+    pub ranges: Vec<TokenRange>,
+    pub owner: NodeId,
+    /// The owner's tasks that have left its rows, and the oldest generation among them.
+    pub tasks: Vec<WaveId>,
+    pub generation: u32,
+    /// Of its rows.
+    pub bytes: u64,
+    /// The chunks of each slot that has any. `None` if any slot's are not known.
+    pub results: Option<BTreeMap<u8, Vec<Bytes>>>,
+    are_results_large: bool,
+}
+
+impl Share {
+    pub fn of(Founded { owner, id, ranges, bytes, output }: Founded, generation: u32) -> Self {
+        let mut share =
+            Self { ranges, owner, tasks: vec![id], generation, bytes, results: None, are_results_large: false };
+        share.take_output(output);
+        share
+    }
+
+    /// Gives an output that is not kept here, and the number of slots that were reduced.
+    pub fn update(
+        &mut self,
+        owner: NodeId,
+        id: WaveId,
+        generation: u32,
+        updated: Updated,
+    ) -> (Option<TaskOutput>, u64) {
+        (self.owner, self.tasks, self.generation) = (owner, vec![id], generation);
+        self.bytes += updated.traffic.new_bytes();
+        self.take_output(updated.output)
+    }
+
+    /// A share without results is always asked for all of its slots.
+    fn take_output(&mut self, output: ShareOutput) -> (Option<TaskOutput>, u64) {
+        let mut results = self.results.take().unwrap_or_default();
+        match output {
+            ShareOutput::BySlot(slots) => {
+                let reduced = slots.iter().filter(|(_, chunks)| !chunks.is_empty()).count();
+                results.extend(slots);
+                results.retain(|_, chunks| !chunks.is_empty());
+                self.results = Some(results);
+                return (None, reduced as u64);
+            }
+            ShareOutput::Whole(output) => return (Some(*output), 1),
+            ShareOutput::TooLarge => self.are_results_large = true,
+            ShareOutput::Unknown => {}
+        }
+        (None, 0)
+    }
+
+    pub fn result_count(&self) -> u64 {
+        self.results.as_ref().map_or(0, |slots| slots.len() as u64)
+    }
+
+    fn join(&mut self, other: Self) {
+        self.ranges.extend(other.ranges);
+        TokenRange::tidy(&mut self.ranges);
+        self.tasks.extend(other.tasks);
+        (self.generation, self.bytes) = (self.generation.min(other.generation), self.bytes + other.bytes);
+        self.results = self.results.take().zip(other.results).map(|(mut slots, more)| {
+            more.into_iter().for_each(|(slot, chunks)| slots.entry(slot).or_default().extend(chunks));
+            slots
+        });
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Shares {
+    shares: Vec<Share>,
+    /// The layers in which each object of the history came. An object is known by its content, since repair may move it.
+    history: BTreeMap<(u16, Digest), Vec<u32>>,
+    layers: u32,
+    /// Rounds then only shuffle, and the job reduces everything.
+    pub are_results_large: bool,
+}
+
+impl Shares {
+    pub fn all(&self) -> &[Share] {
+        &self.shares
+    }
+
+    pub fn take(&mut self) -> Vec<Share> {
+        std::mem::take(&mut self.shares)
+    }
+
+    pub fn add(&mut self, share: Share) {
+        self.are_results_large |= share.are_results_large;
+        self.shares.push(share);
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&Share) -> bool) {
+        self.shares.retain(is_kept);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        is_exact_cover(self.shares.iter().flat_map(|share| &share.ranges).copied().collect())
+    }
+
+    /// Ends a round. Each box is left with one share, since a wave has one task for it.
+    pub fn settle(&mut self) {
+        assert!(self.is_whole(), "a round's shares must cover every token exactly once");
+        self.shares.sort_by_key(|share| share.owner);
+        self.shares.dedup_by(|next, share| (next.owner == share.owner).then(|| share.join(next.clone())).is_some());
+        let chunks = self.shares.iter().flat_map(|share| share.results.iter().flat_map(BTreeMap::values).flatten());
+        self.are_results_large |= chunks.map(Bytes::len).sum::<usize>() > RESULT_BYTES_MAX;
+        if self.are_results_large {
+            self.shares.iter_mut().for_each(|share| share.results = None);
+        }
+    }
+
+    /// Parts an input into the history and the rest, each in order of layer. `None` if some of the history is not in it.
+    pub fn split(&self, input: &Manifest) -> Option<(Manifest, Manifest)> {
+        let mut unmatched = self.history.clone();
+        let with_layer = |entry: &Entry| {
+            let layer = unmatched.get_mut(&(entry.input, entry.object.digest)).and_then(Vec::pop);
+            Entry { layer: layer.unwrap_or(self.layers), ..entry.clone() }
+        };
+        let mut history: Manifest = input.iter().map(with_layer).collect();
+        history.sort_by_key(|entry| (entry.layer, entry.input, entry.object.digest));
+        let new = history.split_off(history.partition_point(|entry| entry.layer < self.layers));
+        unmatched.values().all(Vec::is_empty).then_some((history, new))
+    }
+
+    /// Every share that is left now reflects these too.
+    pub fn cover(&mut self, new: &Manifest) {
+        new.iter()
+            .for_each(|entry| self.history.entry((entry.input, entry.object.digest)).or_default().push(self.layers));
+        self.layers += 1;
+    }
+}

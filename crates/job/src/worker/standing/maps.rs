@@ -1,0 +1,168 @@
+//! Map output that outlives its round: of the batches that this box holds, and of whole objects that it has overheard.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use xorcast_model::engine::{EngineError, Mapped, SLOTS, Slots, Stage};
+use xorcast_model::{Cpu, Digest};
+
+pub const OVERHEARD_OBJECTS_MAX: usize = 512;
+
+/// The output of one call of the map.
+#[derive(Clone)]
+pub struct Mapping {
+    pub output: Arc<dyn Mapped>,
+    /// It has no rows in the others.
+    pub slots: Slots,
+    pub bytes: usize,
+}
+
+impl Mapping {
+    pub fn unweighed(output: Arc<dyn Mapped>) -> Self {
+        Self { output, slots: Slots::MAX, bytes: 0 }
+    }
+
+    pub fn weighed(output: Arc<dyn Mapped>, has_slots: bool) -> Result<Self, EngineError> {
+        let (mut slots, mut bytes) = (0, 0);
+        output.weigh(&mut |token, weight| {
+            slots |= 1 << if has_slots { token as usize % SLOTS } else { 0 };
+            bytes += weight as usize;
+        })?;
+        Ok(Self { output, slots, bytes })
+    }
+}
+
+/// A standing stage's key, and a digest of the chunks that were mapped.
+pub type UnitKey = (Digest, Digest);
+
+/// The oldest output goes first. Its slots are remembered, so it is mapped again only if one of them is asked for.
+pub struct MapCache {
+    bytes_max: usize,
+    units: Mutex<Units>,
+}
+
+#[derive(Default)]
+struct Units {
+    by_key: BTreeMap<UnitKey, (Option<Slots>, Arc<OnceCell<Mapping>>)>,
+    order: VecDeque<(UnitKey, usize)>,
+    bytes: usize,
+}
+
+impl MapCache {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, units: Mutex::default() }
+    }
+
+    pub fn slots(&self, key: UnitKey) -> Option<Slots> {
+        self.units.lock().by_key.get(&key)?.0
+    }
+
+    pub async fn get_or_map<E>(
+        &self,
+        key: UnitKey,
+        map: impl Future<Output = Result<Mapping, E>>,
+    ) -> Result<Mapping, E> {
+        let cell = self.units.lock().by_key.entry(key).or_default().1.clone();
+        cell.get_or_try_init(async || map.await.inspect(|mapping| self.note(key, mapping))).await.cloned()
+    }
+
+    fn note(&self, key: UnitKey, mapping: &Mapping) {
+        let units = &mut *self.units.lock();
+        let Some((slots, _)) = units.by_key.get_mut(&key) else { return };
+        *slots = Some(mapping.slots);
+        units.order.push_back((key, mapping.bytes));
+        units.bytes += mapping.bytes;
+        units.shrink_to(self.bytes_max);
+    }
+
+    /// For a job that would otherwise spill.
+    pub fn evict_all(&self) {
+        self.units.lock().shrink_to(0);
+    }
+
+    pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
+        let units = &mut *self.units.lock();
+        units.by_key.retain(|(key, _), _| is_live(key));
+        units.order.retain(|((key, _), _)| is_live(key));
+        units.bytes = units.order.iter().map(|(_, bytes)| bytes).sum();
+    }
+}
+
+impl Units {
+    fn shrink_to(&mut self, bytes_max: usize) {
+        while self.bytes > bytes_max
+            && let Some((oldest, bytes)) = self.order.pop_front()
+        {
+            self.bytes -= bytes;
+            self.by_key.entry(oldest).and_modify(|(_, cell)| *cell = Arc::default());
+        }
+    }
+}
+
+/// A standing stage's key, one of its inputs, and an object's digest.
+pub type ObjectKey = (Digest, u16, Digest);
+
+/// Every box of a cell hears each file's broadcast. If it maps what it hears, its own cell's rows need no shuffle, and it
+/// can give another cell all of them.
+pub struct Overheard {
+    bytes_max: usize,
+    /// Oldest first.
+    objects: Mutex<VecDeque<(ObjectKey, Arc<Heard>)>>,
+}
+
+pub struct Heard {
+    bytes: usize,
+    /// Until they are mapped.
+    chunks: Mutex<Vec<Bytes>>,
+    mapping: OnceCell<Mapping>,
+}
+
+impl Overheard {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, objects: Mutex::default() }
+    }
+
+    pub fn add(&self, key: ObjectKey, chunks: Vec<Bytes>) -> Arc<Heard> {
+        let bytes = chunks.iter().map(Bytes::len).sum();
+        let heard = Arc::new(Heard { bytes, chunks: Mutex::new(chunks), mapping: OnceCell::new() });
+        let mut objects = self.objects.lock();
+        if let Some((_, known)) = objects.iter().find(|(known, _)| *known == key) {
+            return known.clone();
+        }
+        objects.push_back((key, heard.clone()));
+        let mut bytes: usize = objects.iter().map(|(_, heard)| heard.bytes).sum();
+        while bytes > self.bytes_max || objects.len() > OVERHEARD_OBJECTS_MAX {
+            bytes -= objects.pop_front().map_or(0, |(_, oldest)| oldest.bytes);
+        }
+        heard
+    }
+
+    pub fn get(&self, key: ObjectKey) -> Option<Arc<Heard>> {
+        self.objects.lock().iter().find(|(known, _)| *known == key).map(|(_, heard)| heard.clone())
+    }
+
+    pub fn retain(&self, is_wanted: impl Fn(&ObjectKey) -> bool) {
+        self.objects.lock().retain(|(key, _)| is_wanted(key));
+    }
+}
+
+impl Heard {
+    pub async fn map(
+        &self,
+        cpu: &Cpu,
+        stage: Arc<dyn Stage>,
+        input: u16,
+        has_slots: bool,
+    ) -> Result<Mapping, EngineError> {
+        let map = async || {
+            let chunks = self.chunks.lock().clone();
+            cpu.heavy(move || Mapping::weighed(stage.map(input.into(), &chunks)?, has_slots)).await
+        };
+        let mapping = self.mapping.get_or_try_init(map).await?.clone();
+        self.chunks.lock().clear();
+        Ok(mapping)
+    }
+}

@@ -1,0 +1,58 @@
+//! What a box keeps for standing jobs from one round to the next. All of it is a cache: losing any costs only time.
+
+mod maps;
+mod streams;
+pub mod update;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use xorcast_model::Digest;
+use xorcast_model::engine::Stage;
+
+pub use self::maps::{MapCache, Mapping, OVERHEARD_OBJECTS_MAX, Overheard, UnitKey};
+pub use self::streams::KeptStreams;
+
+/// Shares of the box's memory budget, in eighths. The rest is for the tasks that run.
+const MAPS_EIGHTHS: usize = 2;
+const STREAMS_EIGHTHS: usize = 2;
+const OVERHEARD_EIGHTHS: usize = 3;
+
+type Planned = Arc<OnceCell<Arc<dyn Stage>>>;
+
+/// Everything is filed under the key of its standing stage, and goes when the box has no stage with that key left.
+pub struct Caches {
+    pub maps: MapCache,
+    pub overheard: Overheard,
+    pub streams: KeptStreams,
+    engines: Mutex<BTreeMap<Digest, Planned>>,
+}
+
+pub fn overheard_bytes_max(budget_bytes: usize) -> usize {
+    budget_bytes / 8 * OVERHEARD_EIGHTHS
+}
+
+impl Caches {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self {
+            maps: MapCache::new(budget_bytes / 8 * MAPS_EIGHTHS),
+            overheard: Overheard::new(overheard_bytes_max(budget_bytes)),
+            streams: KeptStreams::new(budget_bytes / 8 * STREAMS_EIGHTHS),
+            engines: Mutex::default(),
+        }
+    }
+
+    /// Planning takes tens of milliseconds, and every round has the same plan.
+    pub fn engine(&self, key: Digest) -> Planned {
+        self.engines.lock().entry(key).or_default().clone()
+    }
+
+    pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
+        self.engines.lock().retain(|key, _| is_live(key));
+        self.maps.retain(&is_live);
+        self.overheard.retain(|(key, ..)| is_live(key));
+        self.streams.retain(&is_live);
+    }
+}

@@ -1,0 +1,118 @@
+//! The rows of the keys that this box owns, slot by slot.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use xorcast_model::engine::{SLOTS, Slots};
+use xorcast_model::{Blob, Digest};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::protocol::WaveId;
+
+/// Streams that stay for minutes, with a digest that is checked before each use.
+#[derive(Clone)]
+pub struct Rows {
+    pub blob: Blob,
+    digest: u64,
+}
+
+impl Rows {
+    pub fn new(blob: Blob) -> Self {
+        Self { digest: blob.in_memory().map_or(0, xxh3_64), blob }
+    }
+
+    fn is_intact(&self) -> bool {
+        self.blob.in_memory().is_some_and(|bytes| xxh3_64(bytes) == self.digest)
+    }
+}
+
+/// For each slot all its rows so far, or `None` if this box does not have them all.
+pub type BySlot = [Option<Vec<Rows>>; SLOTS];
+
+/// What each task has left behind, under its ID. The coordinator names the ones that a later task builds on.
+pub struct KeptStreams {
+    bytes_max: usize,
+    kept: Mutex<Kept>,
+}
+
+#[derive(Default)]
+struct Kept {
+    by_key: BTreeMap<Digest, Shelf>,
+    /// Counts the tasks, to tell which slot was touched longest ago.
+    tasks: u64,
+}
+
+#[derive(Default)]
+struct Shelf {
+    by_task: BTreeMap<WaveId, (u32, BySlot)>,
+    touched_at: [u64; SLOTS],
+}
+
+impl KeptStreams {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, kept: Mutex::default() }
+    }
+
+    /// The rows of these tasks together. A task that follows none knows nothing of the past.
+    pub fn get(&self, key: Digest, tasks: &[WaveId], wanted: Slots) -> BySlot {
+        let found: Option<Vec<BySlot>> = {
+            let kept = self.kept.lock();
+            tasks.iter().map(|task| Some(kept.by_key.get(&key)?.by_task.get(task)?.1.clone())).collect()
+        };
+        std::array::from_fn(|slot| {
+            let parts = found.as_ref().filter(|found| !found.is_empty())?.iter().map(|rows| rows[slot].clone());
+            let rows = parts.collect::<Option<Vec<_>>>()?.concat();
+            (wanted >> slot & 1 == 0 || rows.iter().all(Rows::is_intact)).then_some(rows)
+        })
+    }
+
+    /// Rows that have spilled are not kept: to fetch them again costs less than the wear on the flash.
+    pub fn put(
+        &self,
+        key: Digest,
+        task: WaveId,
+        generations: std::ops::RangeInclusive<u32>,
+        mut rows: BySlot,
+        touched: Slots,
+    ) {
+        let is_spilled = |rows: &mut Vec<Rows>| rows.iter().any(|rows| rows.blob.in_memory().is_none());
+        rows.iter_mut().for_each(|rows| _ = rows.take_if(is_spilled));
+        let kept = &mut *self.kept.lock();
+        kept.tasks += 1;
+        let shelf = kept.by_key.entry(key).or_default();
+        shelf.by_task.retain(|_, (generation, _)| *generation >= *generations.start());
+        shelf.by_task.insert(task, (*generations.end(), rows));
+        crate::slots::each(touched).for_each(|slot| shelf.touched_at[slot] = kept.tasks);
+        kept.shrink_to(self.bytes_max);
+    }
+
+    pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
+        self.kept.lock().by_key.retain(|key, _| is_live(key));
+    }
+}
+
+impl Kept {
+    fn shrink_to(&mut self, bytes_max: usize) {
+        let mut slots = Vec::new();
+        for (&key, shelf) in &self.by_key {
+            slots.extend((0..SLOTS).map(|slot| (shelf.touched_at[slot], key, slot, shelf.bytes(slot))));
+        }
+        slots.sort_unstable();
+        let mut bytes: usize = slots.iter().map(|&(.., bytes)| bytes).sum();
+        for (_, key, slot, freed) in slots.into_iter().filter(|&(.., bytes)| bytes > 0) {
+            if bytes <= bytes_max {
+                break;
+            }
+            bytes -= freed;
+            self.by_key.entry(key).or_default().by_task.values_mut().for_each(|(_, rows)| rows[slot] = None);
+        }
+    }
+}
+
+impl Shelf {
+    /// Tasks share the rows of those that they follow.
+    fn bytes(&self, slot: usize) -> usize {
+        let rows = self.by_task.values().flat_map(|(_, rows)| rows[slot].iter().flatten());
+        BTreeMap::from_iter(rows.map(|rows| (rows.digest, rows.blob.len()))).into_values().sum()
+    }
+}

@@ -1,0 +1,5 @@
+//! Whole jobs on the simulated network, with the toy engine.
+
+mod cluster;
+mod one_off;
+mod rounds;

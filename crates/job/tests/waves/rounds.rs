@@ -1,0 +1,214 @@
+//! Jobs that build on rounds over an input that grows.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_job::{JobSpec, Series};
+use xorcast_model::*;
+use xorcast_net::sim::Conditions;
+use xorcast_vault::Purpose;
+
+use crate::cluster::*;
+
+const ROWS_PER_FILE: usize = 4000;
+const SETUP: Setup = Setup { rows_per_box: ROWS_PER_FILE, ..SMALL };
+
+/// A window that is open. Box 0 leads.
+struct Open {
+    cluster: Cluster,
+    verb: &'static str,
+    rng: StdRng,
+    always_overhears: bool,
+}
+
+impl Open {
+    async fn start(setup: Setup, verb: &'static str) -> Self {
+        Self { cluster: Cluster::start(setup).await, verb, rng: StdRng::seed_from_u64(2), always_overhears: false }
+    }
+
+    /// A file from each of these boxes, over as many keys.
+    async fn deliver(&mut self, origins: impl IntoIterator<Item = usize>, keys: u32) {
+        for origin in origins {
+            let rows: Vec<_> =
+                (0..ROWS_PER_FILE).map(|_| (self.rng.random_range(0..keys), self.rng.random())).collect();
+            let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
+            let put = self.cluster.boxes[origin].vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")));
+            self.cluster.objects.push(put.await.unwrap());
+            self.cluster.rows.extend(rows);
+        }
+    }
+
+    fn spec(&mut self) -> JobSpec {
+        let series = Series {
+            name: Digest::of(b"series"),
+            topics: [("t".to_owned(), Digest::of(b"topic"))].into(),
+            origins: self.cluster.boxes.len(),
+            always_overhears: self.always_overhears,
+        };
+        let key = Digest::of(&self.rng.random::<[u8; 8]>());
+        JobSpec { key, series: Some(series), ..self.cluster.job(self.verb, Shuffle::Coded) }
+    }
+
+    async fn try_round(&mut self) -> Result<bool, JobError> {
+        let (spec, worker) = (self.spec(), &self.cluster.boxes[0].worker);
+        let key = spec.key;
+        let outcome = timeout(Duration::from_secs(120), worker.round(spec)).await.expect("the round hangs");
+        worker.release(key);
+        outcome
+    }
+
+    async fn round(&mut self) {
+        while self.try_round().await.unwrap() {}
+    }
+
+    /// Three rounds, and then one more file from each box.
+    async fn fill(&mut self) {
+        for _ in 0..3 {
+            self.round().await;
+            self.deliver(0..self.cluster.boxes.len(), 800).await;
+        }
+    }
+
+    async fn job(&mut self) -> JobStats {
+        let spec = self.spec();
+        self.cluster.check(0, self.verb, spec).await
+    }
+}
+
+fn counted(stats: &JobStats, name: &str) -> u64 {
+    stats.bytes.get(name).or(stats.counts.get(name)).copied().unwrap_or(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_job_moves_only_the_last_files_and_none_of_them_within_a_cell() {
+    for always_overhears in [false, true] {
+        let mut open = Open { always_overhears, ..Open::start(SETUP, "group").await };
+        open.fill().await;
+        let (stats, last_files_bytes) = (open.job().await, 16 * ROWS_PER_FILE as u64 * 12);
+        assert_eq!(counted(&stats, "reused"), 3 * last_files_bytes, "{stats:#?}");
+        assert!(counted(&stats, "cross_segment") < last_files_bytes * 6 / 10, "{stats:#?}");
+        assert_eq!(
+            ["rebuilt", "shuffle_sent", "pulled_in_cell"].map(|name| counted(&stats, name)),
+            [0; 3],
+            "{stats:#?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_file_costs_only_the_results_that_it_changes() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.job().await;
+    open.deliver([5], 2).await;
+    let stats = open.job().await;
+    assert!(
+        (1..=2).contains(&counted(&stats, "results_reduced")) && counted(&stats, "results_reused") > 100,
+        "{stats:#?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_stage_is_right_after_rounds_even_with_no_memory_to_keep_rows() {
+    for verb in ["group", "combine", "filter", "rekey", "sort"] {
+        for budget_bytes in [usize::MAX, 400 << 10, 0] {
+            let mut open = Open::start(Setup { budget_bytes, ..SETUP }, verb).await;
+            open.fill().await;
+            assert_eq!(counted(&open.job().await, "reused") > 0, verb != "sort", "{verb}");
+            open.deliver([3], 800).await;
+            open.job().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_lacks_a_file_of_the_rounds_uses_none_of_their_work() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.cluster.objects.remove(0);
+    open.cluster.rows.drain(..ROWS_PER_FILE);
+    assert_eq!(counted(&open.job().await, "reused"), 0);
+    open.round().await;
+    assert!(counted(&open.job().await, "reused") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_is_listed_twice_counts_twice() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.cluster.objects.push(open.cluster.objects[0].clone());
+    open.cluster.rows.extend_from_within(..ROWS_PER_FILE);
+    open.job().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_query_under_the_same_name_starts_afresh() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.verb = "filter";
+    assert_eq!(counted(&open.job().await, "reused"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_error_is_the_jobs_and_not_the_rounds() {
+    let mut open = Open::start(SETUP, "fail").await;
+    open.fill().await;
+    let spec = open.spec();
+    let failed = open.cluster.boxes[0].worker.coordinate(spec).await;
+    assert_eq!(failed.unwrap_err(), JobError::Query("the sum does not fit".to_owned()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_that_die_or_pause_at_the_close_hold_nothing_up() {
+    for delay_ms in [0, 2, 5, 10, 20] {
+        let mut open = Open::start(SETUP, "group").await;
+        open.fill().await;
+        let (spec, cluster) = (open.spec(), &open.cluster);
+        let strike = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            [15, 3].into_iter().for_each(|node| cluster.kill(node));
+            [14, 7].into_iter().for_each(|node| cluster.network.pause(NodeId(node)));
+        };
+        let (stats, ()) = tokio::join!(cluster.check(0, "group", spec), strike);
+        // Simulated time. The roll call would take 2 s to find them down.
+        assert!(stats.seconds["shuffle"] < 1.0, "{delay_ms}: {stats:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_restarts_has_its_rows_rebuilt() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.cluster.kill(5);
+    let disk = open.cluster.boxes[5].disk.clone();
+    open.cluster.boxes[5] = Host::start(&open.cluster.network, NodeId(5), &SETUP, disk).await;
+    sleep(Duration::from_secs(3)).await;
+    assert!(counted(&open.job().await, "rebuilt") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rounds_that_are_cut_short_or_lose_boxes_and_packets_leave_the_answer_right() {
+    for seed in 0..24 {
+        let mut open = Open::start(SETUP, ["group", "combine", "rekey"][seed as usize % 3]).await;
+        let (mut rng, mut alive) = (StdRng::seed_from_u64(seed), Vec::from_iter(0..16));
+        open.cluster.network.set_conditions(Conditions {
+            loss: 0.03,
+            duplication: 0.02,
+            corruption: 0.01,
+            ..Default::default()
+        });
+        for step in 0..6 {
+            let cut_at = Instant::now() + Duration::from_millis(rng.random_range(0..400));
+            _ = tokio::time::timeout_at(cut_at, open.try_round()).await;
+            if step % 2 == 0 {
+                open.cluster.kill(alive.remove(rng.random_range(1..alive.len())) as u16);
+            }
+            open.deliver(alive.iter().copied().filter(|_| rng.random_bool(0.5)), 800).await;
+            if step >= 4 {
+                open.job().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Decides when an open window's next round is due. It owns no clock.
+
+use std::time::Duration;
+
+use xorcast_catalog::Position;
+
+/// Collectors deliver at about the same time, and a round is cheapest after the last of them.
+const QUIET: Duration = Duration::from_millis(400);
+/// Each round has a fixed cost, so a window has about this many, and a few more towards its close.
+const ROUNDS_PER_WINDOW: i64 = 15;
+/// Unless this much has come for each box, which is enough for XOR to gain what it can.
+const ROUND_BYTES_PER_BOX: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The input's last change, and since when it has been seen.
+    seen: Option<(Position, i64)>,
+    /// The change and the bytes that the last round had in full.
+    covered: (Position, u64),
+    next_unix_ms: i64,
+    last_ms: i64,
+    failures: u32,
+}
+
+pub(super) struct Outlook {
+    pub changed_at: Position,
+    pub bytes: u64,
+    pub boxes: u64,
+    pub has_lost_owner: bool,
+    pub close_unix_ms: i64,
+    pub window_ms: i64,
+}
+
+impl Pace {
+    pub fn is_due(&mut self, outlook: &Outlook, now_unix_ms: i64) -> bool {
+        self.seen.take_if(|(changed_at, _)| *changed_at != outlook.changed_at);
+        let (_, since_unix_ms) = *self.seen.get_or_insert((outlook.changed_at, now_unix_ms));
+        if self.next_unix_ms == 0 && outlook.bytes > 0 {
+            self.next_unix_ms = now_unix_ms;
+        }
+        let is_quiet = now_unix_ms - since_unix_ms >= QUIET.as_millis() as i64;
+        // Files that never pause must not put a round off for ever.
+        let has_waited =
+            now_unix_ms >= self.next_unix_ms + if is_quiet { 0 } else { self.interval_ms(outlook, now_unix_ms) / 2 };
+        let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
+        let is_urgent = self.failures == 0 && ((has_much && is_quiet) || outlook.has_lost_owner);
+        let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || outlook.has_lost_owner);
+        has_work && (has_waited || is_urgent) && outlook.close_unix_ms - now_unix_ms > self.last_ms
+    }
+
+    /// Halving towards the close, so that little is left for the job whenever the last files come.
+    fn interval_ms(&self, outlook: &Outlook, now_unix_ms: i64) -> i64 {
+        (outlook.window_ms / ROUNDS_PER_WINDOW).min((outlook.close_unix_ms - now_unix_ms) / 2)
+    }
+
+    /// `has_more` is `None` if the round failed.
+    pub fn note(&mut self, outlook: &Outlook, began_unix_ms: i64, took: Duration, has_more: Option<bool>) {
+        self.failures = if has_more.is_some() { 0 } else { self.failures + 1 };
+        // A first round also deals the tokens, and says little of the next.
+        self.last_ms = took.as_millis() as i64 / if self.covered.1 == 0 { 2 } else { 1 };
+        if has_more == Some(false) {
+            self.covered = (outlook.changed_at, outlook.bytes);
+        }
+        let pause_ms =
+            if has_more == Some(true) { 0 } else { self.interval_ms(outlook, began_unix_ms).max(2 * self.last_ms) };
+        self.next_unix_ms = began_unix_ms + pause_ms;
+    }
+}

@@ -1,0 +1,106 @@
+//! Runs rounds of each schedule's job while its window is open, for as long as this box leads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Leadership, RankedSchedule, State};
+use xorcast_job::Worker;
+use xorcast_model::{Digest, Window, wire};
+
+use super::RECENT_WINDOWS;
+use super::close::{Nearness, nearness};
+use super::pace::{Outlook, Pace};
+use crate::Node;
+use crate::standing::series_name;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The boxes forget what this box can no longer use.
+struct Forget<'a>(&'a Worker);
+
+impl Drop for Forget<'_> {
+    fn drop(&mut self) {
+        self.0.retain_series(|_| false);
+    }
+}
+
+/// The first schedule's rounds wait for no other's.
+pub(super) async fn run(node: &Node, lead: &Leadership) {
+    let (_forget, background) = (Forget(&node.worker), node.worker.in_background());
+    tokio::join!(run_in_turn(node, lead, &node.worker, 0..1), run_in_turn(node, lead, &background, 1..usize::MAX));
+}
+
+async fn run_in_turn(node: &Node, lead: &Leadership, worker: &Worker, places: Range<usize>) {
+    let mut paces = BTreeMap::<Digest, Pace>::new();
+    loop {
+        sleep(LOOK_INTERVAL).await;
+        let schedules = lead.state(State::ranked_schedules);
+        if schedules.is_empty() {
+            worker.retain_series(|_| false);
+        }
+        for place in places.start..places.end.min(schedules.len()) {
+            let Ok(now_unix_ms) = node.grid_unix_ms().await else { break };
+            let kept = recent_series(&schedules, now_unix_ms);
+            worker.retain_series(|series| kept.contains(series));
+            paces.retain(|series, _| kept.contains(series));
+            let (RankedSchedule { name, schedule, .. }, ahead) = (&schedules[place], &schedules[..=place]);
+            let window = Window::containing(now_unix_ms / 1000, schedule.window_s);
+            let (changed_at, bytes) = lead.state(|state| state.last_change(&schedule.tables, window));
+            let series = series_name(name, window);
+            let outlook = Outlook {
+                changed_at,
+                bytes,
+                boxes: node.link.grid().members.len() as u64,
+                has_lost_owner: worker.has_lost_owner(series),
+                close_unix_ms: window.close_unix_ms(schedule.window_s),
+                window_ms: i64::from(schedule.window_s) * 1000,
+            };
+            let (pace, began) = (paces.entry(series).or_default(), Instant::now());
+            let must_yield =
+                || lead.state(|state| is_pressed(state, ahead, now_unix_ms + began.elapsed().as_millis() as i64));
+            if window < schedule.from || !pace.is_due(&outlook, now_unix_ms) || must_yield() {
+                continue;
+            }
+            let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
+            let key = Digest::of(&wire::encode(&(series, lead.term(), changed_at, now_unix_ms)));
+            let (_running, is_suspended) = watch::channel(false);
+            let spec = node.job_spec(key, input, Some((name, window)), schedule.options.shuffle, is_suspended);
+            let pressed = async {
+                while !must_yield() {
+                    sleep(LOOK_INTERVAL).await;
+                }
+            };
+            let has_more = tokio::select! { biased;
+                outcome = worker.round(spec) => outcome.inspect_err(|error| tracing::warn!(name, %error, "a round failed")).ok(),
+                () = pressed => None,
+            };
+            worker.release(key);
+            tracing::info!(schedule = name, %window, bytes, took = ?began.elapsed(), ?has_more, "round");
+            pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
+        }
+    }
+}
+
+/// Of the open windows, and of those in which late rows should cost only what they change.
+fn recent_series(schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Digest> {
+    let mut recent = BTreeSet::new();
+    for RankedSchedule { name, schedule, .. } in schedules {
+        let window =
+            |back| Window::containing(now_unix_ms / 1000 - back * i64::from(schedule.window_s), schedule.window_s);
+        recent.extend((0..=RECENT_WINDOWS as i64).map(|back| series_name(name, window(back))));
+    }
+    recent
+}
+
+/// Whether one of these schedules is about to make its newest window's first result, or is at it.
+fn is_pressed(state: &State, schedules: &[RankedSchedule], now_unix_ms: i64) -> bool {
+    schedules.iter().any(|it| {
+        let closed = Window::containing(now_unix_ms / 1000 - i64::from(it.schedule.window_s), it.schedule.window_s);
+        let mut jobs = state.revisions(&it.name, closed);
+        let is_at_first = jobs.next().is_some_and(|job| job.is_running()) && jobs.next().is_none();
+        is_at_first || nearness(state, it, now_unix_ms) == Nearness::Closing
+    })
+}

@@ -1,0 +1,43 @@
+//! Names the work of one schedule and window, so that its rounds, jobs and files find each other.
+
+use std::collections::BTreeSet;
+
+use tokio::sync::watch;
+use xorcast_catalog::PinnedInput;
+use xorcast_job::{JobSpec, Series};
+use xorcast_model::{Digest, Window, wire};
+
+use crate::Node;
+
+/// What a file's broadcast is filed under, so that boxes know which of their standing stages reads it.
+pub(crate) fn topic(table: &str, window: Window) -> Digest {
+    Digest::of(&wire::encode(&(table, window)))
+}
+
+pub(crate) fn series_name(schedule: &str, window: Window) -> Digest {
+    Digest::of(&wire::encode(&(schedule, window)))
+}
+
+impl Node {
+    /// A job or a round over this input. Those of one schedule and window build on each other.
+    pub(crate) fn job_spec(
+        &self,
+        key: Digest,
+        input: PinnedInput,
+        scheduled: Option<(&str, Window)>,
+        shuffle: xorcast_model::Shuffle,
+        is_suspended: watch::Receiver<bool>,
+    ) -> JobSpec {
+        let series = scheduled.map(|(schedule, window)| Series {
+            name: series_name(schedule, window),
+            topics: input.files.keys().map(|table| (table.clone(), topic(table, window))).collect(),
+            origins: BTreeSet::from_iter(input.files.values().flatten().map(|file| file.node)).len(),
+            always_overhears: self.policy.always_overhears,
+        });
+        let objects = |(table, files): (String, Vec<xorcast_catalog::File>)| {
+            (table, files.into_iter().flat_map(|file| file.objects).collect())
+        };
+        let tables = input.files.into_iter().map(objects).collect();
+        JobSpec { key, query: input.query, tables, shuffle, is_suspended, series }
+    }
+}
