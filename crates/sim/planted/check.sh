@@ -18,7 +18,8 @@ for bug in "$@"; do
     patch --silent --no-backup-if-mismatch -p1 -d "$copy/source" <"$bug"
     (cd "$copy/source" && cargo build --quiet --release --package xorcast-sim --target-dir "$copy/target" 2>"$copy/build.log") ||
         { cat "$copy/build.log"; exit 2; }
-    "$copy/target/release/xorcast-sim" --seeds "$seeds" >"$log" || true
+    # shellcheck disable=SC2046
+    "$copy/target/release/xorcast-sim" $(sed -n 's/^Run: //p' "$bug") --seeds "$seeds" >"$log" || true
     caught=$(grep -cE "^  ($(sed -n 's/^Expect: //p' "$bug")):" "$log" || true)
     failed=$(grep -c '^FAILED' "$log" || true)
     printf '%-24s %4d of %d seeds fail, %d as expected\n' "$(basename "$bug" .patch)" "$failed" "$seeds" "$caught"

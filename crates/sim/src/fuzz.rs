@@ -160,6 +160,7 @@ fn scenario(seed: u8) -> Scenario {
         compaction_entries: 3,
         replace_voters_after: Duration::from_secs(1),
         windows: 1,
+        is_service: false,
     }
 }
 

@@ -23,6 +23,14 @@ pub enum Promise {
     OneResult,
     /// No box answers from an old state.
     Linearizable,
+    /// A final result has the rows that the receipts name and no others, and any result says what it lacks.
+    Final,
+    /// The same bytes count once on a box, under any name and by either route.
+    CountsOnce,
+    /// Nothing expires early, and a job over an expired window says so.
+    Retention,
+    /// A window keeps the SQL and the lookup versions of its first result.
+    KeepsQuery,
     /// A finished job holds no memory, and a stopped box no task.
     NoLeak,
     NoPanic,

@@ -11,6 +11,7 @@ mod history;
 mod nemesis;
 mod scenario;
 mod script;
+mod service;
 mod world;
 
 use std::cell::RefCell;
@@ -42,6 +43,7 @@ thread_local! {
 
 pub fn run(scenario: &Scenario) -> Outcome {
     let (mut outcome, panic) = match scenario.regime {
+        _ if scenario.is_service => simulate(scenario, service::run),
         Regime::Amnesia => simulate(scenario, amnesia::forget_and_recover),
         _ => simulate(scenario, script::windows_and_aftermath),
     };

@@ -20,18 +20,22 @@ struct Arguments {
     /// Replay this one seed, and print its events. RUST_LOG adds the boxes' own logs
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    /// Run clusters in service, with collectors, receipts, a schedule and retention
+    #[arg(long)]
+    service: bool,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
+    let draw = if arguments.service { Scenario::in_service } else { Scenario::from_seed };
     let passed = match arguments.seed {
-        Some(seed) => replay(seed),
-        None => sweep(arguments.from, arguments.seeds),
+        Some(seed) => replay(&draw(seed)),
+        None => sweep(draw, arguments.from, arguments.seeds),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64) -> bool {
+fn replay(scenario: &Scenario) -> bool {
     let filter = tracing_subscriber::EnvFilter::builder()
         .parse_lossy(format!("xorcast_sim=info,{}", std::env::var("RUST_LOG").unwrap_or_default()));
     tracing_subscriber::fmt()
@@ -41,16 +45,15 @@ fn replay(seed: u64) -> bool {
         .with_level(false)
         .with_target(false)
         .init();
-    let scenario = Scenario::from_seed(seed);
-    let outcome = run(&scenario);
+    let outcome = run(scenario);
     println!("{scenario}\n{}", outcome.violation.as_ref().map_or("passed".into(), ToString::to_string));
     outcome.violation.is_none()
 }
 
-fn sweep(from: u64, seeds: u64) -> bool {
+fn sweep(draw: fn(u64) -> Scenario, from: u64, seeds: u64) -> bool {
     let began = Instant::now();
     let run_one = |seed| {
-        let scenario = Scenario::from_seed(seed);
+        let scenario = draw(seed);
         let mut outcome = Outcome { events: Vec::new(), ..run(&scenario) };
         outcome.violation.as_ref().inspect(|violation| println!("FAILED {scenario}\n  {violation}"));
         outcome.counts.insert(format!("runs: {:?}", scenario.regime), 1);
@@ -67,7 +70,7 @@ fn sweep(from: u64, seeds: u64) -> bool {
     let hours = outcomes.iter().map(|outcome| outcome.simulated).sum::<Duration>().as_secs_f64() / 3600.0;
     println!("{seeds} seeds, {failed} failed; {hours:.1} hours simulated in {} s", began.elapsed().as_secs());
     if failed > 0 {
-        println!("replay one with: cargo run --release -p xorcast-sim -- --seed N");
+        println!("replay one with --seed N in place of --seeds and --from");
     }
     failed == 0
 }

@@ -47,6 +47,8 @@ pub struct Scenario {
     pub compaction_entries: u64,
     pub replace_voters_after: Duration,
     pub windows: u32,
+    /// Collectors and a schedule take the place of clients that ingest and submit.
+    pub is_service: bool,
 }
 
 impl Scenario {
@@ -81,6 +83,7 @@ impl Scenario {
             compaction_entries: pick(rng, &[3, 20, 2_000]),
             replace_voters_after: Duration::from_secs(pick(rng, &[1, 3, 20])),
             windows: if is_full { 1 } else { rng.random_range(1..=3) },
+            is_service: false,
         }
     }
 

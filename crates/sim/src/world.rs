@@ -21,6 +21,7 @@ use xorcast_toy::Toy;
 use crate::engine::NamedFiles;
 use crate::history::History;
 use crate::scenario::pick;
+use crate::service::Premises;
 use crate::{Promise, Scenario};
 
 const START_UNIX_MS: i64 = 1_800_000_000_000;
@@ -29,6 +30,8 @@ pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub network: Network,
     pub disks: BTreeMap<NodeId, MemoryDisk>,
+    /// Only in service.
+    pub premises: BTreeMap<NodeId, Premises>,
     pub history: History,
     pub faults: RefCell<Faults>,
     running: RefCell<BTreeMap<NodeId, Process>>,
@@ -68,17 +71,25 @@ impl<'a> World<'a> {
         network.set_conditions(scenario.conditions);
         let disks: BTreeMap<_, _> = scenario.grid.nodes().map(|node| (node, MemoryDisk::new(rng.random()))).collect();
         disks.values().for_each(|disk| disk.set_sync_latency(scenario.sync_latency));
+        let in_service = disks.keys().filter(|_| scenario.is_service);
+        let premises = in_service.map(|&node| (node, Premises::new(rng.random()))).collect();
         let (faults, running) = Default::default();
         Self {
             scenario,
             network,
             disks,
+            premises,
             history: History::new(),
             faults,
             running,
             rng: rng.into(),
             began: Instant::now(),
         }
+    }
+
+    /// The true time.
+    pub fn unix_ms(&self) -> i64 {
+        START_UNIX_MS + self.began.elapsed().as_millis() as i64
     }
 
     pub fn random<T>(&self, draw: impl FnOnce(&mut SmallRng) -> T) -> T {
@@ -106,7 +117,7 @@ impl<'a> World<'a> {
         let (began, seed) = (self.began, self.random(|rng| rng.random()));
         let clock_error_ms = self.random(|rng| rng.random_range(-2_000..2_000));
         let scratch = Scratch::new(memory.clone(), std::env::temp_dir());
-        let parts = Parts {
+        let mut parts = Parts {
             link: self.network.attach(id),
             disk: self.disks[&id].mount(),
             cpu: cpu.clone(),
@@ -122,8 +133,10 @@ impl<'a> World<'a> {
                 compaction_entries: scenario.compaction_entries,
             },
         };
+        self.premises.get(&id).inspect(|premises| premises.equip(&mut parts));
         match Node::start(parts).await {
             Ok(node) => {
+                self.premises.get(&id).inspect(|premises| premises.watch(&node));
                 _ = self.running.borrow_mut().insert(id, Process { node, cpu, memory, killed: Default::default() })
             }
             Err(error) => self.history.broke(Promise::Progress, format!("{id} cannot start: {error}")),
@@ -134,6 +147,7 @@ impl<'a> World<'a> {
     pub fn crash(&self, id: NodeId) {
         self.network.detach(id);
         self.disks[&id].crash();
+        self.premises.get(&id).inspect(|premises| premises.spool.crash());
         if let Some(process) = self.running.borrow_mut().remove(&id) {
             process.killed.cancel();
             process.node.shut_down();

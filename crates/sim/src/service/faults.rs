@@ -1,0 +1,83 @@
+//! When the nemesis strikes a service, and the faults that only a service meets.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, sleep_until};
+use xorcast_model::NodeId;
+
+use super::Service;
+use crate::nemesis::{self, Fault, Images};
+use crate::{Regime, script};
+
+const MINUTE_MS: i64 = 60_000;
+const DAY_MS: i64 = 86_400_000;
+
+impl Service<'_> {
+    /// Returns once every box is back that is to come back by itself.
+    pub(super) async fn strike(&self) {
+        let world = self.world;
+        self.some_time().await;
+        let images: Images = world.disks.iter().map(|(&node, disk)| (node, disk.snapshot())).collect();
+        // Half the blows fall just after a close, when most is going on.
+        match self.plot.windows.iter().map(|&it| self.plot.close(it)).find(|&close| close > tokio::time::Instant::now())
+        {
+            Some(close) if world.chance(0.5) => sleep_until(close + world.up_to(Duration::from_secs(2))).await,
+            _ => sleep(world.up_to(self.plot.window_length()).max(world.up_to(self.plot.window_length()))).await,
+        }
+        match world.scenario.regime {
+            Regime::Amnesia => self.make_most_boxes_forget(&images).await,
+            _ => nemesis::strike(world, &images).await,
+        }
+    }
+
+    /// The power fails, and more than s boxes return with old or empty disks. Over a quarter remember.
+    async fn make_most_boxes_forget(&self, images: &Images) {
+        let (world, mut all) = (self.world, self.world.healthy());
+        world.random(|rng| all.shuffle(rng));
+        let most = all.len() - all.len() / 4 - 1;
+        let forgetful = &all[..world.random(|rng| rng.random_range(most.min(world.scenario.s() + 1)..=most))];
+        let wiped_share = world.pick(&[0.0, 0.5, 1.0]);
+        let (wiped, old): (Vec<_>, Vec<_>) = forgetful.iter().partition(|_| world.chance(wiped_share));
+        nemesis::inflict(world, Fault::Crash, &all, false, images);
+        nemesis::inflict(world, Fault::Wipe, &wiped, false, images);
+        nemesis::inflict(world, Fault::RollBack, &old, false, images);
+        self.forget();
+        nemesis::relieve(world, Fault::Crash, &all).await;
+        self.revive_the_log().await;
+        self.set_up().await;
+    }
+
+    pub(super) async fn set_a_clock_wrong(&self, node: NodeId) {
+        if self.world.chance(0.5) {
+            self.some_time().await;
+        }
+        let error_ms = self.world.pick(&[-1, 1]) * self.world.pick(&[10 * MINUTE_MS, 3 * DAY_MS, 800 * DAY_MS]);
+        self.note(format_args!("the clock of {node} jumps by {} s", error_ms / 1000));
+        self.world.history.count("fault: WildClock");
+        self.world.premises[&node].set_clock_error(error_ms);
+    }
+
+    /// The boxes that were struck for good are repaired, or switched off. Gives those that stay off.
+    pub(super) async fn end_the_faults(&self) -> Vec<NodeId> {
+        let (world, images) = (self.world, Images::new());
+        let struck = Vec::from_iter(world.faults.borrow().for_good.clone());
+        if !struck.is_empty() {
+            for fault in [Fault::Pause, Fault::Cut, Fault::Partition, Fault::Slow, Fault::FullDisk] {
+                nemesis::relieve(world, fault, &struck).await;
+            }
+            nemesis::inflict(world, Fault::Crash, &struck, true, &images);
+        }
+        let dead = if world.chance(0.5) { struck.clone() } else { Vec::new() };
+        if dead.is_empty() {
+            join_all(struck.iter().map(|node| nemesis::relieve(world, Fault::Crash, std::slice::from_ref(node)))).await;
+        } else {
+            // They might now outvote the sane ones.
+            self.plot.wild_clocks.iter().for_each(|node| world.premises[node].set_clock_error(0));
+        }
+        script::recover_from_outage(world).await;
+        dead
+    }
+}

@@ -1,0 +1,303 @@
+//! A cluster in service: collectors feed a table, a schedule runs on every window, and old input expires.
+//!
+//! `collector`, `operator`, `forecaster` and `faults` act as the `plot` allows, and keep a `record` of what they did and
+//! were told. The `oracle` holds the cluster against that.
+
+mod collector;
+mod faults;
+mod forecaster;
+mod operator;
+mod oracle;
+mod plot;
+mod premises;
+mod record;
+mod spool;
+
+use std::cell::RefCell;
+use std::fmt::Display;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep, sleep_until};
+use xorcast_catalog::Source;
+use xorcast_model::{Grid, NodeId, Window};
+use xorcast_node::{Delivery, ErrorKind, Node, Policy};
+
+use self::oracle::{Check, Oracle};
+use self::plot::{Collector, Plot};
+pub use self::premises::Premises;
+use self::record::{Backfill, FileId, Record};
+use self::spool::Spool;
+use crate::scenario::pick;
+use crate::script::{PROGRESS_LIMIT, until};
+use crate::world::World;
+use crate::{Promise, Regime, Scenario};
+
+const WHO: &str = "simulator";
+const ATTEMPTS: u32 = 3;
+/// A spool without leases or notices takes 90 s over what is in it, and as long again each time that more is sent.
+const MENDING_LIMIT: Duration = Duration::from_secs(360);
+const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Scenario {
+    /// The weather of [`Scenario::from_seed`] on a small grid, since a service runs for longer.
+    pub fn in_service(seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(32));
+        let (segments, boxes) = pick(rng, &[(1, 3), (1, 3), (1, 4), (1, 5), (1, 5), (2, 2), (2, 3), (3, 2), (2, 4)]);
+        let grid = Grid::uniform(segments, boxes);
+        let most = Policy::default_faults_max(&grid);
+        let faults_max = if rng.random_bool(0.7) { most } else { rng.random_range(0..=most) };
+        let policy = Policy { faults_max, r: pick(rng, &[None, Some(1), Some(2), Some(3)]), ..Policy::default() };
+        let regime = pick(rng, &[Regime::Within, Regime::Within, Regime::Storm, Regime::Storm, Regime::Amnesia]);
+        Self { is_service: true, grid, policy, regime, ..Self::from_seed(seed) }
+    }
+}
+
+struct Service<'a> {
+    world: &'a World<'a>,
+    plot: Plot,
+    record: RefCell<Record>,
+    oracle: RefCell<Oracle>,
+    uploads: TempDir,
+}
+
+pub async fn run(world: &World<'_>) {
+    let (record, oracle) = Default::default();
+    let uploads = TempDir::new().expect("there is room for a few small files");
+    let service = Service { world, plot: Plot::draw(world), record, oracle, uploads };
+    let story = async {
+        service.under_fire().await;
+        service.aftermath().await;
+    };
+    tokio::select! { biased;
+        () = service.watch_for_ever() => {}
+        () = service.read_for_ever() => {}
+        () = story => {}
+    }
+}
+
+impl Service<'_> {
+    async fn under_fire(&self) {
+        let (world, plot) = (self.world, &self.plot);
+        self.install_collectors();
+        let clocks = join_all(plot.wild_clocks.iter().map(|&node| self.set_a_clock_wrong(node)));
+        let tasks =
+            (0..plot.collectors.len()).flat_map(|index| plot.windows.iter().map(move |&window| (index, window)));
+        let collectors = join_all(tasks.map(|(index, window)| self.collect(index, window)));
+        let lose_a_spool = async |_| {
+            self.some_time().await;
+            self.lose_a_spool().await;
+        };
+        let meddle = async |_| {
+            self.some_time().await;
+            sleep(plot.window_length()).await;
+            self.meddle().await;
+        };
+        let the_rest = async {
+            self.set_up().await;
+            let blows = if world.scenario.regime == Regime::Amnesia { 1 } else { world.pick(&[0, 1, 2, 3, 5]) };
+            let times = |most: f64| 0..world.random(|rng| rng.random_range(0..=(most * plot.mischief) as u32));
+            tokio::join!(biased;
+                join_all((0..blows).map(|_| self.strike())),
+                join_all(times(1.0).map(lose_a_spool)),
+                join_all(times(6.0).map(meddle)),
+            );
+        };
+        tokio::join!(biased; clocks, collectors, the_rest);
+        if let Some(retention_s) = plot.retention_s {
+            sleep(Duration::from_secs(world.random(|rng| rng.random_range(0..retention_s + 8)))).await;
+            self.submit(world.pick(&plot.windows)).await;
+        }
+    }
+
+    fn install_collectors(&self) {
+        let collectors = &self.plot.collectors;
+        for (index, collector) in collectors.iter().enumerate() {
+            self.note(format_args!("{collector:?}"));
+            if collector.pushes() || collector.is_installed_late {
+                continue;
+            }
+            self.spool(collector.source.node).make_folder(&collector.folder());
+            // A table's folder that has only ever held folders is no source.
+            let is_inside = |it: &Collector| {
+                it.source.node == collector.source.node
+                    && it.folder().parent() == Some(&collector.folder())
+                    && !it.pushes()
+            };
+            if collector.source.name != Source::SPOOL || !collectors.iter().any(is_inside) {
+                self.record.borrow_mut().expected.push(index);
+            }
+        }
+    }
+
+    /// The faults end, collectors send again what is owed, and every window must then have a final result of all its rows.
+    async fn aftermath(&self) {
+        let (world, windows) = (self.world, &self.plot.windows);
+        self.note("calm");
+        let dead = self.end_the_faults().await;
+        self.must("keep input for longer", async || self.set_retention(operator::LONG_RETENTION_S).await).await;
+        // Before any file is sent again, which would mend its copies.
+        if world.scenario.regime != Regime::Amnesia {
+            self.run_by_hand(world.pick(windows)).await;
+        }
+        self.judge(self.audit());
+        self.oracle.borrow().expired.iter().for_each(|&window| self.record.borrow_mut().forget_window(window));
+
+        let collectors = self.plot.collectors.iter().enumerate();
+        let living: Vec<_> = collectors.filter(|(_, it)| !dead.contains(&it.source.node)).map(|it| it.0).collect();
+        let (deadline, mut share) = (Instant::now() + MENDING_LIMIT, world.pick(&[0.0, 0.2]));
+        loop {
+            let owed = join_all(living.iter().map(|&index| self.resend(index, share))).await;
+            join_all(windows.iter().map(|&window| self.mend(window, &dead))).await;
+            let why_not = if owed.contains(&true) {
+                Some("collectors still have files or receipts that are not acknowledged".to_owned())
+            } else {
+                join_all(windows.iter().map(|&window| self.tidy_up(window))).await;
+                join_all(windows.iter().map(|&window| self.why_not_done(window, &dead)))
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .next()
+            };
+            match why_not {
+                None => break,
+                Some(why) if Instant::now() > deadline => return world.history.broke(Promise::Progress, why),
+                Some(_) => sleep(RESEND_INTERVAL).await,
+            }
+            share = 0.0;
+        }
+        self.must("read every output", async || self.read_new_outputs().await).await;
+    }
+
+    /// `None` once the window has a final result of all that was written for it.
+    async fn why_not_done(&self, window: Window, dead: &[NodeId]) -> Option<String> {
+        let (gaps, input) = (self.present_gaps(window), self.present_input(window).unwrap_or_default());
+        if !gaps.is_empty() {
+            return Some(format!("window {window} cannot become final: {gaps}"));
+        }
+        for (id, file) in self.record.borrow().files.iter().filter(|(_, it)| it.content.rows.contains_key(&window)) {
+            match (file.is_wrong(), input.contains_key(id)) {
+                (true, true) => return Some(format!("{} cannot be withdrawn from window {window}", file.name)),
+                (false, false) if !dead.contains(&id.0) => {
+                    self.world
+                        .history
+                        .broke(Promise::Durable, format!("{} was sent again, and {window} lacks it", file.name));
+                }
+                _ => {}
+            }
+        }
+        if input.is_empty() {
+            return None;
+        }
+        // A schedule does not replace a result whose input has gone.
+        let id = if self.world.scenario.regime == Regime::Amnesia || self.oracle.borrow().expired.contains(&window) {
+            self.run_by_hand(window).await
+        } else {
+            let result = self.result(window, false).await;
+            self.judge(result.clone().map(drop));
+            result.ok().flatten().map(|job| job.job_id)
+        };
+        let is_whole = |id: &String| {
+            let pinned = &self.oracle.borrow().jobs[id];
+            let follows = |it: &Backfill| {
+                let (pin, is_granted) = (&pinned.job.pin, it.window == window && it.granted.is_some());
+                !is_granted
+                    || pin.position > it.asked_at && pin.versions.values().all(|&version| version >= it.lookup_version)
+            };
+            let is_backfilled = pinned.job.schedule.is_none() || self.record.borrow().backfills.iter().all(follows);
+            !pinned.job.is_provisional() && pinned.input.as_ref() == Some(&input) && is_backfilled
+        };
+        (!id.as_ref().is_some_and(is_whole)).then(|| format!("window {window} is whole, but its result is {id:?}"))
+    }
+
+    /// Gives the ID of a job that has committed, unless the window has no files.
+    async fn run_by_hand(&self, window: Window) -> Option<String> {
+        let deadline = Instant::now() + PROGRESS_LIMIT;
+        while !self.present_input(window).unwrap_or_default().is_empty() {
+            if Instant::now() > deadline {
+                self.world.history.broke(Promise::Durable, format!("no job over window {window} commits"));
+            }
+            if let Some(id) = self.submit(window).await {
+                let job = || self.oracle.borrow().jobs[&id].job.clone();
+                let has_ended = async || {
+                    self.cancel_hopeless_jobs().await;
+                    !job().is_running()
+                };
+                until(PROGRESS_LIMIT, has_ended).await;
+                if job().output().is_some() {
+                    return Some(id);
+                }
+            }
+            sleep(RESEND_INTERVAL).await;
+        }
+        None
+    }
+
+    async fn must(&self, what: &str, succeeds: impl AsyncFn() -> bool) {
+        if !until(PROGRESS_LIMIT, succeeds).await {
+            self.world.history.broke(Promise::Progress, format!("with the faults over, one cannot {what}"));
+        }
+    }
+
+    /// Through one box or any, a few times over. `None` does not mean that nothing happened.
+    async fn request<T>(
+        &self,
+        through: Option<NodeId>,
+        what: &str,
+        request: impl AsyncFn(&Node) -> xorcast_node::Result<T>,
+    ) -> Option<T> {
+        for attempt in 0..ATTEMPTS {
+            let node = through.unwrap_or_else(|| self.world.box_for_attempt(attempt + 1));
+            match self.world.ask(node, Duration::from_secs(1 + 2 * u64::from(attempt)), &request).await {
+                Some(Ok(answer)) => {
+                    self.note(format_args!("{node}: {what}"));
+                    return Some(answer);
+                }
+                Some(Err(error)) if error.kind != ErrorKind::Unavailable => {
+                    self.note(format_args!("{node} refuses {what}: {error}"));
+                    return None;
+                }
+                _ => sleep(Duration::from_millis(200)).await,
+            }
+        }
+        self.note(format_args!("no answer to {what}"));
+        None
+    }
+
+    fn upload(&self, name: &str, text: &str) -> Delivery {
+        let path = self.uploads.path().join(name);
+        std::fs::write(&path, text).expect("there is room for a few small files");
+        Delivery { name: name.to_owned(), path, content: None }
+    }
+
+    /// Until some time before the last window closes.
+    async fn some_time(&self) {
+        let (first, windows) = (self.plot.opening(self.plot.windows[0]), self.plot.windows.len() as u32);
+        sleep_until(first + (self.plot.window_length() * windows).mul_f64(self.world.random(|rng| rng.random()))).await;
+    }
+
+    fn dares(&self, chance: f64) -> bool {
+        self.world.chance(chance * self.plot.mischief)
+    }
+
+    fn spool(&self, node: NodeId) -> &Spool {
+        &self.world.premises[&node].spool
+    }
+
+    fn name_of(&self, file: FileId) -> String {
+        self.record.borrow().files[&file].name.clone()
+    }
+
+    fn note(&self, event: impl Display) {
+        self.world.history.note(event);
+    }
+
+    fn judge(&self, check: Check) {
+        if let Err((promise, what)) = check {
+            self.world.history.broke(promise, what);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The operator, who sets the service up, meddles with it, and settles what collectors cannot.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use tokio::time::Instant;
+use xorcast_catalog::Source;
+use xorcast_model::{Digest, NodeId, Window};
+use xorcast_node::{Node, api};
+
+use super::oracle::Pinned;
+use super::plot::{LOOKUP, SCHEDULE, TABLE};
+use super::record::{Backfill, File, FileId};
+use super::{Service, WHO};
+use crate::clients::JOB_DEADLINE;
+use crate::script::{PROGRESS_LIMIT, until};
+use crate::{Promise, Regime};
+
+/// Mostly one keyed stage, as the main job has.
+const VERBS: [&str; 6] = ["group", "group", "group", "combine", "rekey", "sort"];
+pub const LONG_RETENTION_S: u64 = 86_400;
+
+impl Service<'_> {
+    pub(super) async fn set_up(&self) {
+        let create = async |definition: String| {
+            let create = async |node: &Node| node.create_table(WHO, definition.clone()).await;
+            self.request(None, "create table", create).await.is_some()
+        };
+        let is_set_up = async || {
+            create(format!("{TABLE} {}", self.plot.window_s)).await
+                && create(format!("{LOOKUP} lookup")).await
+                && self.load_lookup().await
+                && self.set_retention(self.plot.retention_s.unwrap_or(LONG_RETENTION_S)).await
+                && self.set_schedule().await
+        };
+        if !until(PROGRESS_LIMIT, is_set_up).await {
+            self.world.history.broke(Promise::Progress, "the service could not be set up".into());
+        }
+    }
+
+    /// One thing that an operator or an analyst may do at any time.
+    pub(super) async fn meddle(&self) {
+        let window = self.world.pick(&self.plot.windows);
+        let collector = self.world.random(|rng| rng.random_range(0..self.plot.collectors.len()));
+        match self.world.random(|rng| rng.random_range(0..9)) {
+            0 | 1 => _ = self.load_lookup().await,
+            2 => _ = self.set_schedule().await,
+            3 => _ = self.submit(window).await,
+            4 => {
+                let source = &self.plot.collectors[collector].source;
+                self.declare_lost(source.node, self.world.chance(0.5).then_some(source), window).await;
+            }
+            5 => self.mend(window, &[]).await,
+            6 => self.backfill(window).await,
+            _ => {
+                let files = self.files_of(window, |_, _| true);
+                if !files.is_empty() {
+                    self.withdraw(self.world.pick(&files), window).await;
+                }
+            }
+        }
+    }
+
+    async fn load_lookup(&self) -> bool {
+        let rows = vec![(0, self.world.random(|rng| rng.random()))];
+        let text = xorcast_toy::file(&rows);
+        self.record.borrow_mut().lookups.insert(Digest::of(text.as_bytes()), rows);
+        let delivery = self.upload(&format!("lookup{}", self.world.history.now()), &text);
+        let load = async |node: &Node| node.ingest(WHO, LOOKUP, None, vec![delivery.clone()]).await;
+        self.request(None, "load the lookup table", load).await.is_some()
+    }
+
+    fn query(&self) -> String {
+        let (verb, joins) = (self.world.pick(&VERBS), self.world.chance(0.8));
+        if joins { format!("{verb} {TABLE} {LOOKUP}") } else { format!("{verb} {TABLE}") }
+    }
+
+    async fn set_schedule(&self) -> bool {
+        let (from, grace_s) = (Some(self.plot.windows[0].to_string()), Some(self.world.pick(&[0.3, 1.0, 3.0])));
+        let request =
+            api::SetSchedule { name: SCHEDULE.into(), sql: self.query(), from, grace_s, ..Default::default() };
+        let set = async |node: &Node| node.set_schedule(WHO, request.clone()).await;
+        self.request(None, &format!("schedule {:?}", request.sql), set).await.is_some()
+    }
+
+    pub(super) async fn set_retention(&self, retention_s: u64) -> bool {
+        let request = api::SetRetention { table: TABLE.into(), retention_s };
+        let set = async |node: &Node| node.set_retention(WHO, request.clone()).await;
+        self.request(None, &format!("keep for {retention_s} s"), set).await.is_some()
+    }
+
+    async fn backfill(&self, window: Window) {
+        let index = {
+            let (state, backfills) = (&self.oracle.borrow().state, &mut self.record.borrow_mut().backfills);
+            let lookup_version = state.lookup_versions(LOOKUP).into_keys().next_back().unwrap_or(0);
+            backfills.push(Backfill { window, asked_at: state.position(), lookup_version, granted: None });
+            backfills.len() - 1
+        };
+        let next = Window { start_unix_s: window.start_unix_s + i64::from(self.plot.window_s) };
+        let request = api::Backfill { name: SCHEDULE.into(), from: window.to_string(), to: Some(next.to_string()) };
+        let backfill = async |node: &Node| node.backfill(WHO, request).await;
+        let answer = self.world.ask(self.world.box_for_attempt(2), JOB_DEADLINE, backfill).await;
+        self.note(format_args!("backfill of {window}: {answer:?}"));
+        if answer.is_some_and(|answer| answer.is_ok_and(|it| !it.windows.is_empty())) {
+            self.world.history.count("operators: backfills");
+            self.record.borrow_mut().backfills[index].granted = Some(Instant::now());
+        }
+    }
+
+    /// Gives the job's ID if it was accepted.
+    pub(super) async fn submit(&self, window: Window) -> Option<String> {
+        let (job_id, windows) = (format!("by-hand-{}", self.world.history.now()), vec![window.to_string()]);
+        let deadline_s = Some(JOB_DEADLINE.as_secs_f64());
+        let request =
+            api::Submit { job_id, sql: self.query(), windows, deadline_s, provisional: true, ..Default::default() };
+        let submit = async |node: &Node| node.submit(WHO, request.clone()).await;
+        Some(self.request(None, &format!("submit {} for {window}", request.job_id), submit).await?.job_id)
+    }
+
+    async fn declare_lost(&self, node: NodeId, source: Option<&Source>, window: Window) {
+        let collectors = self.plot.collectors.iter().enumerate();
+        let meant =
+            collectors.filter(|(_, it)| it.source.node == node && source.is_none_or(|source| *source == it.source));
+        self.record.borrow_mut().excused.extend(meant.map(|(index, _)| (index, window)));
+        let (source, window) = (source.map(|it| it.name.clone()), Some(window.to_string()));
+        let request = api::DeclareLost { table: TABLE.into(), node: node.to_string(), source, window };
+        let declare = async |it: &Node| it.declare_lost(WHO, request.clone()).await;
+        self.request(None, &format!("{request:?}"), declare).await;
+    }
+
+    async fn withdraw(&self, id: FileId, window: Window) {
+        let (digest, binds) = {
+            let record = &mut *self.record.borrow_mut();
+            let file = record.files.get_mut(&id).expect("it was written");
+            file.is_disowned = true;
+            // A push that is under way may bring it back.
+            (file.content.sha256.clone(), file.spooled.is_some() && !file.was_ever_pushed)
+        };
+        let request =
+            api::Withdraw { table: TABLE.into(), node: id.0.to_string(), window: window.to_string(), file: digest };
+        let withdraw = async |node: &Node| node.withdraw(WHO, request.clone()).await;
+        if self.request(None, &format!("withdraw {} from {window}", self.name_of(id)), withdraw).await.is_some() {
+            self.world.history.count("operators: files withdrawn or struck off");
+            // The log may have forgotten the file meanwhile.
+            let is_bound = |file: &&mut File| binds && file.spooled.is_some();
+            if let Some(file) = self.record.borrow_mut().files.get_mut(&id).filter(is_bound) {
+                file.withdrawn.get_or_insert(Instant::now());
+            }
+        }
+    }
+
+    fn files_of(&self, window: Window, is_wanted: impl Fn(&FileId, &File) -> bool) -> Vec<FileId> {
+        let files = &self.record.borrow().files;
+        let wanted = files.iter().filter(|(id, file)| file.content.rows.contains_key(&window) && is_wanted(id, file));
+        wanted.map(|(&id, _)| id).collect()
+    }
+
+    /// Withdraws the files that are wrong, and declares lost the receipts that will never come. It touches no file and
+    /// no collector that is in order, so it cannot cover up for the cluster.
+    pub(super) async fn mend(&self, window: Window, dead: &[NodeId]) {
+        let input = self.present_input(window).unwrap_or_default();
+        let gaps = self.present_gaps(window);
+        let is_in_the_way = |id: &FileId| input.contains_key(id) || gaps.missing_boxes.contains(&id.0);
+        let wrong = self.files_of(window, |id, file| file.is_wrong() && is_in_the_way(id));
+        join_all(wrong.into_iter().map(|id| self.withdraw(id, window))).await;
+        for (source, _) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
+            let collector = self.plot.collectors.iter().find(|it| it.source == *source);
+            if dead.contains(&source.node) {
+                self.declare_lost(source.node, None, window).await;
+            } else if let Some(collector) = collector {
+                // Its files of a later window may correct this one.
+                for &outage in collector.outages.iter().filter(|&&outage| outage >= window) {
+                    self.declare_lost(source.node, Some(source), outage).await;
+                }
+            }
+        }
+    }
+
+    /// Once collectors owe nothing. Says that an expired window is whole again, and retires the sources that no
+    /// collector stands behind, where a spool cannot have accounted for them.
+    pub(super) async fn tidy_up(&self, window: Window) {
+        let gaps = self.present_gaps(window);
+        for (source, _) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
+            let is_stray_push = |(id, file): (&FileId, &File)| {
+                let has_expired = file.content.rows.keys().any(|it| self.oracle.borrow().expired.contains(it));
+                id.0 == source.node && file.was_ever_pushed && has_expired
+            };
+            let has_cause = source.name == Source::INGEST && self.record.borrow().files.iter().any(is_stray_push);
+            if has_cause && self.plot.collectors.iter().all(|it| it.source != *source) {
+                let (node, source) = (source.node.to_string(), Some(source.name.clone()));
+                let request = api::StopFeeding { table: TABLE.into(), node, source };
+                let stop = async |it: &Node| it.stop_feeding(WHO, request.clone()).await;
+                self.request(None, &format!("{request:?}"), stop).await;
+            }
+        }
+        if !gaps.expired.is_empty() {
+            self.record.borrow_mut().refilled.push(window);
+            let request = api::DismissRefusals { table: TABLE.into(), window: window.to_string() };
+            let dismiss = async |node: &Node| node.dismiss_refusals(WHO, request.clone()).await;
+            self.request(None, &format!("call {window} whole again"), dismiss).await;
+        }
+    }
+
+    /// With more than s disks lost, a job may wait for input that is gone, and hold up others until its deadline.
+    pub(super) async fn cancel_hopeless_jobs(&self) {
+        let is_hopeless =
+            |it: &&Pinned| it.job.is_running() && it.job.schedule.is_some() && it.at.elapsed() > JOB_DEADLINE;
+        let ids: Vec<_> = self.oracle.borrow().jobs.values().filter(is_hopeless).map(|it| it.job.id.clone()).collect();
+        for id in ids.iter().filter(|_| self.world.scenario.regime == Regime::Amnesia) {
+            self.request(None, &format!("cancel {id}"), async |node| node.cancel(WHO, id).await).await;
+        }
+    }
+
+    /// More than s disks may have gone back, so the log may wait for an operator's word.
+    pub(super) async fn revive_the_log(&self) {
+        let answers = async || {
+            if until(Duration::from_secs(4), async || crate::script::log_answers(self.world).await).await {
+                return true;
+            }
+            self.world.history.count("forced recoveries");
+            self.request(None, "force recovery", async |node| node.recover(WHO).await).await;
+            false
+        };
+        if !until(PROGRESS_LIMIT, answers).await {
+            self.world.history.broke(Promise::Progress, "an operator could not recover the log".into());
+        }
+    }
+}

@@ -1,0 +1,364 @@
+//! Holds the log's state, and every job's input, against the record.
+//!
+//! It looks at each state as a leader applies it, without using the network. Simulated time stands still until it has
+//! looked, so whatever was acknowledged at an earlier instant is in that state, and in any pin that is new in it.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Gaps, Job, JobFilter, JobState, Leadership, PAGE_ITEMS_MAX, State};
+use xorcast_model::{Digest, NodeId, Window};
+use xorcast_toy::Row;
+
+use super::Service;
+use super::plot::{LOOKUP, SCHEDULE, TABLE};
+use super::record::{Backfill, Content, File, FileId, Receipt, Record};
+use super::spool::Removal;
+use crate::{Promise, Regime};
+
+const AUDIT_INTERVAL: Duration = Duration::from_millis(400);
+/// Two sane clocks differ by this much at most, and one may date a file that the other expires.
+const CLOCK_SPREAD: Duration = Duration::from_secs(4);
+const FOR_EVER: Duration = Duration::from_secs(86_400);
+
+pub type Check<T = ()> = Result<T, (Promise, String)>;
+/// The rows that each file gives to a window.
+pub type Input = BTreeMap<FileId, Vec<Row>>;
+
+#[derive(Default)]
+pub struct Oracle {
+    /// The furthest that any leader has come.
+    pub state: State,
+    pub jobs: BTreeMap<String, Pinned>,
+    pub expired: BTreeSet<Window>,
+    /// The windows that the log has, each with its number of files and the time that this last grew, if that was seen.
+    growth: BTreeMap<Window, (u64, Option<Instant>)>,
+}
+
+pub struct Pinned {
+    pub job: Job,
+    pub at: Instant,
+    /// `None` once the log may have forgotten.
+    pub input: Option<Input>,
+    pub reference: Vec<u8>,
+    pub was_read: bool,
+}
+
+impl Service<'_> {
+    pub(super) async fn watch_for_ever(&self) {
+        let follow = |mut lead: Leadership| async move {
+            loop {
+                lead.state(|state| self.judge(self.observe(state)));
+                lead.changed().await;
+            }
+        };
+        let watch = async |id| {
+            loop {
+                self.world.ask(id, FOR_EVER, async |node| node.catalog.while_leading(follow).await).await;
+                // Much less than a box needs to become the leader.
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let audit = async {
+            loop {
+                sleep(AUDIT_INTERVAL).await;
+                self.judge(self.audit());
+            }
+        };
+        tokio::join!(biased; join_all(self.world.scenario.grid.nodes().map(watch)), audit);
+    }
+
+    /// More than s disks have gone back, and every box is down. No acknowledgement binds the log any longer.
+    pub(super) fn forget(&self) {
+        self.judge(self.audit());
+        let (oracle, record) = (&mut *self.oracle.borrow_mut(), &mut *self.record.borrow_mut());
+        (oracle.state, oracle.expired, oracle.growth) = Default::default();
+        oracle.jobs.values_mut().for_each(|pinned| pinned.input = None);
+        self.plot.windows.iter().for_each(|&window| record.forget_window(window));
+
+        (record.known, record.expected, record.first_receipt) = Default::default();
+    }
+
+    fn observe(&self, state: &State) -> Check {
+        if state.position() <= self.oracle.borrow().state.position() {
+            return Ok(());
+        }
+        let earlier = std::mem::replace(&mut self.oracle.borrow_mut().state, state.clone());
+        let now = (earlier.position() > 0).then(Instant::now);
+        self.note_removals()?;
+        self.plot.windows.iter().try_for_each(|&window| self.check_expiry(state, window, now))?;
+        let jobs = state.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX);
+        // An ID that a forced recovery has retired has no window.
+        jobs.into_iter().rev().filter(|job| !job.windows.is_empty()).try_for_each(|job| self.observe_job(state, job))
+    }
+
+    fn observe_job(&self, state: &State, job: Job) -> Check {
+        let known =
+            self.oracle.borrow().jobs.get(&job.id).map(|it| it.job.clone()).filter(|it| it.submitted == job.submitted);
+        let Some(known) = known else { return self.check_pin(state, job) };
+        let kind = if job.is_provisional() { "provisional" } else { "final" };
+        match &job.state {
+            _ if !known.is_running() => {}
+            JobState::Committed(_) => {
+                self.note(format_args!("{} commits", job.id));
+                self.world.history.count(format!("results: {kind}"));
+            }
+            JobState::Failed(failed) if self.world.scenario.regime == Regime::Within => {
+                return Err((Promise::Progress, format!("{} failed with at most s faults: {}", job.id, failed.error)));
+            }
+            JobState::Failed(failed) => self.note(format_args!("{} fails: {}", job.id, failed.error)),
+            JobState::Running(_) | JobState::Cancelled(_) => {}
+        }
+        self.oracle.borrow_mut().jobs.entry(job.id.clone()).and_modify(|pinned| pinned.job = job);
+        Ok(())
+    }
+
+    fn check_pin(&self, state: &State, job: Job) -> Check {
+        let (id, window) = (&job.id, job.windows.first().copied().expect("it has a window"));
+        self.note(format_args!("{id} is pinned ({}) and lacks [{}]", job.sql, job.pin.gaps));
+        let files = state.pinned_input(id).map_err(|error| (Promise::Retention, format!("{id}: {error}")))?.files;
+        let is_vouched_for_by_hand = job.schedule.is_none() && !is_past(self.record.borrow().first_receipt);
+        let input = self.check_input(window, &files[TABLE], &job.pin.gaps, is_vouched_for_by_hand);
+        let input = input.map_err(|(promise, what)| (promise, format!("job {id}: {what}")))?;
+        self.check_query(state, &job, window)?;
+
+        let record = self.record.borrow();
+        let strays = input.iter().map(|(id, rows)| {
+            let content = &record.files[id].content;
+            if rows.len() == content.all_rows().len() { 0 } else { content.strays.len() as u64 }
+        });
+        let (strays, said) = (strays.sum::<u64>(), job.pin.set_aside_rows);
+        if strays != said {
+            return Err((Promise::Final, format!("job {id} says that {said} rows were set aside, not {strays}")));
+        }
+        let mut rows: Vec<_> = input.values().flatten().copied().collect();
+        for lookup in files.get(LOOKUP).into_iter().flatten() {
+            rows = xorcast_toy::joined(&rows, &record.lookups[&lookup.content]);
+        }
+        let reference = xorcast_toy::reference(job.sql.split(' ').next().unwrap_or_default(), &rows);
+        let pinned = Pinned { job: job.clone(), at: Instant::now(), input: Some(input), reference, was_read: false };
+        self.oracle.borrow_mut().jobs.insert(job.id, pinned);
+        Ok(())
+    }
+
+    /// A window keeps the SQL and the lookup versions of its last result, unless a backfill has been asked for since.
+    fn check_query(&self, state: &State, job: &Job, window: Window) -> Check {
+        let is_earlier_result = |it: &Cow<Job>| it.output().is_some() && it.pin.position < job.pin.position;
+        let Some(last) = state.revisions(SCHEDULE, window).find(is_earlier_result) else { return Ok(()) };
+        // Versions go by position, which means nothing once the log has forgotten.
+        let last_pinned = self.oracle.borrow().jobs.get(&last.id).filter(|it| it.input.is_some()).map(|it| it.at);
+        let is_since = |it: &Backfill| it.window == window && (it.granted.is_none() || it.granted >= last_pinned);
+        let must_keep =
+            job.schedule.is_some() && last_pinned.is_some() && !self.record.borrow().backfills.iter().any(is_since);
+        if must_keep && (&last.sql, &last.pin.versions) != (&job.sql, &job.pin.versions) {
+            return Err((Promise::KeepsQuery, format!("{} has other SQL or lookup versions than {}", job.id, last.id)));
+        }
+        Ok(())
+    }
+
+    /// Holds at any time, whether or not a job is pinned just then.
+    pub(super) fn audit(&self) -> Check {
+        self.note_removals()?;
+        for &window in &self.plot.windows {
+            let (input, oracle) = (self.present_input(window)?, self.oracle.borrow());
+            for pinned in oracle.jobs.values().filter(|it| it.job.windows.contains(&window)) {
+                if let Some(earlier) = pinned.input.as_ref().filter(|_| !oracle.expired.contains(&window)) {
+                    self.check_later_rows(&pinned.job, window, earlier, &input)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn present_gaps(&self, window: Window) -> Gaps {
+        self.oracle.borrow().state.gaps(&[TABLE.to_owned()].into(), &[window].into())
+    }
+
+    /// What a job would read now.
+    pub(super) fn present_input(&self, window: Window) -> Check<Input> {
+        let files = self.oracle.borrow().state.files(TABLE, window, None, PAGE_ITEMS_MAX);
+        let has_no_table = self.oracle.borrow().state.table(TABLE).is_none();
+        let input = self.check_input(window, &files, &self.present_gaps(window), has_no_table);
+        input.map_err(|(promise, what)| (promise, format!("window {window}: {what}")))
+    }
+
+    fn check_later_rows(&self, job: &Job, window: Window, pinned: &Input, present: &Input) -> Check {
+        let later = present.iter().filter(|(id, _)| !pinned.contains_key(id) && !self.is_left_out(id.0, &job.pin.gaps));
+        let (rows, said) = (later.map(|(_, rows)| rows.len() as u64).sum::<u64>(), job.later_rows);
+        // A file that was taken out and listed again counts as later, too.
+        let is_exact = job.pin.gaps.left_out.is_empty() && !self.record.borrow().may_have_taken_back(window);
+        if said < rows || is_exact && said > rows {
+            return Err((Promise::Final, format!("job {} says that {said} rows came later, not {rows}", job.id)));
+        }
+        Ok(())
+    }
+
+    fn is_left_out(&self, node: NodeId, gaps: &Gaps) -> bool {
+        self.world.scenario.grid.segment_of(node).is_some_and(|segment| gaps.left_out.contains(&segment))
+    }
+
+    /// The rows come from the record. The cluster only says which files it has.
+    fn check_input(
+        &self,
+        window: Window,
+        files: &[xorcast_catalog::File],
+        gaps: &Gaps,
+        is_exempt: bool,
+    ) -> Check<Input> {
+        let mut input = Input::new();
+        for listed in files.iter().filter(|listed| listed.rows > 0) {
+            let id = (listed.node, listed.content);
+            self.learn(id, || self.spool(id.0).bytes_read(id.1).expect("a box lists what it has read"));
+            let (file, is_spooled) = (&self.record.borrow().files[&id], listed.name.contains('~'));
+            let own_rows = file.content.rows.get(&window).cloned().unwrap_or_default();
+            let rows = if is_spooled { own_rows } else { file.content.all_rows() };
+            if listed.rows != rows.len() as u64 || input.insert(id, rows).is_some() {
+                return Err((Promise::CountsOnce, format!("{} is listed twice, or with other rows", file.name)));
+            }
+        }
+        let (record, oracle) = (&*self.record.borrow(), self.oracle.borrow());
+        let has_expired = oracle.expired.contains(&window);
+        if has_expired && !record.refilled.contains(&window) && !gaps.expired.contains(&window) {
+            return Err((Promise::Retention, "its input has expired, and it does not say so".into()));
+        }
+        for (id, file) in record.files.iter().filter(|_| !has_expired) {
+            let is_left_out = self.is_left_out(id.0, gaps);
+            if is_past(file.acknowledged(window)) && !file.is_disowned && !is_left_out && !input.contains_key(id) {
+                return Err((Promise::Durable, format!("{} was acknowledged, and is not listed", file.name)));
+            }
+            let is_remembered = file.content.rows.keys().all(|window| !oracle.expired.contains(window));
+            if is_past(file.withdrawn) && is_remembered && input.contains_key(id) {
+                return Err((Promise::Final, format!("{} was withdrawn, and is listed", file.name)));
+            }
+        }
+        if gaps.is_empty() && !is_exempt {
+            self.check_final(record, window, &input, has_expired)
+                .map_err(|why| (Promise::Final, format!("it is final, but {why}")))?;
+        }
+        Ok(input)
+    }
+
+    /// The input is what the receipts name, no less and no more, but for what an operator has answered for.
+    fn check_final(&self, record: &Record, window: Window, input: &Input, has_expired: bool) -> Result<(), String> {
+        let lacks = |id: &FileId| {
+            let file = &record.files[id];
+            let is_in = match file.content.is_sound() {
+                true => input.contains_key(id),
+                false => record.refilled.contains(&window) || file.was_ever_pushed && input.contains_key(id),
+            };
+            file.content.rows.contains_key(&window) && !is_in && !file.is_disowned
+        };
+        let first_lacking =
+            |receipt: &Receipt| receipt.files.iter().find(|id| lacks(id)).map(|id| &record.files[id].name);
+        for (&index, &since) in &record.known {
+            if !is_past(Some(since)) || record.excused.contains(&(index, window)) {
+                continue;
+            }
+            let receipts = || record.receipts.iter().filter(|it| (it.author, it.window) == (index, window));
+            // Each names all that the earlier ones do.
+            let binding = receipts().rfind(|it| is_past(it.acknowledged) && !has_expired).or(receipts().next());
+            let source = &self.plot.collectors[index].source;
+            if let Some(name) = first_lacking(binding.ok_or(format!("{source} has written no receipt"))?) {
+                return Err(format!("it lacks {name}, which a receipt of {source} names"));
+            }
+        }
+        for (id, rows) in input {
+            let file = &record.files[id];
+            let is_named = record.receipts.iter().any(|it| it.window >= window && it.files.contains(id));
+            let is_excused = record
+                .excused
+                .iter()
+                .any(|&(index, at)| at >= window && self.plot.collectors[index].source.node == id.0);
+            if !is_named && !is_excused {
+                return Err(format!("no receipt names {}", file.name));
+            }
+            if file.content.rows.get(&window) != Some(rows) && !is_excused {
+                return Err(format!("it has rows of {} that belong to other windows, or to none", file.name));
+            }
+        }
+        Ok(())
+    }
+
+    /// `now` is `None` in the first state that is seen, whose files may have come at any time.
+    fn check_expiry(&self, state: &State, window: Window, now: Option<Instant>) -> Check {
+        let after = Some(Window { start_unix_s: window.start_unix_s + 1 });
+        let files = state.windows(TABLE, after, 1).pop().filter(|it| it.window == window).map(|it| it.totals.files);
+        let is_called_expired = self.present_gaps(window).expired.contains(&window);
+        let oracle = &mut *self.oracle.borrow_mut();
+        let before = oracle.growth.remove(&window);
+        if let Some(files) = files {
+            let grew = before.filter(|(earlier, _)| files <= *earlier).map_or(now, |(_, grew)| grew);
+            oracle.growth.insert(window, (files, grew));
+        }
+        let had_files = before.filter(|(files, _)| *files > 0);
+        let has_gone = had_files.is_some() && files.is_none();
+        if !(has_gone || is_called_expired && !oracle.expired.contains(&window)) {
+            return Ok(());
+        }
+        self.note(format_args!("window {window} expires"));
+        self.world.history.count("windows expired");
+        oracle.expired.insert(window);
+        let retention = self.plot.retention_s.map_or(FOR_EVER, Duration::from_secs);
+        match had_files.and_then(|(_, grew)| Some(grew?.elapsed())).filter(|&age| age + CLOCK_SPREAD < retention) {
+            Some(age) => Err((Promise::Retention, format!("window {window} expired {age:?} after its last file"))),
+            None => Ok(()),
+        }
+    }
+
+    /// A file that leaves a spool has been acknowledged, unless all its rows were set aside.
+    fn note_removals(&self) -> Check {
+        for node in self.world.scenario.grid.nodes() {
+            for removal in self.spool(node).take_removals() {
+                match removal.path.extension().is_some_and(|ending| ending == "receipt") {
+                    true => self.note_removed_receipt(node, &removal),
+                    false => self.note_removed_file(node, removal)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note_removed_receipt(&self, node: NodeId, Removal { path, bytes, at, .. }: &Removal) {
+        let record = &mut *self.record.borrow_mut();
+        let is_it = |receipt: &Receipt| {
+            let collector = &self.plot.collectors[receipt.author];
+            let claimed = collector.folder().join(format!(".taking/{}.receipt", receipt.window));
+            collector.source.node == node && claimed == *path && receipt.text.as_bytes() == bytes
+        };
+        for index in Vec::from_iter((0..record.receipts.len()).filter(|&index| is_it(&record.receipts[index]))) {
+            record.acknowledge_receipt(index, true, *at);
+        }
+    }
+
+    fn note_removed_file(&self, node: NodeId, Removal { bytes, at, lines_set_aside, .. }: Removal) -> Check {
+        let id = (node, Digest::of(&bytes));
+        self.learn(id, || bytes);
+        let record = &mut *self.record.borrow_mut();
+        let file = record.files.get_mut(&id).expect("it was just learnt");
+        if lines_set_aside > 0 && lines_set_aside == file.content.text.lines().count() {
+            return Ok(());
+        }
+        if lines_set_aside < file.content.strays.len() || !file.content.is_readable {
+            return Err((Promise::Durable, format!("{} left its spool, and rows of it are nowhere", file.name)));
+        }
+        file.spooled.get_or_insert(at);
+        Ok(())
+    }
+
+    /// Bytes that no collector finished are a fragment.
+    fn learn(&self, id: FileId, bytes: impl FnOnce() -> Vec<u8>) {
+        self.record.borrow_mut().files.entry(id).or_insert_with(|| {
+            let content = Content::new(String::from_utf8(bytes()).expect("collectors write text"), self.plot.window_s);
+            let name = format!("fragment {}", &content.sha256[..16]);
+            self.world.history.count("fragments taken");
+            File::new(content, None, name)
+        });
+    }
+}
+
+fn is_past(at: Option<Instant>) -> bool {
+    at.is_some_and(|at| at < Instant::now())
+}
