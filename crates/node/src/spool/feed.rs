@@ -111,7 +111,9 @@ impl Feed {
             self.tell(folders, holds_files).await?;
         }
         self.readiness.observe(&entries, Instant::now());
-        let present: BTreeSet<_> = entries.iter().map(Entry::claimed_path).collect();
+        // A claimed file comes first in a scan. One that has since taken its name must wait until it is gone.
+        let mut present = BTreeSet::new();
+        entries.retain(|entry| present.insert(entry.claimed_path()));
         self.takes.failed.retain(|path, _| present.contains(path));
         entries.sort_by_key(|entry| (!is_receipt(&entry.name), Reverse(entry.status.modified_ns), entry.name.clone()));
         self.waiting = entries;
