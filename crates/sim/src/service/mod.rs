@@ -152,8 +152,10 @@ impl Service<'_> {
         loop {
             let owed = join_all(living.iter().map(|&index| self.resend(index, share))).await;
             join_all(windows.iter().map(|&window| self.mend(window, &dead))).await;
-            let why_not = if owed.contains(&true) {
-                Some("collectors still have files or receipts that are not acknowledged".to_owned())
+            let is_behind = world.premises.iter().any(|(node, it)| !dead.contains(node) && it.spool.is_behind());
+            let why_not = if owed.contains(&true) || is_behind {
+                let waiting = Vec::from_iter(world.premises.iter().map(|(node, it)| (node, it.spool.waiting())));
+                Some(format!("not all that collectors send is acknowledged, and the spools hold {waiting:?}"))
             } else {
                 join_all(windows.iter().map(|&window| self.tidy_up(window))).await;
                 join_all(windows.iter().map(|&window| self.why_not_done(window, &dead)))

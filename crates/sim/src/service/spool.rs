@@ -231,8 +231,17 @@ impl Spool {
 
     /// Whether the box, which gets no notice of renames, is waiting for a file to settle. Another would only start over.
     pub fn is_settling(&self) -> bool {
-        let system = self.0.lock();
-        !system.has_notices && system.names.keys().any(|path| is_delivery(path))
+        !self.waiting().is_empty() && !self.0.lock().has_notices
+    }
+
+    /// Whether the box can tell at once that a file is closed, and still has files to take.
+    pub fn is_behind(&self) -> bool {
+        !self.waiting().is_empty() && self.0.lock().has_leases
+    }
+
+    /// The files that the box has yet to take.
+    pub fn waiting(&self) -> Vec<PathBuf> {
+        self.0.lock().names.keys().filter(|path| is_delivery(path)).cloned().collect()
     }
 
     pub fn take_removals(&self) -> Vec<Removal> {
