@@ -31,6 +31,8 @@ def main() -> None:
     cluster.run("cluster", "up", *args.grid.split())
     cluster.run("cluster", "down")
     # Only the boxes' data is on the disk that is cut. The record must outlive it.
+    with mounted(image) as disk:
+        shutil.copytree(cluster.folder / "data", disk, dirs_exist_ok=True)
     shutil.rmtree(cluster.folder / "data")
     (cluster.folder / "data").symlink_to(work / "disk")
     recording = [str(cluster.program), "--cluster", str(cluster.folder), "--record", str(work / "record")]
