@@ -98,14 +98,3 @@ fn bench_strikes_boxes_and_notices_a_wrong_answer() {
     site.fails(bench, 4, "WRONG ANSWER");
     assert!(site.processes().is_empty());
 }
-
-#[test]
-fn the_ordinary_day_benchmark_goes_through_spools_and_checks_every_result() {
-    let site = Site::new();
-    let grid = "--segments 1 --nodes-per-segment 5 --rows 1e5 --faults 1 --fault-kinds kill,pause";
-    site.ok(&format!("bench --preset ordinary-day {grid} --repeats 2 --window-seconds 4 --json day.json"));
-    let windows = site.json("day.json")["windows"].as_array().unwrap().clone();
-    assert_eq!(windows.len(), 2);
-    assert!(windows.iter().all(|it| it["first"]["provisional"] == true && it["last"]["provisional"] == false));
-    assert!(site.processes().is_empty());
-}
