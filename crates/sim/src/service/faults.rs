@@ -5,13 +5,16 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use xorcast_model::NodeId;
 
 use super::Service;
+use super::plot::TABLE;
 use crate::nemesis::{self, Fault, Images};
 use crate::{Regime, script};
 
+/// A round begins once no file has come for about this long.
+const QUIET_BEFORE_A_ROUND: Duration = Duration::from_millis(450);
 const MINUTE_MS: i64 = 60_000;
 const DAY_MS: i64 = 86_400_000;
 
@@ -21,16 +24,29 @@ impl Service<'_> {
         let world = self.world;
         self.some_time().await;
         let images: Images = world.disks.iter().map(|(&node, disk)| (node, disk.snapshot())).collect();
-        // Half the blows fall just after a close, when most is going on.
-        match self.plot.windows.iter().map(|&it| self.plot.close(it)).find(|&close| close > tokio::time::Instant::now())
-        {
-            Some(close) if world.chance(0.5) => sleep_until(close + world.up_to(Duration::from_secs(2))).await,
+        let next_close = self.plot.windows.iter().map(|&it| self.plot.close(it)).find(|&close| close > Instant::now());
+        match (next_close, world.random(|rng| rng.random_range(0..3))) {
+            (Some(close), 0) => sleep_until(close + world.up_to(Duration::from_secs(2))).await,
+            (Some(close), 1) => _ = timeout_at(close, self.await_a_round()).await,
             _ => sleep(world.up_to(self.plot.window_length()).max(world.up_to(self.plot.window_length()))).await,
         }
         match world.scenario.regime {
             Regime::Amnesia => self.make_most_boxes_forget(&images).await,
             _ => nemesis::strike(world, &images).await,
         }
+    }
+
+    async fn await_a_round(&self) {
+        let last_change = || self.oracle.borrow().state.windows(TABLE, None, 1).pop().map(|it| it.changed_at);
+        let (mut seen, mut since) = (last_change(), None::<Instant>);
+        while since.is_none_or(|since| since.elapsed() < QUIET_BEFORE_A_ROUND) {
+            sleep(Duration::from_millis(20)).await;
+            if std::mem::replace(&mut seen, last_change()) != seen {
+                since = Some(Instant::now());
+            }
+        }
+        sleep(self.world.up_to(Duration::from_millis(400))).await;
+        self.world.history.count("blows aimed at a round");
     }
 
     /// The power fails, and more than s boxes return with old or empty disks. Over a quarter remember.

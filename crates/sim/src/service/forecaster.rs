@@ -52,7 +52,9 @@ impl Service<'_> {
     /// A window that has had a final result keeps one, unless rows of it were taken back.
     pub(super) async fn result(&self, window: Window, provisional: bool) -> Check<Option<api::Job>> {
         let is_final_result = |it: &Pinned| {
-            let is_result = it.job.schedule.is_some() && it.job.output().is_some() && it.job.windows.contains(&window);
+            let is_result = it.job.schedule.as_deref() == Some(SCHEDULE)
+                && it.job.output().is_some()
+                && it.job.windows.contains(&window);
             is_result && it.input.is_some() && !it.job.is_provisional()
         };
         let is_owed = || {

@@ -50,7 +50,8 @@ impl Scenario {
         let grid = Grid::uniform(segments, boxes);
         let most = Policy::default_faults_max(&grid);
         let faults_max = if rng.random_bool(0.7) { most } else { rng.random_range(0..=most) };
-        let policy = Policy { faults_max, r: pick(rng, &[None, Some(1), Some(2), Some(3)]), ..Policy::default() };
+        let (r, always_overhears) = (pick(rng, &[None, Some(1), Some(2), Some(3)]), rng.random_bool(0.2));
+        let policy = Policy { faults_max, r, always_overhears, ..Policy::default() };
         let regime = pick(rng, &[Regime::Within, Regime::Within, Regime::Storm, Regime::Storm, Regime::Amnesia]);
         Self { is_service: true, grid, policy, regime, ..Self::from_seed(seed) }
     }
@@ -93,7 +94,7 @@ impl Service<'_> {
         };
         let meddle = async |_| {
             self.some_time().await;
-            sleep(plot.window_length()).await;
+            sleep(plot.window_length() * world.pick(&[0, 1])).await;
             self.meddle().await;
         };
         let the_rest = async {
@@ -103,7 +104,7 @@ impl Service<'_> {
             tokio::join!(biased;
                 join_all((0..blows).map(|_| self.strike())),
                 join_all(times(1.0).map(lose_a_spool)),
-                join_all(times(6.0).map(meddle)),
+                join_all(times(8.0).map(meddle)),
             );
         };
         tokio::join!(biased; clocks, collectors, the_rest);

@@ -10,7 +10,7 @@ use xorcast_model::{Digest, NodeId, Window};
 use xorcast_node::{Node, api};
 
 use super::oracle::Pinned;
-use super::plot::{LOOKUP, SCHEDULE, TABLE};
+use super::plot::{LOOKUP, OTHER_SCHEDULE, SCHEDULE, TABLE};
 use super::record::{Backfill, File, FileId};
 use super::{Service, WHO};
 use crate::clients::JOB_DEADLINE;
@@ -18,7 +18,7 @@ use crate::script::{PROGRESS_LIMIT, until};
 use crate::{Promise, Regime};
 
 /// Mostly one keyed stage, as the main job has.
-const VERBS: [&str; 6] = ["group", "group", "group", "combine", "rekey", "sort"];
+const VERBS: [&str; 9] = ["group", "group", "group", "group", "group", "filter", "combine", "rekey", "sort"];
 pub const LONG_RETENTION_S: u64 = 86_400;
 
 impl Service<'_> {
@@ -32,7 +32,8 @@ impl Service<'_> {
                 && create(format!("{LOOKUP} lookup")).await
                 && self.load_lookup().await
                 && self.set_retention(self.plot.retention_s.unwrap_or(LONG_RETENTION_S)).await
-                && self.set_schedule().await
+                && self.set_schedule(SCHEDULE).await
+                && (self.world.chance(0.85) || self.set_schedule(OTHER_SCHEDULE).await)
         };
         if !until(PROGRESS_LIMIT, is_set_up).await {
             self.world.history.broke(Promise::Progress, "the service could not be set up".into());
@@ -41,11 +42,17 @@ impl Service<'_> {
 
     /// One thing that an operator or an analyst may do at any time.
     pub(super) async fn meddle(&self) {
-        let window = self.world.pick(&self.plot.windows);
+        // Mostly the windows that have work kept from their rounds.
+        let begun = self.plot.windows.partition_point(|&window| self.plot.opening(window) <= Instant::now());
+        let window = self.world.pick(if self.world.chance(0.3) {
+            &self.plot.windows
+        } else {
+            &self.plot.windows[begun.saturating_sub(2)..begun.max(1)]
+        });
         let collector = self.world.random(|rng| rng.random_range(0..self.plot.collectors.len()));
         match self.world.random(|rng| rng.random_range(0..9)) {
             0 | 1 => _ = self.load_lookup().await,
-            2 => _ = self.set_schedule().await,
+            2 => _ = self.set_schedule(SCHEDULE).await,
             3 => _ = self.submit(window).await,
             4 => {
                 let source = &self.plot.collectors[collector].source;
@@ -76,12 +83,11 @@ impl Service<'_> {
         if joins { format!("{verb} {TABLE} {LOOKUP}") } else { format!("{verb} {TABLE}") }
     }
 
-    async fn set_schedule(&self) -> bool {
+    async fn set_schedule(&self, name: &str) -> bool {
         let (from, grace_s) = (Some(self.plot.windows[0].to_string()), Some(self.world.pick(&[0.3, 1.0, 3.0])));
-        let request =
-            api::SetSchedule { name: SCHEDULE.into(), sql: self.query(), from, grace_s, ..Default::default() };
+        let request = api::SetSchedule { name: name.into(), sql: self.query(), from, grace_s, ..Default::default() };
         let set = async |node: &Node| node.set_schedule(WHO, request.clone()).await;
-        self.request(None, &format!("schedule {:?}", request.sql), set).await.is_some()
+        self.request(None, &format!("schedule {name}: {}", request.sql), set).await.is_some()
     }
 
     pub(super) async fn set_retention(&self, retention_s: u64) -> bool {

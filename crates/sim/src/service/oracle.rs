@@ -14,7 +14,7 @@ use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
 use super::Service;
-use super::plot::{LOOKUP, SCHEDULE, TABLE};
+use super::plot::{LOOKUP, TABLE};
 use super::record::{Backfill, Content, File, FileId, Receipt, Record};
 use super::spool::Removal;
 use crate::{Promise, Regime};
@@ -102,9 +102,20 @@ impl Service<'_> {
         let kind = if job.is_provisional() { "provisional" } else { "final" };
         match &job.state {
             _ if !known.is_running() => {}
-            JobState::Committed(_) => {
+            JobState::Committed(committed) => {
                 self.note(format_args!("{} commits", job.id));
                 self.world.history.count(format!("results: {kind}"));
+                let has =
+                    |figures: &BTreeMap<String, u64>, name: &str| figures.get(name).is_some_and(|&figure| figure > 0);
+                if has(&committed.stats.bytes, "reused") {
+                    self.world.history.count("results: built on rounds");
+                    let signs = ["results_reused", "tasks_moved", "rebuilt"].into_iter();
+                    for sign in
+                        signs.filter(|sign| has(&committed.stats.counts, sign) || has(&committed.stats.bytes, sign))
+                    {
+                        self.world.history.count(format!("results: built on rounds, with {sign}"));
+                    }
+                }
             }
             JobState::Failed(failed) if self.world.scenario.regime == Regime::Within => {
                 return Err((Promise::Progress, format!("{} failed with at most s faults: {}", job.id, failed.error)));
@@ -147,12 +158,14 @@ impl Service<'_> {
     /// A window keeps the SQL and the lookup versions of its last result, unless a backfill has been asked for since.
     fn check_query(&self, state: &State, job: &Job, window: Window) -> Check {
         let is_earlier_result = |it: &Cow<Job>| it.output().is_some() && it.pin.position < job.pin.position;
-        let Some(last) = state.revisions(SCHEDULE, window).find(is_earlier_result) else { return Ok(()) };
+        let Some(last) = job.schedule.as_ref().and_then(|name| state.revisions(name, window).find(is_earlier_result))
+        else {
+            return Ok(());
+        };
         // Versions go by position, which means nothing once the log has forgotten.
         let last_pinned = self.oracle.borrow().jobs.get(&last.id).filter(|it| it.input.is_some()).map(|it| it.at);
         let is_since = |it: &Backfill| it.window == window && (it.granted.is_none() || it.granted >= last_pinned);
-        let must_keep =
-            job.schedule.is_some() && last_pinned.is_some() && !self.record.borrow().backfills.iter().any(is_since);
+        let must_keep = last_pinned.is_some() && !self.record.borrow().backfills.iter().any(is_since);
         if must_keep && (&last.sql, &last.pin.versions) != (&job.sql, &job.pin.versions) {
             return Err((Promise::KeepsQuery, format!("{} has other SQL or lookup versions than {}", job.id, last.id)));
         }

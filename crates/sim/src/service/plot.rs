@@ -15,6 +15,8 @@ use crate::world::World;
 pub const TABLE: &str = "meters";
 pub const LOOKUP: &str = "feeders";
 pub const SCHEDULE: &str = "load";
+/// Some runs have this one too. It goes second, in the background.
+pub const OTHER_SCHEDULE: &str = "other";
 /// A run's cost grows with its files.
 const COLLECTORS_MAX: usize = 10;
 
@@ -55,9 +57,10 @@ impl Collector {
 
 impl Plot {
     pub fn draw(world: &World<'_>) -> Self {
-        let (window_s, mischief) = (world.pick(&[3, 4, 6]), world.pick(&[0.0, 0.3, 1.0, 1.0, 2.0]));
+        let (window_s, mischief) = (world.pick(&[3, 4, 6, 10]), world.pick(&[0.0, 0.3, 1.0, 1.0, 2.0]));
         let first_unix_s = Window::containing(world.unix_ms() / 1000, window_s).start_unix_s + i64::from(window_s);
-        let starts = (0..world.pick(&[2, 3, 4])).map(|index| first_unix_s + index * i64::from(window_s));
+        let starts = (0..if window_s == 10 { 2 } else { world.pick(&[2, 3, 4]) })
+            .map(|index| first_unix_s + index * i64::from(window_s));
         let windows: Vec<_> = starts.map(|start_unix_s| Window { start_unix_s }).collect();
         let mut boxes: Vec<_> = world.scenario.grid.nodes().collect();
         world.random(|rng| boxes.shuffle(rng));
@@ -78,7 +81,7 @@ impl Plot {
             let outages = windows.iter().copied().filter(is_out).collect();
             Collector {
                 source,
-                files_per_window: world.random(|rng| rng.random_range(2..=4)),
+                files_per_window: world.random(|rng| rng.random_range(2..=window_s.max(8) / 2)),
                 outages,
                 is_installed_late,
             }
