@@ -130,6 +130,17 @@ pub enum Timed {
 
 pub type TimedSink<'a> = &'a mut (dyn FnMut(Timed) -> Result<()> + Send);
 
+/// Before a schedule's name, it gives the table of that schedule's results.
+pub const RESULTS_PREFIX: &str = "results.";
+
+/// The output of a schedule for one window.
+pub struct ResultFile {
+    pub pieces: Vec<Blob>,
+    pub format: OutputFormat,
+    pub window: Window,
+    pub is_provisional: bool,
+}
+
 pub trait Engine: Send + Sync {
     /// The IANA release of its time-zone rules, such as `2026f`, if it has any. Like [`STAGE_SEMANTICS`], it must be
     /// the same on all boxes of a stage.
@@ -159,6 +170,11 @@ pub trait Engine: Send + Sync {
         _sink: TimedSink<'_>,
     ) -> Result<()> {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
+    }
+
+    /// Turns a result into chunks of a table that has some plan's [`Plan::result_columns`].
+    fn read_result(&self, _definition: &str, _file: &ResultFile, _chunks: Sink<'_>) -> Result<()> {
+        Err(EngineError::Invalid("this engine cannot read results".into()))
     }
 
     /// A file that `read_file` takes for the rows of these chunks.
@@ -227,6 +243,11 @@ pub trait Plan: Send + Sync {
     fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()>;
 
     fn output_header(&self) -> Bytes;
+
+    /// The columns of the table that this query's results would make, each as in a `CREATE TABLE` statement.
+    fn result_columns(&self) -> Vec<String> {
+        Vec::new()
+    }
 
     /// The stages and their keys, for people.
     fn explain(&self) -> String;

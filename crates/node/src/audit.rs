@@ -56,7 +56,9 @@ impl Node {
                 rows: file.rows,
             });
             let (name, definition) = (table.name.clone(), table.definition.clone());
-            api::InputTable { parts: parts(&input, &name).len(), name, definition, files: files.collect() }
+            let results = Vec::from_iter(input.results.get(&name).into_iter().flatten().map(|it| it.job_id.clone()));
+            let parts = parts(&input, &name).len() + results.len();
+            api::InputTable { parts, name, definition, files: files.collect(), results }
         });
         let time_zone_rules = self.zone_rules_of(id).await?;
         Ok(api::JobInput { tables: tables.collect(), time_zone_rules, now_unix_ms: input.query.now_unix_ms })
@@ -65,6 +67,10 @@ impl Node {
     pub async fn job_input_part(&self, id: &str, table: &str, part: usize) -> Result<Bytes> {
         let input = self.pinned_input(id).await?;
         let definition = input.query.tables.iter().find(|it| it.name == table).map(|it| it.definition.clone());
+        if let Some((definition, result)) = definition.clone().zip(input.results.get(table).and_then(|it| it.get(part)))
+        {
+            return self.export_result(definition, result).await;
+        }
         let (definition, objects) = definition.zip(parts(&input, table).into_iter().nth(part)).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("table {table:?} has no part {part} in this job"))
         })?;

@@ -16,6 +16,7 @@ use xorcast_catalog::{Command, Job, Leadership};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
+use crate::schedule::StoredResults;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
 const WITNESS_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -72,19 +73,23 @@ async fn compute(
     job: &Job,
     is_suspended: &watch::Receiver<bool>,
 ) -> Result<(Output, JobStats), JobError> {
-    let (mut deadline, mut delay) = (None, RETRY_DELAY_MIN);
+    let (mut deadline, mut delay, mut results) = (None, RETRY_DELAY_MIN, StoredResults::default());
     loop {
         let input = lead.state(|state| state.pinned_input(&job.id));
         let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
-        let scheduled = job.schedule.as_deref().zip(job.windows.last().copied());
-        let spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, is_suspended.clone());
-        let mut outcome = node.worker.coordinate(spec).await;
+        let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
+        let pinned_results = input.results.clone();
+        let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, is_suspended.clone());
+        let mut outcome = match results.add_to(&mut spec, node, &pinned_results).await {
+            Ok(()) => node.worker.coordinate(spec).await,
+            Err(error) => Err(error),
+        };
         if let Ok((output, _)) = &mut outcome
             && let Err(error) = node.vault.secure_output(output).await
         {
             // The boxes must forget the parts that they stored, and have time to do so before they are asked again.
             node.worker.release(key_of(job));
-            delay = RETRY_DELAY_MAX;
+            (delay, results) = (RETRY_DELAY_MAX, StoredResults::default());
             outcome = Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() });
         }
         let deadline = *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms));

@@ -14,6 +14,7 @@ impl Node {
     pub async fn explain(&self, request: api::Explain) -> Result<api::Explanation> {
         let windows = parse_windows(&request.windows)?;
         let mut query = self.query(&request.sql, OutputFormat::Csv).await?;
+        self.add_result_tables(&mut query).await?;
         let read = self.plan(query.clone()).await?.tables();
         query.tables.retain(|table| read.contains(&table.name));
         let mut by_segment = BTreeMap::new();

@@ -9,6 +9,7 @@ use xorcast_catalog::{Applied, Command, Job, JobFilter, JobOptions, JobState, Po
 use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable};
 use xorcast_model::{JobStats, Window};
 
+use crate::schedule::ResultColumns;
 use crate::{Error, Node, Result, api, runner};
 
 /// A third of a slot, which leaves time to mend something and submit again.
@@ -33,15 +34,30 @@ impl Node {
         if s > limit.into() && known.as_ref().is_none_or(|job| job.output().is_none()) {
             return Err(Error::invalid(format!("s = {s} is more than this cluster's limit of {limit}")));
         }
-        let tables = match known {
+        let range = known.as_ref().and_then(|job| job.pin.range.clone());
+        let (tables, results) = match known {
             Some(job) if job.output().is_some() && (provisional || !job.is_provisional()) => return Ok(self.view(job)),
-            Some(job) => job.pin.tables.into_keys().collect(),
-            None => self.plan(self.query(&sql, format).await?).await?.tables().into_iter().collect(),
+            Some(job) => (job.pin.tables.into_keys().collect(), ResultColumns::new()),
+            None => {
+                let (plan, results) = self.plan_sql(&sql, format).await?;
+                (plan.tables().into_iter().collect(), results)
+            }
         };
         let options = JobOptions { s, shuffle, deadline_ms: deadline_ms.min(u32::MAX.into()) as u64 };
         let by = self.stamp(who);
-        let submission =
-            Submission { id, sql, windows, tables, format, options, provisional, by, ..Default::default() };
+        let submission = Submission {
+            id,
+            sql,
+            windows,
+            range,
+            tables,
+            results,
+            format,
+            options,
+            provisional,
+            by,
+            ..Default::default()
+        };
         self.view_applied(self.propose(Command::Submit(submission)).await?)
     }
 
@@ -78,6 +94,15 @@ impl Node {
         let tables = self.catalog.tables(self.deadline()).await?.into_iter();
         let tables = tables.map(|table| QueryTable { name: table.name, definition: table.definition, bytes: 0 });
         Ok(Query { sql: sql.to_owned(), tables: tables.collect(), now_unix_ms: (self.clock)(), format })
+    }
+
+    /// Also returns the columns of the tables of results that it reads.
+    pub(crate) async fn plan_sql(&self, sql: &str, format: OutputFormat) -> Result<(Arc<dyn Plan>, ResultColumns)> {
+        let mut query = self.query(sql, format).await?;
+        let mut results = self.add_result_tables(&mut query).await?;
+        let plan = self.plan(query).await?;
+        results.retain(|table, _| plan.tables().contains(table));
+        Ok((plan, results))
     }
 
     pub(crate) async fn plan(&self, query: Query) -> Result<Arc<dyn Plan>> {
@@ -139,6 +164,9 @@ impl Node {
             missing_sources,
             tables_without_sources: job.pin.gaps.sourceless.into_iter().collect(),
             expired_windows: job.pin.gaps.expired.iter().map(Window::to_string).collect(),
+            input_from: job.pin.range.as_ref().map(|range| range.start.to_string()),
+            input_to: job.pin.range.as_ref().map(|range| range.end.to_string()),
+            incomplete_results: job.pin.gaps.results.into_iter().map(Into::into).collect(),
             later_rows: job.later_rows,
             set_aside_rows: job.pin.set_aside_rows,
             schedule: job.schedule,

@@ -71,7 +71,7 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
 
 fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool) -> Started {
     if is_background {
-        node.worker = node.worker.in_background();
+        (node.worker, node.cpu) = (node.worker.in_background(), node.cpu.in_background());
     }
     let (is_suspended, watched) = watch::channel(false);
     let _task = AbortOnDropHandle::new(tokio::spawn(run_job(node, lead, job, watched)));

@@ -1,16 +1,19 @@
 //! Creating and listing tables.
 
 use futures::future::try_join_all;
-use xorcast_catalog::{Command, Refusal, Table, Totals};
+use xorcast_catalog::{Command, Refusal, Table, Totals, schedule_behind};
 use xorcast_model::engine::TableInfo;
 
 use crate::retention::DEFAULT_RETENTION_S;
-use crate::{Node, Result, api};
+use crate::{Error, Node, Result, api};
 
 impl Node {
     /// The same definition again changes nothing.
     pub async fn create_table(&self, who: &str, statement: String) -> Result<api::Table> {
         let TableInfo { name, definition, is_lookup, .. } = self.table_info(statement).await?;
+        if let Some(schedule) = schedule_behind(&name) {
+            return Err(Error::invalid(format!("the name {name:?} is kept for the results of schedule {schedule:?}")));
+        }
         self.propose(Command::CreateTable { name: name.clone(), definition, is_lookup, by: self.stamp(who) }).await?;
         self.view_table(self.table(&name).await?).await
     }

@@ -11,6 +11,7 @@ mod files;
 mod leaf;
 mod plan;
 mod reference;
+mod results;
 mod reuse;
 mod rewrite;
 mod run;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use xorcast_model::Window;
-use xorcast_model::engine::{Engine, EngineError, Plan, Query, Result, Sink, TableInfo, TimedSink};
+use xorcast_model::engine::{Engine, EngineError, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink};
 use xorcast_table::Table;
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -55,6 +56,10 @@ impl Engine for SqlEngine {
         sink: TimedSink<'_>,
     ) -> Result<()> {
         files::read_by_window(&Table::parse(definition)?, path, name, plausible, sink)
+    }
+
+    fn read_result(&self, definition: &str, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {
+        results::read(&Table::parse(definition)?, file, chunks)
     }
 
     fn export(&self, definition: &str, chunks: &[Bytes]) -> Result<Bytes> {

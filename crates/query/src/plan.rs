@@ -114,6 +114,10 @@ impl Plan for SqlPlan {
         csv_header(&self.output).into()
     }
 
+    fn result_columns(&self) -> Vec<String> {
+        xorcast_table::result_columns(&self.output)
+    }
+
     fn explain(&self) -> String {
         self.cut(Sizes::default()).map_or_else(|error| error.to_string(), |cut| crate::explain::explain(&cut))
     }

@@ -76,7 +76,12 @@ fn parse(text: &str) -> Result<Table, String> {
         [part] => part.as_ident().map(identifier).unwrap_or_default(),
         _ => String::new(),
     };
-    if !(1..=64).contains(&name.len()) || !name.chars().all(|c| c.is_alphanumeric() || c == '_') {
+    let is_plain = |c: char| c.is_alphanumeric() || c == '_';
+    let is_valid = match name.strip_prefix(engine::RESULTS_PREFIX) {
+        Some(schedule) => !schedule.is_empty() && schedule.chars().all(|c| is_plain(c) || c == '-'),
+        None => (1..=64).contains(&name.len()) && name.chars().all(is_plain),
+    };
+    if !is_valid {
         return Err("a table's name is 1 to 64 bytes of letters, digits and underscores".into());
     }
     if !(1..=TABLE_COLUMNS_MAX).contains(&create.columns.len()) {
@@ -255,7 +260,7 @@ fn identifier(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
-fn quoted(name: &str) -> String {
+pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

@@ -13,7 +13,7 @@ use arrow::util::display::FormatOptions;
 
 pub use definition::Table;
 pub use read::Reader;
-pub use write::{ParquetWriter, csv_header, write_csv_rows};
+pub use write::{ParquetWriter, csv_header, read_result, result_columns, write_csv_rows};
 
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;

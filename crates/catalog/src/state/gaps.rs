@@ -1,13 +1,13 @@
 //! What keeps a result from being final.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, SegmentId, Window};
 
-use super::{RefusedFile, Source, State};
+use super::{RefusedFile, ResultGaps, Source, State};
 
 /// A job keeps its gaps for ever. `missing_boxes` is whole even so.
 const SHORTFALLS_MAX: usize = 1_000;
@@ -24,6 +24,8 @@ pub struct Gaps {
     pub expired: BTreeSet<Window>,
     /// Tables for which nobody vouches.
     pub sourceless: BTreeSet<String>,
+    /// By table of results.
+    pub results: BTreeMap<String, ResultGaps>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +83,9 @@ impl fmt::Display for Gaps {
         let explained: BTreeSet<_> = shortfalls().map(|(_, (source, _))| source.node).collect();
         let boxes = self.missing_boxes.difference(&explained).map(|node| format!("{node} is missing"));
         let files = self.refused_files.iter().map(|it| format!("{} refused {:?} ({})", it.node, it.name, it.reason));
-        let mut gaps = expired.chain(sourceless).chain(segments).chain(files).chain(sources).chain(boxes);
+        let results = self.results.iter().map(|(table, gaps)| format!("{table} {gaps}"));
+        let mut gaps =
+            results.chain(expired).chain(sourceless).chain(segments).chain(files).chain(sources).chain(boxes);
         f.write_str(&gaps.by_ref().take(NAMED_MAX).join("; "))?;
         match gaps.count() {
             0 => Ok(()),

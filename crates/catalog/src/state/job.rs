@@ -1,20 +1,25 @@
 //! What a job is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{OutputFormat, Query, QueryTable};
 use xorcast_model::{JobError, JobStats, Object, Output, SegmentId, Shuffle, Window};
 
-use super::{File, Gaps, Position, Stamp, Totals};
+use super::{File, Gaps, PinnedResult, PinnedResults, Position, Stamp, Totals};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submission {
     pub id: String,
     pub sql: String,
     pub windows: BTreeSet<Window>,
+    /// The job also reads every window that starts in this range, and of results only those. Any of them may be empty.
+    pub range: Option<Range<Window>>,
     /// The tables that the SQL reads.
     pub tables: BTreeSet<String>,
+    /// The columns of those that are a schedule's results.
+    pub results: BTreeMap<String, Vec<String>>,
     /// The versions to read of some lookup tables. The others are read as they are now.
     pub lookups: BTreeMap<String, Position>,
     pub format: OutputFormat,
@@ -95,7 +100,7 @@ pub struct Cancelled {
 }
 
 /// A job's input is every file of its tables and windows that was listed, and not withdrawn, before `position`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     pub position: Position,
     pub tables: BTreeMap<String, Totals>,
@@ -104,6 +109,10 @@ pub struct Pin {
     pub gaps: Gaps,
     /// Rows of the pinned files that belong to no window.
     pub set_aside_rows: u64,
+    /// See [`Submission::range`].
+    pub range: Option<Range<Window>>,
+    /// For each of `tables` that is a schedule's results.
+    pub results: BTreeMap<String, PinnedResults>,
 }
 
 impl Pin {
@@ -117,6 +126,10 @@ impl Pin {
 impl Job {
     pub fn is_provisional(&self) -> bool {
         !self.pin.gaps.is_empty()
+    }
+
+    pub fn reads(&self, window: Window) -> bool {
+        self.windows.contains(&window) || self.pin.range.as_ref().is_some_and(|range| range.contains(&window))
     }
 
     pub fn is_running(&self) -> bool {
@@ -137,12 +150,14 @@ pub struct PinnedInput {
     pub query: Query,
     /// For each of `query.tables`, by name.
     pub files: BTreeMap<String, Vec<File>>,
+    /// In place of files, for each table of results.
+    pub results: BTreeMap<String, Vec<PinnedResult>>,
 }
 
 impl PinnedInput {
     pub(super) fn new(job: &Job, tables: Vec<QueryTable>, files: BTreeMap<String, Vec<File>>) -> Self {
         let query = Query { sql: job.sql.clone(), tables, now_unix_ms: job.submitted.unix_ms, format: job.format };
-        Self { query, files }
+        Self { query, files, results: BTreeMap::new() }
     }
 
     pub fn objects(&self, table: &str) -> impl Iterator<Item = &Object> {

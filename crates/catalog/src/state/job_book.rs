@@ -78,10 +78,12 @@ impl JobBook {
         keys.rev().map(|(_, position)| self.read(&self.pages[position]))
     }
 
-    /// The jobs of any schedule, even one that was removed, for these windows.
+    /// The jobs of any schedule, even one that was removed, for these windows or for longer ones in which they lie.
     pub fn scheduled_in<'a>(&'a self, windows: &'a BTreeSet<Window>) -> impl Iterator<Item = Cow<'a, Job>> {
-        let in_window =
-            |keys: &'a BTreeSet<_>| windows.iter().flat_map(|&it| keys.range((it, 0)..=(it, Position::MAX)));
+        let in_window = |keys: &'a BTreeSet<(Window, Position)>| {
+            let around = windows.iter().filter_map(|&it| Some(keys.range(..=(it, Position::MAX)).next_back()?.0));
+            BTreeSet::from_iter(around).into_iter().flat_map(|it| keys.range((it, 0)..=(it, Position::MAX)))
+        };
         self.scheduled.values().flat_map(in_window).map(|(_, position)| self.read(&self.pages[position]))
     }
 

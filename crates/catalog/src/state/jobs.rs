@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use xorcast_model::Window;
 use xorcast_model::engine::{Query, QueryTable};
 
+use super::files::WindowFiles;
 use super::tables::TableData;
 use super::{
-    Applied, File, Gaps, Job, JobFilter, JobState, PAGE_ITEMS_MAX, Pin, PinnedInput, Position, Refusal, Running,
-    Schedule, State, Submission, Totals, Verdict, check_name,
+    Applied, File, Gaps, Job, JobFilter, JobState, PAGE_ITEMS_MAX, Pin, PinnedInput, Position, RANGE_WINDOWS_MAX,
+    Refusal, Running, Schedule, State, Submission, Totals, Verdict, check_name, results_definition,
 };
 
 const RUNNING_JOBS_MAX: usize = 10_000;
@@ -21,14 +22,21 @@ impl State {
 
     pub(super) fn read_job(&self, position: Position) -> Job {
         let job = self.jobs.with_stats(position);
-        let tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
-        let windows = tables.flat_map(|data| job.windows.iter().filter_map(|window| data.windows.get(window)));
-        let listed = windows.fold(0u64, |rows, files| rows.saturating_add(files.rows_since(position)));
+        let listed = self.files_read(&job).fold(0u64, |rows, files| rows.saturating_add(files.rows_since(position)));
         // Once the window has expired, only its later jobs show what came.
         let revisions = job.schedule.iter().zip(job.windows.last()).flat_map(|(name, &it)| self.revisions(name, it));
         let later = revisions.take_while(|other| other.pin.position > position).filter(|other| other.sql == job.sql);
         let pinned = later.map(|other| other.pin.window_rows()).max().unwrap_or(0);
         Job { later_rows: listed.max(pinned.saturating_sub(job.pin.window_rows())), ..job }
+    }
+
+    /// The windows of its tables that a job reads, as they are now.
+    pub(super) fn files_read<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a WindowFiles> {
+        let tables = job.pin.tables.keys().filter_map(|name| self.tables.get_key_value(name));
+        tables.flat_map(|(name, data)| {
+            let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
+            windows.into_iter().filter_map(|window| data.windows.get(&window))
+        })
     }
 
     pub fn is_running(&self, id: &str) -> bool {
@@ -56,11 +64,19 @@ impl State {
         let job = self.jobs.get(id).ok_or_else(|| Refusal::NoJob(id.to_owned()))?;
         let expired = || Refusal::InputExpired(id.to_owned());
         let (mut tables, mut files) = (Vec::new(), BTreeMap::new());
+        let mut results = BTreeMap::new();
         for (name, totals) in &job.pin.tables {
+            if let Some(pinned) = job.pin.results.get(name) {
+                let definition = results_definition(name, &pinned.columns);
+                tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
+                results.insert(name.clone(), self.pinned_results(id, pinned)?);
+                continue;
+            }
+            let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
             let data = self.tables.get(name).filter(|it| it.table.created_at < job.pin.position).ok_or_else(expired)?;
             let mut pinned = Vec::new();
             let version = job.pin.versions.get(name);
-            visit_files(data, version, &job.windows, job.pin.position, |file, _| {
+            visit_files(data, version, &windows, job.pin.position, |file, _| {
                 if data.table.is_lookup || !job.pin.gaps.left_out.contains(&file.segment) {
                     pinned.push(file.clone());
                 }
@@ -73,7 +89,7 @@ impl State {
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
             files.insert(name.clone(), pinned);
         }
-        Ok(PinnedInput::new(&job, tables, files))
+        Ok(PinnedInput { results, ..PinnedInput::new(&job, tables, files) })
     }
 
     /// When a window's input or its lookup tables last changed, and the window's bytes.
@@ -105,6 +121,7 @@ impl State {
         Ok(PinnedInput {
             query: Query { sql: schedule.sql.clone(), tables, now_unix_ms, format: schedule.format },
             files,
+            results: BTreeMap::new(),
         })
     }
 
@@ -113,7 +130,9 @@ impl State {
         let running = JobState::Running(Running { since_unix_ms: submission.by.unix_ms });
         let job = match self.job(&submission.id) {
             Some(job) => {
-                if (&job.sql, &job.windows, job.format) != (&submission.sql, &submission.windows, submission.format) {
+                if (&job.sql, &job.windows, job.format) != (&submission.sql, &submission.windows, submission.format)
+                    || job.pin.range != submission.range
+                {
                     return Err(Refusal::JobIdTaken(submission.id));
                 }
                 if job.is_provisional() && !submission.provisional {
@@ -148,11 +167,21 @@ impl State {
     }
 
     fn pin(&self, submission: &Submission, gaps: Gaps) -> Result<Pin, Refusal> {
-        let Submission { tables, windows, leave_out, .. } = submission;
+        let Submission { tables, windows, range, leave_out, .. } = submission;
         let (position, gaps) = (self.position, Gaps { left_out: leave_out.clone(), ..gaps });
-        let mut pin = Pin { position, tables: BTreeMap::new(), versions: BTreeMap::new(), gaps, set_aside_rows: 0 };
+        let mut pin = Pin { position, gaps, range: range.clone(), ..Pin::default() };
         let mut windowed = Vec::new();
         for name in tables {
+            if let Some(columns) = submission.results.get(name) {
+                let (results, totals) = self.pin_results(name, columns.clone(), windows, range.as_ref());
+                pin.results.insert(name.clone(), results);
+                pin.tables.insert(name.clone(), totals);
+                continue;
+            }
+            let read = self.windows_read(name, windows, range.as_ref());
+            if range.is_some() && read.len() > RANGE_WINDOWS_MAX {
+                return Err(Refusal::Invalid(format!("a range may have {RANGE_WINDOWS_MAX} windows at most")));
+            }
             let data = self.tables.get(name).ok_or_else(|| Refusal::NoTable(name.clone()))?;
             if data.table.is_lookup {
                 let version = submission.lookups.get(name).or(data.versions.keys().next_back());
@@ -165,7 +194,7 @@ impl State {
                 windowed.push(data);
             }
             let (totals, mut with_strays) = (pin.tables.entry(name.clone()).or_default(), BTreeSet::new());
-            visit_files(data, pin.versions.get(name), windows, position, |file, set_aside_rows| {
+            visit_files(data, pin.versions.get(name), &read, position, |file, set_aside_rows| {
                 if !data.table.is_lookup && leave_out.contains(&file.segment) {
                     pin.gaps.missing_boxes.insert(file.node);
                 } else {
@@ -177,10 +206,11 @@ impl State {
                 }
             });
         }
-        if !windowed.is_empty() {
-            if windows.is_empty() {
-                return Err(Refusal::Invalid("the job names no window".into()));
-            }
+        if windows.is_empty() && range.is_none() && !(windowed.is_empty() && pin.results.is_empty()) {
+            return Err(Refusal::Invalid("the job names no window".into()));
+        }
+        // In a range, a window without files is no mistake.
+        if !windowed.is_empty() && range.is_none() {
             let has_files = |window| windowed.iter().any(|it| it.windows.get(window).is_some_and(|w| w.changed_at > 0));
             // Every source has said that there was nothing to deliver.
             let is_vouched_empty = |&window: &Window| {
@@ -208,6 +238,7 @@ impl State {
                     let objects = || committed.output.parts.iter().map(|part| &part.object);
                     self.condemned.check(objects())?;
                     self.objects.list(objects());
+                    self.note_result(&job);
                 }
                 JobState::Cancelled(cancelled) => self.record(cancelled.by.clone(), format!("cancelled job {id:?}")),
                 JobState::Running(_) | JobState::Failed(_) => {}

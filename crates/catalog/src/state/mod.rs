@@ -14,7 +14,9 @@ mod jobs;
 mod label;
 mod ledger;
 mod objects;
+mod ranges;
 mod recovery;
+mod result_tables;
 mod results;
 mod retention;
 mod schedules;
@@ -34,7 +36,9 @@ pub use job::{
 pub use label::Label;
 pub use ledger::{Feed, Rejection, Source};
 pub use objects::Owner;
+pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
 pub use recovery::*;
+pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
 pub use schedules::*;
 use serde::{Deserialize, Serialize};
 pub use tables::{LookupVersion, Table, WindowSummary};
@@ -121,7 +125,11 @@ impl State {
                 self.replace_object(owner, old, new)
             }
             Command::Submit(submission) => {
-                let gaps = self.gaps_of(&submission.tables, &submission.windows, submission.schedule.is_some());
+                let Submission { tables, windows, range, schedule, .. } = &submission;
+                if range.as_ref().is_some_and(std::ops::Range::is_empty) {
+                    return Err(Refusal::Invalid("a range of windows must end after its start".into()));
+                }
+                let gaps = self.gaps_in(tables, windows, range.as_ref(), schedule.is_some());
                 self.submit(submission, gaps)
             }
             Command::Commit { job, attempt, output, stats, unix_ms } => {

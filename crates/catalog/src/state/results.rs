@@ -46,11 +46,9 @@ impl State {
 
     /// Once the window has expired, only the number of rows shows it.
     fn is_taken_back(&self, job: &Job, later: &Job) -> bool {
-        let tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
-        let mut windows = tables.flat_map(|data| job.windows.iter().filter_map(|window| data.windows.get(window)));
         let between = job.pin.position..later.pin.position;
         (job.pin.tables.keys().eq(later.pin.tables.keys()) && later.pin.window_rows() < job.pin.window_rows())
-            || windows.any(|files| {
+            || self.files_read(job).any(|files| {
                 let mut withdrawn = files.withdrawn_at.iter().filter(|(_, at)| between.contains(at));
                 withdrawn.any(|(key, _)| files.files()[key].added_at < between.start)
             })
@@ -61,6 +59,11 @@ impl State {
         let (Some(schedule), Some(window)) = (&job.schedule, job.windows.last()) else { return false };
         let mut as_new = self.jobs.of_schedule(schedule, LATEST).take_while(|it| it.windows.last() >= Some(window));
         as_new.all(|it| it.output().is_none())
+    }
+
+    /// Newest first, and without their statistics.
+    pub fn latest_jobs(&self) -> impl Iterator<Item = Cow<'_, Job>> {
+        self.jobs.before(Position::MAX)
     }
 
     /// The job that ended last. No schedule has a new result until this changes.

@@ -133,7 +133,7 @@ impl State {
             let cutoff_unix_ms = now_unix_ms.saturating_sub_unsigned(retention_ms);
             let readers = || self.running_jobs().filter(|job| job.pin.tables.contains_key(name));
             for (window, files) in data.windows.iter().filter(|(_, files)| files.is_dated) {
-                if files.keep_from_unix_ms < cutoff_unix_ms && !readers().any(|job| job.windows.contains(window)) {
+                if files.keep_from_unix_ms < cutoff_unix_ms && !readers().any(|job| job.reads(*window)) {
                     overdue.push((name.clone(), Part::Window(*window)));
                 }
             }

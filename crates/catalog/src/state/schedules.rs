@@ -6,12 +6,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
-use xorcast_model::engine::OutputFormat;
+use xorcast_model::engine::{OutputFormat, RESULTS_PREFIX};
 
-use super::tables::TableData;
+use super::files::WindowFiles;
 use super::{
-    Applied, Command, JobOptions, PAGE_ITEMS_MAX, Position, Refusal, Stamp, State, Submission, Verdict, changed,
-    check_name,
+    Applied, Command, Job, JobOptions, PAGE_ITEMS_MAX, Position, Refusal, Stamp, State, Submission, Verdict, changed,
+    check_name, schedule_behind, window_after,
 };
 
 /// A backfill looks this far back from its end for windows that have expired.
@@ -52,6 +52,25 @@ pub struct RankedSchedule {
     pub name: String,
     pub schedule: Schedule,
     pub rank: Rank,
+    pub reach: Reach,
+}
+
+/// What a schedule's jobs read, if that is not just one window of its tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    pub lookback_s: u32,
+    /// The length of its tables' shortest windows, if that is not the schedule's.
+    pub step_s: Option<u32>,
+    /// The columns of each table of results, as they were when the schedule was set.
+    pub results: BTreeMap<String, Vec<String>>,
+}
+
+impl RankedSchedule {
+    /// The range that the job of a window reads, unless it reads just that window.
+    pub fn range(&self, window: Window) -> Option<Range<Window>> {
+        let (back_s, on_s) = (i64::from(self.reach.lookback_s), i64::from(self.schedule.window_s));
+        (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
+    }
 }
 
 /// What schedules have gained since [`Schedule`] was first stored. An older snapshot has the default.
@@ -61,6 +80,9 @@ pub(super) struct ScheduleBook {
     /// When each window's last backfill was asked for. It is 0 once the schedule has been removed.
     backfills: BTreeMap<String, BTreeMap<Window, Position>>,
     changed_at: Position,
+    reaches: BTreeMap<String, Reach>,
+    /// When each window last got a result, for the schedules whose results another has ever read.
+    pub revised_at: BTreeMap<String, BTreeMap<Window, Position>>,
 }
 
 /// A stored format: add variants at the end.
@@ -68,8 +90,8 @@ pub(super) struct ScheduleBook {
 pub enum ScheduleChange {
     /// Gives a rank to each schedule that 0.3.0 made. So does every other change.
     Adopt,
-    /// Without a priority, a schedule keeps the one that it has.
-    Set { name: String, schedule: Schedule, priority: Option<i32>, by: Stamp },
+    /// Without a priority, a schedule keeps the one that it has. `columns` are those of its table of results.
+    Set { name: String, schedule: Schedule, priority: Option<i32>, reach: Reach, columns: Vec<String>, by: Stamp },
     /// Also cancels its running jobs and its backfills.
     Remove { name: String, by: Stamp },
     /// The next job of each of these windows takes the schedule's present SQL and the present lookup tables.
@@ -99,6 +121,7 @@ impl State {
             name: name.clone(),
             schedule: schedule.clone(),
             rank: self.schedule_book.ranks.get(name).copied().unwrap_or_default(),
+            reach: self.schedule_book.reaches.get(name).cloned().unwrap_or_default(),
         };
         let mut schedules: Vec<_> = self.schedules.iter().map(ranked).collect();
         schedules.sort_by_key(|it| (Reverse(it.rank.priority), it.rank.made_at));
@@ -114,28 +137,56 @@ impl State {
         self.schedule_book.backfills.get(schedule)?.get(&window).copied()
     }
 
-    /// The windows with files or receipts for which a schedule may owe a job, newest first. They start before `before`.
-    pub fn scheduled_windows(&self, name: &str, before: Window) -> Vec<Window> {
-        let Some(schedule) = self.schedules.get(name) else { return Vec::new() };
+    /// The windows with some input for which a schedule may owe a job, newest first. They start before `before`.
+    pub fn scheduled_windows(&self, of: &RankedSchedule, before: Window) -> Vec<Window> {
+        let RankedSchedule { name, schedule, .. } = of;
         let mut windows = BTreeMap::<Window, bool>::new();
-        for (table, data) in &self.tables {
-            for window in begun_windows(data, Window::EARLIEST..before).rev().take(PAGE_ITEMS_MAX) {
-                *windows.entry(window).or_default() |= schedule.tables.contains(table);
-            }
+        for table in BTreeSet::from_iter(self.tables.keys().chain(&schedule.tables)) {
+            let is_read = schedule.tables.contains(table);
+            self.begun_windows(of, table, schedule.from..before)
+                .for_each(|it| *windows.entry(it).or_default() |= is_read);
         }
         // A window keeps the tables that its first result read.
-        windows.retain(|&window, is_read| {
-            window >= schedule.from && (*is_read || self.revisions(name, window).next().is_some())
-        });
-        let backfills = self.schedule_book.backfills.get(name).into_iter().flatten();
-        windows.extend(backfills.filter(|(window, _)| self.has_window(**window)).map(|(&window, _)| (window, true)));
+        windows.retain(|&window, is_read| *is_read || self.revisions(name, window).next().is_some());
+        let (backfills, oldest) = (self.schedule_book.backfills.get(name), self.oldest_window(of));
+        windows.extend(backfills.into_iter().flat_map(|it| it.range(oldest..)).map(|(&window, _)| (window, true)));
         windows.into_keys().rev().collect()
     }
 
-    /// The rows that a table has in a window, and when a file was last added or withdrawn there.
-    pub fn window_change(&self, table: &str, window: Window) -> Option<(u64, Position)> {
-        let files = self.tables.get(table)?.windows.get(&window).filter(|files| files.changed_at > 0)?;
-        Some((files.totals.rows, files.changed_at))
+    /// The schedule's newest thousand windows in a range for which a table has files, receipts or results.
+    fn begun_windows<'a>(
+        &'a self,
+        of: &'a RankedSchedule,
+        table: &'a str,
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Window> {
+        let has_reach = of.reach != Reach::default();
+        let results = schedule_behind(table).and_then(|name| self.schedule_book.revised_at.get(name));
+        let last_before = move |end: Window| {
+            let span = range.start..end.max(range.start);
+            let window = match (results, self.tables.get(table)) {
+                (Some(results), _) => *results.range(span).next_back()?.0,
+                (None, data) => {
+                    let is_begun = |(window, files): &(&Window, &WindowFiles)| {
+                        files.changed_at > 0 || data.is_some_and(|data| data.ledger.has_receipt(**window))
+                    };
+                    *data?.windows.range(span).rfind(is_begun)?.0
+                }
+            };
+            Some(if has_reach { Window::containing(window.start_unix_s, of.schedule.window_s) } else { window })
+        };
+        // The schedule's last window in the range goes on past its end.
+        let last = Window::containing(range.end.start_unix_s.saturating_sub(1), of.schedule.window_s);
+        let end = if has_reach { window_after(last, of.schedule.window_s.into()) } else { range.end };
+        let windows = std::iter::successors(last_before(end), move |&window| last_before(window));
+        windows.take_while(move |&window| window >= range.start).take(PAGE_ITEMS_MAX)
+    }
+
+    /// No earlier window of the schedule has input any more.
+    fn oldest_window(&self, of: &RankedSchedule) -> Window {
+        let oldest = self.tables.values().filter_map(|data| data.windows.keys().next()).min();
+        let oldest = oldest.filter(|_| of.reach.results.is_empty());
+        oldest.map_or(Window::EARLIEST, |&window| window_after(window, -i64::from(of.schedule.window_s)))
     }
 
     pub fn has_lookup_version(&self, table: &str, version: Position) -> bool {
@@ -144,20 +195,88 @@ impl State {
 
     /// Of the windows that start from `from` and before `to`. `None` if there is no such schedule.
     pub fn backfill_plan(&self, name: &str, from: Window, to: Window) -> Option<BackfillPlan> {
-        let Schedule { tables, window_s, .. } = self.schedules.get(name)?;
-        let inputs = || tables.iter().filter_map(|table| self.tables.get(table));
-        let has_expired = |window: &Window| inputs().any(|data| data.tombstones.has(*window));
-        let listed = inputs().flat_map(|data| begun_windows(data, from..to));
-        let windows: BTreeSet<_> = listed.filter(|window| !has_expired(window)).collect();
-        let provisional = windows.iter().copied().filter(|&it| !self.gaps(tables, &[it].into()).is_empty()).collect();
+        let of = self.ranked_schedule(name)?;
+        let Schedule { tables, window_s, .. } = &of.schedule;
+        let has_expired = |&window: &Window| {
+            let mut inputs = tables.iter().filter_map(|table| self.tables.get_key_value(table));
+            inputs.any(|(table, data)| {
+                self.windows_read(table, &[window].into(), of.range(window).as_ref())
+                    .iter()
+                    .any(|&it| data.tombstones.has(it))
+            })
+        };
+        let (mut windows, mut end) = (BTreeSet::new(), to);
+        while let page @ [_, ..] = &Vec::from_iter(
+            tables.iter().map(|it| Vec::from_iter(self.begun_windows(&of, it, from..end))).filter(|it| !it.is_empty()),
+        )[..]
+        {
+            windows.extend(page.iter().flatten().copied());
+            end = page.iter().filter_map(|it| it.last().copied()).max()?;
+        }
+        windows.retain(|window| !has_expired(window));
+        let lacks = |&it: &Window| !self.gaps_in(tables, &[it].into(), of.range(it).as_ref(), true).is_empty();
+        let provisional = windows.iter().rev().copied().take(PAGE_ITEMS_MAX).filter(lacks).collect();
         let before = |window: &Window| Some(Window::containing(window.start_unix_s.checked_sub(1)?, *window_s));
         let range = std::iter::successors(before(&to), before).take_while(|&window| window >= from);
-        let expired = range.take(EXPIRED_WINDOWS_SEARCHED_MAX).filter(has_expired).take(PAGE_ITEMS_MAX).collect();
+        let windows_read = (window_s.saturating_add(of.reach.lookback_s) / of.reach.step_s.unwrap_or(*window_s)).max(1);
+        let searched = range.take(EXPIRED_WINDOWS_SEARCHED_MAX / windows_read as usize);
+        let expired = searched.filter(has_expired).take(PAGE_ITEMS_MAX).collect();
         Some(BackfillPlan { windows, provisional, expired })
     }
 
-    fn has_window(&self, window: Window) -> bool {
-        self.tables.values().any(|data| data.windows.contains_key(&window))
+    fn ranked_schedule(&self, name: &str) -> Option<RankedSchedule> {
+        self.ranked_schedules().into_iter().find(|it| it.name == name)
+    }
+
+    pub(super) fn note_result(&mut self, job: &Job) {
+        let revised_at = job.schedule.as_ref().and_then(|name| self.schedule_book.revised_at.get_mut(name));
+        revised_at.into_iter().for_each(|it| it.extend(job.windows.last().map(|&window| (window, self.position))));
+    }
+
+    /// The schedules that read this one's results, each with the columns that it was planned on.
+    fn readers(&self, name: &str) -> impl Iterator<Item = (&String, &Vec<String>)> {
+        let table = format!("{RESULTS_PREFIX}{name}");
+        self.schedule_book.reaches.iter().filter_map(move |(reader, reach)| Some((reader, reach.results.get(&table)?)))
+    }
+
+    /// A schedule reads only the results of those made before it, so no revision can lead back to its own cause.
+    fn check_fit(&self, name: &str, schedule: &Schedule, reach: &Reach, columns: &[String]) -> Result<(), Refusal> {
+        let (ranks, earlier) = (&self.schedule_book.ranks, self.ranked_schedule(name));
+        let made_at = |name: &str| ranks.get(name).map_or(self.position, |rank| rank.made_at);
+        let refuse = |reason: String| Err(Refusal::Invalid(reason));
+        if let Some(later) =
+            reach.results.keys().filter_map(|it| schedule_behind(it)).find(|it| made_at(it) >= made_at(name))
+        {
+            return refuse(format!(
+                "schedule {name:?} can read only schedules that were made before it, and {later:?} was not"
+            ));
+        }
+        let changes_length = earlier.as_ref().is_some_and(|it| it.schedule.window_s != schedule.window_s);
+        for (reader, needed) in self.readers(name) {
+            let lost = needed.iter().find(|column| !columns.contains(column)).map(|column| format!("column {column}"));
+            if let Some(what) = lost.or(changes_length.then(|| "length of its windows".to_owned())) {
+                return refuse(format!("schedule {reader:?} reads the results of {name:?}, and needs the {what}"));
+            }
+        }
+        // The jobs of a window are its revisions, and each would cover another time.
+        let ranged = self.jobs.of_schedule(name, super::results::LATEST).next().and_then(|job| {
+            let length_s = job.pin.range.as_ref()?.end.start_unix_s - job.windows.last()?.start_unix_s;
+            Some(length_s != i64::from(schedule.window_s))
+        });
+        let has_run = self.windows_run(name).next().is_some();
+        if ranged.unwrap_or(has_run && reach.step_s.is_some() && (changes_length || earlier.is_none())) {
+            return refuse(format!("schedule {name:?} has results for windows of another length: use a new name"));
+        }
+        Ok(())
+    }
+
+    fn set_reach(&mut self, name: &str, reach: Reach) -> bool {
+        for source in reach.results.keys().filter_map(|table| schedule_behind(table)) {
+            let committed = self.jobs.of_schedule(source, super::results::LATEST).filter(|job| job.output().is_some());
+            let windows = || committed.filter_map(|job| Some((*job.windows.last()?, self.position))).collect();
+            self.schedule_book.revised_at.entry(source.to_owned()).or_insert_with(windows);
+        }
+        self.schedule_book.reaches.insert(name.to_owned(), reach.clone()).unwrap_or_default() != reach
     }
 
     pub(super) fn change_schedules(&mut self, change: ScheduleChange) -> Verdict {
@@ -166,17 +285,22 @@ impl State {
             ScheduleChange::Adopt => return changed(did_adopt),
             ScheduleChange::Submit { seen, .. } if seen < self.schedule_book.changed_at => return changed(false),
             ScheduleChange::Submit { submission, .. } => return self.execute(Command::Submit(submission)),
-            ScheduleChange::Set { name, schedule, priority, by } => {
+            ScheduleChange::Set { name, schedule, priority, reach, columns, by } => {
+                self.check_fit(&name, &schedule, &reach, &columns)?;
                 let applied = self.set_schedule(name.clone(), Some(schedule))?;
+                let is_same = !self.set_reach(&name, reach) && applied == Applied::Unchanged;
                 let new = Rank { priority: 0, made_at: self.position };
                 let rank = self.schedule_book.ranks.entry(name.clone()).or_insert(new);
-                if applied == Applied::Unchanged && priority.is_none_or(|priority| priority == rank.priority) {
+                if is_same && priority.is_none_or(|priority| priority == rank.priority) {
                     return changed(false);
                 }
                 rank.priority = priority.unwrap_or(rank.priority);
                 (by, was_set(&name))
             }
             ScheduleChange::Remove { name, by } => {
+                if let Some((reader, _)) = self.readers(&name).next() {
+                    return Err(Refusal::Invalid(format!("schedule {reader:?} reads the results of {name:?}")));
+                }
                 if self.schedules.remove(&name).is_none() {
                     return changed(false);
                 }
@@ -184,14 +308,14 @@ impl State {
                 (by, was_removed(&name))
             }
             ScheduleChange::Backfill { name, windows, by } => {
-                let (Some(first), Some(last), true) =
-                    (windows.first(), windows.last(), self.schedules.contains_key(&name))
+                let (Some(first), Some(last), Some(of)) =
+                    (windows.first(), windows.last(), self.ranked_schedule(&name))
                 else {
                     return Err(Refusal::Invalid(format!("schedule {name:?} has nothing to backfill")));
                 };
                 let what = format!("backfilled schedule {name:?}, windows {first} to {last}");
                 let mut backfills = self.schedule_book.backfills.remove(&name).unwrap_or_default();
-                backfills.retain(|&window, _| self.has_window(window));
+                backfills = backfills.split_off(&self.oldest_window(&of));
                 backfills.extend(windows.into_iter().map(|window| (window, self.position)));
                 self.schedule_book.backfills.insert(name, backfills);
                 (by, what)
@@ -204,6 +328,7 @@ impl State {
 
     fn stop_schedule(&mut self, name: &str, by: &Stamp) -> Result<(), Refusal> {
         self.schedule_book.ranks.remove(name);
+        self.schedule_book.reaches.remove(name);
         if let Some(mut backfills) = self.schedule_book.backfills.remove(name) {
             backfills.retain(|&window, _| self.revisions(name, window).any(|job| job.output().is_some()));
             backfills.values_mut().for_each(|asked_at| *asked_at = 0);
@@ -241,13 +366,6 @@ impl State {
             None => changed(self.schedules.remove(&name).is_some()),
         }
     }
-}
-
-fn begun_windows(data: &TableData, Range { start, end }: Range<Window>) -> impl DoubleEndedIterator<Item = Window> {
-    let windows = data.windows.range(start..end.max(start));
-    windows
-        .filter(|(window, files)| files.changed_at > 0 || data.ledger.has_receipt(**window))
-        .map(|(&window, _)| window)
 }
 
 fn was_set(name: &str) -> String {

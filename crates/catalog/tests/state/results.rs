@@ -37,7 +37,8 @@ fn schedule() -> Schedule {
 }
 
 fn set(name: &str, priority: Option<i32>) -> Command {
-    Command::Schedules(ScheduleChange::Set { name: name.into(), schedule: schedule(), priority, by: Stamp::default() })
+    let (name, reach, columns, by) = (name.into(), Reach::default(), vec!["n".into()], Stamp::default());
+    Command::Schedules(ScheduleChange::Set { name, schedule: schedule(), priority, reach, columns, by })
 }
 
 fn remove(name: &str) -> Command {

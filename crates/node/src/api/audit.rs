@@ -27,6 +27,8 @@ pub struct InputTable {
     /// The Parquet files that hold its rows.
     pub parts: usize,
     pub files: Vec<InputFile>,
+    /// In place of files, for a table of results: the IDs of the jobs.
+    pub results: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -129,6 +129,10 @@ pub struct Job {
     pub tables_without_sources: Vec<String>,
     /// Some of their input had expired.
     pub expired_windows: Vec<String>,
+    /// If it has these, it read every window that starts in `[input_from, input_to)`.
+    pub input_from: Option<String>,
+    pub input_to: Option<String>,
+    pub incomplete_results: Vec<IncompleteResults>,
     /// Acknowledged for its windows since it was pinned.
     pub later_rows: u64,
     /// Rows of its files whose time is in no plausible window.

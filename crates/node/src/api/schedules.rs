@@ -1,6 +1,7 @@
 //! Schedules and their results.
 
 use serde::{Deserialize, Serialize};
+use xorcast_catalog::ResultGaps;
 use xorcast_model::engine::OutputFormat;
 
 use super::Job;
@@ -22,6 +23,10 @@ pub struct SetSchedule {
     pub count_column: Option<String>,
     /// A higher one goes first. By default the one that it has, or 0.
     pub priority: Option<i32>,
+    /// The length of its windows. By default that of its tables' windows.
+    pub every_s: Option<u32>,
+    /// How much further back each job reads.
+    pub lookback_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +81,7 @@ pub struct Schedule {
     pub key_column: Option<String>,
     pub count_column: Option<String>,
     pub priority: i32,
+    pub lookback_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,4 +105,21 @@ pub struct Missing {
 pub struct KeyShare {
     pub key: String,
     pub missing_share: Option<f64>,
+}
+
+/// A table of results that made a job provisional.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IncompleteResults {
+    pub table: String,
+    pub provisional_windows: Vec<String>,
+    /// Those that had no result.
+    pub missing_windows: Vec<String>,
+}
+
+impl From<(String, ResultGaps)> for IncompleteResults {
+    fn from((table, ResultGaps { provisional, missing }): (String, ResultGaps)) -> Self {
+        let [provisional_windows, missing_windows] =
+            [provisional, missing].map(|windows| windows.iter().map(ToString::to_string).collect());
+        Self { table, provisional_windows, missing_windows }
+    }
 }

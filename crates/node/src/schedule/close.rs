@@ -1,12 +1,14 @@
 //! The time around a window's close, which the grid keeps free for the window's last files and its first job.
 
-use xorcast_catalog::{RankedSchedule, State};
+use xorcast_catalog::{RankedSchedule, Schedule, State};
 use xorcast_model::Window;
 
-/// Each side of a close is at most this share of a window.
+/// The lull before a close, and the wait for a window without files, are at most this share of a window.
 const DIVISOR: i64 = 15;
 /// A job that started so soon before a close would only be suspended.
 const LULL_MS_MAX: i64 = 30_000;
+/// Or half a window, if that is less.
+const WAIT_MS_MAX: i64 = 30_000;
 /// Time for the boxes to hear of a suspension, and for their queues to drain.
 const NOTICE_MS_MAX: i64 = 200;
 
@@ -14,21 +16,32 @@ const NOTICE_MS_MAX: i64 = 200;
 pub(super) enum Nearness {
     Far,
     Soon,
-    /// From just before a close until the window has its job, or its grace is over.
+    /// From just before a close until the window has its job, or its grace is over and it has no files.
     Closing,
+}
+
+/// How long after a close its last files may be waited for, if they are still flowing in.
+pub(super) fn wait_ms_max(schedule: &Schedule) -> i64 {
+    WAIT_MS_MAX.min(i64::from(schedule.window_s) * 1000 / 2)
 }
 
 pub(super) fn nearness(
     state: &State,
-    RankedSchedule { name, schedule, .. }: &RankedSchedule,
+    RankedSchedule { name, schedule, reach, .. }: &RankedSchedule,
     now_unix_ms: i64,
 ) -> Nearness {
+    // It waits for other schedules' jobs, and must not keep them from running.
+    if !reach.results.is_empty() {
+        return Nearness::Far;
+    }
     let window_ms = i64::from(schedule.window_s) * 1000;
     let (side_ms, since_ms) = (window_ms / DIVISOR, now_unix_ms.rem_euclid(window_ms));
     let open = Window::containing(now_unix_ms.div_euclid(1000), schedule.window_s);
     let closed = Window::containing(open.start_unix_s - 1, schedule.window_s);
     let awaits_job = |window| window >= schedule.from && state.revisions(name, window).next().is_none();
-    let is_waiting = since_ms < side_ms.min(i64::from(schedule.grace_ms) + NOTICE_MS_MAX) && awaits_job(closed);
+    let has_files = || schedule.tables.iter().any(|it| state.input_change(it, closed..open).is_some());
+    let is_expected = since_ms < side_ms.min(schedule.grace_ms.into());
+    let is_waiting = since_ms < wait_ms_max(schedule) && awaits_job(closed) && (is_expected || has_files());
     let until_ms = window_ms - since_ms;
     if is_waiting || (until_ms <= side_ms.min(NOTICE_MS_MAX) && awaits_job(open)) {
         Nearness::Closing

@@ -1,15 +1,19 @@
 //! Decides what the schedules need next, from the log's state, the time and the boxes' health.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, File, Gaps, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange, Shortfall, Source, Stamp,
-    State, Submission,
+    Command, File, Gaps, InputChange, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange, Shortfall, Source,
+    Stamp, State, Submission, schedule_behind, window_after,
 };
 use xorcast_model::{Grid, NodeId, SegmentId, Window};
 
 use super::RECENT_WINDOWS;
-use super::close::{Nearness, nearness};
+use super::airtime::Airtime;
+use super::arrivals::{Arrivals, Awaited};
+use super::close::{Nearness, nearness, wait_ms_max};
 use super::history::{Ending, History, Query, SCHEDULER};
 use crate::retention::DEFAULT_RETENTION_S;
 
@@ -22,6 +26,15 @@ const REST_MS_MAX: i64 = 5_000;
 /// An older window waits this share of its length before it runs again, and twice as long for each further time.
 const RERUN_DELAY_DIVISOR: i64 = 3;
 const RERUN_DOUBLINGS_MAX: usize = 4;
+/// Of old windows, one that would only get another provisional result lets others pass it by this many windows.
+const REFRESH_HANDICAP_WINDOWS: i64 = 4;
+/// One look checks this many windows of a schedule's tables. Older windows that need more take turns, a page at a time.
+const PAGE_WINDOWS: usize = 200;
+const PAGE_TURN_MS: i64 = 100;
+/// So many windows of results cost as much to check as one of readings.
+const RESULTS_PER_WINDOW: usize = 100;
+/// A provisional job that will end this soon is left to do so, though its window has become final.
+const SUPERSEDED_MS_MIN: i64 = 1_000;
 /// After a failure for want of boxes.
 const RETRY_DELAY_MS: i64 = 5_000;
 
@@ -29,6 +42,7 @@ pub(super) struct Outlook<'a> {
     pub state: &'a State,
     pub grid: &'a Grid,
     pub down: &'a BTreeSet<NodeId>,
+    pub arrivals: &'a Arrivals,
     pub faults_max: usize,
     pub now_unix_ms: i64,
 }
@@ -41,11 +55,11 @@ struct Slot<'a> {
     is_recent: bool,
 }
 
-/// Why a window gets a job. Of older windows, the first of these go first.
+/// Why a window gets a job, from the most pressing reason to the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     BecameFinal,
-    /// It has had none, its last job was cut short, or a backfill asks for it.
+    /// It has had none, its last job was cut short, a file was withdrawn, or a backfill asks for it.
     Owed,
     /// It was final, and is so again with other rows.
     Corrected,
@@ -61,7 +75,8 @@ impl Outlook<'_> {
         }
         let (schedules, cut_off) = (self.state.ranked_schedules(), self.cut_off_segments());
         let running = self.state.running_jobs().filter(|job| job.schedule.is_some());
-        let cancellations = running.filter_map(|job| self.cancel_if_stuck(job, &cut_off));
+        let useless = running.filter(|job| self.is_stuck(job, &cut_off) || self.is_superseded(job, &cut_off));
+        let cancellations = useless.map(|job| Command::Cancel { job: job.id.clone(), by: self.stamp() });
         let is_near_a_close = schedules.iter().any(|it| nearness(self.state, it, self.now_unix_ms) != Nearness::Far);
         let submissions = schedules.iter().flat_map(|it| self.submissions(it, is_near_a_close, &cut_off));
         let submit =
@@ -69,65 +84,129 @@ impl Outlook<'_> {
         cancellations.chain(submissions.map(submit)).collect()
     }
 
-    /// The recent windows start as soon as they are due. The older ones run one at a time, newest first.
+    /// The windows that have just closed, and have no job yet.
+    pub fn awaited(&self) -> Vec<Awaited> {
+        let awaited = |RankedSchedule { name, schedule, .. }| {
+            let window_s = i64::from(schedule.window_s);
+            let window = Window::containing(self.now_unix_ms / 1000 - window_s, schedule.window_s);
+            let close_unix_ms = window.close_unix_ms(schedule.window_s);
+            let grace_end_unix_ms = close_unix_ms + i64::from(schedule.grace_ms);
+            let end_unix_ms = grace_end_unix_ms.max(close_unix_ms + wait_ms_max(&schedule));
+            let has_job = || self.state.revisions(&name, window).next().is_some();
+            if window < schedule.from || self.now_unix_ms >= end_unix_ms || has_job() {
+                return None;
+            }
+            let own = window..window_after(window, window_s);
+            let boxes =
+                self.owing_boxes(window, &self.state.gaps_in(&schedule.tables, &[window].into(), Some(&own), true));
+            Some(Awaited { schedule: name, window, close_unix_ms, grace_end_unix_ms, boxes })
+        };
+        self.state.ranked_schedules().into_iter().filter_map(awaited).collect()
+    }
+
+    /// The recent windows start as soon as they are due. The older ones run one at a time.
     fn submissions(
         &self,
         of: &RankedSchedule,
         is_near_a_close: bool,
         cut_off: &BTreeSet<SegmentId>,
     ) -> Vec<Submission> {
-        let running: Vec<_> = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)).collect();
-        let mut slots = self.slots(of);
-        let recent: Vec<_> = slots.by_ref().take(RECENT_WINDOWS).collect();
+        let running = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)).count();
+        let windows = self.closed_windows(of);
+        let (recent, older) = windows.split_at(RECENT_WINDOWS.min(windows.len()));
+        let recent: Vec<_> = recent.iter().map(|&window| self.slot(of, window, true)).collect();
         let has_rested = recent.iter().filter_map(|slot| slot.history.jobs.first()).all(|job| self.has_rested(job));
         let due = recent.iter().filter_map(|slot| self.submission(slot, cut_off));
         let due = due.filter(|(reason, _)| has_rested || *reason < Reason::Corrected).map(|(_, submission)| submission);
-        let due: Vec<_> = due.take(RUNNING_JOBS_MAX.saturating_sub(running.len())).collect();
-        if !due.is_empty() || !running.is_empty() {
+        let due: Vec<_> = due.take(RUNNING_JOBS_MAX.saturating_sub(running)).collect();
+        if !due.is_empty() || running > 0 {
             return due;
         }
-        let older = slots.filter_map(|slot| self.submission(&slot, cut_off));
-        let older =
-            older.filter(|(reason, _)| !is_near_a_close || matches!(reason, Reason::BecameFinal | Reason::Corrected));
-        Vec::from_iter(older.min_by_key(|(reason, _)| *reason).map(|(_, submission)| submission))
+        Vec::from_iter(self.older_submission(of, older, is_near_a_close, cut_off))
+    }
+
+    /// A rerun that gives a final result goes first, then what is owed, newest first. Reruns keep to their share of the
+    /// airtime, and the window that has waited longest is next, so that each gets its turn however often others change.
+    fn older_submission(
+        &self,
+        of: &RankedSchedule,
+        windows: &[Window],
+        is_near_a_close: bool,
+        cut_off: &BTreeSet<SegmentId>,
+    ) -> Option<Submission> {
+        let pages = windows.chunks((PAGE_WINDOWS / checking_cost(of)).max(1));
+        let page = pages.clone().nth((self.now_unix_ms / PAGE_TURN_MS).unsigned_abs() as usize % pages.len().max(1))?;
+        let slots = page.iter().map(|&window| self.slot(of, window, false));
+        let due = slots.filter_map(|slot| self.submission(&slot, cut_off).map(|(reason, it)| (reason, it, slot)));
+        let (owed, reruns): (Vec<_>, Vec<_>) = due.partition(|(reason, ..)| *reason == Reason::Owed);
+        let handicap_ms = REFRESH_HANDICAP_WINDOWS * i64::from(of.schedule.window_s) * 1000;
+        let rerun = reruns.into_iter().min_by_key(|(reason, _, slot)| {
+            let began_unix_ms = slot.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
+            began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 }
+        });
+        let airtime = LazyCell::new(|| Airtime::new(self.state, self.now_unix_ms));
+        let rerun = rerun.filter(|(.., slot)| airtime.has_room(&slot.history.jobs[0], of.schedule.window_s));
+        match rerun {
+            Some((Reason::BecameFinal | Reason::Corrected, submission, _)) => Some(submission),
+            _ if is_near_a_close => None,
+            refresh => owed.into_iter().chain(refresh).next().map(|(_, submission, _)| submission),
+        }
     }
 
     /// Whether a window whose input is past its time still waits for its turn, or for a segment that is cut off.
     pub fn needs_expired_input(&self) -> bool {
         let overdue = self.state.overdue_windows(self.now_unix_ms, DEFAULT_RETENTION_S);
         let schedules = self.state.ranked_schedules();
-        let slots = schedules.iter().flat_map(|it| self.slots(it));
-        let slots = slots.filter(|slot| overdue.iter().any(|(_, window)| *window == slot.window));
-        let mut due = slots.filter_map(|slot| self.submission(&slot, &BTreeSet::new()));
-        due.any(|(_, it)| {
-            overdue.iter().any(|(table, window)| it.tables.contains(table) && it.windows.contains(window))
-        })
+        let needs = |of: &RankedSchedule, newer: usize, window: Window| {
+            let read = span(window, of.range(window).as_ref());
+            let mut overdue = overdue.iter().filter(|(_, window)| read.contains(window)).peekable();
+            let due = overdue
+                .peek()
+                .and_then(|_| self.submission(&self.slot(of, window, newer < RECENT_WINDOWS), &BTreeSet::new()));
+            due.is_some_and(|(_, submission)| overdue.any(|(table, _)| submission.tables.contains(table)))
+        };
+        schedules
+            .iter()
+            .any(|of| self.closed_windows(of).into_iter().enumerate().any(|(newer, it)| needs(of, newer, it)))
     }
 
-    /// Newest first. A window with neither files nor receipts has none.
-    fn slots<'a>(&'a self, of: &'a RankedSchedule) -> impl Iterator<Item = Slot<'a>> {
+    /// Newest first. A window with no files, receipts or results is not among them.
+    fn closed_windows(&self, of: &RankedSchedule) -> Vec<Window> {
         let first_open = Window { start_unix_s: self.now_unix_ms / 1000 - i64::from(of.schedule.window_s) + 1 };
-        self.state.scheduled_windows(&of.name, first_open).into_iter().enumerate().map(move |(newer, window)| Slot {
-            of,
-            window,
-            history: History::new(self.state, of, window),
-            is_recent: newer < RECENT_WINDOWS,
-        })
+        self.state.scheduled_windows(of, first_open)
+    }
+
+    fn slot<'a>(&'a self, of: &'a RankedSchedule, window: Window, is_recent: bool) -> Slot<'a> {
+        Slot { of, window, history: History::new(self.state, of, window), is_recent }
     }
 
     fn submission(&self, slot: &Slot, cut_off: &BTreeSet<SegmentId>) -> Option<(Reason, Submission)> {
         let Slot { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *slot;
         let (query, windows) = (history.query()?, BTreeSet::from([window]));
-        let input = Vec::from_iter(query.tables.iter().filter(|it| self.state.window_change(it, window).is_some()));
-        let gaps = self.state.gaps(&query.tables, &windows);
+        let range = query.range.as_ref();
+        // What it looks back on does not make a window's result.
+        let own = window..span(window, range).end;
+        let input =
+            Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.input_change(it, own.clone())?))));
+        if self.is_settled(slot, &query) {
+            return None;
+        }
+        let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
         let reason = self.reason(slot, &query, &gaps, cut_off).filter(|_| !input.is_empty() || gaps.is_empty())?;
+        let files = |table: &str, range: Option<&Range<Window>>| {
+            Vec::from_iter(
+                self.state.windows_read(table, &windows, range).into_iter().flat_map(|it| self.files(table, it)),
+            )
+        };
         let mut leave_out = BTreeSet::new();
         if !cut_off.is_empty() {
-            input.iter().for_each(|table| leave_out.extend(self.unreadable(self.files(table, window), cut_off)));
+            query.tables.iter().for_each(|table| leave_out.extend(self.unreadable(files(table, range), cut_off)));
         }
-        let has_rows = |table: &&String| match leave_out.is_empty() {
-            true => self.state.window_change(table, window).is_some_and(|(rows, _)| rows > 0),
-            false => self.files(table, window).iter().any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
+        let has_rows = |(table, change): &(&String, InputChange)| match change.rows {
+            Some(_) if !leave_out.is_empty() => files(table, range.and(Some(&own)))
+                .iter()
+                .any(|file| file.rows > 0 && !leave_out.contains(&file.segment)),
+            rows => rows != Some(0),
         };
         let would_be_a_result = match self.state.result_among(&history.jobs, false) {
             // It must be able to read all that the last one could.
@@ -140,12 +219,14 @@ impl Outlook<'_> {
         // Someone may have taken an ID by hand.
         let id =
             (history.jobs.len() + 1..).map(|it| job_id(name, window, it)).find(|id| self.state.job(id).is_none())?;
-        let Query { sql, format, tables, lookups } = query;
+        let Query { sql, format, tables, lookups, range, results } = query;
         let submission = Submission {
             id,
             sql: sql.to_owned(),
             windows,
+            range,
             tables,
+            results,
             lookups,
             format,
             options: schedule.options,
@@ -157,11 +238,21 @@ impl Outlook<'_> {
         Some((reason, submission))
     }
 
+    /// Saves working out the gaps of a job that reads only results, which change only by a commit.
+    fn is_settled(&self, Slot { history, window, .. }: &Slot, query: &Query) -> bool {
+        query.tables.len() == query.results.len() + query.lookups.len()
+            && !history.is_backfill_due()
+            && history.jobs.first().is_some_and(|last| last.output().is_some() && !self.has_other_rows(last, *window))
+    }
+
     fn reason(&self, slot: &Slot, query: &Query, gaps: &Gaps, cut_off: &BTreeSet<SegmentId>) -> Option<Reason> {
         let (schedule, history) = (&slot.of.schedule, &slot.history);
         let Some(last) = history.jobs.first() else {
             let grace_end_unix_ms = slot.window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
-            return (self.now_unix_ms >= grace_end_unix_ms || !self.expects_more(gaps)).then_some(Reason::Owed);
+            let is_flowing = self.arrivals.is_flowing(&slot.of.name, slot.window);
+            let has_files = (self.now_unix_ms >= grace_end_unix_ms && !is_flowing)
+                || self.owing_boxes(slot.window, gaps).into_keys().all(|node| self.arrivals.is_slow(node));
+            return (has_files && !self.expects_results(slot.window, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
         };
         match history.ending(last) {
             Ending::Running => return None,
@@ -172,6 +263,9 @@ impl Outlook<'_> {
                 return Some(Reason::Owed);
             }
             Ending::GivenUp | Ending::Committed => {}
+        }
+        if self.has_lost_rows(last, slot.window) {
+            return Some(Reason::Owed);
         }
         let pinned = &last.pin.gaps;
         let is_back = !pinned.left_out.is_subset(cut_off);
@@ -192,31 +286,54 @@ impl Outlook<'_> {
         };
         // After a power cut the first result may lack most boxes, and with a few always away no final one comes soon.
         let is_far_better = pinned.missing_boxes.len() > self.faults_max && gaps.missing_boxes.len() <= self.faults_max;
-        let is_now = is_far_better || self.has_lost_rows(last, slot.window);
-        (is_now || self.has_passed(last.submitted.unix_ms, delay_ms)).then_some(Reason::Refresh)
+        (is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms)).then_some(Reason::Refresh)
     }
 
-    /// Whether a box that is up still owes a receipt, or a file that one names and that it has not refused.
-    fn expects_more(&self, gaps: &Gaps) -> bool {
-        shortfalls(gaps).filter(|(source, _)| !self.down.contains(&source.node)).any(|(source, it)| {
+    /// Those that are up, and owe a receipt or files that one names and that they have not refused. Each comes with the
+    /// number of such files.
+    fn owing_boxes(&self, window: Window, gaps: &Gaps) -> BTreeMap<NodeId, u32> {
+        let mut boxes = BTreeMap::new();
+        let own = gaps.shortfalls.iter().filter(|it| it.window >= window).flat_map(|it| &it.sources);
+        for (source, it) in own.filter(|(source, _)| !self.down.contains(&source.node)) {
             let refused = gaps.refused_files.iter().filter(|file| file.node == source.node).count();
-            it.lacks_receipt || it.awaited_files as usize > refused
-        })
+            let files = it.awaited_files.saturating_sub(refused as u32);
+            if it.lacks_receipt || files > 0 {
+                *boxes.entry(source.node).or_default() += files;
+            }
+        }
+        boxes
     }
 
-    fn has_other_rows(&self, job: &Job, window: Window) -> bool {
-        job.pin.tables.iter().any(|(table, pinned)| {
-            // A lost file that is stored again keeps its place, but need not have the same number of rows.
-            self.state.window_change(table, window).is_some_and(|(rows, changed_at)| {
-                changed_at > job.pin.position || (rows != pinned.rows && job.pin.gaps.left_out.is_empty())
+    /// Whether a result that it lacks has a running job, or may yet get one within its own schedule's grace.
+    fn expects_results(&self, window: Window, gaps: &Gaps, grace_end_unix_ms: i64) -> bool {
+        gaps.results.iter().filter_map(|(table, it)| Some((schedule_behind(table)?, it))).any(|(source, it)| {
+            let grace_ms = self.state.schedules().get(source).map_or(0, |it| i64::from(it.grace_ms));
+            it.missing.range(window..).any(|&missing| {
+                self.now_unix_ms < grace_end_unix_ms + grace_ms
+                    || self.state.revisions(source, missing).any(|job| job.is_running())
             })
         })
     }
 
+    /// Each of a job's tables as it is now, with the rows that the job pinned.
+    fn changes<'a>(&'a self, job: &'a Job, window: Window) -> impl Iterator<Item = (InputChange, u64)> {
+        let read = span(window, job.pin.range.as_ref());
+        job.pin
+            .tables
+            .iter()
+            .filter_map(move |(table, pinned)| Some((self.state.input_change(table, read.clone())?, pinned.rows)))
+    }
+
+    fn has_other_rows(&self, job: &Job, window: Window) -> bool {
+        // A lost file that is stored again keeps its place, but need not have the same number of rows.
+        self.changes(job, window).any(|(now, pinned_rows)| {
+            now.at > job.pin.position
+                || (now.rows.is_some_and(|it| it != pinned_rows) && job.pin.gaps.left_out.is_empty())
+        })
+    }
+
     fn has_lost_rows(&self, job: &Job, window: Window) -> bool {
-        let mut tables = job.pin.tables.iter();
-        tables
-            .any(|(table, pinned)| self.state.window_change(table, window).is_some_and(|(rows, _)| rows < pinned.rows))
+        self.changes(job, window).any(|(now, pinned_rows)| now.rows.is_some_and(|it| it < pinned_rows))
     }
 
     fn has_rested(&self, job: &Job) -> bool {
@@ -235,14 +352,31 @@ impl Outlook<'_> {
     }
 
     /// A job that was pinned just before a segment was cut off would wait for it.
-    fn cancel_if_stuck(&self, job: &Job, cut_off: &BTreeSet<SegmentId>) -> Option<Command> {
-        if cut_off.is_subset(&job.pin.gaps.left_out) {
-            return None;
-        }
-        let input = self.state.pinned_input(&job.id).ok()?;
-        let windowed = input.files.into_iter().filter(|(table, _)| !job.pin.versions.contains_key(table));
-        let is_stuck = !self.unreadable(windowed.flat_map(|(_, files)| files), cut_off).is_empty();
-        is_stuck.then(|| Command::Cancel { job: job.id.clone(), by: self.stamp() })
+    fn is_stuck(&self, job: &Job, cut_off: &BTreeSet<SegmentId>) -> bool {
+        !cut_off.is_subset(&job.pin.gaps.left_out)
+            && self.state.pinned_input(&job.id).is_ok_and(|input| {
+                let windowed = input.files.into_iter().filter(|(table, _)| !job.pin.versions.contains_key(table));
+                !self.unreadable(windowed.flat_map(|(_, files)| files), cut_off).is_empty()
+            })
+    }
+
+    /// Whether a provisional job has most of its work ahead, while its window could have a final result. It is judged by
+    /// how long the window before took. Without one, it must first show that it is not quick.
+    fn is_superseded(&self, job: &Job, cut_off: &BTreeSet<SegmentId>) -> bool {
+        let (Some(name), Some(&window), true) = (&job.schedule, job.windows.last(), job.is_provisional()) else {
+            return false;
+        };
+        let earlier = self.state.windows_run(name).find(|&it| it < window);
+        let first_commit =
+            earlier.and_then(|it| self.state.revisions(name, it).filter_map(|job| duration_ms(&job)).last());
+        let elapsed_ms = self.now_unix_ms - job.submitted.unix_ms;
+        let is_early = first_commit.map_or(elapsed_ms >= SUPERSEDED_MS_MIN, |usual_ms| {
+            usual_ms.saturating_sub(elapsed_ms) >= elapsed_ms.max(SUPERSEDED_MS_MIN)
+        });
+        let tables = job.pin.tables.keys().cloned().collect();
+        is_early
+            && cut_off.is_empty()
+            && self.state.gaps_in(&tables, &job.windows, job.pin.range.as_ref(), true).is_empty()
     }
 
     /// Those with more boxes down than their files were stored to survive.
@@ -280,6 +414,24 @@ impl Outlook<'_> {
     fn stamp(&self) -> Stamp {
         Stamp { who: SCHEDULER.to_owned(), unix_ms: self.now_unix_ms }
     }
+}
+
+/// The windows that a job reads.
+fn span(window: Window, range: Option<&Range<Window>>) -> Range<Window> {
+    range.cloned().unwrap_or(window..window_after(window, 1))
+}
+
+/// What it takes to check one of a schedule's windows, in windows of readings.
+fn checking_cost(RankedSchedule { schedule, reach, .. }: &RankedSchedule) -> usize {
+    let windows =
+        (schedule.window_s.saturating_add(reach.lookback_s) / reach.step_s.unwrap_or(schedule.window_s)) as usize;
+    if schedule.tables.len() == reach.results.len() { windows.div_ceil(RESULTS_PER_WINDOW) } else { windows }
+}
+
+/// From its submission to its commit.
+fn duration_ms(job: &Job) -> Option<i64> {
+    let JobState::Committed(committed) = &job.state else { return None };
+    Some(committed.unix_ms.saturating_sub(job.submitted.unix_ms))
 }
 
 fn job_id(schedule: &str, window: Window, revision: usize) -> String {

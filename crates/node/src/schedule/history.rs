@@ -2,10 +2,13 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use xorcast_catalog::{Job, JobState, Position, RankedSchedule, Refusal, State};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{JobError, Window};
+
+use super::ResultColumns;
 
 /// Stands for the schedules in the audit trail.
 pub(super) const SCHEDULER: &str = "(scheduler)";
@@ -28,11 +31,14 @@ pub(super) struct Query<'a> {
     pub tables: BTreeSet<String>,
     /// The other lookup tables are read as they are now.
     pub lookups: BTreeMap<String, Position>,
+    pub range: Option<Range<Window>>,
+    pub results: ResultColumns,
 }
 
 pub(super) struct History<'a> {
     state: &'a State,
     of: &'a RankedSchedule,
+    window: Window,
     /// Newest first.
     pub jobs: Vec<Cow<'a, Job>>,
     backfilled_at: Option<Position>,
@@ -41,7 +47,7 @@ pub(super) struct History<'a> {
 impl<'a> History<'a> {
     pub fn new(state: &'a State, of: &'a RankedSchedule, window: Window) -> Self {
         let jobs = state.revisions(&of.name, window).collect();
-        Self { state, of, jobs, backfilled_at: state.backfilled_at(&of.name, window) }
+        Self { state, of, window, jobs, backfilled_at: state.backfilled_at(&of.name, window) }
     }
 
     pub fn last_committed(&self) -> Option<&Job> {
@@ -85,13 +91,15 @@ impl<'a> History<'a> {
         let (schedule, mut committed) = (&self.of.schedule, self.jobs.iter().filter(|job| job.output().is_some()));
         if self.last_committed().is_none() || self.is_backfilling() {
             let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
-            return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups });
+            let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
+            return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
         let can_run =
             |job: &&Cow<Job>| job.pin.versions.iter().all(|(name, &it)| self.state.has_lookup_version(name, it));
         let job =
             if self.backfilled_at.is_some() { committed.next().filter(can_run) } else { committed.rfind(can_run) }?;
         let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());
-        Some(Query { sql: &job.sql, format: job.format, tables, lookups })
+        let results = job.pin.results.iter().map(|(table, it)| (table.clone(), it.columns.clone())).collect();
+        Some(Query { sql: &job.sql, format: job.format, tables, lookups, range: job.pin.range.clone(), results })
     }
 }

@@ -1,25 +1,33 @@
 //! Schedules: a named query that runs after every window, and again when the window's input changes.
 
 mod admission;
+mod airtime;
+mod arrivals;
 mod close;
 mod due;
 mod history;
 mod missing;
 mod pace;
+mod result_tables;
 mod results;
 mod rounds;
 mod submitter;
 
 use std::collections::BTreeSet;
 
-use xorcast_catalog::{Command, Coverage, JobOptions, RankedSchedule, Schedule, ScheduleChange};
+use xorcast_catalog::{
+    Command, Coverage, JobOptions, RANGE_WINDOWS_MAX, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
+    schedule_behind, window_after,
+};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
 pub(crate) use self::admission::{Queued, queue};
 pub(crate) use self::missing::Tallies;
+pub(crate) use self::result_tables::{ResultColumns, StoredResults};
 pub(crate) use self::submitter::run;
 use crate::jobs::DEFAULT_DEADLINE;
+use crate::retention::DEFAULT_RETENTION_S;
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const NAME_BYTES_MAX: usize = 100;
@@ -30,16 +38,29 @@ const RECENT_WINDOWS: usize = 2;
 impl Node {
     /// Replaces a schedule of the same name. Windows that have a result keep their query.
     pub async fn set_schedule(&self, who: &str, request: api::SetSchedule) -> Result<api::Schedule> {
-        let api::SetSchedule { name, sql, format, from, grace_s, key_column, count_column, priority } = request;
+        let api::SetSchedule {
+            name,
+            sql,
+            format,
+            from,
+            grace_s,
+            key_column,
+            count_column,
+            priority,
+            every_s,
+            lookback_s,
+        } = request;
         let is_plain = |c: char| c.is_alphanumeric() || "-_".contains(c);
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
             return Err(Error::invalid(format!("a schedule's name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")));
         }
         let grace_s = Some(grace_s.unwrap_or(DEFAULT_GRACE_S)).filter(|it| (0.0..=86_400.0).contains(it));
         let grace_ms = (grace_s.ok_or_else(|| Error::invalid("the grace must be from 0 to 86,400 s"))? * 1e3) as u32;
-        let plan = self.plan(self.query(&sql, format).await?).await?;
+        let (plan, results) = self.plan_sql(&sql, format).await?;
         let tables: BTreeSet<_> = plan.tables().into_iter().collect();
-        let window_s = self.common_window_s(&tables).await?;
+        let lookback_s = lookback_s.unwrap_or(0);
+        let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
+        let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results };
         let coverage = match (key_column, count_column, format) {
             (None, None, _) => None,
             (Some(key), Some(count), OutputFormat::Csv) => Some(Coverage { key, count }),
@@ -52,13 +73,19 @@ impl Node {
             (None, Some(earlier)) => earlier.schedule.from,
             (None, None) => Window::containing(self.grid_unix_ms().await? / 1000, window_s),
         };
+        // A window of several begins with the first of them.
+        let from = match reach.step_s {
+            Some(_) => Window::containing(window_after(from, i64::from(window_s) - 1).start_unix_s, window_s),
+            None => from,
+        };
         let deadline_ms = DEFAULT_DEADLINE.as_millis() as u64;
         let options = JobOptions { s: self.policy.faults_max.into(), deadline_ms, ..JobOptions::default() };
         let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage };
-        let change =
-            ScheduleChange::Set { name: name.clone(), schedule: schedule.clone(), priority, by: self.stamp(who) };
-        self.propose(Command::Schedules(change)).await?;
-        Ok(view(name, schedule, priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0)))
+        let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
+        let set = view(RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() });
+        let (columns, by) = (plan.result_columns(), self.stamp(who));
+        let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
+        self.propose(Command::Schedules(change)).await.map(|_| set)
     }
 
     /// Cancels its running jobs. Its results stay.
@@ -69,7 +96,7 @@ impl Node {
     /// In the order in which they go.
     pub async fn schedules(&self) -> Result<Vec<api::Schedule>> {
         let schedules = self.catalog.ranked_schedules(self.deadline()).await?;
-        Ok(schedules.into_iter().map(|it| view(it.name, it.schedule, it.rank.priority)).collect())
+        Ok(schedules.into_iter().map(view).collect())
     }
 
     /// Returns once the log has the request. Whichever box leads then runs the windows.
@@ -105,17 +132,48 @@ impl Node {
         Ok(self.catalog.ranked_schedules(self.deadline()).await?.into_iter().find(|it| it.name == name))
     }
 
-    async fn common_window_s(&self, tables: &BTreeSet<String>) -> Result<u32> {
-        let mut lengths = BTreeSet::new();
+    /// That of the schedule's windows, and that of its tables' shortest.
+    async fn window_lengths(
+        &self,
+        tables: &BTreeSet<String>,
+        every_s: Option<u32>,
+        lookback_s: u32,
+    ) -> Result<(u32, u32)> {
+        let (mut lengths, mut retention_s) = (BTreeSet::new(), u64::MAX);
         for name in tables {
-            let table = self.table_info(self.table(name).await?.definition).await?;
-            lengths.extend((!table.is_lookup).then_some(table.window_s));
+            if let Some(source) = schedule_behind(name) {
+                lengths.insert(self.find_schedule(source).await?.ok_or_else(|| no_schedule(source))?.schedule.window_s);
+                continue;
+            }
+            let table = self.table(name).await?;
+            let info = self.table_info(table.definition).await?;
+            if !info.is_lookup {
+                lengths.insert(info.window_s);
+                retention_s = retention_s.min(table.retention_s.unwrap_or(DEFAULT_RETENTION_S));
+            }
         }
-        match Vec::from_iter(lengths)[..] {
-            [window_s] => Ok(window_s),
-            [] => Err(Error::invalid("a scheduled query must read a table that has windows")),
-            _ => Err(Error::invalid("the tables of a scheduled query must have the same window_seconds")),
+        let step_s =
+            *lengths.first().ok_or_else(|| Error::invalid("a scheduled query must read a table that has windows"))?;
+        let window_s = every_s.or((lengths.len() == 1).then_some(step_s)).ok_or_else(|| {
+            Error::invalid("the tables of a scheduled query must have the same window_seconds, or it needs --every")
+        })?;
+        if let Some(length) =
+            lengths.iter().find(|&&it| window_s == 0 || !window_s.is_multiple_of(it) || !lookback_s.is_multiple_of(it))
+        {
+            let reason =
+                format!("--every and --lookback must be whole windows, and a table here has windows of {length} s");
+            return Err(Error::invalid(reason));
         }
+        let read_s = u64::from(window_s) + u64::from(lookback_s);
+        if read_s / u64::from(step_s) > RANGE_WINDOWS_MAX as u64 {
+            return Err(Error::invalid(format!("a job may read {RANGE_WINDOWS_MAX} windows of a table at most")));
+        }
+        if read_s > step_s.into() && read_s > retention_s {
+            return Err(Error::invalid(format!(
+                "each job would read {read_s} s of input that is kept for {retention_s} s: raise the table's retention, or read a schedule's results"
+            )));
+        }
+        Ok((window_s, step_s))
     }
 }
 
@@ -123,7 +181,7 @@ fn no_schedule(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, format!("there is no schedule {name:?}"))
 }
 
-fn view(name: String, schedule: Schedule, priority: i32) -> api::Schedule {
+fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule) -> api::Schedule {
     let (key_column, count_column) = schedule.coverage.map(|it| (it.key, it.count)).unzip();
     api::Schedule {
         name,
@@ -135,6 +193,7 @@ fn view(name: String, schedule: Schedule, priority: i32) -> api::Schedule {
         grace_s: f64::from(schedule.grace_ms) / 1e3,
         key_column,
         count_column,
-        priority,
+        priority: rank.priority,
+        lookback_s: reach.lookback_s,
     }
 }

@@ -61,7 +61,8 @@ async fn run_in_turn(node: &Node, lead: &Leadership, worker: &Worker, places: Ra
             let (pace, began) = (paces.entry(series).or_default(), Instant::now());
             let must_yield =
                 || lead.state(|state| is_pressed(state, ahead, now_unix_ms + began.elapsed().as_millis() as i64));
-            if window < schedule.from || !pace.is_due(&outlook, now_unix_ms) || must_yield() {
+            let reads_one_window = schedules[place].range(window).is_none();
+            if window < schedule.from || !reads_one_window || !pace.is_due(&outlook, now_unix_ms) || must_yield() {
                 continue;
             }
             let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };

@@ -1,12 +1,13 @@
 //! Schedules, provisional results and retention. Windows last 900 s.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_catalog::{Command, Intake, Source};
-use xorcast_model::{Cpu, Grid, NodeId, SegmentId, Window};
+use xorcast_model::{Cpu, Digest, Grid, NodeId, SegmentId, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Backfill, Job, JobState, Phase, ResultQuery, SetRetention, SetSchedule, Submit};
 use xorcast_node::{Delivery, ErrorKind, Node, Parts, Receipt};
@@ -46,10 +47,9 @@ impl Site {
         };
         let nodes = start_all(&network, with_clock).await;
         let site = Self { network, nodes, cpus, started };
-        // Every box has a spool, which stands in for it as it pushes.
+        // A receipt for a window long past makes every box a source.
         for node in grid.nodes() {
-            let intake = Intake::OpenSpool { node, folders: [].into(), holds_files: true, grid: Vec::new() };
-            site.propose(Command::Intake { table: "t".into(), intake }).await;
+            site.send_receipt(node, -100, Vec::new()).await;
         }
         site
     }
@@ -90,8 +90,12 @@ impl Site {
     async fn vouch(&self, node: usize, index: i64, rows: &[Row]) {
         let sha256 = ring::digest::digest(&ring::digest::SHA256, xorcast_toy::file(rows).as_bytes());
         let files = Receipt::parse(&format!("{}  a", hex::encode(sha256))).unwrap().0;
-        let source = Source::new(NodeId(node as u16), Source::SPOOL);
-        let intake = Intake::Receipt { source, window: window(index), window_s: 900, files };
+        self.send_receipt(NodeId(node as u16), index, files).await;
+    }
+
+    async fn send_receipt(&self, node: NodeId, index: i64, files: Vec<(Digest, String)>) {
+        let intake =
+            Intake::Receipt { source: Source::new(node, Source::INGEST), window: window(index), window_s: 900, files };
         self.propose(Command::Intake { table: "t".into(), intake }).await;
     }
 
@@ -352,7 +356,7 @@ async fn input_expires_but_results_stay_and_a_straggler_cannot_replace_them() {
     site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(60), by: Default::default() }).await;
     let packs = || site.nodes.iter().map(|node| node.vault.packs().len()).sum::<usize>();
     sleep(Duration::from_secs(50)).await;
-    assert!(site.nodes[0].windows("t", 10).await.unwrap().len() == 1 && packs() > 20);
+    assert!(site.nodes[0].windows("t", 10).await.unwrap()[0].input.files == 5 && packs() > 20);
     sleep(Duration::from_secs(250)).await;
     assert!(site.nodes[0].windows("t", 10).await.unwrap().is_empty() && packs() < 20);
     assert_eq!(site.nodes[0].job_input("test", &job.job_id).await.unwrap_err().kind, ErrorKind::NotNow);
@@ -411,8 +415,6 @@ async fn no_grace_is_spent_on_a_box_whose_named_files_are_all_in() {
     site.schedule(0).await;
     site.deliver(0..5, 0).await;
     ingest(&site.nodes[2], window(0), "unnamed", &[(7, 3)]).await.unwrap();
-    // The file is the spool's, but no receipt for this window or a later one names it.
-    site.vouch(2, -1, &[(7, 3)]).await;
     let job = site.job(0, "", 30).await;
     assert!((0..500).contains(&started_after_close_ms(&job)) && job.provisional, "{job:?}");
 }
@@ -553,9 +555,7 @@ async fn a_window_in_which_every_source_had_nothing_has_a_final_empty_result() {
     for node in 0..5 {
         sleep(Duration::from_secs(1)).await;
         assert!(site.nodes[0].jobs(None, 1).await.unwrap().is_empty());
-        let source = Source::new(NodeId(node), Source::SPOOL);
-        let intake = Intake::Receipt { source, window: window(-1), window_s: 900, files: Vec::new() };
-        site.propose(Command::Intake { table: "t".into(), intake }).await;
+        site.send_receipt(NodeId(node), -1, Vec::new()).await;
     }
     site.assert_output(&site.job(-1, "", 1).await, []).await;
     assert!(site.nodes[1].result("s", Some(window(-1)), false).await.is_ok());
@@ -590,4 +590,79 @@ async fn nothing_starves_behind_a_schedule_that_is_slower_than_its_windows() {
         let window = Window { start_unix_s: first.start_unix_s + 5 * index };
         assert_eq!(site.ended(&format!("slow@{window}"), 900).await.state, JobState::Committed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_provisional_job_that_has_just_begun_makes_way_for_the_final_one() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..4, 0).await;
+    site.ingest(4, 0, "a").await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(3)));
+    site.until_after_close(4_500).await;
+    site.vouch(4, 0, &rows(4)).await;
+    assert_eq!(site.job(0, "", 1).await.state, JobState::Cancelled);
+    let job = site.job(0, ".2", 30).await;
+    assert!(started_after_close_ms(&job) < 5_000 && !job.provisional, "{job:?}");
+    site.assert_output(&job, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_grace_lasts_while_named_files_flow_in() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    for node in 0..5 {
+        site.vouch(node, 0, &rows(node)).await;
+    }
+    for node in 0..5 {
+        site.until_after_close(2_000 * (node as i64 + 1)).await;
+        site.ingest(node, 0, "a").await;
+    }
+    site.assert_output(&site.job(0, "", 1).await, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reruns_of_old_windows_keep_to_a_tenth_of_the_time_and_each_gets_its_turn() {
+    let site = Site::small().await;
+    for index in -12..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.schedule(-12).await;
+    site.job(-12, "", 60).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(4)));
+    // Every old window keeps changing, and is final again each time.
+    for round in 0..12 {
+        for index in -12..-2 {
+            let late = [(round, i64::unsigned_abs(index))];
+            site.vouch(0, index, &late).await;
+            ingest(&site.nodes[0], window(index), &format!("late {round}"), &late).await.unwrap();
+        }
+        sleep(Duration::from_secs(100)).await;
+    }
+    let elapsed_ms = site.started.elapsed().as_millis() as i64;
+    let jobs = site.nodes[0].jobs(None, 1_000).await.unwrap();
+    let reruns = jobs.iter().filter(|job| job.job_id.contains('.') && job.state == JobState::Committed);
+    let busy_ms: i64 = reruns.clone().map(|job| job.ended_unix_ms.unwrap() - job.submitted_unix_ms).sum();
+    // The first window's worth of the share may be used at once.
+    assert!((elapsed_ms / 20..(elapsed_ms + 900_000) / 10).contains(&busy_ms), "{busy_ms} of {elapsed_ms} ms");
+    assert_eq!(BTreeSet::from_iter(reruns.map(|job| &job.windows)).len(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_grace_is_spent_on_a_box_that_is_up_but_slow() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    let slow = if *site.nodes[0].catalog.leader().borrow() == Some(NodeId(4)) { 3 } else { 4 };
+    site.deliver(0..slow, 0).await;
+    site.deliver(slow + 1..5, 0).await;
+    site.until_after_close(-1_000).await;
+    for _ in 0..15 {
+        site.network.pause(NodeId(slow as u16));
+        sleep(Duration::from_millis(250)).await;
+        assert!(site.nodes[0].link.is_up(NodeId(slow as u16)));
+        site.network.resume(NodeId(slow as u16));
+        sleep(Duration::from_millis(50)).await;
+    }
+    let job = site.job(0, "", 30).await;
+    assert!((0..1_000).contains(&started_after_close_ms(&job)) && job.provisional, "{job:?}");
 }

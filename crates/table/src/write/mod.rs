@@ -2,6 +2,7 @@
 
 mod csv;
 mod parquet;
+mod read_back;
 mod text;
 
 use arrow::datatypes::DataType;
@@ -9,6 +10,7 @@ use xorcast_model::engine::EngineError;
 
 pub use self::csv::{csv_header, write_csv_rows};
 pub use self::parquet::ParquetWriter;
+pub use self::read_back::{read_result, result_columns};
 
 /// One type for all the ways in which Arrow can lay out the same values.
 fn plain_type(data_type: &DataType) -> DataType {

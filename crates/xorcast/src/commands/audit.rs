@@ -144,7 +144,7 @@ async fn export(client: &Client, id: &str, dir: &Path) -> Result<(Job, JobInput)
     Ok((job, input))
 }
 
-/// A table's name has only letters, digits and underscores.
+/// A table's name has only letters, digits, `_` and `-`, perhaps after `results.`.
 fn task_args(dir: &Path, input: &JobInput) -> TaskArgs {
     let paths =
         |ending| input.tables.iter().map(|it| dir.join("tables").join(format!("{}{ending}", it.name))).collect();

@@ -57,6 +57,13 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     for table in &job.tables_without_sources {
         print(format_args!("  Table {table} has no source, so no receipt vouches for it"))?;
     }
+    for it in &job.incomplete_results {
+        for (windows, what) in [(&it.missing_windows, "no"), (&it.provisional_windows, "a provisional")] {
+            for window in windows.iter().rev().take(KEYS_NAMED_MAX) {
+                print(format_args!("  {} had {what} result for window {window}", it.table))?;
+            }
+        }
+    }
     for window in &job.expired_windows {
         print(format_args!("  Input of window {window} had expired"))?;
     }

@@ -44,6 +44,12 @@ pub enum Command {
         /// A higher one goes first, and among equals the schedule that was made first [default: as it is, or 0]
         #[arg(long, value_name = "N", allow_negative_numbers = true)]
         priority: Option<i32>,
+        /// Run less often than once a window, each time over all the windows since [default: the tables' window]
+        #[arg(long, value_name = "SECONDS")]
+        every: Option<u32>,
+        /// Have each job read this much further back
+        #[arg(long, value_name = "SECONDS")]
+        lookback: Option<u32>,
     },
     /// Run past windows again, with the present SQL and lookup tables
     Backfill {
@@ -93,7 +99,18 @@ pub struct ScheduleArg {
 
 pub async fn execute(command: Command) -> Result<()> {
     match command {
-        Command::Set { schedule: ScheduleArg { cluster, name }, sql, key, count, from, grace, format, priority } => {
+        Command::Set {
+            schedule: ScheduleArg { cluster, name },
+            sql,
+            key,
+            count,
+            from,
+            grace,
+            format,
+            priority,
+            every,
+            lookback,
+        } => {
             let request = SetSchedule {
                 name,
                 sql: read_text(&sql)?,
@@ -103,6 +120,8 @@ pub async fn execute(command: Command) -> Result<()> {
                 key_column: key,
                 count_column: count,
                 priority,
+                every_s: every,
+                lookback_s: lookback,
             };
             let Schedule { name, window_s, from, .. } = cluster.client()?.post("/v1/schedules", &request).await?;
             print(format_args!("schedule {name} runs every {window_s} s, from window {from} on"))

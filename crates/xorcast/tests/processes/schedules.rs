@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Site, WINDOW, expect};
+use crate::harness::{SUBMIT, Site, WINDOW, eventually, expect};
 
 const EARLIER: &str = "2027-01-05T10:00Z";
 const RESULT: &str = "schedule result --cluster c --name s --provisional --output out.csv --report report.json";
@@ -92,4 +92,120 @@ fn schedules_are_listed_in_the_order_in_which_they_go() {
     let listed = site.ok_json("schedule list --cluster c");
     let order = listed.as_array().unwrap().iter().map(|it| json!([it["name"], it["priority"]]));
     assert_eq!(Value::from_iter(order), json!([["d", 5], ["c", 0], ["b", 0], ["a", -1]]));
+}
+
+const MONDAY: &str = "2026-12-28";
+const NEXT_MONDAY: &str = "2027-01-04";
+
+/// One meter's readings for a quarter hour, with their receipt if `is_vouched_for`.
+fn deliver_quarter(site: &Site, day: &str, minute: u32, kw: u32, is_vouched_for: bool) {
+    let (window, name) = (format!("{day}T10:{minute:02}Z"), format!("{day}-{minute}-{kw}.csv"));
+    let text = format!("ts,meter_id,feeder_id,rev,kw,kvar,volts\n{day}T10:{minute:02}:01Z,M{kw},0054,0,{kw},0,240\n");
+    site.write(&name, &text);
+    let sha256 = ring::digest::digest(&ring::digest::SHA256, text.as_bytes());
+    site.write("receipt", &format!("{}  {name}\n", hex::encode(sha256)));
+    let receipt = if is_vouched_for { "--receipt receipt" } else { "" };
+    site.ok(&format!("ingest --cluster c --node n000 --table readings --window {window} {name} {receipt}"));
+}
+
+/// Waits until a window's result has these rows and is, or is not, provisional. Returns its report.
+#[track_caller]
+fn result_becomes(site: &Site, name: &str, day: &str, rows: &str, is_provisional: bool) -> Value {
+    let command = format!("{RESULT} --window {day}T10:00Z").replace("--name s", &format!("--name {name}"));
+    eventually(&format!("{name} has {rows:?}"), || {
+        site.command(&command).output().unwrap().status.success()
+            && site.read("out.csv").split_once('\n').unwrap().1 == rows
+            && site.json("report.json")["provisional"] == is_provisional
+    });
+    site.json("report.json")
+}
+
+#[test]
+fn the_hourly_recipe_follows_the_results_that_it_reads() {
+    let site = Site::new();
+    site.write("schema.sql", include_str!("../../../../examples/schema.sql"));
+    site.write("load.sql", include_str!("../../../../examples/feeder_load.sql"));
+    site.write("hourly.sql", include_str!("../../../../examples/recipes/hourly.sql"));
+    site.write("weekly.sql", include_str!("../../../../examples/recipes/hourly_beside_last_week.sql"));
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3");
+    site.ok("table create --cluster c --schema schema.sql");
+    for minute in [0, 15, 30, 45] {
+        deliver_quarter(&site, MONDAY, minute, 900, true);
+        deliver_quarter(&site, NEXT_MONDAY, minute, 1_800, true);
+    }
+    let set = format!("schedule set --cluster c --from {MONDAY}T10:00Z --name");
+    site.ok(&format!("{set} load --sql load.sql"));
+    site.ok(&format!("{set} hourly --sql hourly.sql --every 3600"));
+    site.ok(&format!("{set} weekly --sql weekly.sql --lookback 604800"));
+    let hour = |day: &str, rest: &str| format!("0054,{day}T10:00:00Z,{rest}\n");
+    let first = result_becomes(&site, "hourly", MONDAY, &hour(MONDAY, "1.0,900.000,4,False"), false);
+    result_becomes(&site, "weekly", MONDAY, &hour(MONDAY, "1.0,,900.000,,False"), false);
+    // The hours between the two Mondays have no results.
+    let report =
+        result_becomes(&site, "weekly", NEXT_MONDAY, &hour(NEXT_MONDAY, "2.0,1.0,1800.000,900.000,False"), true);
+    assert_eq!(report["incomplete_results"][0]["missing_windows"].as_array().unwrap().len(), 167);
+
+    deliver_quarter(&site, MONDAY, 30, 3_600, false);
+    site.ok(&format!("table declare-lost --cluster c --table readings --node n000 --window {MONDAY}T10:30Z"));
+    result_becomes(&site, "hourly", MONDAY, &hour(MONDAY, "2.0,4500.000,5,False"), false);
+    result_becomes(&site, "weekly", NEXT_MONDAY, &hour(NEXT_MONDAY, "2.0,2.0,1800.000,4500.000,False"), true);
+    deliver_quarter(&site, NEXT_MONDAY, 45, 3_600, false);
+    let report = result_becomes(&site, "hourly", NEXT_MONDAY, &hour(NEXT_MONDAY, "3.0,5400.000,5,True"), true);
+    assert_eq!(report["incomplete_results"][0]["provisional_windows"], json!([format!("{NEXT_MONDAY}T10:45Z")]));
+    // A job keeps the results that it pinned.
+    site.ok(&format!("audit verify --cluster c --job-id {}", first["job_id"].as_str().unwrap()));
+
+    site.fails("schedule remove --cluster c --name load", 2, "\"hourly\" reads");
+    site.write("less.sql", "SELECT feeder_id FROM readings");
+    site.fails(&format!("{set} load --sql less.sql"), 2, "needs the column");
+    site.write("circle.sql", "SELECT * FROM results.weekly");
+    site.fails(&format!("{set} hourly --sql circle.sql"), 2, "made before it");
+    site.fails(&format!("{set} odd --sql hourly.sql --every 1000"), 2, "whole windows");
+    site.fails(&format!("{set} long --sql load.sql --lookback 604800"), 2, "retention");
+    site.fails(&format!("{set} weekly --sql weekly.sql --every 7200"), 2, "another length");
+    site.write("taken.sql", "CREATE TABLE \"results.x\" (a INTEGER)");
+    site.fails("table create --cluster c --schema taken.sql", 2, "kept for");
+}
+
+#[test]
+fn a_schedule_reads_several_windows_of_readings_and_runs_again_when_one_changes() {
+    let site = Site::new();
+    site.write("schema.sql", include_str!("../../../../examples/schema.sql"));
+    site.write("s.sql", "SELECT count(*) AS n, sum(kw) AS kw FROM readings");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3");
+    site.ok("table create --cluster c --schema schema.sql");
+    [0, 15, 45].into_iter().for_each(|minute| deliver_quarter(&site, MONDAY, minute, minute + 1, true));
+    site.ok(&format!("schedule set --cluster c --name s --sql s.sql --from {MONDAY}T10:00Z --every 3600"));
+    let report = result_becomes(&site, "s", MONDAY, "3,63.000\n", true);
+    assert_eq!(report["missing_sources"][0]["window"], format!("{MONDAY}T10:30Z"));
+    site.ok(&format!("schedule set --cluster c --name t --sql s.sql --from {MONDAY}T10:45Z --lookback 1800"));
+    deliver_quarter(&site, MONDAY, 30, 100, true);
+    let report = result_becomes(&site, "s", MONDAY, "4,163.000\n", false);
+    site.ok(&format!("audit verify --cluster c --job-id {}", report["job_id"].as_str().unwrap()));
+    site.ok("schedule result --cluster c --name t --output out.csv --wait 120");
+    assert_eq!(site.read("out.csv"), "n,kw\n3,162.000\n");
+}
+
+#[test]
+fn a_table_of_results_has_every_value_as_the_output_has_it() {
+    let site = site();
+    push(&site, "n000", WINDOW, 10);
+    let values = r#"SELECT CASE WHEN n = 1 THEN ' ="007", ' || chr(10) WHEN n = 2 THEN 'text' END AS text,
+        CASE WHEN n = 1 THEN kw / 3e0 WHEN n = 2 THEN 'nan'::DOUBLE END AS provisional,
+        CASE WHEN n = 1 THEN 12345678901234567890.123456789 END AS "Big Number",
+        CASE WHEN n = 1 THEN TIMESTAMP '9999-12-31 23:59:59.000001' END AS at,
+        CASE WHEN n = 1 THEN DATE '0001-01-01' END AS day, CASE WHEN n = 1 THEN kw > 1 END AS flag,
+        CASE WHEN n = 1 THEN INTERVAL '26 hours' END AS span, CASE WHEN n = 1 THEN TIME '07:05:01.25' END AS clock
+        FROM t, generate_series(1, 3) AS s(n)"#;
+    site.write("s.sql", values);
+    for format in ["csv", "parquet"] {
+        site.ok(&format!("schedule set --cluster c --name My-{format} --sql s.sql --from {WINDOW} --format {format}"));
+        site.ok(&format!("schedule result --cluster c --name My-{format} --provisional --wait 120 --output {format}"));
+        site.write("back.sql", &format!("SELECT * EXCEPT (window_start, provisional) FROM results.\"My-{format}\""));
+        let submit = format!("{SUBMIT} --job-id {format} --sql back.sql --output back.csv");
+        site.fails(&submit, 4, "has a provisional result");
+        site.ok(&format!("{submit} --provisional"));
+        assert_eq!(site.read("back.csv"), site.read("csv").replacen("provisional", "provisional_1", 1));
+        site.ok(&format!("audit verify --cluster c --job-id {format}"));
+    }
 }

@@ -40,8 +40,7 @@ pub struct Submission {
 impl From<Submission> for now::Submission {
     fn from(old: Submission) -> Self {
         let Submission { id, sql, windows, tables, format, options, provisional, leave_out, schedule, by } = old;
-        let lookups = BTreeMap::new();
-        Self { id, sql, windows, tables, lookups, format, options, provisional, leave_out, schedule, by }
+        Self { id, sql, windows, tables, format, options, provisional, leave_out, schedule, by, ..Self::default() }
     }
 }
 
@@ -75,7 +74,7 @@ struct Job {
 impl From<Job> for now::Job {
     fn from(Job { id, sql, windows, format, schedule, submitted, pin, attempt, options, state }: Job) -> Self {
         let (position, tables, versions, gaps) = pin;
-        let pin = now::Pin { position, tables, versions, gaps: gaps.into(), set_aside_rows: 0 };
+        let pin = now::Pin { position, tables, versions, gaps: gaps.into(), ..Default::default() };
         Self { id, sql, windows, format, schedule, submitted, pin, attempt, options, state, later_rows: 0 }
     }
 }

@@ -1,0 +1,134 @@
+//! A schedule's results as the table `results.NAME`, which has the last result of each window.
+//!
+//! Outputs are kept for ever and never change, so a job pins only which jobs it reads.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use xorcast_model::engine::RESULTS_PREFIX;
+use xorcast_model::{Digest, Window, wire};
+
+use super::ranges::{steps, window_after};
+use super::{Gaps, Job, Position, Refusal, State, Totals};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedResults {
+    /// As in a `CREATE TABLE` statement.
+    pub columns: Vec<String>,
+    /// The positions of the jobs, newest window first.
+    jobs: Vec<Position>,
+    /// Of their IDs. A forced recovery gives jobs other positions.
+    digest: Digest,
+}
+
+/// One of the results that a job reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedResult {
+    pub job_id: String,
+    pub window: Window,
+    pub output_bytes: u64,
+}
+
+/// Why a job that reads one schedule's results is provisional.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultGaps {
+    pub provisional: BTreeSet<Window>,
+    pub missing: BTreeSet<Window>,
+}
+
+impl fmt::Display for ResultGaps {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe = |(windows, what): (&BTreeSet<Window>, &str)| match (windows.first(), windows.len()) {
+            (None, _) => None,
+            (Some(only), 1) => Some(format!("has {what} result for {only}")),
+            (Some(first), count) => Some(format!("has {what} result for {first} and {} more", count - 1)),
+        };
+        let kinds = [(&self.missing, "no"), (&self.provisional, "a provisional")];
+        f.write_str(&kinds.into_iter().filter_map(describe).join(", and "))
+    }
+}
+
+/// The schedule whose results this table has, if it is such a table.
+pub fn schedule_behind(table: &str) -> Option<&str> {
+    table.strip_prefix(RESULTS_PREFIX)
+}
+
+pub fn results_definition(table: &str, columns: &[String]) -> String {
+    format!("CREATE TABLE \"{table}\" ({}) WITH (time_column = 'window_start')", columns.join(", "))
+}
+
+impl State {
+    /// Of the windows in `range` if there is one, and otherwise of `windows`. Newest first.
+    fn results_in(&self, schedule: &str, windows: &BTreeSet<Window>, range: Option<&Range<Window>>) -> Vec<Job> {
+        let named = windows.first().zip(windows.last()).map(|(&first, &last)| first..window_after(last, 1));
+        let Some(span) = range.cloned().or(named) else { return Vec::new() };
+        let jobs = self.jobs.of_schedule(schedule, span.end).map(|job| (job.windows.last().copied(), job));
+        let jobs = jobs.take_while(|(window, _)| *window >= Some(span.start)).filter(|(window, _)| {
+            window.is_some_and(|it| if range.is_some() { span.contains(&it) } else { windows.contains(&it) })
+        });
+        let by_window = jobs.chunk_by(|(window, _)| *window);
+        let result = |jobs: Vec<_>| self.result_among(&jobs, false).cloned();
+        by_window.into_iter().filter_map(|(_, jobs)| result(jobs.map(|(_, job)| job).collect())).collect()
+    }
+
+    /// A range may reach back past the schedule's first window, and lacks nothing there.
+    pub(super) fn result_gaps(&self, table: &str, windows: &BTreeSet<Window>, range: Option<&Range<Window>>) -> Gaps {
+        let (mut gaps, mut lacking) = (Gaps::default(), ResultGaps::default());
+        let Some((name, schedule)) = schedule_behind(table).and_then(|name| self.schedules.get_key_value(name)) else {
+            return Gaps { sourceless: [table.to_owned()].into(), ..gaps };
+        };
+        lacking.missing = match range {
+            Some(range) => steps(range.start.max(schedule.from)..range.end, schedule.window_s).collect(),
+            None => windows.iter().map(|it| Window::containing(it.start_unix_s, schedule.window_s)).collect(),
+        };
+        let results = self.results_in(name, &lacking.missing.union(windows).copied().collect(), range);
+        for job in results {
+            lacking.missing.retain(|window| !job.windows.contains(window));
+            lacking.provisional.extend(job.windows.last().filter(|_| job.is_provisional()));
+            gaps.missing_boxes.extend(job.pin.gaps.missing_boxes);
+        }
+        gaps.results.extend((lacking != ResultGaps::default()).then(|| (table.to_owned(), lacking)));
+        gaps
+    }
+
+    /// A named window stands for the schedule's window in which it lies. The rows are those behind the results.
+    pub(super) fn pin_results(
+        &self,
+        table: &str,
+        columns: Vec<String>,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+    ) -> (PinnedResults, Totals) {
+        let name = schedule_behind(table).unwrap_or_default();
+        let lengths = self.schedules.get(name).map(|it| it.window_s).into_iter();
+        let around =
+            lengths.flat_map(|length| windows.iter().map(move |it| Window::containing(it.start_unix_s, length)));
+        let jobs = self.results_in(name, &around.chain(windows.iter().copied()).collect(), range);
+        let parts = jobs.iter().filter_map(Job::output).flat_map(|output| &output.parts);
+        let totals = Totals {
+            files: jobs.len() as u64,
+            rows: jobs.iter().fold(0, |rows, job| rows.saturating_add(job.pin.window_rows())),
+            bytes: parts.map(|part| part.object.bytes).sum(),
+        };
+        let digest = digest_of(jobs.iter().map(|job| &job.id));
+        (PinnedResults { columns, jobs: jobs.iter().map(|job| job.pin.position).collect(), digest }, totals)
+    }
+
+    pub(super) fn pinned_results(&self, reader: &str, pinned: &PinnedResults) -> Result<Vec<PinnedResult>, Refusal> {
+        let result = |&position: &Position| {
+            let job = self.jobs.before(position + 1).next()?;
+            let output_bytes = job.output()?.parts.iter().map(|part| part.bytes).sum();
+            Some(PinnedResult { job_id: job.id.clone(), window: *job.windows.last()?, output_bytes })
+        };
+        let results: Option<Vec<_>> = pinned.jobs.iter().map(result).collect();
+        let results = results.filter(|results| digest_of(results.iter().map(|it| &it.job_id)) == pinned.digest);
+        results.ok_or_else(|| Refusal::InputExpired(reader.to_owned()))
+    }
+}
+
+fn digest_of<'a>(ids: impl Iterator<Item = &'a String>) -> Digest {
+    Digest::of(&wire::encode(&ids.collect_vec()))
+}

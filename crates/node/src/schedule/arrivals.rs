@@ -1,0 +1,116 @@
+//! Watches a window's last files come in, to tell whether its first job should wait for more.
+//!
+//! All of this is guesswork. It decides when a job starts, and never what its result is called.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio_util::task::AbortOnDropHandle;
+use xorcast_model::{NodeId, Window};
+use xorcast_net::Link;
+
+/// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
+const QUIET_INTERVALS: i64 = 4;
+const QUIET_MS_MIN: i64 = 1_000;
+
+/// What a window that has just closed, and has no job yet, lacks from boxes that are up.
+pub(super) struct Awaited {
+    pub schedule: String,
+    pub window: Window,
+    pub close_unix_ms: i64,
+    pub grace_end_unix_ms: i64,
+    /// Each box, with the number of files that its receipts name and that have not come. It is 0 if it owes a receipt.
+    pub boxes: BTreeMap<NodeId, u32>,
+}
+
+#[derive(Default)]
+struct Flow {
+    /// After the grace, no box joins these, so that collectors which are merely late cannot prolong the wait.
+    files: BTreeMap<NodeId, u32>,
+    arrivals: i64,
+    last_arrival_unix_ms: i64,
+    is_flowing: bool,
+}
+
+impl Flow {
+    fn note(&mut self, awaited: &Awaited, faults_max: usize, now_unix_ms: i64) {
+        let files_now = |node: &NodeId| awaited.boxes.get(node).copied().unwrap_or(0);
+        let arrived: u32 = self.files.iter().map(|(node, files)| files.saturating_sub(files_now(node))).sum();
+        if arrived > 0 {
+            (self.arrivals, self.last_arrival_unix_ms) = (self.arrivals + i64::from(arrived), now_unix_ms);
+        }
+        if now_unix_ms < awaited.grace_end_unix_ms {
+            self.files.clone_from(&awaited.boxes);
+        }
+        self.files.iter_mut().for_each(|(node, files)| *files = files_now(node).min(*files));
+        self.files.retain(|_, files| *files > 0);
+        let interval_ms = (self.last_arrival_unix_ms - awaited.close_unix_ms) / self.arrivals.max(1);
+        let is_quiet = now_unix_ms - self.last_arrival_unix_ms >= (interval_ms * QUIET_INTERVALS).max(QUIET_MS_MIN);
+        // So many boxes are not all at fault: it is the link that is slow.
+        self.is_flowing = self.files.len() > faults_max.max(1) || !(self.files.is_empty() || is_quiet);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Arrivals {
+    flows: BTreeMap<(String, Window), Flow>,
+    /// Pings go to a box for as long as its watch is kept.
+    watches: BTreeMap<NodeId, AbortOnDropHandle<()>>,
+    slow: BTreeSet<NodeId>,
+}
+
+impl Arrivals {
+    pub fn note(&mut self, awaited: &[Awaited], link: &Link, faults_max: usize, now_unix_ms: i64) {
+        let mut earlier = std::mem::take(&mut self.flows);
+        for window in awaited {
+            let key = (window.schedule.clone(), window.window);
+            let mut flow = earlier.remove(&key).unwrap_or_default();
+            flow.note(window, faults_max, now_unix_ms);
+            self.flows.insert(key, flow);
+        }
+        // Only the last few are watched. Pinging hundreds would take the air that their files need.
+        let few = awaited.iter().filter(|it| it.boxes.len() <= 2 * faults_max);
+        let watched: BTreeSet<_> = few.flat_map(|it| it.boxes.keys().copied()).collect();
+        self.watches.retain(|node, watch| watched.contains(node) && !watch.is_finished());
+        self.slow = watched.iter().copied().filter(|&node| !link.keeps_pace(node)).collect();
+        for &node in watched.difference(&self.slow) {
+            self.watches.entry(node).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(link.straggles(node))));
+        }
+    }
+
+    /// Whether files that were on their way when the grace ended are still coming in.
+    pub fn is_flowing(&self, schedule: &str, window: Window) -> bool {
+        self.flows.get(&(schedule.to_owned(), window)).is_some_and(|flow| flow.is_flowing)
+    }
+
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.slow.contains(&node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When the wait ends, if each box's receipt and file come so many milliseconds after the close.
+    fn wait_ms(boxes: &[(i64, i64)]) -> i64 {
+        let mut flow = Flow::default();
+        let has_ended = |&now: &i64| {
+            let late = (0..).map(NodeId).zip(boxes).filter(|(_, (_, file_at))| now < *file_at);
+            let boxes = late.map(|(node, (receipt_at, _))| (node, (now >= *receipt_at).into())).collect();
+            let (schedule, window) = (String::new(), Window::EARLIEST);
+            flow.note(&Awaited { schedule, window, close_unix_ms: 1, grace_end_unix_ms: 3_000, boxes }, 2, now);
+            now >= 3_000 && !flow.is_flowing
+        };
+        (0..60_000).step_by(100).find(has_ended).unwrap()
+    }
+
+    #[test]
+    fn only_files_that_are_on_their_way_prolong_the_grace() {
+        let paced = |count: i64, interval_ms: i64| Vec::from_iter((1..=count).map(|index| (0, index * interval_ms)));
+        assert_eq!(wait_ms(&paced(25, 600)), 15_000, "a thin link");
+        assert_eq!(wait_ms(&[(0, 9_000); 25]), 9_000, "one on which all files come together");
+        assert_eq!(wait_ms(&[paced(25, 60), vec![(0, 50_000); 2]].concat()), 3_000, "two boxes are stuck");
+        let spread = Vec::from_iter((0..50).map(|index| (index * 500, index * 500 + 700)));
+        assert!(wait_ms(&spread) < 4_000, "the collectors' timers are spread out");
+    }
+}

@@ -1,0 +1,149 @@
+//! Reads a schedule's output file back, as rows of the table `results.NAME`.
+//!
+//! The file is one of ours, so none of the guesses and repairs of [`crate::read`] apply: a row that looks like a header,
+//! or whose cells are all empty, is a row.
+
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, StringBuilder, TimestampMicrosecondArray, new_null_array,
+};
+use arrow::compute::cast_with_options;
+use arrow::datatypes::{DataType, Schema, TimeUnit};
+use bytes::Bytes;
+use itertools::Itertools;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use xorcast_model::engine::{EngineError, OutputFormat, Result, ResultFile};
+
+use super::plain_type;
+use crate::definition::{match_key, quoted, type_name};
+use crate::{CHECKED_CAST, SECOND_US, Table};
+
+const BATCH_ROWS: usize = 8_192;
+const WINDOW_START: &str = "window_start";
+const PROVISIONAL: &str = "provisional";
+
+/// As in a `CREATE TABLE` statement.
+pub fn result_columns(output: &Schema) -> Vec<String> {
+    let names = column_names(output.fields().iter().map(|field| field.name().as_str()));
+    let types = output.fields().iter().map(|field| type_name(&column_type(field.data_type())));
+    let own = names.iter().zip(types).map(|(name, sql_type)| format!("{} {sql_type}", quoted(name)));
+    own.chain([format!("{WINDOW_START} TIMESTAMP NOT NULL"), format!("{PROVISIONAL} BOOLEAN NOT NULL")]).collect()
+}
+
+/// A name that is taken gets a number: `n`, `n_1`, `n_2`.
+fn column_names<'a>(header: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let mut taken = BTreeSet::from([WINDOW_START, PROVISIONAL, ""].map(str::to_owned));
+    let free = |name: &str| {
+        let mut names = [name.to_owned()].into_iter().chain((1..).map(|number| format!("{name}_{number}")));
+        names.find(|name| taken.insert(match_key(name))).expect("the numbers do not end")
+    };
+    header.map(free).collect()
+}
+
+/// A value of a type that no table has, such as an interval or a list, is its text.
+fn column_type(data_type: &DataType) -> DataType {
+    match plain_type(data_type) {
+        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Microsecond, zone),
+        DataType::Time32(_) | DataType::Time64(_) => DataType::Time64(TimeUnit::Microsecond),
+        DataType::Decimal128(precision, scale @ 0..) => DataType::Decimal128(precision.max(scale as u8), scale),
+        same @ (DataType::Boolean | DataType::Date32) => same,
+        same if same.is_signed_integer() || same.is_floating() => same,
+        unsigned if unsigned.is_unsigned_integer() => DataType::Int64,
+        _ => DataType::Utf8,
+    }
+}
+
+/// Columns are found by name. One that the file lacks, because an earlier query wrote it, is NULL.
+pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(RecordBatch) -> Result<()>) -> Result<()> {
+    let unreadable = |problem: &dyn std::fmt::Display| {
+        EngineError::Query(format!("{} cannot be read for window {}: {problem}", table.name(), file.window))
+    };
+    let mut emit = |names: &[String], arrays: &[ArrayRef], rows: usize| {
+        let schema = table.schema();
+        let columns = schema.fields().iter().map(|field| {
+            let found = names.iter().position(|name| match_key(name) == match_key(field.name()));
+            Ok(match (field.name().as_str(), found) {
+                (WINDOW_START, _) => {
+                    let start_us = file.window.start_unix_s.saturating_mul(SECOND_US);
+                    Arc::new(TimestampMicrosecondArray::from_value(start_us, rows)) as ArrayRef
+                }
+                (PROVISIONAL, _) => Arc::new(BooleanArray::from(vec![file.is_provisional; rows])),
+                (_, None) => new_null_array(field.data_type(), rows),
+                (name, Some(index)) => exact_cast(&arrays[index], field.data_type())
+                    .map_err(|problem| unreadable(&format!("column {name:?}: {problem}")))?,
+            })
+        });
+        emit(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?).map_err(|it| unreadable(&it))?)
+    };
+    match file.format {
+        OutputFormat::Csv => {
+            let mut reader = csv::Reader::from_reader(Pieces { rest: file.pieces.iter(), piece: Bytes::new() });
+            let failed = |error: csv::Error| match error.is_io_error() {
+                true => EngineError::Local(error.to_string()),
+                false => unreadable(&error),
+            };
+            let names = column_names(reader.headers().map_err(failed)?.iter());
+            let (mut columns, mut row) = (names.iter().map(|_| StringBuilder::new()).collect_vec(), Default::default());
+            loop {
+                let mut rows = 0;
+                while rows < BATCH_ROWS && reader.read_record(&mut row).map_err(failed)? {
+                    let cells = row.iter().map(|cell| Some(cell).filter(|cell| !cell.is_empty()));
+                    columns.iter_mut().zip(cells).for_each(|(column, cell)| column.append_option(cell));
+                    rows += 1;
+                }
+                if rows == 0 {
+                    return Ok(());
+                }
+                emit(&names, &columns.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect_vec(), rows)?;
+            }
+        }
+        OutputFormat::Parquet => {
+            let mut whole = Vec::new();
+            Pieces { rest: file.pieces.iter(), piece: Bytes::new() }.read_to_end(&mut whole)?;
+            let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(whole)).map_err(|it| unreadable(&it))?;
+            let names = column_names(reader.schema().fields().iter().map(|field| field.name().as_str()));
+            reader.with_batch_size(BATCH_ROWS).build().map_err(|it| unreadable(&it))?.try_for_each(|batch| {
+                let batch = batch.map_err(|it| unreadable(&it))?;
+                emit(&names, batch.columns(), batch.num_rows())
+            })
+        }
+    }
+}
+
+/// Arrow would round a value that an earlier query wrote with more digits, or with a time of day.
+fn exact_cast(array: &ArrayRef, to: &DataType) -> std::result::Result<ArrayRef, String> {
+    let cast = |array: &ArrayRef, to| cast_with_options(array, to, &CHECKED_CAST).map_err(|error| error.to_string());
+    let result = cast(array, to)?;
+    let is_exact = match (array.as_string_opt::<i32>(), to) {
+        (Some(texts), DataType::Decimal128(_, scale)) => texts.iter().flatten().all(|text| {
+            let fraction = text.split_once('.').map_or("", |(_, digits)| digits.trim_end_matches('0'));
+            fraction.len() <= *scale as usize && !text.contains('e')
+        }),
+        (Some(texts), DataType::Date32) => texts.iter().flatten().all(|text| !text.contains('T')),
+        (Some(_), _) | (None, DataType::Utf8) => true,
+        (None, _) => {
+            array.data_type() == to || array.data_type().is_null() || *cast(&result, array.data_type())? == **array
+        }
+    };
+    if is_exact { Ok(result) } else { Err(format!("a value does not fit {}; backfill the window", type_name(to))) }
+}
+
+struct Pieces<'a> {
+    rest: std::slice::Iter<'a, xorcast_model::Blob>,
+    piece: Bytes,
+}
+
+impl Read for Pieces<'_> {
+    fn read(&mut self, out: &mut [u8]) -> std::io::Result<usize> {
+        while self.piece.is_empty() {
+            let Some(next) = self.rest.next() else { return Ok(0) };
+            self.piece = next.read_all()?;
+        }
+        let taken = self.piece.split_to(out.len().min(self.piece.len()));
+        out[..taken.len()].copy_from_slice(&taken);
+        Ok(taken.len())
+    }
+}
