@@ -226,4 +226,12 @@ fn a_time_may_be_the_end_of_the_day() {
     let sql = "SELECT hour(v) AS h, minute(v) AS m, 'at ' || v AS text, DATE '2027-01-05' + v AS ts FROM t WHERE v > TIME '23:00'";
     let expected = "h,m,text,ts\n23,30,at 23:30:00,2027-01-05T23:30:00Z\n24,0,at 24:00:00,2027-01-06T00:00:00Z\n";
     assert_eq!(answer("TIME", &["24:00", "23:30", "01:00"], sql).unwrap(), expected);
+    let sql = "SELECT strftime(v, '%H:%M') AS text FROM t";
+    assert_eq!(answer("TIME", &["24:00", "00:00"], sql).unwrap(), "text\n00:00\n24:00\n");
+}
+
+#[test]
+fn buckets_of_dates_from_a_date_are_dates() {
+    let sql = "SELECT time_bucket(INTERVAL '1 year', v, DATE '2000-04-01') AS year FROM t";
+    assert_eq!(answer("DATE", &["2027-03-31", "2027-04-01"], sql).unwrap(), "year\n2026-04-01\n2027-04-01\n");
 }

@@ -171,7 +171,7 @@ fn bucket_types(args: &[DataType]) -> Types {
     let time = if stays_a_date { time.clone() } else { as_timestamp_or_time(time)? };
     let third = match rest {
         [] => None,
-        [third] if third.is_string() => Some(third.clone()),
+        [third] if third.is_string() || *third == DataType::Date32 => Some(third.clone()),
         [third] => Some(as_interval(third).or_else(|| as_timestamp_or_time(third))?),
         _ => return None,
     };

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DataType, Float64Type};
-use chrono::format::{Fixed, Item, Parsed, StrftimeItems, parse_and_remainder};
+use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
 use chrono::{TimeZone, Utc, Weekday};
 use datafusion::common::{DFSchema, Result, exec_datafusion_err, exec_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use itertools::Itertools;
 
-use super::clock::{self, Repeated, SECOND_US};
-use super::{TIMESTAMP, as_text, as_timestamp, as_timestamp_or_time, timestamp_in_utc};
+use super::clock::{self, DAY_US, Repeated, SECOND_US};
+use super::{TIME, TIMESTAMP, as_text, as_timestamp, as_timestamp_or_time, timestamp_in_utc};
 use crate::sql::kernel::{Args, Kernel, Types};
 
 /// What PostgreSQL, Oracle and Spark write for the parts of a time. Here they would be copied as plain text.
@@ -79,10 +79,15 @@ fn format_types(args: &[DataType]) -> Types {
 fn format(args: &Args) -> Result<ArrayRef> {
     let (times, patterns, zone) = (args.times(0)?, args.parsed(1, items)?, args.zone_of(0)?);
     let one = |time: i64, items: &[Item]| {
+        let is_end_of_day = time == DAY_US && args.data_type(0) == Some(&TIME);
+        let items = items.iter().map(|item| match item {
+            Item::Numeric(Numeric::Hour, _) if is_end_of_day => &Item::Literal("24"),
+            other => other,
+        });
         let (time, mut text) = (clock::calendar(time)?, String::new());
         let written = match zone {
-            Some(zone) => write!(text, "{}", zone.from_utc_datetime(&time).format_with_items(items.iter())),
-            None => write!(text, "{}", Utc.from_utc_datetime(&time).format_with_items(items.iter())),
+            Some(zone) => write!(text, "{}", zone.from_utc_datetime(&time).format_with_items(items)),
+            None => write!(text, "{}", Utc.from_utc_datetime(&time).format_with_items(items)),
         };
         written.map(|()| text).map_err(|_| exec_datafusion_err!("the pattern has a code that only reads times"))
     };
