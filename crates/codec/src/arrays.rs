@@ -179,6 +179,11 @@ impl Rows {
         Self { lanes: Lane::many(columns), len: 0 }
     }
 
+    pub fn of(schema: &Schema, batch: &RecordBatch) -> Result<Self> {
+        let mut rows = Self::new(schema.fields().len());
+        rows.append(schema, batch).map(|()| rows)
+    }
+
     pub fn take(&mut self) -> Self {
         std::mem::replace(self, Self::new(self.lanes.len()))
     }

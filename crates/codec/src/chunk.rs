@@ -9,7 +9,7 @@ use crate::arrays::{Rows, batch_of, project};
 use crate::cut::{Cut, cut};
 use crate::frame::{self, Header};
 use crate::lane::{Kind, Lane};
-use crate::layout::TimeGrain;
+use crate::layout::{Layout, TimeGrain};
 use crate::pile::Pile;
 use crate::runs::{RUN_ROWS_MAX, Runs, mask};
 use crate::{Damaged, ensure};
@@ -92,7 +92,7 @@ impl ChunkWriter {
     }
 }
 
-fn deal(kinds: &[Kind], runs: &Runs, chunks: Sink<'_>) -> Result<()> {
+pub(crate) fn deal(kinds: &[Kind], runs: &Runs, chunks: Sink<'_>) -> Result<()> {
     let rows = runs.row_count()?;
     let bytes = runs.bodies.len() + runs.heads.iter().map(|head| head.bytes.len() + 2 * head.len()).sum::<usize>();
     let hands = rows.div_ceil(CHUNK_ROWS).max(bytes.div_ceil(CHUNK_BYTES)).min(runs.len());
@@ -105,7 +105,7 @@ fn deal(kinds: &[Kind], runs: &Runs, chunks: Sink<'_>) -> Result<()> {
         let mut rest = dealt.as_slice();
         while !rest.is_empty() {
             let (own, later) = rest.split_at(fitting(runs, rest)?);
-            chunks(write_chunk(kinds, runs, own, true))?;
+            chunks(chunk_of(kinds, runs, own, true))?;
             rest = later;
         }
     }
@@ -143,13 +143,23 @@ fn schema_check(kinds: &[Kind]) -> [u8; 2] {
     (xxhash_rust::xxh3::xxh3_64(&codes.collect::<Vec<u8>>()) as u16).to_le_bytes()
 }
 
-pub(crate) fn write_chunk(kinds: &[Kind], runs: &Runs, own: &[usize], try_zstd: bool) -> Bytes {
+pub(crate) fn chunk_of(kinds: &[Kind], runs: &Runs, own: &[usize], try_zstd: bool) -> Bytes {
     let mut heads = Lane::many(kinds.len());
     for (index, column) in runs.layout.heads() {
         heads[index].gather(column.stored_kind(), &runs.heads[index], own.iter().copied());
     }
+    write_chunk(kinds, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), try_zstd)
+}
+
+pub(crate) fn write_chunk<'a>(
+    kinds: &[Kind],
+    layout: &Layout,
+    heads: &[Lane],
+    bodies: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+    try_zstd: bool,
+) -> Bytes {
     let mut chunk = schema_check(kinds).to_vec();
-    frame::write(0, &runs.layout, &heads, own.iter().map(|&run| runs.body(run)), try_zstd, &mut chunk);
+    frame::write(0, layout, heads, bodies, try_zstd, &mut chunk);
     chunk.shrink_to_fit();
     chunk.into()
 }
@@ -216,6 +226,6 @@ pub fn retain_runs(
     Ok(match kept.len() {
         0 => None,
         all if all == runs.len() => Some(chunk.clone()),
-        _ => Some(write_chunk(&kinds, &runs, &kept, false)),
+        _ => Some(chunk_of(&kinds, &runs, &kept, false)),
     })
 }

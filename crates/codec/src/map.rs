@@ -124,6 +124,11 @@ impl MapOutput {
         }
         builder.finish(input, scratch)
     }
+
+    /// The same on every box that mapped the same rows.
+    pub fn bytes(&self) -> usize {
+        self.records.len() - PADDING_BYTES
+    }
 }
 
 impl Mapped for MapOutput {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use xorcast_model::engine::Result;
 
 use crate::arrays::Rows;
-use crate::chunk::{SORT_BYTES_MAX, read_heads, write_chunk};
+use crate::chunk::{SORT_BYTES_MAX, chunk_of, read_heads};
 use crate::cut::cut_by;
 use crate::frame::{FRAME_RUNS_MAX, fits_head};
 use crate::lane::{Kind, Lane};
@@ -47,7 +47,7 @@ impl Pile {
         self.parts.resize(dealt.len(), Vec::new());
         for (part, own) in self.parts.iter_mut().zip(dealt) {
             for own in own.chunks(FRAME_RUNS_MAX) {
-                let frame = write_chunk(kinds, runs, own, true);
+                let frame = chunk_of(kinds, runs, own, true);
                 self.bytes += frame.len();
                 part.push(frame);
             }

@@ -107,13 +107,18 @@ fn parse_digits(word: u64, count: usize) -> Option<i64> {
 }
 
 /// Numbers the names of its first template from 0, and those of each other one after the last.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Templates(Vec<Template>);
 
 impl Templates {
     /// The templates that cover a lane of text, with its rows as numbers.
     pub fn fit(names: &Lane) -> Option<(Self, Lane)> {
-        let mut templates = Self(Vec::new());
+        Self::default().widen(names)
+    }
+
+    /// The same, starting from these.
+    pub fn widen(self, names: &Lane) -> Option<(Self, Lane)> {
+        let mut templates = self;
         let mut numbers = Lane { nulls: names.nulls.clone(), ..Lane::default() };
         while numbers.len() < names.len() {
             let row = numbers.len();
@@ -133,6 +138,15 @@ impl Templates {
             }
         }
         Some((templates, numbers))
+    }
+
+    pub fn name_count(&self) -> i64 {
+        self.0.iter().map(|template| template.names).sum()
+    }
+
+    #[inline(always)]
+    pub fn number_at(&self, names: &Lane, row: usize) -> Option<i64> {
+        self.parse(&names.bytes, &(names.start_of(row)..names.values[row] as usize))
     }
 
     #[inline(always)]

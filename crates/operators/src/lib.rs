@@ -5,7 +5,7 @@ mod aggregates;
 mod narrow;
 mod reduce;
 
-pub use aggregates::{aggregate_functions, over_counts, with_resources, without_sort};
+pub use aggregates::{Combinable, aggregate_functions, over_counts, with_resources, without_sort};
 pub use reduce::{
     Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, first_rows_of, over_whole_partition, spine,
 };

@@ -55,7 +55,10 @@ fn input(input: &InputSpec) -> Vec<String> {
     };
     let passes = matches!((&input.tokens, Leaf::of(&input.map)), (Tokens::Hash(_), Some(_))) && input.source.is_some();
     let title = if input.may_skip_map { "    map, unless it would keep most rows" } else { "    map" };
-    let map = steps(title, &input.map).or_else(|| passes.then(|| "    map: pass stored runs through".to_owned()));
+    let map = match steps(title, &input.map) {
+        Some(lookups) if passes => Some(format!("{lookups}; pass stored runs through")),
+        steps => steps.or_else(|| passes.then(|| "    map: pass stored runs through".to_owned())),
+    };
     let cutoff = input
         .cutoff
         .as_ref()
@@ -71,8 +74,14 @@ fn steps(title: &str, plan: &LogicalPlan) -> Option<String> {
 }
 
 fn collect_steps(plan: &LogicalPlan, steps: &mut Vec<String>) {
-    if let Some((Leaf { origin: Origin::Side(side), .. }, _)) = Leaf::of(plan) {
-        collect_steps(side, steps);
+    match Leaf::of(plan).map(|(leaf, _)| &leaf.origin) {
+        Some(Origin::Side(side)) => collect_steps(side, steps),
+        Some(Origin::Joined(joined)) => {
+            collect_steps(&joined.rows, steps);
+            collect_steps(&joined.lookup, steps);
+            steps.push(format!("look up by {}", names(&joined.key)));
+        }
+        _ => {}
     }
     for input in plan.inputs() {
         collect_steps(input, steps);

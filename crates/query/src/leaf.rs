@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{DFSchema, DFSchemaRef, TableReference};
-use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
+use datafusion::common::{Column, DFSchema, DFSchemaRef, Result, TableReference};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableSource};
+use xorcast_codec::JoinKind;
 use xorcast_model::engine::Source;
+
+use crate::rewrite::only_columns;
 
 #[derive(Clone, Debug)]
 pub enum Origin {
@@ -16,6 +19,19 @@ pub enum Origin {
     Port(usize),
     /// The result of a plan over small sources, which each box works out once.
     Side(Arc<LogicalPlan>),
+    /// Chunks as for `Stored`, to which each box adds a lookup's values as it reads them.
+    Joined(Arc<Joined>),
+}
+
+#[derive(Debug)]
+pub struct Joined {
+    /// A leaf that is stored, or joined itself.
+    pub rows: LogicalPlan,
+    /// Over `rows`.
+    pub key: Vec<Expr>,
+    /// A plan over small sources. It gives a column for each part of the key, and then the values.
+    pub lookup: LogicalPlan,
+    pub kind: JoinKind,
 }
 
 #[derive(Clone, Debug)]
@@ -39,15 +55,20 @@ impl Leaf {
 
 /// A leaf that can stand in for any plan with these columns.
 pub fn scan(origin: Origin, columns: &DFSchemaRef) -> LogicalPlan {
-    let name = match &origin {
+    scan_of(Leaf { origin, schema: stored_schema(columns) }, None, columns)
+}
+
+fn scan_of(leaf: Leaf, projection: Option<Vec<usize>>, columns: &DFSchemaRef) -> LogicalPlan {
+    let name = match &leaf.origin {
         Origin::Stored(source) => source_name(source),
         Origin::Port(port) => format!("shuffled rows {port}"),
         Origin::Side(_) => "side input".to_owned(),
+        Origin::Joined(joined) => format!("{}, looked up", joined.rows.display()),
     };
     LogicalPlan::TableScan(TableScan {
         table_name: TableReference::bare(name),
-        source: Arc::new(Leaf { origin, schema: stored_schema(columns) }),
-        projection: None,
+        source: Arc::new(leaf),
+        projection,
         projected_schema: columns.clone(),
         filters: Vec::new(),
         fetch: None,
@@ -59,6 +80,29 @@ pub fn scan(origin: Origin, columns: &DFSchemaRef) -> LogicalPlan {
 pub fn side(plan: LogicalPlan) -> LogicalPlan {
     let columns = plan.schema().clone();
     scan(Origin::Side(Arc::new(plan)), &columns)
+}
+
+/// A leaf with those columns of the rows and of the lookup's values that are read.
+pub fn joined(joined: Joined, is_read: impl Fn(&Column) -> bool) -> Result<LogicalPlan> {
+    let (leaf, rows) = Leaf::of(&joined.rows).expect("a join is folded into a leaf");
+    let values =
+        only_columns(joined.lookup.schema(), &Vec::from_iter(joined.key.len()..joined.lookup.schema().fields().len()))?;
+    let stored = Schema::new([&leaf.schema.fields()[..], &stored_schema(&values).fields()[..]].concat());
+    let places = projection(leaf, rows).into_iter().chain(leaf.schema.fields().len()..).zip(0..);
+    // A row that matches nothing may have NULLs for values.
+    let columns = rows.projected_schema.join(&DFSchema::try_from(stored_schema(&values))?)?;
+    let read = places.zip(columns.columns()).filter(|(_, column)| is_read(column));
+    let (places, read): (Vec<_>, Vec<_>) = read.map(|(place, _)| place).unzip();
+    let leaf = Leaf { origin: Origin::Joined(Arc::new(joined)), schema: Arc::new(stored) };
+    Ok(scan_of(leaf, Some(places), &Arc::new(only_columns(&columns, &read)?)))
+}
+
+/// The joins that are folded into the plan's own leaves.
+pub fn joins(plan: &LogicalPlan) -> Vec<&Joined> {
+    match Leaf::of(plan) {
+        Some((Leaf { origin: Origin::Joined(joined), .. }, _)) => vec![joined],
+        _ => plan.inputs().into_iter().flat_map(joins).collect(),
+    }
 }
 
 pub fn source_name(source: &Source) -> String {
@@ -84,6 +128,10 @@ pub fn collect_sources(plan: &LogicalPlan, sides_only: bool, sources: &mut Vec<S
         match Leaf::of(node).map(|(leaf, _)| &leaf.origin) {
             Some(Origin::Stored(source)) if !sides_only && !sources.contains(source) => sources.push(source.clone()),
             Some(Origin::Side(plan)) => collect_sources(plan, false, sources),
+            Some(Origin::Joined(joined)) => {
+                collect_sources(&joined.rows, sides_only, sources);
+                collect_sources(&joined.lookup, false, sources);
+            }
             _ => {}
         }
         Ok(TreeNodeRecursion::Continue)

@@ -29,10 +29,13 @@ use xorcast_table::Table;
 pub use reference::{Progress, Reference, TableFiles, reference};
 
 pub fn engine() -> Arc<dyn Engine> {
-    Arc::new(SqlEngine)
+    Arc::new(SqlEngine::default())
 }
 
-struct SqlEngine;
+#[derive(Default)]
+struct SqlEngine {
+    lookups: Arc<run::Lookups>,
+}
 
 impl Engine for SqlEngine {
     fn zone_rules(&self) -> Option<&'static str> {
@@ -67,6 +70,6 @@ impl Engine for SqlEngine {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
-        Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query))?))
+        Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?))
     }
 }

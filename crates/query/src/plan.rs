@@ -16,7 +16,7 @@ use crate::cut::{self, Cut, Sizes, StageSpec};
 use crate::error::{failed, invalid};
 use crate::leaf::collect_sources;
 use crate::reuse;
-use crate::run::{self, Limits, Sides, SqlStage};
+use crate::run::{self, Limits, Lookups, Sides, SqlStage};
 use crate::sql::{self, Compiled};
 
 pub struct SqlPlan {
@@ -24,12 +24,13 @@ pub struct SqlPlan {
     format: OutputFormat,
     table_bytes: BTreeMap<String, u64>,
     output: SchemaRef,
+    lookups: Arc<Lookups>,
     /// Of the SQL and the tables' definitions. A query that reads the time has none.
     fingerprint: Option<Digest>,
 }
 
 impl SqlPlan {
-    pub fn new(query: &Query) -> Result<Self> {
+    pub fn new(query: &Query, lookups: Arc<Lookups>) -> Result<Self> {
         let tables: Vec<Table> = query.tables.iter().map(|table| Table::parse(&table.definition)).try_collect()?;
         let sizes = tables.iter().zip(&query.tables).map(|(table, pinned)| (table.name().to_owned(), pinned.bytes));
         let compiled = sql::compile(&query.sql, &tables, query.now_unix_ms).map_err(invalid)?;
@@ -41,6 +42,7 @@ impl SqlPlan {
             format: query.format,
             table_bytes: sizes.collect(),
             output: Arc::new(Schema::new(fields)),
+            lookups,
             fingerprint: reuse::of_query(query),
         };
         plan.cut(Sizes::default())?;
@@ -82,7 +84,11 @@ impl Plan for SqlPlan {
     }
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
-        Ok(Arc::new(SqlStage::new(self.spec(info)?, &Sides::new(&info.sides, sides, resources), resources)?))
+        Ok(Arc::new(SqlStage::new(
+            self.spec(info)?,
+            &Sides::new(&info.sides, sides, resources, &self.lookups),
+            resources,
+        )?))
     }
 
     fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()> {
@@ -93,7 +99,7 @@ impl Plan for SqlPlan {
         let measured = sources.iter().zip(&inputs).filter_map(size).collect_vec();
         let behind = measured.iter().fold(0, |answers, (id, _)| answers | id);
         let plan = self.cut(Sizes { behind, measured: &measured })?.finish.ok_or_else(planned_otherwise)?;
-        let plan = Sides::new(sources, inputs, resources).bind_all(plan).map_err(failed)?;
+        let plan = Sides::new(sources, inputs, resources, &self.lookups).bind_all(plan).map_err(failed)?;
         let (limits, columns) = (Limits::of(resources), self.output.fields().len());
         match self.format {
             OutputFormat::Csv => {

@@ -10,12 +10,12 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use xorcast_model::engine::{
-    Engine, EngineError, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Sink, Source, Stage,
-    StageInfo, Step, Token, TokenRange,
+    EngineError, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Sink, Source, Stage, StageInfo,
+    Step, Token, TokenRange,
 };
 use xorcast_model::{Blob, MemoryBudget, STACK_BYTES, Scratch};
 
-use crate::SqlEngine;
+use crate::engine;
 use crate::run::keep_in;
 
 /// Fewer threads run if each would have less memory than this.
@@ -66,18 +66,18 @@ pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Si
         let mut query =
             Query { sql: run.sql.clone(), tables: Vec::new(), now_unix_ms: run.now_unix_ms, format: run.format };
         for table in &run.tables {
-            let name = SqlEngine.parse_table(&table.definition)?.name;
+            let name = engine().parse_table(&table.definition)?.name;
             query.tables.push(QueryTable { name, definition: table.definition.clone(), bytes: 0 });
         }
         // Bad SQL is refused before any file is read.
-        let needed = SqlEngine.plan(&query)?.tables();
+        let needed = engine().plan(&query)?.tables();
         let tables = query.tables.iter().zip(&run.tables).filter(|(table, _)| needed.contains(&table.name));
         let mut machine =
             Machine { stored: read_files(&tables.collect_vec(), &resources.scratch, progress)?, resources };
         for table in &mut query.tables {
             table.bytes = total_bytes(&machine.chunks(&Source::Table(table.name.clone()))) as u64;
         }
-        machine.run(&*SqlEngine.plan(&query)?, file)
+        machine.run(&*engine().plan(&query)?, file)
     })
 }
 
@@ -99,7 +99,7 @@ fn read_files(
     let read = files.par_iter().with_max_len(1).map(|(table, path, bytes)| {
         let mut chunks = Vec::new();
 
-        let rows = SqlEngine.read_file(
+        let rows = engine().read_file(
             &table.definition,
             path,
             &path.display().to_string(),

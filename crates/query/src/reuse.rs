@@ -6,7 +6,7 @@ use itertools::Itertools;
 use xorcast_model::engine::{Query, Reuse};
 use xorcast_model::{Digest, wire};
 
-use crate::cut::{InputSpec, Role, StageSpec, Tokens};
+use crate::cut::{InputSpec, Role, StageSpec, Tokens, looks_up_on_heads};
 use crate::leaf::Leaf;
 use crate::sql::SESSION;
 
@@ -45,9 +45,8 @@ pub fn of_stage(query: Digest, stage: &StageSpec) -> Reuse {
         fingerprint: Digest::of(&wire::encode(&(query, inputs, reduce, role))),
         // Rows that each box works out for itself would go to the reduce of every slot.
         has_slots: stage.inputs.iter().all(|input| input.source.is_some() && has_time(input)),
-        is_map_light: stage
-            .inputs
-            .iter()
-            .all(|input| Leaf::of(&input.map).is_some() && matches!(input.tokens, Tokens::Hash(_))),
+        is_map_light: stage.inputs.iter().all(|input| {
+            Leaf::of(&input.map).is_some() && looks_up_on_heads(&input.map) && matches!(input.tokens, Tokens::Hash(_))
+        }),
     }
 }

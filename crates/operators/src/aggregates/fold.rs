@@ -107,6 +107,16 @@ fn for_each_stretch<F: Fold>(args: &[ArrayRef], filter: Option<&BooleanArray>, m
     }
 }
 
+/// How many groups at the start are the first. A run has dozens, so whole blocks are compared without a branch.
+#[inline]
+fn leading_same(groups: &[usize]) -> usize {
+    const BLOCK: usize = 8;
+    let (first, (blocks, _)) = (groups[0], groups.as_chunks::<BLOCK>());
+    let is_same = |block: &&[usize; BLOCK]| block.iter().fold(0, |bits, group| bits | (group ^ first)) == 0;
+    let whole = BLOCK * blocks.iter().take_while(is_same).count();
+    whole + groups[whole..].iter().take_while(|&&group| group == first).count()
+}
+
 #[derive(Debug)]
 struct Grouped<F: Fold> {
     fold: Arc<F>,
@@ -171,9 +181,10 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
                 return;
             }
             let mut start = rows.start;
-            for same in groups[rows].chunk_by(|a, b| a == b) {
-                self.change(same[0], |fold, state| fold.add(state, &values, start..start + same.len()));
-                start += same.len();
+            while start < rows.end {
+                let end = start + leading_same(&groups[start..rows.end]);
+                self.change(groups[start], |fold, state| fold.add(state, &values, start..end));
+                start = end;
             }
         });
         self.keep_within_budget()

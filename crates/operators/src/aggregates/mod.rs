@@ -10,6 +10,7 @@ mod key;
 mod moments;
 mod moving;
 mod ordered;
+mod phase;
 mod sum;
 
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use function::Kind;
 use moments::Statistic;
 pub(crate) use moving::Moving;
 use ordered::{Ordered, Wanted};
+pub use phase::Combinable;
+pub(crate) use phase::starts_ours;
 
 /// Register these after DataFusion's own, which they replace by name.
 ///

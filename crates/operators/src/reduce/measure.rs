@@ -15,7 +15,7 @@ use super::deferred::{Ledger, Meetings, Totals};
 use super::expression::{Columns, Expression, Shape};
 use super::frame::{Frame, truths};
 use super::grouper::Groups;
-use crate::aggregates::Function;
+use crate::aggregates::{Function, starts_ours};
 
 #[derive(Debug)]
 pub struct Measure {
@@ -52,7 +52,7 @@ impl Measure {
             args.push(columns.compile(&sort.expr)?);
         }
         Ok(Self {
-            reads_narrow: ours.is_some() && (args.len() == 1 || !call.params.distinct),
+            reads_narrow: (ours.is_some() || starts_ours(&call.func)) && (args.len() == 1 || !call.params.distinct),
             ignores_repeats: call.params.distinct || call.func.distinct_handling() == DistinctHandling::Insensitive,
             filter: call.params.filter.as_ref().map(|filter| columns.compile(filter)).transpose()?,
             function,

@@ -7,12 +7,11 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
-use xorcast_operators::over_counts;
+use xorcast_operators::{Combinable, over_counts};
 
 use super::Cutter;
 use super::flow::{Flow, Keyed};
 use super::key;
-use super::phase::Combinable;
 use super::sets::few_sets;
 use crate::leaf::{self, Origin};
 use crate::rewrite::{self, named};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::{JoinType, Result};
 use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
@@ -10,13 +11,16 @@ use xorcast_model::engine::Source;
 
 use super::flow::{self, Flow, Keyed};
 use super::key::{self, Lineage};
-use super::{Cutter, SIDE_BYTES_MAX};
+use super::lookup::{LookupJoin, looks_up_on_heads};
+use super::{Cutter, LOOKUP_BYTES_MAX, SIDE_BYTES_MAX};
 use crate::leaf;
 use crate::rewrite::{self, named, with_inputs};
 use crate::sql::SESSION;
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
+/// Giving a lookup to every segment costs about as much as shuffling this many times its size.
+const COPIES_WORTH: u64 = 4;
 
 impl Cutter<'_> {
     pub(super) fn join(&mut self, node: &LogicalPlan) -> Result<Flow> {
@@ -27,22 +31,38 @@ impl Cutter<'_> {
             _ => (JoinType::Full, &[][..]),
         };
         let inputs = node.inputs();
-        let right = match node {
-            LogicalPlan::Join(join) if self.is_better_distinct(join) => &distinct(&join.right)?,
-            _ => inputs[RIGHT],
-        };
-        let mut sides = vec![self.flow(inputs[LEFT])?, self.flow(right)?];
+        let mut sides = vec![self.flow(inputs[LEFT])?];
+        match node {
+            LogicalPlan::Join(join) if self.is_better_distinct(join) => {
+                if is_scan(&join.right) {
+                    sides.push(self.flow(&join.right)?);
+                    if let Some(joined) = self.look_up_in_table(node, &sides, RIGHT)? {
+                        return Ok(joined);
+                    }
+                    sides.pop();
+                }
+                sides.push(self.flow(&distinct(&join.right)?)?);
+            }
+            _ => sides.push(self.flow(inputs[RIGHT])?),
+        }
         if let [Flow::Local(left), Flow::Local(right)] = &sides[..] {
             return Ok(Flow::Local(with_inputs(node, [left.clone(), right.clone()])?));
         }
 
         // A side that is known to be small is tried first, so that the other's stage can stay open.
         let candidates = [RIGHT, LEFT].into_iter().filter(|&side| can_be_copied(kind, side));
-        for side in candidates.sorted_by_key(|&side| self.bytes_if_known(&sides[side])) {
+        let candidates = candidates.sorted_by_key(|&side| self.bytes_if_known(&sides[side])).collect_vec();
+        for &side in &candidates {
             let branches = self.branches(sides.remove(side))?;
             if self.fits(&branches, SIDE_BYTES_MAX) {
-                let small = leaf::side(flow::union(branches));
-                let large = self.reuse(sides.remove(0))?;
+                let (small, large) = (flow::union(branches), self.reuse(sides.remove(0))?);
+                if let (Some(join), Flow::Spread(rows)) = (self.as_lookup(node, side), &large)
+                    && let Some(joined) = join.fold(rows, &small)?
+                    && joined.iter().all(|branch| looks_up_on_heads(&branch.plan))
+                {
+                    return Ok(Flow::Spread(joined));
+                }
+                let small = leaf::side(small);
                 let build = |large| {
                     let mut inputs = vec![large];
                     inputs.insert(side, small.clone());
@@ -51,6 +71,15 @@ impl Cutter<'_> {
                 return large.map(build, Lineage::clone);
             }
             sides.insert(side, Flow::Spread(branches));
+        }
+        for side in candidates {
+            if self.lookup_bytes(&sides[side]).is_some() && matches!(sides[1 - side], Flow::Keyed(_)) {
+                let rows = self.branches(sides.remove(1 - side))?;
+                sides.insert(1 - side, Flow::Spread(rows));
+            }
+            if let Some(joined) = self.look_up_in_table(node, &sides, side)? {
+                return Ok(joined);
+            }
         }
 
         if let LogicalPlan::Join(join) = node
@@ -62,6 +91,40 @@ impl Cutter<'_> {
             return self.not_in(sides, join);
         }
         self.by_keys(node, kind, on, sides)
+    }
+
+    fn as_lookup<'a>(&self, node: &'a LogicalPlan, side: usize) -> Option<LookupJoin<'a>> {
+        let LogicalPlan::Join(join) = node else { return None };
+        let above = match &self.path[..] {
+            [.., LogicalPlan::Projection(above), placed] if *above.input == *placed => Some(above),
+            _ => None,
+        };
+        LookupJoin::new(join, side == LEFT, above)
+    }
+
+    /// The size of a flow that reads only lookup tables, unless that is too much for every box to keep.
+    fn lookup_bytes(&self, flow: &Flow) -> Option<u64> {
+        let Flow::Spread(branches) = flow else { return None };
+        let is_of_lookups = branches.iter().flat_map(|branch| &branch.source).all(|source| self.is_lookup(source));
+        Some(self.weigh(branches).0).filter(|&bytes| is_of_lookups && bytes <= LOOKUP_BYTES_MAX)
+    }
+
+    fn is_lookup(&self, source: &Source) -> bool {
+        matches!(source, Source::Table(name) if self.lookups.contains(name))
+    }
+
+    /// Joins in the map, if `side` is a lookup table. A table of windows always is, so that its plan stays as it grows.
+    fn look_up_in_table(&mut self, node: &LogicalPlan, sides: &[Flow], side: usize) -> Result<Option<Flow>> {
+        let (Some(join), Some(bytes), Flow::Spread(lookup), Flow::Spread(rows)) =
+            (self.as_lookup(node, side), self.lookup_bytes(&sides[side]), &sides[side], &sides[1 - side])
+        else {
+            return Ok(None);
+        };
+        let has_windows = |source: &Source| matches!(source, Source::Table(_)) && !self.is_lookup(source);
+        if !rows.iter().flat_map(|branch| &branch.source).any(has_windows) && self.fits(rows, bytes * COPIES_WORTH) {
+            return Ok(None);
+        }
+        Ok(join.fold(rows, &flow::union(lookup.clone()))?.map(Flow::Spread))
     }
 
     /// `x NOT IN (ys)` is a plain anti join, for the rows where there are no ys or where nothing is NULL.
@@ -130,6 +193,15 @@ impl Cutter<'_> {
             && (join.filter.is_none() || join.on.is_empty())
             && sources.iter().any(is_large)
     }
+}
+
+/// Placing such a plan starts no stage.
+fn is_scan(plan: &LogicalPlan) -> bool {
+    let is_step = |node: &LogicalPlan| {
+        matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::TableScan(_))
+    };
+    let walk = plan.apply_with_subqueries(|node| Ok(if is_step(node) { Continue } else { Stop }));
+    walk.is_ok_and(|end| end != Stop)
 }
 
 fn distinct(input: &Arc<LogicalPlan>) -> Result<LogicalPlan> {

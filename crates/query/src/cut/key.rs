@@ -36,6 +36,10 @@ impl Lineage {
         variables.zip(values.iter().cloned()).collect()
     }
 
+    pub fn add(&mut self, column: Column, value: Expr) {
+        self.0.push((column, value));
+    }
+
     /// `expr` in those other terms, if all its columns are known.
     pub fn trace(&self, expr: &Expr) -> Option<Expr> {
         let mut is_known = true;

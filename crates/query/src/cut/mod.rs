@@ -12,7 +12,7 @@ mod cutoff;
 mod flow;
 mod join;
 mod key;
-mod phase;
+mod lookup;
 mod sets;
 mod ship;
 mod slabs;
@@ -29,6 +29,7 @@ use xorcast_model::engine::{OutputFormat, Source, StageId};
 
 use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
+pub use self::lookup::looks_up_on_heads;
 pub use self::ship::is_whole_minutes;
 pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin};
@@ -37,6 +38,8 @@ use crate::sql::Compiled;
 
 /// A source up to this size may be given whole to every box.
 const SIDE_BYTES_MAX: u64 = 1 << 20;
+/// So may lookup tables up to this size, which boxes keep from job to job.
+const LOOKUP_BYTES_MAX: u64 = 64 << 20;
 /// One box sorts and writes a result up to this size.
 const FINISH_BYTES_MAX: u64 = 8 << 20;
 /// The low bits of a stage's id count stages. Each high bit is set if a result was found large.
@@ -56,6 +59,7 @@ pub struct Sizes<'a> {
 
 struct Cutter<'a> {
     table_bytes: &'a BTreeMap<String, u64>,
+    lookups: &'a [String],
     sizes: Sizes<'a>,
     questions: u32,
     answers: StageId,
@@ -65,7 +69,9 @@ struct Cutter<'a> {
 }
 
 pub fn cut(query: &Compiled, format: OutputFormat, table_bytes: &BTreeMap<String, u64>, sizes: Sizes) -> Result<Cut> {
-    let mut cutter = Cutter { table_bytes, sizes, questions: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
+    let lookups = &query.lookups;
+    let mut cutter =
+        Cutter { table_bytes, lookups, sizes, questions: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
     let flow = cutter.flow(&query.plan)?;
     let finish = cutter.output(flow, query, format)?;
     Ok(Cut { stages: cutter.stages, finish })

@@ -40,7 +40,7 @@ pub struct Feed {
 
 impl Feed {
     pub fn of_stored(bytes: usize, open: impl Fn() -> Batches + Send + Sync + 'static) -> Self {
-        Self { open: Arc::new(open), bytes: bytes * DECODED_BYTES_PER_BYTE }
+        Self { open: Arc::new(open), bytes: bytes.saturating_mul(DECODED_BYTES_PER_BYTE) }
     }
 
     pub fn of_batches(batches: Vec<RecordBatch>) -> Self {

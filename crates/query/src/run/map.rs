@@ -14,6 +14,8 @@ use xorcast_model::engine::{Mapped, Result, Token};
 
 use super::fast::FastMap;
 use super::feed::{self, Feed};
+use super::lookups::{self, Joiner};
+use super::merge::Merges;
 use super::pass::PassThrough;
 use super::rank::{SAMPLES, Sampler, Splitters};
 use super::sieve::Sieve;
@@ -30,7 +32,7 @@ const SORT_ROW_BYTES: usize = 40;
 /// A map opens no more of its chunks than this at once.
 const OPENED_BYTES_MAX: usize = 5 << 20;
 /// Makes a join keep the side input in memory, and not the batch.
-const BATCH_WEIGHT_BYTES: usize = 1 << 32;
+const BATCH_WEIGHT_BYTES: usize = 1 << 26;
 
 /// A filter that keeps this share of the rows is left to the reducer.
 const PASS_THROUGH_PERCENT_MIN: usize = 80;
@@ -44,6 +46,7 @@ pub struct Parts {
     pub outputs: Vec<MapOutput>,
     /// Set for rows in a stage that otherwise sends partial aggregates.
     pub is_uncombined: bool,
+    pub merges: Merges,
 }
 
 impl Mapped for Parts {
@@ -70,8 +73,8 @@ pub struct PartsWriter<'a> {
     tokens: Vec<Token>,
     bytes: usize,
     rows: usize,
-    /// Of the chunks, if the map came to know that.
-    rows_read: Option<usize>,
+    /// By a map that computes its rows.
+    rows_read: usize,
     parts: Parts,
 }
 
@@ -84,7 +87,7 @@ impl<'a> PartsWriter<'a> {
             tokens: Vec::new(),
             bytes: 0,
             rows: 0,
-            rows_read: None,
+            rows_read: 0,
             parts: Parts::default(),
         }
     }
@@ -125,9 +128,9 @@ impl<'a> PartsWriter<'a> {
         Ok(())
     }
 
-    /// The rows pushed, as a share of those of the `chunks` that they stem from.
-    pub fn percent_of(&self, stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
-        Ok(self.rows * 100 / self.rows_read.map_or_else(|| count_rows(stored, chunks), Ok)?.max(1))
+    /// The rows pushed, as a share of those that they were computed from.
+    pub fn percent_of_read(&self) -> usize {
+        self.rows * 100 / self.rows_read.max(1)
     }
 
     pub fn finish(mut self) -> Result<Parts> {
@@ -142,6 +145,8 @@ pub struct Input {
     /// Of the rows in its streams.
     pub schema: SchemaRef,
     pub tokenizer: Tokenizer,
+    /// Comes first. All else sees the chunks that it gives.
+    joiner: Option<Joiner>,
     way: Way,
     /// What to do in place of a filter that keeps most rows of the runs that the sieve leaves.
     unfiltered: Option<(Sieve, PassThrough)>,
@@ -167,6 +172,7 @@ impl Input {
         let columns = spec.map.schema().clone();
         let (port, schema) = (spec.port, leaf::stored_schema(&columns));
         let plan = if spec.source.is_some() { sides.bind(spec.map)? } else { sides.bind_all(spec.map)? };
+        let joiner = lookups::of_map(&plan, sides)?;
         let key = match (spec.tokens, &splitters) {
             (Tokens::Hash(key), _) => key.into_iter().map(|part| part.sort(true, false)).collect_vec(),
             (Tokens::Rank(order), Some(splitters)) => order.into_iter().take(splitters.columns).collect(),
@@ -177,6 +183,7 @@ impl Input {
                     port,
                     schema: SAMPLES.clone(),
                     tokenizer: Tokenizer::Zero,
+                    joiner,
                     way: Way::Sample(plan.clone(), FastMap::new(&plan, None).map(Box::new), key),
                     unfiltered: None,
                     thinned: None,
@@ -196,37 +203,51 @@ impl Input {
             (None, None) => Way::Compute(plan),
         };
         let tokenizer = Tokenizer::new(&key, splitters, &columns)?;
-        Ok(Self { index, port, schema, tokenizer, way, unfiltered, thinned })
+        Ok(Self { index, port, schema, tokenizer, joiner, way, unfiltered, thinned })
     }
 
     /// The last rows are not encoded yet, so a caller that finds them too many has wasted little.
     pub fn map<'a>(&'a self, chunks: &[Bytes], limits: Limits, scratch: &'a Scratch) -> Result<PartsWriter<'a>> {
         let mut parts = PartsWriter::new(self, scratch);
+        let Some(joiner) = &self.joiner else { return self.map_into(&mut parts, chunks, limits).map(|()| parts) };
+        let (mut joined, mut bytes) = (Vec::new(), 0);
+        joiner.run(chunks, &mut |chunk| {
+            if bytes >= OPENED_BYTES_MAX {
+                self.map_into(&mut parts, &std::mem::take(&mut joined), limits)?;
+                bytes = 0;
+            }
+            bytes += chunk.len();
+            joined.push(chunk);
+            Ok(())
+        })?;
+        self.map_into(&mut parts, &joined, limits).map(|()| parts)
+    }
+
+    fn map_into(&self, parts: &mut PartsWriter<'_>, chunks: &[Bytes], limits: Limits) -> Result<()> {
         let sieved = self.unfiltered.as_ref().map(|(sieve, pass)| sieve.apply(&pass.stored, chunks)).transpose()?;
         let chunks = sieved.as_deref().unwrap_or(chunks);
         if let Some(thinned) = &self.thinned
             && percent_kept(thinned, chunks)? <= THINNED_PERCENT_MAX
         {
-            in_portions(thinned.stored(), chunks)
-                .try_for_each(|some| thinned.map(some, &mut |batch| parts.push(&batch)).map(drop))?;
-            return Ok(parts);
+            return in_portions(thinned.stored(), chunks)
+                .try_for_each(|some| thinned.map(some, &mut |batch| parts.push(&batch)).map(drop));
         }
         if let (Some((_, pass)), Way::Fast(filter)) = (&self.unfiltered, &self.way)
             && percent_kept(filter, chunks)? >= PASS_THROUGH_PERCENT_MIN
         {
-            parts.pass_through(pass, chunks)?;
-            return Ok(parts);
+            return parts.pass_through(pass, chunks);
         }
         match &self.way {
             Way::PassThrough(pass) => parts.pass_through(pass, chunks)?,
             Way::Fast(fast) => {
-                parts.rows_read = Some(
-                    in_portions(fast.stored(), chunks)
-                        .map(|some| fast.map(some, &mut |batch| parts.push(&batch)))
-                        .sum::<Result<_>>()?,
-                )
+                for some in in_portions(fast.stored(), chunks) {
+                    parts.rows_read += fast.map(some, &mut |batch| parts.push(&batch))?;
+                }
             }
-            Way::Compute(plan) => execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?,
+            Way::Compute(plan) => {
+                parts.rows_read += count_rows(plan, chunks)?;
+                execute(over_chunks(plan, chunks)?, limits, &mut |batch| parts.push(&batch))?;
+            }
             Way::Sample(plan, fast, key) => {
                 let (mut sampler, chunks) = Sampler::new(key, chunks);
                 let mut sample = |batch| parts.push(&sampler.sample(&batch)?);
@@ -236,7 +257,7 @@ impl Input {
                 }
             }
         }
-        Ok(parts)
+        Ok(())
     }
 }
 
@@ -246,8 +267,11 @@ fn in_portions<'a>(stored: &SchemaRef, chunks: &'a [Bytes]) -> impl Iterator<Ite
     (0..count).map(move |at| &chunks[at * chunks.len() / count..(at + 1) * chunks.len() / count])
 }
 
-fn count_rows(stored: &SchemaRef, chunks: &[Bytes]) -> Result<usize> {
-    chunks.iter().map(|chunk| Ok(read_chunk(stored, chunk, &[])?.num_rows())).sum()
+fn count_rows(plan: &LogicalPlan, chunks: &[Bytes]) -> Result<usize> {
+    match Leaf::of(plan) {
+        Some((leaf, _)) => chunks.iter().map(|chunk| Ok(read_chunk(&leaf.schema, chunk, &[])?.num_rows())).sum(),
+        None => plan.inputs().into_iter().map(|input| count_rows(input, chunks)).sum(),
+    }
 }
 
 /// Judges by the same chunks on every holder.

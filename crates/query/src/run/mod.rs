@@ -3,7 +3,9 @@
 mod execute;
 mod fast;
 mod feed;
+mod lookups;
 mod map;
+mod merge;
 mod merge_joins;
 mod pass;
 mod pool;
@@ -25,6 +27,7 @@ use xorcast_model::{Blob, Scratch};
 
 pub use self::execute::{Limits, check, execute};
 pub use self::fast::FastReduce;
+pub use self::lookups::Lookups;
 pub use self::sides::Sides;
 pub use self::stage::SqlStage;
 use crate::error::failed;

@@ -7,11 +7,13 @@ use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, read_chunk};
-use xorcast_model::Blob;
-use xorcast_model::engine::{Resources, Source};
+use xorcast_model::engine::{self, Resources, Source};
+use xorcast_model::{Blob, Scratch};
 
 use super::feed::{self, Feed};
+use super::lookups::{Joiner, Lookups};
 use super::{Limits, decoded_bytes, execute, keep_in, relabel};
 use crate::error::external;
 use crate::leaf::{Leaf, Origin};
@@ -24,12 +26,13 @@ const HELD_BYTES_MAX: usize = 16 << 20;
 /// The sources that this box has whole.
 pub struct Sides<'a> {
     chunks: BTreeMap<Source, Arc<[Blob]>>,
-    resources: &'a Resources,
+    pub(super) resources: &'a Resources,
+    pub(super) lookups: &'a Lookups,
 }
 
 impl<'a> Sides<'a> {
-    pub fn new(sources: &[Source], chunks: Vec<Vec<Blob>>, resources: &'a Resources) -> Self {
-        Self { chunks: sources.iter().cloned().zip(chunks.into_iter().map(Arc::from)).collect(), resources }
+    pub fn new(sources: &[Source], chunks: Vec<Vec<Blob>>, resources: &'a Resources, lookups: &'a Lookups) -> Self {
+        Self { chunks: sources.iter().cloned().zip(chunks.into_iter().map(Arc::from)).collect(), resources, lookups }
     }
 
     pub fn chunks(&self, source: &Source) -> Result<Arc<[Blob]>> {
@@ -40,6 +43,10 @@ impl<'a> Sides<'a> {
     pub fn bind_all(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         feed::bind(self.bind(plan)?, &|leaf, columns| match &leaf.origin {
             Origin::Stored(source) => Ok(Some(stored(leaf, self.chunks(source)?, columns))),
+            Origin::Joined(joined) => {
+                let (joiner, source) = Joiner::new(joined, self)?;
+                Ok(Some(looked_up(leaf, self.chunks(source)?, columns, joiner, &self.resources.scratch)))
+            }
             _ => Ok(None),
         })
     }
@@ -93,6 +100,21 @@ impl<'a> Sides<'a> {
         }
         values.pop().unwrap_or_else(|| ScalarValue::try_from(subquery.schema().field(0).data_type()))
     }
+}
+
+/// One chunk may match any number of rows, so what it gives waits in the scratch space.
+fn looked_up(leaf: &Leaf, chunks: Arc<[Blob]>, columns: Vec<usize>, joiner: Joiner, scratch: &Scratch) -> Feed {
+    let (leaf, scratch, count) = (leaf.clone(), scratch.clone(), chunks.len());
+    Feed::of_stored(chunks.iter().map(Blob::len).sum(), move || {
+        let (leaf, chunks, columns, joiner, scratch) =
+            (leaf.clone(), chunks.clone(), columns.clone(), joiner.clone(), scratch.clone());
+        let join = move |index: usize| -> engine::Result<_> {
+            let mut joined = Vec::new();
+            joiner.run(&[chunks[index].read_all()?], &mut keep_in(&scratch, &mut joined))?;
+            Ok(stored(&leaf, joined.into(), columns.clone()).open())
+        };
+        Box::new((0..count).map(join).flatten_ok().map(|batch| batch?))
+    })
 }
 
 fn stored(leaf: &Leaf, chunks: Arc<[Blob]>, columns: Vec<usize>) -> Feed {

@@ -3,20 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, write_slots, write_stream};
+use xorcast_model::Blob;
 use xorcast_model::engine::{Mapped, Resources, Result, Sink, Slots, Source, Stage, TokenRange};
-use xorcast_model::{Blob, Scratch};
 
-use super::map::{Input, Parts, PartsWriter};
+use super::map::{Input, Parts};
+use super::merge::Merger;
 use super::rank::{self, SPLITTERS, Splitters};
-use super::reduce::{Reducer, bind_ports, shuffled};
-use super::{Limits, Sides, csv_rows, execute, relabel};
+use super::reduce::{Reducer, shuffled};
+use super::{Limits, Sides, csv_rows, relabel};
 use crate::cut::{Role, StageSpec};
 use crate::error::failed;
-use crate::leaf::{Leaf, stored_schema};
+use crate::leaf::stored_schema;
 
 /// A batch that has more groups than this share of its rows is sent as rows, which are far shorter than states.
 const COMBINED_PERCENT_MAX: usize = 60;
@@ -27,8 +27,8 @@ pub struct SqlStage {
     local: Parts,
     reducer: Reducer,
     role: Role,
-    /// The stored columns of the only input, if the input after it can stand in for it.
-    stand_in: Option<SchemaRef>,
+    /// The input after the only one can stand in for it.
+    has_stand_in: bool,
     is_gathered: bool,
     resources: Resources,
 }
@@ -42,10 +42,7 @@ impl SqlStage {
             }
             _ => None,
         };
-        let stand_in = spec.inputs.iter().find(|input| input.stands_in);
-        let stand_in = stand_in
-            .and_then(|input| Leaf::of(input.map.inputs().first().unwrap_or(&&input.map)))
-            .map(|(leaf, _)| leaf.schema.clone());
+        let has_stand_in = spec.inputs.iter().any(|input| input.stands_in);
         let (mut inputs, mut local) = (Vec::new(), Parts::default());
         for (index, input) in spec.inputs.into_iter().enumerate() {
             let is_local = input.source.is_none();
@@ -56,7 +53,7 @@ impl SqlStage {
             inputs.push(input);
         }
         let reducer = Reducer::new(sides.bind(spec.reduce).map_err(failed)?);
-        Ok(Self { inputs, local, reducer, role: spec.role, stand_in, is_gathered, resources: resources.clone() })
+        Ok(Self { inputs, local, reducer, role: spec.role, has_stand_in, is_gathered, resources: resources.clone() })
     }
 }
 
@@ -64,9 +61,7 @@ impl Stage for SqlStage {
     fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
         let map = |input: usize| self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch);
         let parts = map(input)?;
-        if let Some(stored) = &self.stand_in
-            && parts.percent_of(stored, chunks)? > COMBINED_PERCENT_MAX
-        {
+        if self.has_stand_in && parts.percent_of_read() > COMBINED_PERCENT_MAX {
             drop(parts);
             return Ok(Arc::new(Parts { is_uncombined: true, ..map(input + 1)?.finish()? }));
         }
@@ -84,23 +79,10 @@ impl Stage for SqlStage {
         let (Role::Combines(merge), 2..) = (&self.role, mapped.len()) else {
             return write_slots(&parts, ranges, slots, out);
         };
-        let kind = |is_uncombined| {
-            let all = mapped.iter().map(|mapped| Parts::of(*mapped));
-            all.filter(|parts| parts.is_uncombined == is_uncombined).flat_map(Parts::each).collect_vec()
-        };
-        write_slots(&kind(true), ranges, slots, out)?;
-        let mut states = Vec::new();
-        write_slots(&kind(false), ranges, slots, &mut states)?;
-        if states.is_empty() {
-            return Ok(());
-        }
-        // All inputs that give states have the same columns and go to the same port.
-        let scratch = Scratch::unlimited();
-        let states = [scratch.keep(states)?];
-        let plan = bind_ports(merge, &|port| shuffled(&self.inputs, port, &states))?;
-        let mut merged = PartsWriter::new(&self.inputs[0], &scratch);
-        execute(plan, Limits::default(), &mut |batch| merged.push(&batch))?;
-        write_stream(&merged.finish()?.each().collect_vec(), ranges, out)
+        let (rows, states): (Vec<_>, Vec<_>) = mapped.iter().map(|it| Parts::of(*it)).partition(|it| it.is_uncombined);
+        write_slots(&rows.into_iter().flat_map(Parts::each).collect_vec(), ranges, slots, out)?;
+        Merger { plan: merge, inputs: &self.inputs, scratch: &self.resources.scratch }
+            .stream(&states, ranges, slots, out)
     }
 
     fn reduce(

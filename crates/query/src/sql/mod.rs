@@ -52,6 +52,8 @@ pub struct Compiled {
     pub header: Vec<String>,
     /// All that it names, even if the plan turns out not to read them.
     pub tables: Vec<String>,
+    /// Those of them that are loaded in versions.
+    pub lookups: Vec<String>,
 }
 
 pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled> {
@@ -73,7 +75,8 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
     let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
 
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
-    Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect() })
+    let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();
+    Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect(), lookups })
 }
 
 /// The shared session would number aliases across jobs, and boxes would then plan differently.

@@ -2,20 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use rand::prelude::*;
 use xorcast_model::engine::{
-    Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step, Token, TokenRange,
+    Engine, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step, Token,
+    TokenRange,
 };
 use xorcast_model::{Blob, MemoryBudget, Scratch};
 use xorcast_query::engine;
 
 pub const NOW_UNIX_MS: i64 = 1_799_145_000_000;
-const LARGE_BYTES: u64 = 1 << 40;
+pub const LARGE_BYTES: u64 = 1 << 40;
+/// Large for any other table, but boxes keep a lookup table of this size.
+pub const KEPT_LOOKUP_BYTES: u64 = 12 << 20;
+
+/// One for all tests, so that any lookup that it keeps has the chance to be taken for another.
+static ENGINE: LazyLock<Arc<dyn Engine>> = LazyLock::new(engine);
 
 #[derive(Clone, Default)]
 pub struct Tables(BTreeMap<String, (String, Vec<Bytes>)>);
@@ -51,11 +57,20 @@ impl Tables {
         format: OutputFormat,
         mut is_large: impl FnMut(&str) -> bool,
     ) -> Result<Arc<dyn Plan>> {
+        self.plan_sized(sql, format, |name| is_large(name).then_some(LARGE_BYTES))
+    }
+
+    pub fn plan_sized(
+        &self,
+        sql: &str,
+        format: OutputFormat,
+        mut claimed_bytes: impl FnMut(&str) -> Option<u64>,
+    ) -> Result<Arc<dyn Plan>> {
         let table = |(name, (definition, chunks)): (&String, &(String, Vec<Bytes>))| {
-            let bytes = if is_large(name) { LARGE_BYTES } else { total_bytes(chunks) };
+            let bytes = claimed_bytes(name).unwrap_or_else(|| total_bytes(chunks));
             QueryTable { name: name.clone(), definition: definition.clone(), bytes }
         };
-        engine().plan(&Query {
+        ENGINE.plan(&Query {
             sql: sql.into(),
             tables: self.0.iter().map(table).collect(),
             now_unix_ms: NOW_UNIX_MS,
@@ -73,6 +88,7 @@ pub struct Cluster {
     stored: BTreeMap<Source, Vec<Bytes>>,
     /// The chance that the planner is told that a table or a result is huge.
     pub large_share: f64,
+    pub large_table_bytes: u64,
     pub format: OutputFormat,
     pub resources: Resources,
     pub stages: Vec<StageInfo>,
@@ -93,6 +109,7 @@ impl Cluster {
         Self {
             resources: Resources { scratch, working_bytes_max: *[64 << 10, 128 << 20].choose(&mut rng).unwrap() },
             large_share: [0.0, 1.0, 0.5, 0.5][seed as usize % 4],
+            large_table_bytes: [LARGE_BYTES, KEPT_LOOKUP_BYTES, KEPT_LOOKUP_BYTES][seed as usize % 3],
             format: OutputFormat::Csv,
             stored: BTreeMap::new(),
             stages: Vec::new(),
@@ -106,8 +123,9 @@ impl Cluster {
         self.stored =
             tables.0.iter().map(|(name, (_, chunks))| (Source::Table(name.clone()), chunks.clone())).collect();
         let large = tables.0.keys().filter(|_| self.rng.random_bool(self.large_share)).collect_vec();
+        let bytes = self.large_table_bytes;
         // Each box plans for itself.
-        let plan = || tables.plan(sql, self.format, |name| large.iter().any(|large| *large == name));
+        let plan = || tables.plan_sized(sql, self.format, |name| large.iter().any(|it| *it == name).then_some(bytes));
         let (coordinator, worker) = (plan()?, plan()?);
         let (mut finished, mut file) = (Vec::new(), Vec::new());
         loop {

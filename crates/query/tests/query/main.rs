@@ -5,6 +5,7 @@ mod corpus;
 mod exactness;
 mod generator;
 mod large;
+mod lookups;
 mod random;
 mod refusals;
 mod stages;

@@ -35,7 +35,8 @@ fn check(seed: u64) -> Option<String> {
     for cluster in 4 * seed..4 * seed + 3 {
         let mut tables = Tables::default();
         for (name, rows) in &data {
-            tables.add(&definition(name), &csv(rows), 4, rng);
+            let options = if *name == "b" { " WITH (lookup = true)" } else { "" };
+            tables.add(&(definition(name) + options), &csv(rows), 4, rng);
         }
         let output = text(Cluster::new(cluster).run(&tables, &sql));
         if output.is_err() || output != expected {

@@ -1,5 +1,6 @@
 //! Splits an aggregate function into phases that pass its state between boxes as an ordinary column.
 
+use std::any::Any;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -14,6 +15,8 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_expr::expressions::Column;
+
+use super::Function;
 
 /// Their state does not grow with the rows, and merges to the same result in any order.
 const COMBINE: [&str; 19] = [
@@ -95,6 +98,12 @@ impl Combinable {
             signature: Signature::variadic_any(Volatility::Immutable),
         })
     }
+}
+
+/// Whether it is the first phase of one of our own functions, and so reads whatever they do.
+pub fn starts_ours(udf: &AggregateUDF) -> bool {
+    let phase = (udf.inner().as_ref() as &dyn Any).downcast_ref::<Phase>();
+    phase.is_some_and(|phase| !phase.ends.takes_state && Function::of(phase.function.fun()).is_some())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
