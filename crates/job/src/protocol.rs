@@ -32,6 +32,8 @@ macro_rules! requests {
 }
 
 requests! {
+    43: Relay => ();
+    44: Relayed => ();
     45: Update => Updated;
     47: AllLengths => Vec<u32>;
     48: PrepareCell => Prepared;
@@ -140,9 +142,37 @@ pub struct StageSpec {
     pub is_background: bool,
     pub query: Query,
     pub info: StageInfo,
-    pub sides: Vec<Vec<Bytes>>,
+    pub sides: Vec<Side>,
     pub cells: Vec<CellOutline>,
     pub standing: Option<StandingSpec>,
+}
+
+/// An input that every box has whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Side<Chunk = Bytes> {
+    Chunks(Vec<Chunk>),
+    /// A version of a lookup table, which may be large. Each box fetches it once.
+    Lookup(Vec<Object>),
+}
+
+impl Side {
+    /// It stays the same when repair moves an object.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&match self {
+            Self::Chunks(chunks) => wire::encode(chunks),
+            Self::Lookup(objects) => wire::encode(&Vec::from_iter(objects.iter().map(|object| object.digest))),
+        })
+    }
+}
+
+/// Asks a neighbour to send this box an object of a lookup table.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Relay(pub Object);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Relayed {
+    pub digest: Digest,
+    pub chunks: Vec<Bytes>,
 }
 
 /// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.

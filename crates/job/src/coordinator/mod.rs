@@ -16,10 +16,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use tokio::sync::watch;
-use xorcast_model::engine::{Plan, Source, StageId, StageInfo, Step, TokenRange};
+use xorcast_model::engine::{Plan, QueryTable, Source, StageId, StageInfo, Step, TokenRange};
 use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
@@ -34,7 +33,7 @@ use crate::worker::Shared;
 use crate::{Env, JobSpec};
 
 const FETCHES_AT_ONCE: usize = 8;
-/// Side inputs travel to every box in one message.
+/// Side inputs other than lookup tables travel to every box in one message.
 const SIDE_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX * 3 / 4;
 
 /// The chunks of a table or of a finished stage.
@@ -149,14 +148,7 @@ impl<'a> Run<'a> {
         for (input, source) in (0..).zip(&info.inputs) {
             inputs.extend(self.stored(source).await?.into_iter().map(|object| Entry { input, layer: 0, object }));
         }
-        let mut sides = Vec::new();
-        for source in &info.sides {
-            sides.push(self.collect(source).await?.iter().map(Blob::read_all).collect::<Result<Vec<_>, _>>()?);
-        }
-        if sides.iter().flatten().map(Bytes::len).sum::<usize>() > SIDE_BYTES_MAX {
-            let reason = format!("the query needs more than {} MiB to be copied to every box", SIDE_BYTES_MAX >> 20);
-            return Err(Failure::Job(JobError::Query(reason)));
-        }
+        let sides = self.sides(&info.sides).await?;
         let mut reused = Vec::new();
         if let Some((series, reuse)) = reuse {
             let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs };
@@ -174,6 +166,30 @@ impl<'a> Run<'a> {
             outputs.extend(self.run_outlined(info, outlined, &covered).await?);
         }
         Ok(Some(outputs))
+    }
+
+    async fn sides(&mut self, sources: &[Source]) -> Outcome<Vec<Side>> {
+        let (mut sides, mut bytes) = (Vec::new(), 0);
+        for source in sources {
+            sides.push(if self.is_lookup(source)? {
+                Side::Lookup(self.stored(source).await?)
+            } else {
+                let chunks = self.collect(source).await?;
+                bytes += chunks.iter().map(Blob::len).sum::<usize>();
+                Side::Chunks(chunks.iter().map(Blob::read_all).collect::<Result<_, _>>()?)
+            });
+        }
+        if bytes > SIDE_BYTES_MAX {
+            let reason = format!("the query needs more than {} MiB to be copied to every box", SIDE_BYTES_MAX >> 20);
+            return Err(Failure::Job(JobError::Query(reason)));
+        }
+        Ok(sides)
+    }
+
+    fn is_lookup(&self, source: &Source) -> Outcome<bool> {
+        let is_read = |table: &&QueryTable| matches!(source, Source::Table(name) if *name == table.name);
+        let Some(table) = self.job.query.tables.iter().find(is_read) else { return Ok(false) };
+        Ok(self.env.engine.parse_table(&table.definition)?.is_lookup)
     }
 
     async fn run_outlined(

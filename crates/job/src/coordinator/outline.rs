@@ -10,7 +10,7 @@ use xorcast_net::Link;
 
 use crate::Env;
 use crate::batches::{CellOutline, Dealing};
-use crate::protocol::{Entry, Manifest, StageSpec, StandingSpec};
+use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec};
 
 #[derive(Clone)]
 pub struct Outlined {
@@ -39,7 +39,7 @@ pub struct Work<'a> {
     pub job: Digest,
     pub query: &'a Query,
     pub info: &'a StageInfo,
-    pub sides: &'a [Vec<Bytes>],
+    pub sides: &'a [Side],
 }
 
 pub fn outline(
@@ -76,7 +76,11 @@ pub fn outline(
         is_background: env.cpu.is_background(),
         query: if has_history { Query::default() } else { work.query.clone() },
         info: work.info.clone(),
-        sides: if has_history { work.sides.iter().map(|_| Vec::new()).collect() } else { work.sides.to_vec() },
+        sides: if has_history {
+            work.sides.iter().map(|_| Side::Chunks(Vec::new())).collect()
+        } else {
+            work.sides.to_vec()
+        },
         cells,
         standing,
     };

@@ -3,6 +3,7 @@
 mod gather;
 mod lead;
 mod lengths;
+mod lookups;
 mod map;
 mod seal;
 mod serve;
@@ -72,7 +73,7 @@ impl Worker {
         let stop = CancellationToken::new();
         let shared = Arc::new(Shared {
             suspensions: Suspensions::new(&env.resources.scratch, reduces_at_once, stop.clone()),
-            caches: Arc::new(Caches::new(env.resources.scratch.budget().limit_bytes())),
+            caches: Arc::new(Caches::new(&env.resources.scratch)),
             standings: Standings::default(),
             env,
             desk: Desk::default(),
@@ -91,6 +92,8 @@ impl Worker {
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, request| task::store(worker, request));
         shared.serve(|worker, _, request| standing::update::serve(worker, request));
+        shared.serve(lookups::relay);
+        shared.serve(|worker, _, request| lookups::receive(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));
         shared.serve(async |worker: Arc<Shared>, _, AllLengths(wave)| worker.waves.held_lengths(wave));
         shared.serve(async |worker: Arc<Shared>, _, go: Go| worker.waves.go(go).await);

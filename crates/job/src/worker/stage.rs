@@ -22,6 +22,9 @@ use crate::batches::{Batches, CellOutline};
 use crate::protocol::*;
 use crate::results::Results;
 
+/// The engine may need a good part of a second to index larger side inputs.
+const BRIEF_SIDE_BYTES_MAX: usize = 1 << 20;
+
 pub struct StageState {
     pub env: Env,
     pub key: Digest,
@@ -49,7 +52,7 @@ pub struct StageState {
     pub reader: Arc<HeldReader>,
 }
 
-type Sides = Arc<OnceLock<Vec<Vec<Blob>>>>;
+type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
 type CellState = (OnceLock<Batches>, OnceCell<CellInput>);
 
 /// What a stage has done on this box, without the work that is under way.
@@ -192,7 +195,16 @@ impl StageState {
                     (query, keep_sides(sides, &env.resources.scratch)?)
                 }
             };
-            Outcome::Ok(self.env.cpu.brief(move || env.engine.plan(&query)?.stage(&info, sides, &env.resources)).await?)
+            let mut chunks = Vec::new();
+            for side in sides {
+                chunks.push(match side {
+                    Side::Chunks(chunks) => chunks,
+                    Side::Lookup(objects) => self.caches.lookups.chunks(&env, &objects).await?,
+                });
+            }
+            let is_brief = chunks.iter().flatten().map(Blob::len).sum::<usize>() <= BRIEF_SIDE_BYTES_MAX;
+            let (cpu, plan) = (&self.env.cpu, move || env.engine.plan(&query)?.stage(&info, chunks, &env.resources));
+            Outcome::Ok(if is_brief { cpu.brief(plan).await } else { cpu.heavy(plan).await }?)
         };
         self.engine.get_or_try_init(plan).await
     }
@@ -217,6 +229,12 @@ impl StageState {
     }
 }
 
-fn keep_sides(sides: Vec<Vec<Bytes>>, scratch: &Scratch) -> std::io::Result<Vec<Vec<Blob>>> {
-    sides.into_iter().map(|chunks| chunks.into_iter().map(|chunk| scratch.keep(chunk)).collect()).collect()
+fn keep_sides(sides: Vec<Side>, scratch: &Scratch) -> std::io::Result<Vec<Side<Blob>>> {
+    let keep = |side| match side {
+        Side::Chunks(chunks) => {
+            chunks.into_iter().map(|it| scratch.keep(it)).collect::<Result<_, _>>().map(Side::Chunks)
+        }
+        Side::Lookup(objects) => Ok(Side::Lookup(objects)),
+    };
+    sides.into_iter().map(keep).collect()
 }

@@ -17,7 +17,6 @@ mod shares;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use xorcast_model::engine::{Reuse, Source, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, wire};
@@ -77,7 +76,7 @@ pub(super) struct Candidate<'a> {
     pub series: Series,
     pub reuse: Reuse,
     pub info: &'a StageInfo,
-    pub sides: &'a [Vec<Bytes>],
+    pub sides: &'a [Side],
     pub inputs: &'a Manifest,
 }
 
@@ -87,7 +86,8 @@ impl Candidate<'_> {
     }
 
     fn fingerprint(&self) -> Digest {
-        Digest::of(&wire::encode(&(self.reuse.fingerprint, self.info, self.sides)))
+        let sides = Vec::from_iter(self.sides.iter().map(Side::digest));
+        Digest::of(&wire::encode(&(self.reuse.fingerprint, self.info, sides)))
     }
 }
 

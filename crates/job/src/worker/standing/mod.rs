@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use xorcast_model::Digest;
 use xorcast_model::engine::Stage;
+use xorcast_model::{Digest, Scratch};
 
 pub use self::maps::{MapCache, Mapping, OVERHEARD_OBJECTS_MAX, Overheard, UnitKey};
 pub use self::streams::KeptStreams;
+use super::lookups::Lookups;
 
 /// Shares of the box's memory budget, in eighths. The rest is for the tasks that run.
 const MAPS_EIGHTHS: usize = 2;
@@ -27,6 +28,8 @@ pub struct Caches {
     pub maps: MapCache,
     pub overheard: Overheard,
     pub streams: KeptStreams,
+    /// These alone outlast their stages.
+    pub lookups: Lookups,
     engines: Mutex<BTreeMap<Digest, Planned>>,
 }
 
@@ -35,8 +38,10 @@ pub fn overheard_bytes_max(budget_bytes: usize) -> usize {
 }
 
 impl Caches {
-    pub fn new(budget_bytes: usize) -> Self {
+    pub fn new(scratch: &Scratch) -> Self {
+        let budget_bytes = scratch.budget().limit_bytes();
         Self {
+            lookups: Lookups::new(scratch),
             maps: MapCache::new(budget_bytes / 8 * MAPS_EIGHTHS),
             overheard: Overheard::new(overheard_bytes_max(budget_bytes)),
             streams: KeptStreams::new(budget_bytes / 8 * STREAMS_EIGHTHS),
