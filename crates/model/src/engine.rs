@@ -160,13 +160,15 @@ pub trait Engine: Send + Sync {
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
 
-    /// Like `read_file`, with each row in the window of its time.
+    /// Like `read_file`, with each row in the window of its time. Rows of plausible windows that are not `wanted` are
+    /// only counted.
     fn read_by_window(
         &self,
         _definition: &str,
         _path: &Path,
         name: &str,
         _plausible: RangeInclusive<Window>,
+        _wanted: RangeInclusive<Window>,
         _sink: TimedSink<'_>,
     ) -> Result<()> {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))

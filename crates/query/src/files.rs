@@ -1,6 +1,6 @@
 //! Turns files into chunks, and chunks back into files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,6 +9,8 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
 use bytes::Bytes;
+use itertools::Itertools;
+
 use xorcast_codec::{ChunkWriter, read_chunk};
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
@@ -38,6 +40,7 @@ pub fn read_by_window(
     path: &Path,
     name: &str,
     plausible: RangeInclusive<Window>,
+    wanted: RangeInclusive<Window>,
     sink: TimedSink<'_>,
 ) -> Result<()> {
     let column = table.time_column().ok_or_else(|| {
@@ -46,10 +49,11 @@ pub fn read_by_window(
     let window_of = |time_us: Option<i64>| {
         Some(Window::containing(time_us?.div_euclid(SECOND_US), table.window_s())).filter(|it| plausible.contains(it))
     };
-    let mut writers = BTreeMap::new();
+    let (mut writers, mut passed_over) = (BTreeMap::new(), HashMap::<_, u64>::default());
     let mut stray_header = csv_header(&table.schema());
     for batch in table.read(path, name)? {
-        for (window, rows) in split(canonical(batch?)?, column, window_of)? {
+        let pass_over = |window: Window| *passed_over.entry(window.start_unix_s).or_default() += 1;
+        for (window, rows) in split(canonical(batch?)?, column, window_of, &wanted, pass_over)? {
             let count = rows.num_rows() as u64;
             let Some(window) = window else {
                 let mut csv = std::mem::take(&mut stray_header);
@@ -68,6 +72,8 @@ pub fn read_by_window(
             finish(writers.extract_if(.., |window, _| is_other(window)).collect(), sink)?;
         }
     }
+    let mut counts = passed_over.into_iter().sorted_unstable();
+    counts.try_for_each(|(start_unix_s, rows)| sink(Timed::Rows(Window { start_unix_s }, rows)))?;
     finish(writers, sink)
 }
 
@@ -107,14 +113,21 @@ fn split(
     batch: RecordBatch,
     column: usize,
     window_of: impl Fn(Option<i64>) -> Option<Window>,
+    wanted: &RangeInclusive<Window>,
+    mut pass_over: impl FnMut(Window),
 ) -> Result<Vec<(Option<Window>, RecordBatch)>> {
     let times = batch.column(column).as_primitive::<TimestampMicrosecondType>();
     let (first, last) = (window_of(arrow::compute::min(times)), window_of(arrow::compute::max(times)));
-    if first.is_some() && first == last && batch.column(column).null_count() == 0 {
+    if first.is_some_and(|it| wanted.contains(&it)) && first == last && batch.column(column).null_count() == 0 {
         return Ok(vec![(first, batch)]);
     }
     let mut rows = BTreeMap::<_, Vec<u32>>::new();
-    times.iter().zip(0..).for_each(|(time_us, row)| rows.entry(window_of(time_us)).or_default().push(row));
+    for (window, row) in times.iter().map(window_of).zip(0..) {
+        match window {
+            Some(window) if !wanted.contains(&window) => pass_over(window),
+            _ => rows.entry(window).or_default().push(row),
+        }
+    }
     let take =
         |(window, rows)| Ok((window, take_record_batch(&batch, &UInt32Array::from(rows)).map_err(error::failed)?));
     rows.into_iter().map(take).collect()

@@ -56,9 +56,10 @@ impl Engine for SqlEngine {
         path: &Path,
         name: &str,
         plausible: RangeInclusive<Window>,
+        wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        files::read_by_window(&Table::parse(definition)?, path, name, plausible, sink)
+        files::read_by_window(&Table::parse(definition)?, path, name, plausible, wanted, sink)
     }
 
     fn read_result(&self, definition: &str, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {

@@ -17,21 +17,32 @@ struct Split {
 }
 
 fn split(table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
+    split_from(Window::EARLIEST, table, seconds)
+}
+
+fn split_from(first_wanted: Window, table: &str, seconds: impl IntoIterator<Item = i64>) -> Result<Split> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, seconds.into_iter().fold("ts,n\n".to_owned(), |csv, second| csv + &format!("{second},1\n")))?;
     let (mut split, schema) = (Split::default(), Table::parse(table)?.schema());
     let plausible = Window { start_unix_s: 10 }..=LAST_PLAUSIBLE;
-    xorcast_query::engine().read_by_window(table, file.path(), "in", plausible, &mut |piece| {
-        if let Timed::Rows(window, rows) = piece {
-            split.rows.entry(window.start_unix_s).or_default().0 += rows;
-        } else if let Timed::Chunk(window, chunk) = piece {
-            let rows = xorcast_codec::read_chunk(&schema, &chunk, &[1])?.num_rows();
-            split.rows.get_mut(&window.start_unix_s).unwrap().1 += rows as u64;
-        } else if let Timed::Strays(_, csv) = piece {
-            split.strays.extend(csv);
-        }
-        Ok(())
-    })?;
+    xorcast_query::engine().read_by_window(
+        table,
+        file.path(),
+        "in",
+        plausible,
+        first_wanted..=LAST_PLAUSIBLE,
+        &mut |piece| {
+            if let Timed::Rows(window, rows) = piece {
+                split.rows.entry(window.start_unix_s).or_default().0 += rows;
+            } else if let Timed::Chunk(window, chunk) = piece {
+                let rows = xorcast_codec::read_chunk(&schema, &chunk, &[1])?.num_rows();
+                split.rows.get_mut(&window.start_unix_s).unwrap().1 += rows as u64;
+            } else if let Timed::Strays(_, csv) = piece {
+                split.strays.extend(csv);
+            }
+            Ok(())
+        },
+    )?;
     Ok(split)
 }
 
@@ -46,6 +57,13 @@ fn a_window_has_its_start_and_not_its_close() {
 fn no_row_is_lost_among_more_windows_than_are_held_at_once() {
     let split = split(TABLE, (0..90_000).map(|row| 10 + row % 3_000 * 10)).unwrap();
     assert!(split.rows.len() == 3_000 && split.rows.values().all(|&rows| rows == (30, 30)));
+}
+
+#[test]
+fn rows_of_windows_that_are_not_wanted_are_only_counted() {
+    let rows = |seconds: &[i64]| split_from(Window { start_unix_s: 30 }, TABLE, seconds.to_vec()).unwrap().rows;
+    assert_eq!(rows(&[20, 30, 19, 29]), [(10, (1, 0)), (20, (2, 0)), (30, (1, 1))].into());
+    assert_eq!(rows(&[20, 21]), [(20, (2, 0))].into());
 }
 
 #[test]

@@ -51,6 +51,12 @@ pub fn run(scenario: &Scenario) -> Outcome {
     outcome
 }
 
+/// All the spools of a scenario in service begin to feed a table at once.
+pub fn start_all_spools(scenario: &Scenario) -> Outcome {
+    let (outcome, panic) = simulate(scenario, service::first_start);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
 /// Starts the scenario's cluster, and plays `story` on it. Also gives the first panic.
 fn simulate(scenario: &Scenario, story: impl AsyncFnOnce(&World<'_>)) -> (Outcome, Option<Violation>) {
     collect_panics();

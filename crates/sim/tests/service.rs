@@ -1,13 +1,26 @@
 //! A short sweep of clusters in service. The program runs long ones, with `--service`.
 
 use rayon::prelude::*;
-use xorcast_sim::{Scenario, run};
+use xorcast_model::Grid;
+use xorcast_node::Policy;
+use xorcast_sim::{Scenario, run, start_all_spools};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let failure =
         |seed| run(&Scenario::in_service(seed)).violation.map(|violation| format!("seed {seed}: {violation}"));
     assert_eq!((0..100).into_par_iter().filter_map(failure).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn four_hundred_spools_can_start_at_once_on_a_thin_link() {
+    let grid = Grid::uniform(16, 25);
+    let policy = Policy { faults_max: Policy::default_faults_max(&grid), ..Policy::default() };
+    let (bits_per_second, conditions) =
+        (5_000_000, Default::default());
+    let outcome = start_all_spools(&Scenario { grid, policy, bits_per_second, conditions, ..Scenario::in_service(0) });
+    println!("{}", outcome.events.join("\n"));
+    assert_eq!(outcome.violation, None);
 }
 
 #[test]

@@ -43,6 +43,7 @@ pub fn split_by_window(
     name: &str,
     window_s: u32,
     plausible: RangeInclusive<Window>,
+    wanted: RangeInclusive<Window>,
     sink: TimedSink<'_>,
 ) -> Result<()> {
     let mut windows = BTreeMap::<Window, Vec<Row>>::new();
@@ -56,5 +57,7 @@ pub fn split_by_window(
             None => sink(Timed::Strays(1, line((row, unix_s)).into()))?,
         }
     }
-    windows.iter().try_for_each(|(&at, rows)| chunks(rows).into_iter().try_for_each(|it| sink(Timed::Chunk(at, it))))
+    windows
+        .range(wanted)
+        .try_for_each(|(&at, rows)| chunks(rows).into_iter().try_for_each(|it| sink(Timed::Chunk(at, it))))
 }

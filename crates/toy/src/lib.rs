@@ -139,9 +139,17 @@ impl Engine for Toy {
         path: &Path,
         name: &str,
         plausible: RangeInclusive<Window>,
+        wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
-        split_by_window(&std::fs::read_to_string(path)?, name, self.parse_table(definition)?.window_s, plausible, sink)
+        split_by_window(
+            &std::fs::read_to_string(path)?,
+            name,
+            self.parse_table(definition)?.window_s,
+            plausible,
+            wanted,
+            sink,
+        )
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {

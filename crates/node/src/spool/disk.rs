@@ -14,6 +14,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::renames::Renames;
 
+/// NFS, CIFS and SMB2, as `statfs` names them. They refuse a lease whenever the server has delegated none, so their answer
+/// says nothing of writers.
+const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileKind {
     File,
@@ -93,8 +97,7 @@ impl SpoolDisk for RealDisk {
     #[expect(unsafe_code)]
     fn is_open_for_writing(&self, path: &Path) -> Option<bool> {
         let file = File::open(path).ok()?;
-        // NFS refuses a lease whenever it has no delegation, so its answer says nothing of writers.
-        if rustix::fs::fstatfs(&file).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC {
+        if NETWORK_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&file).ok()?.f_type as u32)) {
             return None;
         }
         // SAFETY: the descriptor is open, and this command takes an integer. The lease ends when the file is closed.

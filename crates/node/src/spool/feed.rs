@@ -1,24 +1,27 @@
 //! Feeds one table from its folder: looks at what is there, and takes each file and receipt once it is whole.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, join};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Intake, Position, Refusal};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{NodeId, Window};
 
 use super::folder::{Entry, Folder, Scan};
+use super::history::Lane;
+use super::queue::{Kind, Queue};
 use super::readiness::{Readiness, Verdict};
-use super::take::Taker;
-use super::take_receipt::{is_marker, is_receipt};
-use crate::ingest::FILES_AT_ONCE_MAX;
+use super::take::{Taken, Taker};
+use super::take_receipt::is_marker;
 use crate::{Error, ErrorKind, Node, Result};
 
 pub(super) const IDLE_POLL: Duration = Duration::from_millis(250);
@@ -26,24 +29,26 @@ pub(super) const IDLE_POLL: Duration = Duration::from_millis(250);
 const EAGER_POLL: Duration = Duration::from_millis(20);
 const EAGER_MS_MAX: i64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-const RECEIPTS_AT_ONCE_MAX: usize = 16;
+/// Of all boxes together, about.
+const RESTARTS_PER_S_MAX: u32 = 25;
+/// Between scans, so that a backlog of any length costs about a tenth of a core to watch.
+const REST_PER_FILE: Duration = Duration::from_micros(50);
 
-/// Never returns.
-pub(super) async fn run(node: Node, folder: Folder, name: String) {
+/// Never returns. All the box's feeds share the `history_turn`.
+pub(super) async fn run(node: Node, folder: Folder, name: String, history_turn: Arc<Mutex<()>>) {
     loop {
-        let Err(error) = async { Feed::start(&node, &folder, &name).await?.run().await }.await;
+        let Err(error) = async { Feed::start(&node, &folder, &name, &history_turn).await?.run().await }.await;
         node.spool_errors.note(&name, Some(&error));
-        sleep(RETRY_DELAY).await;
+        sleep(restart_delay(&node)).await;
     }
 }
 
-/// What is being taken, by its claimed path.
-#[derive(Default)]
-struct Takes {
-    running: JoinSet<(PathBuf, Result<()>)>,
-    /// With whether each is a receipt.
-    paths: BTreeMap<PathBuf, bool>,
-    failed: BTreeMap<PathBuf, (Instant, Error)>,
+/// Boxes mostly fail together, as when their table has yet to be made. Their retries must not grow with the grid, and
+/// are spread so that they do not all come back at once.
+fn restart_delay(node: &Node) -> Duration {
+let boxes = node.link.grid().members.len() as u32;
+let longest = RETRY_DELAY.max(Duration::from_secs(1) * boxes / RESTARTS_PER_S_MAX);
+longest - longest / 2 * (u32::from(node.link.id().0) % boxes.max(1)) / boxes.max(1)
 }
 
 struct Feed {
@@ -56,51 +61,73 @@ struct Feed {
     told: Option<(Vec<String>, bool)>,
     readiness: Readiness,
     last_receipt: Window,
-    /// Receipts first, and then the newest file, so that a backlog does not hold up the live window.
-    waiting: Vec<Entry>,
-    takes: Takes,
+    queue: Queue,
+    history_turn: Arc<Mutex<()>>,
+    /// These two by claimed path.
+    takes: JoinSet<(PathBuf, Result<Taken>)>,
+    failed: BTreeMap<PathBuf, (Instant, Error)>,
 }
 
 impl Feed {
-    async fn start(node: &Node, folder: &Folder, name: &str) -> Result<Self> {
+    async fn start(node: &Node, folder: &Folder, name: &str, history_turn: &Arc<Mutex<()>>) -> Result<Self> {
         let position = node.catalog.position(node.deadline()).await?;
-        let table = node.table_info(node.table(name).await?.definition).await?;
-        let (told, readiness, waiting, takes) = Default::default();
+let table = node.table_info(node.table(name).await?.definition).await?;
+        let (told, readiness, queue, takes, failed) = Default::default();
         let (node, folder, name, last_receipt) = (node.clone(), folder.clone(), name.to_owned(), Window::EARLIEST);
-        Ok(Self { node, folder, name, table, position, told, readiness, last_receipt, waiting, takes })
+        let history_turn = history_turn.clone();
+        Ok(Self {
+            node,
+            folder,
+            name,
+            table,
+            position,
+            told,
+            readiness,
+            last_receipt,
+            queue,
+            history_turn,
+            takes,
+            failed,
+        })
     }
 
     async fn run(&mut self) -> Result<Infallible> {
         loop {
-            let mut arrival = self.folder.disk.arrival();
+            let arrival = self.folder.disk.arrival();
             if self.node.spool_errors.was_asked_about(&self.name) {
                 self.catch_up().await?;
                 self.told = None;
             }
             let (now_unix_ms, looked) = (self.node.grid_unix_ms().await?, self.look().await);
-            let error = looked.err().or_else(|| self.takes.failed.values().next().map(|(_, error)| error.clone()));
+            let rest = sleep(REST_PER_FILE * looked.as_ref().map_or(0, |&files| files as u32));
+            let error = looked.err().or_else(|| self.failed.values().next().map(|(_, error)| error.clone()));
             self.node.spool_errors.note(&self.name, error.as_ref());
-            let next_look = Instant::now() + self.poll_delay(now_unix_ms);
+            let mut next_look = pin!(join(rest, timeout(self.poll_delay(now_unix_ms), arrival)));
             loop {
                 self.start_takes(now_unix_ms / 1000);
                 tokio::select! { biased;
-                    Some(ended) = self.takes.running.join_next() => {
+                    Some(ended) = self.takes.join_next() => {
                         let (path, outcome) = ended.map_err(Error::unavailable)?;
                         self.finish(path, outcome).await?;
                     }
-                    () = &mut arrival => break,
-                    () = sleep_until(next_look) => break,
+                    _ = &mut next_look => break,
                 }
             }
         }
     }
 
-    /// The log hears of every source in the folder before any of their receipts.
-    async fn look(&mut self) -> Result<()> {
-        self.waiting.clear();
+    /// Gives the number of files. The log hears of every source in the folder before any of their receipts.
+    async fn look(&mut self) -> Result<usize> {
+        let entries = self.scan().await.inspect_err(|_| self.queue.clear())?;
+        self.readiness.observe(&entries, Instant::now());
+        let present = self.queue.refill(entries);
+        self.failed.retain(|path, _| present.contains(path));
+        Ok(present.len())
+    }
+
+    async fn scan(&mut self) -> Result<Vec<Entry>> {
         let folder = self.folder.clone();
-        let scan = self.node.cpu.brief(move || folder.scan()).await;
-        let Scan { mut entries, folders, holds_files } = match scan {
+        let Scan { entries, folders, holds_files } = match self.node.cpu.brief(move || folder.scan()).await {
             Ok(scan) => scan,
             // A box that cannot use its folder must be missed.
             Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
@@ -110,14 +137,7 @@ impl Feed {
         {
             self.tell(folders, holds_files).await?;
         }
-        self.readiness.observe(&entries, Instant::now());
-        // A claimed file comes first in a scan. One that has since taken its name must wait until it is gone.
-        let mut present = BTreeSet::new();
-        entries.retain(|entry| present.insert(entry.claimed_path()));
-        self.takes.failed.retain(|path, _| present.contains(path));
-        entries.sort_by_key(|entry| (!is_receipt(&entry.name), Reverse(entry.status.modified_ns), entry.name.clone()));
-        self.waiting = entries;
-        Ok(())
+        Ok(entries)
     }
 
     async fn tell(&mut self, folders: Vec<String>, holds_files: bool) -> Result<()> {
@@ -136,73 +156,80 @@ impl Feed {
         };
         self.node.take_in(&self.table.name, open).await?;
         self.told = Some((folders, holds_files));
+// That has answered any roll call that came meanwhile.
+self.node.spool_errors.was_asked_about(&self.name);
         Ok(())
     }
 
     fn start_takes(&mut self, now_unix_s: i64) {
-        let (now, mut waiting) = (Instant::now(), std::mem::take(&mut self.waiting));
-        waiting.retain(|entry| {
-            let (path, is_receipt) = (entry.claimed_path(), is_receipt(&entry.name));
-            let limit = if is_receipt { RECEIPTS_AT_ONCE_MAX } else { FILES_AT_ONCE_MAX };
-            if self.takes.paths.values().filter(|&&it| it == is_receipt).count() >= limit {
-                return true;
+        let now = Instant::now();
+        while let Some((entry, kind)) = self.queue.pop() {
+            let path = entry.claimed_path();
+            let has_just_failed = self.failed.get(&path).is_some_and(|(at, _)| now < *at + RETRY_DELAY);
+            if !has_just_failed && let Some(take) = self.take(entry, kind, now_unix_s, now) {
+                self.queue.begin(path.clone(), kind);
+                self.takes.spawn(take.map(|outcome| (path, outcome)));
             }
-            let has_just_failed = self.takes.failed.get(&path).is_some_and(|(at, _)| now < *at + RETRY_DELAY);
-            if !has_just_failed
-                && !self.takes.paths.contains_key(&path)
-                && let Some(take) = self.take(entry, now_unix_s, now)
-            {
-                self.takes.paths.insert(path.clone(), is_receipt);
-                self.takes.running.spawn(take.map(|outcome| (path, outcome)));
-            }
-            false
-        });
-        self.waiting = waiting;
+        }
     }
 
     /// `None` if the file is not whole yet.
-    fn take(&mut self, entry: &Entry, now_unix_s: i64, now: Instant) -> Option<BoxFuture<'static, Result<()>>> {
-        let (node, table, position) = (self.node.clone(), self.table.clone(), self.position);
-        let mut taker = Taker { node, table, position, entry: entry.clone(), now_unix_s };
-        let named = match self.readiness.judge(entry, now) {
+    fn take(
+        &mut self,
+        entry: Entry,
+        kind: Kind,
+        now_unix_s: i64,
+        now: Instant,
+    ) -> Option<BoxFuture<'static, Result<Taken>>> {
+        let named = match self.readiness.judge(&entry, now) {
             Verdict::Wait => return None,
             Verdict::WholeIfNamed(digests) => Some(digests),
             Verdict::Whole => None,
         };
-        if is_receipt(&entry.name) {
-            taker.entry = match entry.claim() {
-                Ok(claimed) => claimed?,
-                Err(error) => return Some(std::future::ready(Err(error.into())).boxed()),
-            };
-            let read = taker.read_receipt();
-            if let Ok((window, receipt)) = &read {
-                self.last_receipt = self.last_receipt.max(*window);
-                self.readiness.note(receipt.clone());
-            }
-            return Some(async move { taker.take_receipt(read).await }.boxed());
-        }
+        let (node, table, position) = (self.node.clone(), self.table.clone(), self.position);
+        let mut taker = Taker { node, table, position, entry, now_unix_s };
+        let Kind::File(lane) = kind else { return self.take_receipt(taker) };
+        let history_turn = (lane == Lane::History).then(|| self.history_turn.clone().lock_owned());
         let take = async move {
             if let Some(named) = named
                 && !taker.digests().await.is_ok_and(|digests| named.contains(&digests.sha256))
             {
-                return Ok(());
+                return Ok(Taken::Done);
             }
-            let Some(claimed) = taker.entry.claim()? else { return Ok(()) };
+            let Some(claimed) = taker.entry.claim()? else { return Ok(Taken::Done) };
             taker.entry = claimed;
-            if is_marker(&taker.entry.name) { taker.take_marker().await } else { taker.take_file().await }
+            if is_marker(&taker.entry.name) {
+                return taker.take_marker().await.map(|()| Taken::Done);
+            }
+            let _turn = OptionFuture::from(history_turn).await;
+            taker.take_file(lane).await
         };
         Some(take.boxed())
     }
 
-    async fn finish(&mut self, path: PathBuf, outcome: Result<()>) -> Result<()> {
-        self.takes.paths.remove(&path);
-        self.takes.failed.remove(&path);
+    fn take_receipt(&mut self, mut taker: Taker) -> Option<BoxFuture<'static, Result<Taken>>> {
+        taker.entry = match taker.entry.claim() {
+            Ok(claimed) => claimed?,
+            Err(error) => return Some(std::future::ready(Err(error.into())).boxed()),
+        };
+        let read = taker.read_receipt();
+        if let Ok((window, receipt)) = &read {
+            self.last_receipt = self.last_receipt.max(*window);
+            self.readiness.note(receipt.clone());
+        }
+        Some(async move { taker.take_receipt(read).await.map(|()| Taken::Done) }.boxed())
+    }
+
+    async fn finish(&mut self, path: PathBuf, outcome: Result<Taken>) -> Result<()> {
+        self.queue.end(&path);
+        self.failed.remove(&path);
         match outcome {
-            Ok(()) => {}
+            Ok(Taken::Done) => {}
+            Ok(Taken::IsHistory) => self.queue.move_to_history(path),
             Err(error) if error.kind == ErrorKind::NotFound => return Err(error),
             // Something has been dropped since `position`. The file is stored anew at the next look.
             Err(error) if error == Refusal::Swept.into() => self.catch_up().await?,
-            Err(error) => _ = self.takes.failed.insert(path, (Instant::now(), error)),
+            Err(error) => _ = self.failed.insert(path, (Instant::now(), error)),
         }
         Ok(())
     }

@@ -7,6 +7,8 @@
 mod disk;
 mod feed;
 mod folder;
+mod history;
+mod queue;
 mod readiness;
 mod renames;
 mod roll_call;
@@ -75,7 +77,7 @@ fn table_folders(disk: &dyn SpoolDisk, root: &std::path::Path) -> std::io::Resul
 }
 
 async fn watch(node: Node, disk: Arc<dyn SpoolDisk>, root: PathBuf) {
-    let mut feeds = BTreeMap::new();
+    let (mut feeds, history_turn) = (BTreeMap::new(), Arc::<tokio::sync::Mutex<()>>::default());
     loop {
         let arrival = disk.arrival();
         let names = table_folders(&*disk, &root).unwrap_or_default();
@@ -83,7 +85,14 @@ async fn watch(node: Node, disk: Arc<dyn SpoolDisk>, root: PathBuf) {
         node.spool_errors.errors.lock().retain(|name, _| names.contains(name));
         for name in names {
             let folder = Folder::of_table(disk.clone(), root.join(&name));
-            let start = || AbortOnDropHandle::new(tokio::spawn(feed::run(node.clone(), folder, name.clone())));
+            let start = || {
+                AbortOnDropHandle::new(tokio::spawn(feed::run(
+                    node.clone(),
+                    folder,
+                    name.clone(),
+                    history_turn.clone(),
+                )))
+            };
             feeds.entry(name.clone()).or_insert_with(start);
         }
         _ = timeout(feed::IDLE_POLL, arrival).await;

@@ -1,15 +1,18 @@
-//! Takes one claimed file: reads it once, stores each window's rows, and lists them.
+//! Takes one claimed file: reads it, stores each window's rows, and lists them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use futures::channel::mpsc;
-use futures::{StreamExt, TryStreamExt};
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source};
 use xorcast_model::engine::{EngineError, TableInfo, Timed};
 use xorcast_model::{Blob, Digest, Object, Window};
 
 use super::disk::FileKind;
 use super::folder::Entry;
+use super::history::{self, Lane};
 use crate::ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use crate::listing::Digests;
 use crate::receipt::plausible_windows;
@@ -28,6 +31,22 @@ struct Tally {
     rows: BTreeMap<Window, u64>,
     stray_rows: u64,
     strays: Vec<Blob>,
+    /// The reading was broken off, to leave the live lane.
+    is_history: bool,
+}
+
+/// One reading of a file.
+struct Pass {
+    wanted: RangeInclusive<Window>,
+    tally: Tally,
+    outcome: std::result::Result<(), EngineError>,
+    objects: Vec<(Window, Object)>,
+}
+
+pub(super) enum Taken {
+    Done,
+    /// It is still there, and must be taken in the other lane.
+    IsHistory,
 }
 
 pub(super) struct Taker {
@@ -40,29 +59,55 @@ pub(super) struct Taker {
 }
 
 impl Taker {
-    /// The file is gone from its folder if this succeeds. Trying again lists nothing twice.
-    pub async fn take_file(&self) -> Result<()> {
+    /// The file is gone from its folder if it is taken. Trying again lists nothing twice.
+    pub async fn take_file(&self, lane: Lane) -> Result<Taken> {
         // A link could make the box read, and copy into the grid, a file that the collector may not.
         if self.entry.status.kind != FileKind::File {
-            return self.refuse(None, format!("{}: not a regular file", self.name()), BTreeSet::new()).await;
+            self.refuse(None, format!("{}: not a regular file", self.name()), BTreeSet::new()).await?;
+            return Ok(Taken::Done);
         }
-        let _turn = self.node.ingesting.acquire().await;
-        let (sender, filled) = self.node.turn_to_parse().await;
+        let _turn = OptionFuture::from((lane == Lane::Live).then(|| self.node.ingesting.acquire())).await;
+        let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
+        let wanted = history::first_pass(lane, plausible, self.now_unix_s, self.table.window_s);
+        // The hashing comes after the parsing, so that it hides behind the broadcast.
+        let hash = async |pass: &Pass| OptionFuture::from((!pass.tally.is_history).then(|| self.digests())).await;
+        let (pass, Some(digests)) = self.store(lane, wanted, hash).await? else { return Ok(Taken::IsHistory) };
+        match (&pass.outcome, digests) {
+            (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
+            (Err(error @ EngineError::Local(_)), _) => Err(Error::unavailable(error)),
+            (Err(error), Ok(it)) => {
+                self.refuse(Some(it.sha256), error.to_string(), pass.tally.rows.into_keys().collect()).await
+            }
+            (Ok(()), Ok(digests)) => self.deliver(digests, pass).await,
+        }?;
+        Ok(Taken::Done)
+    }
+
+    /// Reads the file once, and stores its rows of the `wanted` windows. `meanwhile` runs once the parsing is over.
+    async fn store<T>(
+        &self,
+        lane: Lane,
+        wanted: RangeInclusive<Window>,
+        meanwhile: impl AsyncFnOnce(&Pass) -> T,
+    ) -> Result<(Pass, T)> {
+        let (sender, filled) = match lane {
+            Lane::Live => self.node.turn_to_parse().map(|(sender, filled)| (sender, filled.left_stream())).await,
+            Lane::History => {
+                let (sender, filled) = mpsc::unbounded();
+                (sender, filled.right_stream())
+            }
+        };
         let put =
             async |(window, chunks)| Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window).await?));
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
-        // The hashing comes after the parsing, so that it hides behind the broadcast.
-        let read = async { Ok((self.read(sender).await, self.digests().await)) };
-        let (((tally, outcome), digests), objects) = futures::try_join!(read, objects)?;
+        let read = async {
+            let pass = self.read(lane, wanted, sender).await;
+            let result = meanwhile(&pass).await;
+            Ok((pass, result))
+        };
+        let ((pass, result), objects) = futures::try_join!(read, objects)?;
         self.check_unchanged()?;
-        match (outcome, digests) {
-            (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
-            (Err(error @ EngineError::Local(_)), _) => Err(error.into()),
-            (Err(error), Ok(it)) => {
-                self.refuse(Some(it.sha256), error.to_string(), tally.rows.into_keys().collect()).await
-            }
-            (Ok(()), Ok(digests)) => self.deliver(digests, tally, objects).await,
-        }
+        Ok((Pass { objects, ..pass }, result))
     }
 
     pub fn name(&self) -> String {
@@ -88,66 +133,77 @@ impl Taker {
         Ok(self.entry.folder.disk.remove(&self.entry.path())?)
     }
 
-    async fn read(&self, sender: mpsc::UnboundedSender<Filled>) -> (Tally, std::result::Result<(), EngineError>) {
+    async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
         let (engine, definition) = (self.node.engine.clone(), self.table.definition.clone());
         let (scratch, path, name) = (self.node.scratch.for_job(), self.entry.path(), Label::bare(&self.name()));
         let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
+        let mut gauge = history::Gauge::new(self.now_unix_s, self.table.window_s);
         let read = move || {
             let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
-            let outcome = engine.read_by_window(&definition, &path, &name, plausible, &mut |piece| {
-                if let Timed::Rows(window, rows) = piece {
-                    *tally.rows.entry(window).or_default() += rows;
-                } else if let Timed::Chunk(window, chunk) = piece {
-                    let new = || Packer::new(scratch.clone(), window, sender.clone());
-                    packers.entry(window).or_insert_with(new).push(chunk)?;
-                } else if let Timed::Strays(rows, csv) = piece {
-                    tally.stray_rows += rows;
-                    tally.strays.push(scratch.keep(csv)?);
+            let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
+                match piece {
+                    Timed::Rows(window, rows) => {
+                        *tally.rows.entry(window).or_default() += rows;
+                        tally.is_history = lane == Lane::Live && gauge.is_history(window, rows, tally.rows.len());
+                    }
+                    Timed::Chunk(window, chunk) => {
+                        let new = || Packer::new(scratch.clone(), window, sender.clone());
+                        packers.entry(window).or_insert_with(new).push(chunk)?;
+                    }
+                    Timed::Strays(rows, csv) => {
+                        tally.stray_rows += rows;
+                        tally.strays.push(scratch.keep(csv)?);
+                    }
                 }
-                Ok(())
+                if tally.is_history { Err(EngineError::Local("it is history".into())) } else { Ok(()) }
             });
-            (tally, outcome.and_then(|()| packers.values_mut().try_for_each(Packer::flush)))
+            let outcome = outcome.and_then(|()| packers.values_mut().try_for_each(Packer::flush));
+            Pass { wanted, tally, outcome, objects: Vec::new() }
         };
         self.node.cpu.heavy(read).await
     }
 
-    async fn deliver(
-        &self,
-        Digests { sha256, blake3 }: Digests,
-        tally: Tally,
-        objects: Vec<(Window, Object)>,
-    ) -> Result<()> {
+    /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
+    async fn deliver(&self, Digests { sha256, blake3 }: Digests, first: Pass) -> Result<()> {
         let (node, segment, label) = (self.node.link.id(), self.node.segment()?, Label::new(&self.name(), sha256));
-        let file = |rows| File { node, segment, name: label.to_string(), content: blake3, rows, objects: Vec::new() };
-        let mut files: BTreeMap<_, _> = tally.rows.iter().map(|(&window, &rows)| (window, file(rows))).collect();
-        for (window, object) in objects {
-            files.get_mut(&window).expect("rows come before their chunks").objects.push(object);
-        }
-        let (set_aside_rows, windows) = (tally.stray_rows, files.keys().copied().collect());
+        let Pass { mut wanted, tally, mut objects, .. } = first;
+        let (mut unlisted, set_aside_rows) = (tally.rows.clone(), tally.stray_rows);
+        let windows = unlisted.keys().copied().collect();
         let too_many_strays = self.set_strays_aside(&label, tally).await?;
         // A box whose time is wrong finds only strays, which must not take the place of a pushed copy's rows.
-        let has_something_to_list = !files.is_empty() || too_many_strays.is_none();
-        let mut parts = files.into_iter().rev().peekable();
-        let mut is_last = !has_something_to_list;
+        let (mut stored_after, mut is_last) = (self.position, unlisted.is_empty() && too_many_strays.is_some());
+        let mut files = BTreeMap::new();
         while !is_last {
-            let mut some: Vec<_> = parts.by_ref().take(PARTS_PER_ENTRY_MAX).collect();
-            some.reverse();
-            is_last = parts.peek().is_none();
+            if files.is_empty() {
+                if !unlisted.is_empty() && unlisted.range(wanted.clone()).next().is_none() {
+                    (wanted, stored_after) = (history::next_pass(&unlisted), self.later_position().await?);
+                    let (pass, ()) = self.store(Lane::History, wanted.clone(), async |_| ()).await?;
+                    objects = pass.outcome.map(|()| pass.objects)?;
+                }
+                let file =
+                    |rows| File { node, segment, name: label.to_string(), content: blake3, rows, objects: Vec::new() };
+                files.extend(unlisted.split_off(wanted.start()).into_iter().map(|(window, rows)| (window, file(rows))));
+                for (window, object) in objects.drain(..) {
+                    files.get_mut(&window).expect("rows come before their chunks").objects.push(object);
+                }
+            }
+            let mut parts = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(PARTS_PER_ENTRY_MAX));
+            parts.reverse();
+            is_last = files.is_empty() && unlisted.is_empty();
             let delivery = Delivery {
                 source: self.source(),
                 sha256,
                 blake3,
                 window_s: self.table.window_s,
                 arrived_in: Window::containing(self.now_unix_s, self.table.window_s),
-                parts: some,
+                parts,
                 is_complete: is_last && too_many_strays.is_none(),
                 set_aside_rows,
-                stored_after: self.position,
+                stored_after,
                 replaces: BTreeSet::new(),
             };
             match self.node.list(&self.table.name, delivery).await {
                 Err(error) if error == Refusal::Withdrawn.into() => return self.set_aside(label, error.message).await,
-
                 outcome => outcome?,
             };
         }
@@ -157,11 +213,18 @@ impl Taker {
         self.remove()
     }
 
+    /// So that what expires while a long file is taken does not void its next pass.
+    async fn later_position(&self) -> Result<Position> {
+        let position = self.node.catalog.position(self.node.deadline()).await?;
+        let is_same_table = self.node.table(&self.table.name).await?.created_at <= self.position;
+        if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
+    }
+
     /// Gives the reason if there are so many that the file does not count as acknowledged.
     async fn set_strays_aside(
         &self,
         label: &Label,
-        Tally { rows, stray_rows, strays }: Tally,
+        Tally { rows, stray_rows, strays, .. }: Tally,
     ) -> Result<Option<String>> {
         if stray_rows == 0 {
             return Ok(None);

@@ -15,6 +15,8 @@ use super::spool::Backup;
 use super::{Service, WHO};
 
 const STRAY_UNIX_S: [Option<i64>; 3] = [None, Some(0), Some(4_000_000_000)];
+/// Enough to leave the spool's live lane.
+const HISTORY_WINDOWS: i64 = 260;
 /// One stray among this many rows leaves a file sound.
 const ROWS_PER_STRAY: usize = 100;
 
@@ -69,6 +71,14 @@ impl Service<'_> {
         let is_split = !self.collector(index).pushes() && !rows.is_empty();
         let corrected = earlier.copied().filter(|_| is_split && world.chance(0.2));
         rows.extend(corrected.map(|earlier| self.rows(earlier, 2)).unwrap_or_default());
+        if is_split && self.dares(0.001) {
+            world.history.count("collectors: files of history");
+            // Some are too old for the first pass.
+            let before = |back: i64| Window {
+                start_unix_s: self.plot.windows[0].start_unix_s - 4 * back * i64::from(self.plot.window_s),
+            };
+            rows.extend((1..=HISTORY_WINDOWS).flat_map(|back| self.rows(before(back), 1)));
+        }
         if is_split && self.dares(0.05) {
             rows.extend(self.rows(window, world.pick(&[0, ROWS_PER_STRAY, ROWS_PER_STRAY])));
             rows.push((self.rows(window, 1)[0].0, world.pick(&STRAY_UNIX_S)));
@@ -88,7 +98,9 @@ impl Service<'_> {
         let content = Content::new(xorcast_toy::timed_file(&rows) + damage, self.plot.window_s);
         let (source, files) = (&self.collector(index).source, &mut self.record.borrow_mut().files);
         let (id, name) = ((source.node, Digest::of(content.text.as_bytes())), format!("file{}", files.len()));
-        let counts = Vec::from_iter(content.rows.iter().map(|(window, rows)| format!("{} of {window}", rows.len())));
+        let counts = Vec::from_iter(
+            content.rows.iter().rev().take(3).map(|(window, rows)| format!("{} of {window}", rows.len())),
+        );
         let (sha256, strays) = (&content.sha256[..16], content.strays.len());
         self.note(format_args!("{source} writes {name} {sha256}: {counts:?}, {strays} strays {}", damage.trim()));
         // An empty file may have been seen before, as a fragment.

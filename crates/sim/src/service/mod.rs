@@ -5,6 +5,7 @@
 
 mod collector;
 mod faults;
+mod first_start;
 mod forecaster;
 mod operator;
 mod oracle;
@@ -26,6 +27,7 @@ use xorcast_catalog::Source;
 use xorcast_model::{Grid, NodeId, Window};
 use xorcast_node::{Delivery, ErrorKind, Node, Policy};
 
+pub use self::first_start::first_start;
 use self::oracle::{Check, Oracle};
 use self::plot::{Collector, Plot};
 pub use self::premises::Premises;

@@ -58,10 +58,11 @@ impl Engine for SpooledFiles {
         path: &Path,
         name: &str,
         plausible: RangeInclusive<Window>,
+        wanted: RangeInclusive<Window>,
         sink: TimedSink<'_>,
     ) -> Result<()> {
         let text = std::io::read_to_string(self.disk.open(path)?)?;
-        xorcast_toy::split_by_window(&text, name, self.parse_table(definition)?.window_s, plausible, sink)
+        xorcast_toy::split_by_window(&text, name, self.parse_table(definition)?.window_s, plausible, wanted, sink)
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {

@@ -1,0 +1,62 @@
+//! Files of old rows, such as a year's export, which must hold back no live file and fit in memory whatever their order.
+//!
+//! Every file starts in the live lane, and leaves it as soon as it shows itself as history. History is taken one file at a
+//! time, in passes: each reads the whole file, but keeps only some windows' rows. Storing them takes longer than reading.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use xorcast_model::Window;
+
+/// Each costs a round of fsyncs. A live file may well have late rows of all the past day.
+const LIVE_WINDOWS_MAX: usize = 256;
+/// About two seconds of parsing, and more than any box collects in a minute.
+const LIVE_OLD_ROWS_MAX: u64 = 5_000_000;
+/// Fewer than the reader holds open at once, so that a window's rows make few chunks.
+const WINDOWS_PER_PASS: usize = 900;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    Live,
+    History,
+}
+
+/// Watches a file's rows go by.
+pub(super) struct Gauge {
+    last_closed: Window,
+    old_rows: u64,
+}
+
+impl Gauge {
+    pub fn new(now_unix_s: i64, window_s: u32) -> Self {
+        Self { last_closed: Window::containing(now_unix_s - i64::from(window_s), window_s), old_rows: 0 }
+    }
+
+    /// After some more rows of a window, with which the file has had so many `windows`.
+    pub fn is_history(&mut self, window: Window, rows: u64, windows: usize) -> bool {
+        self.old_rows += if window < self.last_closed { rows } else { 0 };
+        windows > LIVE_WINDOWS_MAX || self.old_rows > LIVE_OLD_ROWS_MAX
+    }
+}
+
+/// It also finds out which earlier windows have rows.
+pub(super) fn first_pass(
+    lane: Lane,
+    plausible: RangeInclusive<Window>,
+    now_unix_s: i64,
+    window_s: u32,
+) -> RangeInclusive<Window> {
+    match lane {
+        Lane::Live => plausible,
+        Lane::History => {
+            Window::containing(now_unix_s - WINDOWS_PER_PASS as i64 * i64::from(window_s), window_s)..=*plausible.end()
+        }
+    }
+}
+
+/// The newest of the windows that are left.
+pub(super) fn next_pass(unlisted: &BTreeMap<Window, u64>) -> RangeInclusive<Window> {
+    let mut newest = unlisted.keys().rev().take(WINDOWS_PER_PASS).copied();
+    let last = newest.next().expect("some are left");
+    newest.last().unwrap_or(last)..=last
+}

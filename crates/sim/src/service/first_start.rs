@@ -1,0 +1,45 @@
+//! Every box has a spool with a file and a receipt in it, and waits for the table to be made.
+
+use std::path::Path;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xorcast_model::Window;
+use xorcast_node::Node;
+
+use super::WHO;
+use super::plot::TABLE;
+use super::record::Content;
+use super::spool::ROOT;
+use crate::Promise;
+use crate::script::{PROGRESS_LIMIT, until};
+use crate::world::World;
+
+const WINDOW_S: u32 = 900;
+const WAIT_FOR_THE_TABLE: Duration = Duration::from_secs(20);
+
+/// Notes the seconds until every spool is empty, and the busiest segment's bytes before and after the table is made.
+pub async fn first_start(world: &World<'_>) {
+    let (grid, folder) = (&world.scenario.grid, Path::new(ROOT).join(TABLE));
+    let window = Window::containing(world.unix_ms() / 1000 - 1, WINDOW_S);
+    for (node, premises) in &world.premises {
+        let text = xorcast_toy::timed_file(&[((node.0.into(), 1), Some(window.start_unix_s))]);
+        let Content { text, sha256, .. } = Content::new(text, WINDOW_S);
+        premises.spool.put(&folder.join("00.csv"), text.as_bytes());
+        premises.spool.put(&folder.join(format!("{window}.receipt")), format!("{sha256}  00.csv\n").as_bytes());
+    }
+    let airtime = || grid.segments().into_iter().map(|it| world.network.traffic(it).bytes).max().unwrap_or(0);
+    let idle_since = airtime();
+    sleep(WAIT_FOR_THE_TABLE).await;
+    let (began, busy_since) = (Instant::now(), airtime());
+    let create = async |node: &Node| node.create_table(WHO, format!("{TABLE} {WINDOW_S}")).await.is_ok();
+    let is_created = async || world.ask(world.any_box(), PROGRESS_LIMIT, create).await == Some(true);
+    let waiting = || world.premises.values().filter(|it| it.spool.is_behind()).count();
+    if !until(PROGRESS_LIMIT, is_created).await || !until(5 * PROGRESS_LIMIT, async || waiting() == 0).await {
+        return world.history.broke(Promise::Progress, format!("{} spools never emptied", waiting()));
+    }
+    let (took, idle, busy) = (began.elapsed(), busy_since - idle_since, airtime() - busy_since);
+    world
+        .history
+        .note(format_args!("every spool is empty after {took:?} and {busy} bytes; the wait took {idle} bytes"));
+}
