@@ -23,11 +23,26 @@ struct Arguments {
     /// Run clusters in service, with collectors, receipts, a schedule and retention
     #[arg(long)]
     service: bool,
+    /// The time that each fsync takes, or a range to draw it from [default: by the seed]
+    #[arg(long, value_name = "MIN[-MAX]", value_delimiter = '-')]
+    fsync_ms: Vec<u64>,
+    /// The round trip between segments
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    delay_ms: u64,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let draw = if arguments.service { Scenario::in_service } else { Scenario::from_seed };
+    let draw = |seed| {
+        let (scenario, times) = (draw(seed), || arguments.fsync_ms.iter().copied().map(Duration::from_millis));
+        let given = times().min().zip(times().max()).map(|(least, most)| least..=most);
+        Scenario {
+            sync_latency: given.unwrap_or(scenario.sync_latency.clone()),
+            round_trip_between_segments: Duration::from_millis(arguments.delay_ms),
+            ..scenario
+        }
+    };
     let passed = match arguments.seed {
         Some(seed) => replay(&draw(seed)),
         None => sweep(draw, arguments.from, arguments.seeds),
@@ -50,7 +65,7 @@ fn replay(scenario: &Scenario) -> bool {
     outcome.violation.is_none()
 }
 
-fn sweep(draw: fn(u64) -> Scenario, from: u64, seeds: u64) -> bool {
+fn sweep(draw: impl Fn(u64) -> Scenario + Sync, from: u64, seeds: u64) -> bool {
     let began = Instant::now();
     let run_one = |seed| {
         let scenario = draw(seed);

@@ -1,6 +1,7 @@
 //! Chooses faults and their victims, as an enemy would, as far as the regime allows.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -202,7 +203,7 @@ pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool,
             Fault::Cut => world.network.cut(node),
             Fault::Deaf => world.network.deafen(node),
             Fault::Mute => world.network.mute(node),
-            Fault::Slow => set_speed(world, node, SLOW_CPU_COST, SLOW_SYNC),
+            Fault::Slow => set_speed(world, node, SLOW_CPU_COST, SLOW_SYNC..=SLOW_SYNC),
             Fault::FullDisk => disk.set_capacity(Some(0)),
             Fault::Wipe => disk.wipe(),
             Fault::RollBack => disk.roll_back(&images[&node]),
@@ -227,7 +228,7 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
             Fault::Partition => {}
             Fault::Pause => world.network.resume(node),
             Fault::Cut | Fault::Deaf | Fault::Mute => world.network.heal(node),
-            Fault::Slow => set_speed(world, node, world.scenario.cpu_cost, world.scenario.sync_latency),
+            Fault::Slow => set_speed(world, node, world.scenario.cpu_cost, world.scenario.sync_latency.clone()),
             Fault::FullDisk => world.disks[&node].set_capacity(None),
             Fault::Crash | Fault::Wipe | Fault::RollBack | Fault::Damage => {
                 sleep(world.up_to(Duration::from_millis(500))).await;
@@ -239,7 +240,7 @@ pub async fn relieve(world: &World<'_>, fault: Fault, victims: &[NodeId]) {
     join_all(victims.iter().copied().map(relieve)).await;
 }
 
-fn set_speed(world: &World<'_>, node: NodeId, cpu_cost: Duration, sync_latency: Duration) {
+fn set_speed(world: &World<'_>, node: NodeId, cpu_cost: Duration, sync_latency: RangeInclusive<Duration>) {
     world.process(node).inspect(|process| process.cpu.set_simulated_cost(cpu_cost));
-    world.disks[&node].set_sync_latency(sync_latency);
+    world.disks[&node].set_sync_latencies(sync_latency);
 }

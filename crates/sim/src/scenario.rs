@@ -1,6 +1,7 @@
 //! The cluster and the weather that a seed stands for.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -38,7 +39,8 @@ pub struct Scenario {
     pub policy: Policy,
     pub bits_per_second: u64,
     pub conditions: Conditions,
-    pub sync_latency: Duration,
+    pub sync_latency: RangeInclusive<Duration>,
+    pub round_trip_between_segments: Duration,
     pub cpu_cost: Duration,
     /// Tiny budgets make boxes spill.
     pub memory_bytes: usize,
@@ -76,7 +78,8 @@ impl Scenario {
                 delay: micros(rng, &[0, 200, 2_000, 10_000]),
                 jitter: micros(rng, &[0, 0, 1_000, 10_000]),
             },
-            sync_latency: micros(rng, &[0, 2_000, 20_000]),
+            sync_latency: exactly(micros(rng, &[0, 2_000, 20_000])),
+            round_trip_between_segments: Duration::ZERO,
             cpu_cost: micros(rng, &[0, 1_000, 5_000, 20_000]),
             memory_bytes: pick(rng, &[256 << 20, 256 << 20, 256 << 20, 4 << 10]),
             other_release_share: pick(rng, &[0.0, 0.0, 0.0, 0.3]),
@@ -99,6 +102,10 @@ impl fmt::Display for Scenario {
         let (seed, regime, loss) = (self.seed, self.regime, self.conditions.loss);
         write!(f, "seed {seed}: {regime:?}, segments of {sizes:?}, s = {faults_max}, r = {r:?} {design:?}, loss {loss}")
     }
+}
+
+pub(crate) fn exactly(time: Duration) -> RangeInclusive<Duration> {
+    time..=time
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {

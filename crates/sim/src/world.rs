@@ -69,8 +69,9 @@ impl<'a> World<'a> {
         let mut rng = SmallRng::seed_from_u64(!scenario.seed);
         let network = Network::with_rate(scenario.grid.clone(), rng.random(), scenario.bits_per_second);
         network.set_conditions(scenario.conditions);
+        network.set_round_trip_between_segments(scenario.round_trip_between_segments);
         let disks: BTreeMap<_, _> = scenario.grid.nodes().map(|node| (node, MemoryDisk::new(rng.random()))).collect();
-        disks.values().for_each(|disk| disk.set_sync_latency(scenario.sync_latency));
+        disks.values().for_each(|disk| disk.set_sync_latencies(scenario.sync_latency.clone()));
         let in_service = disks.keys().filter(|_| scenario.is_service);
         let premises = in_service.map(|&node| (node, Premises::new(rng.random()))).collect();
         let (faults, running) = Default::default();

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use memory::{DiskImage, MemoryDisk};
-pub use real::{RealDisk, make_empty_folder};
+pub use real::{RealDisk, make_empty_folder, slow_down_syncs, timed_sync};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileInfo {

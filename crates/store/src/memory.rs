@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ struct State {
     durable: DiskImage,
     boot: u64,
     capacity_bytes: u64,
-    sync_latency: Duration,
+    sync_latency: RangeInclusive<Duration>,
     rng: SmallRng,
 }
 
@@ -58,6 +59,11 @@ impl State {
 
     fn free_bytes(&self) -> u64 {
         if self.capacity_bytes == u64::MAX { u64::MAX } else { self.capacity_bytes.saturating_sub(self.used_bytes()) }
+    }
+
+    fn draw_sync_latency(&mut self) -> Duration {
+        let (&least, &most) = (self.sync_latency.start(), self.sync_latency.end());
+        if least < most { self.rng.random_range(least..=most) } else { least }
     }
 
     fn file(&mut self, name: &str) -> io::Result<&mut MemoryFile> {
@@ -98,7 +104,7 @@ impl MemoryDisk {
             durable: DiskImage::default(),
             boot: 0,
             capacity_bytes: u64::MAX,
-            sync_latency: Duration::ZERO,
+            sync_latency: Duration::ZERO..=Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
         })))
     }
@@ -146,7 +152,12 @@ impl MemoryDisk {
 
     /// How long `put` and `sync` take.
     pub fn set_sync_latency(&self, latency: Duration) {
-        self.0.lock().sync_latency = latency;
+        self.set_sync_latencies(latency..=latency);
+    }
+
+    /// Each takes a time drawn from this range.
+    pub fn set_sync_latencies(&self, latencies: RangeInclusive<Duration>) {
+        self.0.lock().sync_latency = latencies;
     }
 
     /// Flips one bit of a file's durable part, at `offset` or at random. False if there is no such byte.
@@ -184,7 +195,7 @@ impl Mounted {
     }
 
     async fn wait_for_sync(&self) -> io::Result<()> {
-        let latency = self.state()?.sync_latency;
+        let latency = self.state()?.draw_sync_latency();
         if !latency.is_zero() {
             tokio::time::sleep(latency).await;
         }

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -110,7 +112,7 @@ impl Files {
         let staged = self.root.join(STAGING).join(self.staged.fetch_add(1, Ordering::Relaxed).to_string());
         let mut file = File::create(&staged)?;
         file.write_all(content)
-            .and_then(|()| file.sync_data())
+            .and_then(|()| timed_sync(|| file.sync_data()))
             .and_then(|()| fs::rename(&staged, self.root.join(name)))
             .inspect_err(|_| drop(fs::remove_file(&staged)))?;
         sync_directory(&folder)
@@ -118,7 +120,7 @@ impl Files {
 
     /// A log that is synced again and again pays for its directory entry only once.
     fn sync(&self, name: &str) -> io::Result<()> {
-        File::open(self.root.join(name))?.sync_data()?;
+        timed_sync(|| File::open(self.root.join(name))?.sync_data())?;
         let folder = folder_of(name)?;
         if self.entered.lock().get(folder).is_none_or(|latest| latest != name) {
             sync_directory(&self.make_folder(name)?)?;
@@ -166,7 +168,24 @@ fn read_within(file: &File, file_bytes: u64, offset: u64, bytes: usize) -> io::R
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+    timed_sync(|| File::open(path)?.sync_all())
+}
+
+static SYNC_TIMES: OnceLock<RangeInclusive<Duration>> = OnceLock::new();
+
+/// Has each of this process's syncs take a time drawn from this range at least, to try out slow flash on a fast disk.
+pub fn slow_down_syncs(times: RangeInclusive<Duration>) {
+    _ = SYNC_TIMES.set(times);
+}
+
+/// Runs one fsync, and blocks for as long as [`slow_down_syncs`] says.
+pub fn timed_sync(sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let began = Instant::now();
+    sync()?;
+    if let Some(times) = SYNC_TIMES.get() {
+        std::thread::sleep(rand::random_range(times.clone()).saturating_sub(began.elapsed()));
+    }
+    Ok(())
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -132,11 +132,11 @@ impl SpoolDisk for RealDisk {
         for piece in pieces {
             file.write_all(&piece?)?;
         }
-        file.sync_all()
+        xorcast_store::timed_sync(|| file.sync_all())
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
-        File::open(folder)?.sync_all()
+        xorcast_store::timed_sync(|| File::open(folder)?.sync_all())
     }
 }
 
