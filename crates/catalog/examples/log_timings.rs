@@ -30,6 +30,12 @@ async fn main() {
         println!("loss {loss}: a restarted voter counts again after at worst {:?}", rejoining(loss).await);
         full_grid(loss).await;
     }
+    for sync_ms in [(10, 100), (10, 500), (300, 300)] {
+        slow_flash(sync_ms).await;
+    }
+    for (mbps, loss) in [(1, 0.0), (2, 0.0), (20, 0.35)] {
+        thin_link(mbps, loss).await;
+    }
 }
 
 fn conditions(loss: f64) -> Conditions {
@@ -107,5 +113,57 @@ async fn full_grid(loss: f64) {
     cluster.start(&cluster.nodes()[12..]);
     cluster.write("second").await.unwrap();
     println!("loss {loss}, 400 boxes: 388 commit again {:?} after a power cut", began.elapsed());
+    cluster.crash(&cluster.nodes());
+}
+
+fn median_and_worst(mut times: Vec<Duration>) -> String {
+    times.sort();
+    format!("median {:.2?}, worst {:.2?}", times[times.len() / 2], times[times.len() - 1])
+}
+
+/// With 30 ms between segments and 1% loss.
+async fn slow_flash((least, most): (u64, u64)) {
+    let (mut commits, mut failovers, mut power_cuts) = (Vec::new(), Vec::new(), Vec::new());
+    let timed_write = async |cluster: &Cluster, name: &str| {
+        let began = Instant::now();
+        cluster.client().propose(create_table(name), within(300)).await.unwrap();
+        began.elapsed()
+    };
+    for seed in 0..SEEDS / 2 {
+        let mut cluster = Cluster::up(4, 8, Config::new(12, seed)).await;
+        cluster.network.set_conditions(conditions(0.01));
+        cluster.network.set_round_trip_between_segments(Duration::from_millis(30));
+        cluster.set_sync_ms(least, most);
+        sleep(Duration::from_millis(5_000 + seed * 7)).await;
+        commits.push(timed_write(&cluster, "second").await);
+        cluster.crash(&cluster.nodes());
+        cluster.start(&cluster.nodes());
+        power_cuts.push(timed_write(&cluster, "third").await);
+        wait(10).await;
+        cluster.lose_leader_and(if seed % 2 == 0 { 0 } else { 11 }, seed);
+        failovers.push(timed_write(&cluster, "fourth").await);
+        cluster.crash(&cluster.nodes());
+    }
+    let [commit, failover, power_cut] = [commits, failovers, power_cuts].map(median_and_worst);
+    println!("syncs of {least} to {most} ms: commit {commit}; failover {failover}; power cut {power_cut}");
+}
+
+async fn thin_link(mbps: u64, loss: f64) {
+    let mut cluster = Cluster::with_rate(16, 25, Config::new(12, 1), mbps * 1_000_000).founded().await;
+    cluster.network.set_conditions(conditions(loss));
+    wait(30).await;
+    let leadership = cluster.running[&cluster.leader()].lead().await;
+    let began = Instant::now();
+    let burst =
+        cluster.running.iter().map(|(node, it)| it.propose(create_table(&format!("{node:?}{:100}", "")), within(300)));
+    let done = join_all(burst).await.iter().flatten().count();
+    let (took, is_kept) = (began.elapsed(), leadership.lost().now_or_never().is_none());
+    cluster.crash(&cluster.nodes());
+    let began = Instant::now();
+    cluster.start(&cluster.nodes());
+    let again = cluster.client().propose(create_table("second"), within(300)).await.map(|_| began.elapsed());
+    println!(
+        "{mbps} Mbit/s, loss {loss}: {done} of 400 proposals in {took:.2?}; leader kept: {is_kept}; power cut {again:.2?}"
+    );
     cluster.crash(&cluster.nodes());
 }

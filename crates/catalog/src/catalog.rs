@@ -21,7 +21,7 @@ use crate::parts::Parts;
 use crate::reads::Read;
 use crate::state::Verdict;
 use crate::{Applied, Command, Config, Error, Job, Leadership, Obstacle, Refusal, Result};
-use crate::{cold_start, finder, founding, service, supervisor};
+use crate::{cold_start, finder, founding, service, supervisor, witness};
 
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -73,11 +73,16 @@ impl Catalog {
         self.context.stop.cancel();
     }
 
-    /// Returns once a majority of the voters has fsynced the command. It takes effect at most once, however often it
-    /// has to be sent.
+    /// Returns once a majority of the voters has fsynced the command, and a box that does not vote has witnessed it. It
+    /// takes effect before that, and at most once, however often it has to be sent.
     pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
         let proposal = encode_proposal(&self.context, &command)?;
-        Ok(self.ask_leader::<Verdict>(Request::Propose(proposal), deadline).await??)
+        let (verdict, entry): (Verdict, _) = self.ask_leader(Request::Propose(proposal), deadline).await?;
+        let applied = verdict?;
+        match self.context.stop.run_until_cancelled(timeout_at(deadline, witness::secure(&self.context, entry))).await {
+            Some(Ok(())) => Ok(applied),
+            _ => Err(Error::Unavailable("no box could note the change on its disk in time".into())),
+        }
     }
 
     /// Waits until the job has ended. At the deadline it gives the job as last seen, which is still running.

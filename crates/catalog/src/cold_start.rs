@@ -18,7 +18,7 @@ use crate::raft::LogId;
 use crate::raft::election::{Mandate, three_quarters};
 use crate::raft::standing::Clearance;
 use crate::voter::Order;
-use crate::{Obstacle, term};
+use crate::{Obstacle, campaign, term};
 
 /// Longer than an election takes while a majority runs.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -32,7 +32,7 @@ pub async fn survey_all(context: &Context) -> Reports {
 pub async fn run(parts: &Parts) -> ! {
     let (context, me) = (&*parts.context, parts.context.link.id());
     loop {
-        let would_win = timeout(LOOK_EVERY, context.clearance_wanted.notified()).await.is_ok();
+        let would_win = timeout(context.pace.stretch(LOOK_EVERY), context.clearance_wanted.notified()).await.is_ok();
         let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
         let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
         let is_settled = context.leader.borrow().is_some();
@@ -52,7 +52,8 @@ pub async fn run(parts: &Parts) -> ! {
             _ => found.clone(),
         };
         // Another candidate may have been quicker.
-        let is_undisturbed = voter.is_some_and(|voter| voter.log.vote() == vote);
+        let is_undisturbed =
+            voter.is_some_and(|voter| voter.log.vote() == vote && campaign::is_leaderless(context, &voter));
         if let Some(vote) = vote.filter(|_| would_win && found.is_none() && is_undisturbed) {
             let term = term::skip_from(vote.leader_id.term, context.random()).saturating_add(1);
             parts.log.order(Order::Stand(Clearance { term, mandate: Mandate::Witnesses }));

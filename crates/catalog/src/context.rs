@@ -5,30 +5,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::{Cpu, NodeId, wire};
 use xorcast_net::{CallError, Class, Link};
 use xorcast_store::Disk;
 
 use crate::message::{LeaderInfo, NoAnswer, Request, SERVICE};
+use crate::pace::Pace;
+use crate::raft::silence::Silence;
 use crate::raft::standing::Standing;
 use crate::{Config, Obstacle, voters};
-
-/// A survey goes ahead without the boxes that take longer.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Context {
     pub link: Link,
     pub disk: Arc<dyn Disk>,
     pub cpu: Cpu,
     pub config: Config,
+    pub pace: Pace,
     pub stop: CancellationToken,
+    silence: Mutex<Silence>,
     pub rng: Mutex<SmallRng>,
     pub standing: Mutex<Standing>,
     /// Tells `cold_start` that this box would win an election, if it were cleared to stand.
@@ -45,7 +48,10 @@ pub struct Context {
 impl Context {
     pub fn new(link: Link, disk: Arc<dyn Disk>, cpu: Cpu, config: Config) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed ^ u64::from(link.id().0).rotate_right(16));
+        let pace = Pace::of(&link, voters::founders(&link.grid(), config.s).len());
         Self {
+            pace,
+            silence: Mutex::new(Silence::new(pace.heartbeat, Instant::now())),
             link,
             disk,
             cpu,
@@ -63,6 +69,29 @@ impl Context {
 
     pub fn random(&self) -> u64 {
         self.rng.lock().random()
+    }
+
+    /// From 0 to 1.
+    pub fn random_share(&self) -> f64 {
+        self.rng.lock().random()
+    }
+
+    /// Until this is dropped, and for a while after, this box waits for `from` and helps to elect no other. A box that
+    /// the link finds down while it still sends is deaf, and is not waited for.
+    pub fn heed(&self, from: NodeId) -> Option<Heeding<'_>> {
+        self.link.is_up(from).then(|| {
+            self.silence.lock().request_began(from, Instant::now());
+            Heeding(self)
+        })
+    }
+
+    pub fn waits_for(&self, node: NodeId) -> bool {
+        !self.patience_left().is_zero() && self.silence.lock().awaited() == Some(node)
+    }
+
+    pub fn patience_left(&self) -> Duration {
+        let silence = self.silence.lock();
+        silence.patience_left(silence.awaited().is_some_and(|node| !self.link.is_up(node)), Instant::now())
     }
 
     pub fn founders(&self) -> BTreeSet<NodeId> {
@@ -94,16 +123,20 @@ impl Context {
         class: Class,
         request: &Request,
     ) -> Result<T, NoAnswer> {
-        tokio::time::timeout(limit, self.call(node, class, request)).await.unwrap_or(Err(NoAnswer::TimedOut))
+        timeout(limit, self.call(node, class, request)).await.unwrap_or(Err(NoAnswer::TimedOut))
     }
 
-    /// The replies that come within a second.
+    /// The replies, for as long as they keep coming.
     pub fn survey<T: DeserializeOwned>(
         &self,
         nodes: &[NodeId],
         request: &Request,
     ) -> impl Stream<Item = (NodeId, T)> + use<T> {
-        self.survey_within(SURVEY_TIMEOUT, nodes, request)
+        let (replies, pause_max) = (self.multicall(nodes, request), self.pace.survey);
+        let next = move |mut replies: BoxStream<'static, _>| async move {
+            Some((timeout(pause_max, replies.next()).await.ok()??, replies))
+        };
+        stream::unfold(replies, next).filter_map(answered)
     }
 
     pub fn survey_within<T: DeserializeOwned>(
@@ -112,9 +145,25 @@ impl Context {
         nodes: &[NodeId],
         request: &Request,
     ) -> impl Stream<Item = (NodeId, T)> + use<T> {
-        let replies = self.link.multicall(nodes, SERVICE, Class::Control, request.encode(self.config.identity));
-        let replies = replies.take_until(tokio::time::sleep(limit));
-        replies.filter_map(|(node, reply)| async move { Some((node, decode_reply(reply).ok()?)) })
+        self.multicall(nodes, request).take_until(sleep(limit)).filter_map(answered)
+    }
+
+    fn multicall(&self, nodes: &[NodeId], request: &Request) -> BoxStream<'static, Reply> {
+        self.link.multicall(nodes, SERVICE, Class::Control, request.encode(self.config.identity))
+    }
+}
+
+type Reply = (NodeId, Result<Bytes, CallError>);
+
+async fn answered<T: DeserializeOwned>((node, reply): Reply) -> Option<(NodeId, T)> {
+    Some((node, decode_reply(reply).ok()?))
+}
+
+pub struct Heeding<'a>(&'a Context);
+
+impl Drop for Heeding<'_> {
+    fn drop(&mut self) {
+        self.0.silence.lock().request_ended(Instant::now());
     }
 }
 

@@ -53,7 +53,7 @@ pub async fn follow(context: &Context) -> ! {
                 tokio::select! { biased;
                     _ = leader.changed() => {}
                     Ok(()) = health.changed() => {}
-                    heard = timeout(SILENCE_MAX, announcements.changed()) => {
+                    heard = timeout(context.pace.stretch(SILENCE_MAX), announcements.changed()) => {
                         if heard.is_err() {
                             verify_leader(context, node).await;
                         }
@@ -63,7 +63,7 @@ pub async fn follow(context: &Context) -> ! {
             None => {
                 let search = async {
                     ask_around(context).await;
-                    sleep(pause).await;
+                    sleep(context.pace.stretch(pause)).await;
                 };
                 tokio::select! { biased;
                     _ = leader.changed() => {}
@@ -76,7 +76,8 @@ pub async fn follow(context: &Context) -> ! {
 }
 
 async fn verify_leader(context: &Context, node: NodeId) {
-    let report = context.call_within::<Report>(ASK_TIMEOUT, node, Class::Control, &Request::Report).await;
+    let report =
+        context.call_within::<Report>(context.pace.stretch(ASK_TIMEOUT), node, Class::Control, &Request::Report).await;
     if report.is_ok_and(|report| report.own_leadership(node).is_none_or(|info| info.halted_by.is_some())) {
         forget(context, node);
     }
@@ -105,7 +106,7 @@ async fn ask_around(context: &Context) {
         report.leader.filter(|info| info.leader == hearsay.leader)
     };
     let verified = context.survey(&asked, &Request::Report).filter_map(verify);
-    if let Ok(Some(info)) = timeout(ASK_TIMEOUT, pin!(verified).next()).await {
+    if let Ok(Some(info)) = timeout(context.pace.stretch(ASK_TIMEOUT), pin!(verified).next()).await {
         accept(context, info);
     }
 }

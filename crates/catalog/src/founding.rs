@@ -16,8 +16,8 @@ use crate::voter::Order;
 use crate::{Error, Refusal, Result, term};
 
 const RETRY: Duration = Duration::from_millis(100);
-/// Longer than an election takes.
-const ELECTION_WAIT: Duration = Duration::from_secs(2);
+/// Longer than an election takes on slow flash.
+const ELECTION_WAIT: Duration = Duration::from_secs(4);
 
 pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()> {
     let mut leader = context.leader.subscribe();
@@ -39,7 +39,7 @@ pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()>
                 if let (None, Some(founder)) = (knows, founder) {
                     _ = context.call::<()>(founder, Class::Control, &Request::Found { key }).await;
                 }
-                if timeout(ELECTION_WAIT, leader.wait_for(Option::is_some)).await.is_ok() {
+                if timeout(context.pace.stretch(ELECTION_WAIT), leader.wait_for(Option::is_some)).await.is_ok() {
                     return Ok(());
                 }
                 "the new log has no leader yet: most of its voters must be up".into()
@@ -91,7 +91,7 @@ pub async fn force(context: &Context, deadline: Instant) -> Result<()> {
             leader.mark_unchanged();
             _ = context.call::<()>(chosen, Class::Control, &Request::Force { after_term }).await;
         }
-        _ = timeout(ELECTION_WAIT, leader.changed()).await;
+        _ = timeout(context.pace.stretch(ELECTION_WAIT), leader.changed()).await;
     }
 }
 

@@ -15,12 +15,13 @@ use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Command, Job, Leadership, RecoveryChange, State, finder, holders, membership, term};
+use crate::{Command, Error, Job, Leadership, RecoveryChange, State, finder, holders, membership, term};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
 /// A forced recovery waits this long for boxes that are up to hand in their results. Later ones are still taken.
 const HAND_IN_WAIT_MAX: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_millis(100);
 const CHANGED_RESULTS_MAX: usize = 1_024;
 
 /// Does the leader's work whenever Raft makes this box the leader.
@@ -93,7 +94,13 @@ async fn first_to_dispute(voter: &Voter, leader: LeaderId) -> NodeId {
 }
 
 async fn record(leadership: &Leadership, change: RecoveryChange) -> crate::Result<()> {
-    leadership.propose(Command::Recovery(change)).await.map(drop)
+    loop {
+        match leadership.propose(Command::Recovery(change.clone())).await {
+            // Raft refuses writes during a hand-over, which may come to nothing.
+            Err(Error::Unavailable(_)) if !leadership.lost.is_cancelled() => sleep(RETRY).await,
+            outcome => return outcome.map(drop),
+        }
+    }
 }
 
 async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Receiver<String>) -> ! {
@@ -128,7 +135,7 @@ async fn announce(context: &Context, leadership: &Leadership) -> ! {
         finder::accept(context, leadership.info());
         let others: Vec<NodeId> = context.link.grid().nodes().filter(|&node| node != context.link.id()).collect();
         context.survey::<()>(&others, &Request::Announce(leadership.info())).count().await;
-        sleep(finder::ANNOUNCE_EVERY).await;
+        sleep(context.pace.stretch(finder::ANNOUNCE_EVERY)).await;
     }
 }
 

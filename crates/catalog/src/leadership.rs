@@ -98,7 +98,8 @@ impl Leadership {
         let ask = async move {
             let boxes = context.boxes();
             let needed = || 1 + (context.boxes_up().len() / 2).max(boxes.len() - three_quarters(boxes.len()));
-            let mut replies = pin!(context.survey_within::<()>(WITNESS_WAIT_MAX, &boxes, &request));
+            let mut replies =
+                pin!(context.survey_within::<()>(context.pace.stretch(WITNESS_WAIT_MAX), &boxes, &request));
             let mut noted = 0;
             while noted < needed() && replies.next().await.is_some() {
                 noted += 1;

@@ -8,13 +8,14 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `state`, `config`, `error`, `voters`, `term`, `obstacle` | Values and pure rules |
+//! | `state`, `config`, `error`, `voters`, `term`, `obstacle`, `pace` | Values and pure rules |
 //! | `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
 //! | `finder`, `voter`, `witness`, `held_results` | A box's parts |
 //! | `leadership`, `membership`, `holders` | The leader's handle and its chores |
-//! | `parts`, `leader`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `parts`, `campaign`, `leader`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `catalog`, `reads` | The handle that the rest of a box uses |
 
+mod campaign;
 mod catalog;
 mod cold_start;
 mod config;
@@ -29,6 +30,7 @@ mod leadership;
 mod membership;
 mod message;
 mod obstacle;
+mod pace;
 mod parts;
 mod raft;
 mod reads;

@@ -27,11 +27,11 @@ struct Attendance {
 }
 
 impl Attendance {
-    fn take(&mut self, metrics: &Metrics, replace_after: Duration) {
+    fn take(&mut self, metrics: &Metrics, silence_max: Duration, replace_after: Duration) {
         let (Some(matched), Some(heard)) = (&metrics.replication, &metrics.heartbeat) else { return };
         let matched: BTreeMap<_, _> = matched.iter().map(|(&node, last)| (node, last.map(|it| it.index))).collect();
         for (&node, &index) in matched.iter().filter(|(node, _)| **node != metrics.id) {
-            let is_heard = heard.get(&node).copied().flatten().is_some_and(|at| at.elapsed() < SILENCE_MAX);
+            let is_heard = heard.get(&node).copied().flatten().is_some_and(|at| at.elapsed() < silence_max);
             let is_moving = index == metrics.last_log_index || index > self.matched.get(&node).copied().flatten();
             if is_heard && is_moving {
                 self.away_since.remove(&node);
@@ -54,7 +54,7 @@ pub async fn tend(context: &Context, voter: &Voter, leadership: &Leadership) -> 
             leadership.step_down().await;
         }
         let membership = voter.metrics(|metrics| {
-            attendance.take(metrics, replace_after);
+            attendance.take(metrics, context.pace.stretch(SILENCE_MAX), replace_after);
             metrics.membership_config.membership().clone()
         });
         let configurations = membership.get_joint_config();

@@ -20,8 +20,8 @@ pub const SERVICE: Service = Service(16);
 pub enum Request {
     /// [`Appended`]
     Append(AppendEntriesRequest<Types>),
-    /// [`Ballot`]. A pre-vote is not binding.
-    Vote { request: VoteRequest<Types>, is_binding: bool, wakes_blank: bool },
+    /// [`Ballot`]
+    Vote { request: VoteRequest<Types>, wakes_blank: bool },
     /// [`Support`]
     Support,
     /// `Option<SnapshotResponse>`, which is there after the last part.
@@ -36,7 +36,7 @@ pub enum Request {
     Announce(LeaderInfo),
     /// `()`. An operator's word that the receiver's log is the best there is. No box in reach knows of a later term.
     Force { after_term: u64 },
-    /// `Verdict`
+    /// `(Verdict, LogId)`, with a committed entry that is the proposal's or later.
     Propose(Proposal),
     /// The answer to an encoded `Read`, compressed, as `Bytes`.
     Read(Bytes),
@@ -54,6 +54,10 @@ pub enum Request {
     ListResults { unless: Digest },
     /// `()`. The log had these jobs by `entry`.
     HoldResults { entry: LogId, keep: Vec<Job>, discard: BTreeSet<String> },
+    /// [`Leaning`]. The sender, whose log ends here, thinks of standing. The answer binds no one.
+    Canvass { last: Option<LogId> },
+    /// `()`. The sender's election is waiting for disks.
+    Campaigning(LeaderId),
 }
 
 impl Request {
@@ -104,6 +108,13 @@ impl From<Appended> for AppendResult<Types> {
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         }
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Leaning {
+    pub is_leaderless: bool,
+    pub last: Option<LogId>,
+    pub support: Support,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,14 +11,16 @@ use serde::Serialize;
 use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::Class;
 
+use crate::context::Heeding;
 use crate::message::{Appended, Ballot, Finding, NoAnswer, Request, SnapshotPart};
 use crate::parts::Parts;
 use crate::raft::election::Support;
 use crate::raft::standing::Admission;
-use crate::raft::{LogId, Snapshot, Types, Vote};
+use crate::raft::{LeaderId, LogId, Proposal, Snapshot, Types, Vote};
 use crate::reads::Read;
+use crate::state::Verdict;
 use crate::voter::{Order, Voter};
-use crate::{Job, Leadership, finder, founding, held_results, leader, witness};
+use crate::{Job, Leadership, campaign, finder, founding, held_results, leader, witness};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
@@ -41,8 +43,11 @@ fn reply<T: Serialize>(answer: Answer<T>) -> Bytes {
 async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
     match request {
         Request::Append(request) => reply(append(parts, from, request).await),
-        Request::Vote { request, is_binding, wakes_blank } => {
-            reply(vote(parts, request, is_binding, wakes_blank).await)
+        Request::Vote { request, wakes_blank } => reply(vote(parts, request, wakes_blank).await),
+        Request::Canvass { last } => reply(campaign::answer_canvass(parts, from, last)),
+        Request::Campaigning(candidate) => {
+            drop(heed(parts, candidate));
+            reply(Ok(()))
         }
         Request::Support => reply(Ok(parts.context.standing.lock().support())),
         Request::Snapshot(part) => reply(receive_snapshot(parts, from, part).await),
@@ -57,7 +62,7 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
             reply(Ok(()))
         }
         Request::Force { after_term } => reply(founding::obey_force(parts, after_term)),
-        Request::Propose(proposal) => reply(async { leadership(parts)?.write(proposal).await }.await),
+        Request::Propose(proposal) => reply(propose(parts, proposal).await),
         Request::Read(query) => reply(read(parts, &query).await),
         Request::WaitForJob(id) => reply(wait_for_job(parts, &id).await),
         Request::Found { key } => reply(founding::obey_found(parts, key)),
@@ -71,6 +76,11 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
 
 fn leadership(parts: &Parts) -> Answer<Leadership> {
     parts.serving.borrow().clone().ok_or(NoAnswer::NotLeader)
+}
+
+async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> {
+    let leadership = leadership(parts)?;
+    Ok((leadership.write(proposal).await?, leadership.applied()))
 }
 
 async fn read(parts: &Parts, query: &[u8]) -> Answer<Bytes> {
@@ -167,6 +177,7 @@ async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<T
         return Err(NoAnswer::Malformed);
     }
     let voter = follow(parts, from, &request.vote).await?;
+    let _heeding = heed(parts, request.vote.leader_id);
     // Openraft would remember a commit whose entries never arrive. If a forced recovery then gave those up, voters would
     // count their successors as applied. So it hears only of commits that this request puts in the log.
     let fits = request.prev_log_id.is_none_or(|prev| voter.log.has(prev));
@@ -182,6 +193,7 @@ async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<T
 async fn receive_snapshot(parts: &Parts, from: NodeId, part: SnapshotPart) -> Answer<Option<SnapshotResponse<Types>>> {
     let SnapshotPart { vote, meta, offset, bytes, is_last } = part;
     let voter = follow(parts, from, &vote).await?;
+    let _heeding = heed(parts, vote.leader_id);
     let snapshot = {
         let arriving = &mut *voter.arriving_snapshot.lock();
         let earlier =
@@ -200,8 +212,13 @@ async fn receive_snapshot(parts: &Parts, from: NodeId, part: SnapshotPart) -> An
     voter.raft.install_full_snapshot(vote, snapshot).await.map(Some).map_err(|_| NoAnswer::NotVoting)
 }
 
-async fn vote(parts: &Parts, request: VoteRequest<Types>, is_binding: bool, wakes_blank: bool) -> Answer<Ballot> {
-    // Nothing repairs a replaced voter's log, so in time a whole set of former voters could have old disks.
+/// Unless this box has voted for a later one.
+fn heed(parts: &Parts, sender: LeaderId) -> Option<Heeding<'_>> {
+    let own = parts.log.voter().and_then(|voter| voter.log.vote());
+    own.is_none_or(|vote| vote.leader_id <= sender).then(|| parts.context.heed(sender.node_id)).flatten()
+}
+
+async fn vote(parts: &Parts, mut request: VoteRequest<Types>, wakes_blank: bool) -> Answer<Ballot> {
     if !wakes_blank && request.last_log_id < parts.witness.entry() {
         return Err(NoAnswer::NotVoting);
     }
@@ -210,13 +227,15 @@ async fn vote(parts: &Parts, request: VoteRequest<Types>, is_binding: bool, wake
     }
     let voter = parts.log.join().await?;
     let support = parts.context.standing.lock().support();
-    let response = if !is_binding {
-        voter.raft.pre_vote(request).await
-    } else if voter.was_asked_before(request.vote) {
+    if voter.was_asked_before(request.vote) {
         // The candidate has forgotten that it stood in this term. If it won twice, two entries could share an ID.
         return Err(NoAnswer::NotVoting);
-    } else {
-        voter.raft.vote(request).await
-    };
-    Ok(Ballot { response: Some(response.map_err(|_| NoAnswer::NotVoting)?), support })
+    }
+    // Raft would stand by its last leader for a whole lease, unless that leader has handed over.
+    let leader = voter.log.vote().filter(|vote| vote.committed && !voter.leads());
+    if leader.is_some_and(|leader| !parts.context.waits_for(leader.leader_id.node_id)) {
+        request.leadership_transfer_from = leader;
+    }
+    let response = voter.raft.vote(request).await.map_err(|_| NoAnswer::NotVoting)?;
+    Ok(Ballot { response: Some(response), support })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::entry::RaftEntry;
-use openraft::{Instant as _, Membership, ServerState};
+use openraft::{Instant as _, Membership};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
@@ -17,10 +17,9 @@ use crate::raft::peer::Peers;
 use crate::raft::standing::{Clearance, Standing};
 use crate::raft::{self, Entry, LogId, Raft, Runtime, Vote};
 use crate::voter::{LogState, Order, Voter};
-use crate::{leader, witness};
+use crate::{campaign, leader, witness};
 
 const RETRY: Duration = Duration::from_secs(2);
-/// Longer than any follower waits before it campaigns.
 const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
@@ -68,7 +67,8 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     let _stop_machine = stop.clone().drop_guard();
     let machine = Machine::load(context.disk.clone(), context.cpu.clone(), stop).await?;
     witness::check_identity(machine.replica.borrow().state.identity(), context.config.identity)?;
-    let log = &*open_log.insert(Log::load(&*context.disk, machine.applied()).await?);
+    let log = &*open_log
+        .insert(Log::load(&*context.disk, machine.applied()).await?.with_batches_of(context.pace.batch_bytes));
     let mut order = Order::Join;
     if log.vote().is_none() {
         parts.log.state.send_replace(LogState::Blank);
@@ -76,12 +76,12 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     }
     let serve = async {
         loop {
+            log.synced().await?;
             match order {
                 Order::Join => {}
                 Order::Stand(clearance) => prepare_to_stand(context, log, clearance),
-                Order::SetAside => return log.synced().await,
+                Order::SetAside => return Ok(()),
             }
-            log.synced().await?;
             let voter = start(context, log, &machine).await?;
             parts.log.state.send_replace(LogState::Running(voter.clone()));
             if matches!(order, Order::Stand(_)) {
@@ -92,6 +92,7 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
                 order = order_for_running(parts) => order,
                 result = watch_over(context, &voter) => result.map(|()| Order::Join)?,
                 never = leader::run(parts, &voter) => never,
+                never = campaign::run(context, &voter) => never,
             };
             _ = voter.raft.shutdown().await;
         }
@@ -123,7 +124,7 @@ fn prepare_to_stand(context: &Context, log: &Log, clearance: Clearance) {
 }
 
 async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Result<Arc<Voter>> {
-    let config = Arc::new(raft::config(context.config.compaction_entries));
+    let config = Arc::new(raft::config(context.pace.heartbeat, context.config.compaction_entries));
     let peers = Peers::new(context.clone());
     let raft = Raft::new(context.link.id(), config, peers.clone(), log.clone(), machine.clone());
     let raft = Runtime::scope(context.random(), raft).await.map_err(io::Error::other)?;
@@ -134,28 +135,26 @@ async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Resu
 /// Returns when this box leads without a quorum, since its heartbeats would keep the voters that still hear it from
 /// electing anyone. Fails when Raft has stopped.
 async fn watch_over(context: &Context, voter: &Voter) -> io::Result<()> {
-    let (me, mut heard_at) = (context.link.id(), Instant::now());
+    let mut followed_until = Instant::now();
     // Raft does not answer while it waits for the disk.
     while !matches!(timeout(CHECK_EVERY, voter.raft.is_initialized()).await, Ok(Err(_))) {
-        let (leads, is_alone) =
-            voter.metrics(|it| (it.state == ServerState::Leader, it.membership_config.voter_ids().eq([me])));
-        let acked = voter.metrics(|it| it.last_quorum_acked.map_or(Duration::MAX, |at| at.elapsed()));
-        let silence = if leads && !is_alone { acked.min(heard_at.elapsed()) } else { Duration::ZERO };
-        heard_at = Instant::now() - silence;
-        if silence > QUORUM_SILENCE_MAX {
+        let voters = Vec::from_iter(voter.raft.voter_ids());
+        if !voter.leads() || voters == [context.link.id()] {
+            followed_until = Instant::now();
+        }
+        let acked = voter.metrics(|it| it.last_quorum_acked.map(|at| at.elapsed()));
+        let has_majority = 2 * voters.iter().filter(|&&node| context.link.is_up(node)).count() > voters.len();
+        // A voter's first answer may have to wait for its disk.
+        let limit = if acked.is_none() && has_majority {
+            campaign::CAMPAIGN_MAX
+        } else {
+            context.pace.stretch(QUORUM_SILENCE_MAX)
+        };
+        if acked.unwrap_or(Duration::MAX).min(followed_until.elapsed()) > limit {
             tracing::warn!("stepping down: most voters are silent");
             return Ok(());
         }
-        // A voter that was replaced while it was away is never told so by Raft, and would campaign for ever.
-        let is_replaced = context.last_leader.borrow().as_ref().is_some_and(|info| !info.voters.contains(&me));
-        let may_stand = !(is_replaced && context.leader.borrow().is_some() || voter.log.is_failing());
-        // An only voter asks no one for a vote, so nothing else would hold it to the witnesses.
-        let needs_clearance = is_alone && !context.standing.lock().is_proven();
-        voter.raft.runtime_config().elect(may_stand && !needs_clearance);
         sleep(CHECK_EVERY).await;
-        if may_stand && needs_clearance && !context.standing.lock().is_proven() {
-            context.clearance_wanted.notify_waiters();
-        }
     }
     Err(io::Error::other(format!("Raft stopped: {:?}", voter.metrics(|metrics| metrics.running_state.clone()))))
 }

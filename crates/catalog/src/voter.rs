@@ -6,6 +6,7 @@ use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 use xorcast_model::NodeId;
 
 use crate::message::NoAnswer;
@@ -17,6 +18,8 @@ use crate::raft::{LeaderId, LogId, Metrics, Raft, SnapshotMeta, Vote};
 
 /// Its sender, and what it covers.
 type SnapshotName = (Vote, SnapshotMeta);
+/// The end of its log, and its number.
+pub type Canvasser = (Option<LogId>, NodeId);
 
 /// A box with a log. It may be a learner, or have been replaced.
 pub struct Voter {
@@ -27,6 +30,8 @@ pub struct Voter {
     /// The highest vote that it may have granted.
     highest_asked: Mutex<Option<Vote>>,
     pub arriving_snapshot: Mutex<Option<(SnapshotName, Vec<u8>)>>,
+    /// Of those that have lately canvassed this box, the one with the newest log and then the highest number.
+    pub best_canvasser: Mutex<Option<(Canvasser, Instant)>>,
     /// The last entry that a leader has called committed.
     told_committed: Mutex<Option<LogId>>,
     /// The last box that came with an entry that this log lacks, and the leadership that it came to.
@@ -36,12 +41,23 @@ pub struct Voter {
 impl Voter {
     pub fn new(raft: Raft, log: Log, machine: Machine, peers: Peers) -> Self {
         let (highest_asked, dispute) = (Mutex::new(log.vote()), watch::Sender::new(None));
-        let (arriving_snapshot, told_committed) = Default::default();
-        Self { raft, log, machine, peers, highest_asked, arriving_snapshot, told_committed, dispute }
+        let (arriving_snapshot, told_committed, best_canvasser) = Default::default();
+        Self { raft, log, machine, peers, highest_asked, arriving_snapshot, told_committed, best_canvasser, dispute }
     }
 
     pub fn metrics<T>(&self, read: impl FnOnce(&Metrics) -> T) -> T {
         read(&self.raft.metrics().borrow_watched())
+    }
+
+    pub fn leads(&self) -> bool {
+        self.metrics(|it| it.state == ServerState::Leader)
+    }
+
+    /// Whether it has voted for itself, and may yet take the lead by that.
+    pub fn is_campaigning(&self) -> bool {
+        let me = self.metrics(|it| it.id);
+        let own = self.log.vote().filter(|vote| vote.leader_id.node_id == me && !vote.committed);
+        own.is_some_and(|vote| self.peers.may_win(&vote).unwrap_or_else(|| self.log.is_writing()))
     }
 
     pub fn was_asked_before(&self, vote: Vote) -> bool {

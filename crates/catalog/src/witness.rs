@@ -8,11 +8,13 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
@@ -29,9 +31,10 @@ const EARLIER_FILE: &str = "catalog/joined";
 const RECORDS_MAX: usize = 4_000;
 /// They cover the moment between a job's commit and its holders' hearing of it.
 const JOB_IDS_MAX: usize = 1_000;
-const NOTES_WAITING_MAX: usize = 32;
+const NOTES_WAITING_MAX: usize = 256;
 const RESULTS_PER_CALL_MAX: usize = 32;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const FAULTY_WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// A stored format: add variants at the end.
@@ -111,7 +114,7 @@ fn encode<'a>(records: impl IntoIterator<Item = &'a Record>) -> Bytes {
 
 pub fn check_identity(stored: Option<LogIdentity>, own: LogIdentity) -> io::Result<()> {
     stored.filter(|stored| *stored != own).map_or(Ok(()), |stored| {
-        Err(io::Error::other(format!(
+        Err(io::Error::new(io::ErrorKind::InvalidData, format!(
             "this data folder belongs to the cluster whose log is {stored}, and this box to {own}: give the box its own \
              folder, or an empty one"
         )))
@@ -128,12 +131,15 @@ pub struct Witness {
     notes: tokio::sync::Mutex<Option<Notes>>,
     /// The entry, for those who cannot wait for the disk.
     entry: Mutex<Option<LogId>>,
+    /// The latest entry that waits for its turn, so that one sync serves all that do.
+    latest_asked: Mutex<Option<LogId>>,
     places: Semaphore,
 }
 
 impl Default for Witness {
     fn default() -> Self {
-        Self { notes: Default::default(), entry: Mutex::default(), places: Semaphore::new(NOTES_WAITING_MAX) }
+        let (notes, entry, latest_asked) = Default::default();
+        Self { notes, entry, latest_asked, places: Semaphore::new(NOTES_WAITING_MAX) }
     }
 }
 
@@ -152,6 +158,8 @@ impl Witness {
 
     /// Returns once the disk has this committed entry or a later one of its history, and the ID of a job that starts.
     pub async fn note(&self, context: &Context, entry: LogId, job: Option<String>) -> Result<(), NoAnswer> {
+        self.latest_asked.lock().take_if(|latest| *latest < entry);
+        self.latest_asked.lock().get_or_insert(entry);
         let _place = self.places.try_acquire().map_err(|_| NoAnswer::TimedOut)?;
         let mut notes = self.notes.lock().await;
         let notes = notes.as_mut().ok_or(NoAnswer::NotVoting)?;
@@ -161,7 +169,8 @@ impl Witness {
             Finding::Lacking => return Err(NoAnswer::Disputed),
         }
         notes.is_incomplete = false;
-        let newer = (Some(entry) > notes.entry).then_some(Record::Entry(entry));
+        let latest = self.latest_asked.lock().filter(|latest| latest.leader_id == entry.leader_id);
+        let newer = (Some(entry) > notes.entry).then(|| Record::Entry(entry.max(latest.unwrap_or(entry))));
         let started = job.filter(|id| !notes.job_ids.contains(id)).map(Record::JobStarted);
         let new: Vec<_> = newer.into_iter().chain(started).collect();
         if !new.is_empty() {
@@ -187,6 +196,36 @@ impl Witness {
             }
             _ = leaders.changed().await;
         }
+    }
+}
+
+/// Returns once a box that does not vote has noted this committed entry, so that the voters cannot forget it unnoticed.
+/// That is this box if it can be, or else a neighbour. One more is asked whenever one fails or is late.
+pub async fn secure(context: &Context, entry: LogId) {
+    let (me, s) = (context.link.id(), usize::from(context.config.s));
+    loop {
+        let (grid, info) = (context.link.grid(), context.last_leader.borrow().clone());
+        // Only a leader can vouch for its own entries, and a later leader's stand for this one.
+        let entry = info.as_ref().map(|info| info.applied).filter(|it| it.leader_id > entry.leader_id).unwrap_or(entry);
+        let mut others =
+            Vec::from_iter(grid.nodes().filter(|it| info.as_ref().is_none_or(|info| !info.voters.contains(it))));
+        let may_all_be_faulty = others.len() <= s;
+        others.retain(|&node| context.link.is_up(node));
+        others.sort_by_key(|&node| (grid.segment_of(node) != grid.segment_of(me), node < me, node));
+        let (request, mut asked) = (Request::Witness { entry, job: None }, FuturesUnordered::new());
+        // Those that may all be faulty are not waited for long, since up to s faults must fail nothing.
+        let limit = context.pace.stretch(if may_all_be_faulty { FAULTY_WAIT_MAX } else { CALL_TIMEOUT });
+        let mut others = others.into_iter().take(s + 1);
+        loop {
+            asked.extend(others.next().map(|node| context.call_within::<()>(limit, node, Class::Control, &request)));
+            match timeout(context.pace.heartbeat, asked.next()).await {
+                Ok(Some(Ok(()))) => return,
+                Ok(None) if may_all_be_faulty => return,
+                Ok(None) => break,
+                Ok(Some(Err(_))) | Err(_) => {}
+            }
+        }
+        sleep(context.pace.heartbeat).await;
     }
 }
 

@@ -7,9 +7,13 @@
 //! It also needs a [`Mandate`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::NodeId;
+
+/// How long a candidate without a proven majority waits for voters beyond those that it needs.
+pub const PATIENCE: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Support {
@@ -49,7 +53,7 @@ pub fn three_quarters(count: usize) -> usize {
 
 /// One campaign, in two rounds. A voter may grant, forget it and help another leader, all while the candidate is
 /// still collecting. So once there are enough grants, those voters are asked whether they have restarted since.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Tally {
     /// Two while the voters are changing.
     configurations: Vec<BTreeSet<NodeId>>,
@@ -107,6 +111,11 @@ impl Tally {
 
     pub fn lacks_only_a_mandate(&self) -> bool {
         !self.is_granted() && self.suffices(&self.granted, Some(Mandate::Witnesses))
+    }
+
+    /// Once it has waited.
+    pub fn would_lack_only_a_mandate(&self) -> bool {
+        Self { has_waited: true, ..self.clone() }.lacks_only_a_mandate()
     }
 
     /// Whether this very run of `voter` was among those that won the election.

@@ -22,8 +22,6 @@ use super::{Entry, LogId, Types, Vote, record};
 
 pub const FILE: &str = "catalog/log";
 const RETRY: Duration = Duration::from_millis(500);
-/// Keeps one replication message to about 10 ms of a segment's airtime.
-const BATCH_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Change {
@@ -88,6 +86,14 @@ struct Inner {
     changes: u64,
 }
 
+impl Inner {
+    fn add(&mut self, change: Change) {
+        self.must_rewrite |= matches!(change, Change::PurgeThrough(_));
+        self.unwritten.extend_from_slice(&record::frame(wire::encode(&change)));
+        self.content.apply(change);
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Progress {
     changes_synced: u64,
@@ -100,6 +106,8 @@ pub struct Log {
     inner: Arc<Mutex<Inner>>,
     wake: Arc<Notify>,
     progress: watch::Sender<Progress>,
+    /// Of one replication message.
+    batch_bytes: Option<usize>,
 }
 
 impl Log {
@@ -135,6 +143,10 @@ impl Log {
         Ok(Self { inner: Arc::new(Mutex::new(inner)), ..Self::default() })
     }
 
+    pub fn with_batches_of(self, bytes: usize) -> Self {
+        Self { batch_bytes: Some(bytes), ..self }
+    }
+
     pub fn vote(&self) -> Option<Vote> {
         self.inner.lock().content.vote
     }
@@ -150,21 +162,25 @@ impl Log {
             || content.entries.get(content.offset(id.index)).is_some_and(|entry| entry.log_id == id)
     }
 
-    /// Begins a log that has nothing in it. Only while Raft is not running.
+    /// Begins a log that has nothing in it. Like `raise_vote`, it is only for a box that is about to stand, while Raft is
+    /// not running. Its vote for itself then syncs both.
     pub fn found(&self, first: Entry) {
-        self.change([Change::Append(first)], None);
+        self.change_later(Change::Append(first));
     }
 
-    /// Only while Raft is not running.
     pub fn raise_vote(&self, vote: Vote) {
         if self.vote().is_none_or(|known| known.leader_id < vote.leader_id) {
-            self.change([Change::Vote(vote)], None);
+            self.change_later(Change::Vote(vote));
         }
     }
 
     /// Whether the last write failed. The log then acknowledges nothing, and keeps trying.
     pub fn is_failing(&self) -> bool {
         self.progress.borrow().is_failing
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.progress.borrow().changes_synced < self.inner.lock().changes
     }
 
     /// Waits until every change so far is on the disk.
@@ -213,14 +229,15 @@ impl Log {
 
     fn change(&self, changes: impl IntoIterator<Item = Change>, callback: Option<IOFlushed<Types>>) {
         let inner = &mut *self.inner.lock();
-        for change in changes {
-            inner.must_rewrite |= matches!(change, Change::PurgeThrough(_));
-            inner.unwritten.extend_from_slice(&record::frame(wire::encode(&change)));
-            inner.content.apply(change);
-        }
+        changes.into_iter().for_each(|change| inner.add(change));
         inner.callbacks.extend(callback);
         inner.changes += 1;
         self.wake.notify_one();
+    }
+
+    /// It is written with the next change, and before it.
+    fn change_later(&self, change: Change) {
+        self.inner.lock().add(change);
     }
 
     fn entries(&self, range: impl RangeBounds<u64>, bytes_max: usize) -> Vec<Entry> {
@@ -251,7 +268,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        Ok(self.entries(start..end, BATCH_BYTES_MAX))
+        Ok(self.entries(start..end, self.batch_bytes.unwrap_or(usize::MAX)))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -272,6 +289,11 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // That a vote has won promises nothing new, and goes to the disk with the winner's first entry.
+        if vote.committed && self.vote().is_some_and(|saved| saved.leader_id == vote.leader_id) {
+            self.change_later(Change::Vote(*vote));
+            return Ok(());
+        }
         self.change([Change::Vote(*vote)], None);
         self.synced().await
     }

@@ -7,12 +7,14 @@ pub mod machine;
 pub mod peer;
 pub mod record;
 mod replica;
+pub mod silence;
 pub mod standing;
 #[cfg(test)]
 mod tests;
 
 pub use self::replica::Replica;
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
@@ -60,20 +62,18 @@ impl fmt::Display for Proposal {
     }
 }
 
-/// A follower campaigns after `ELECTION_MS_MAX` of silence, which is its leader's lease, plus a random election
-/// timeout: 1.0 to 1.35 s in all, or at least seven lost heartbeats.
-pub const HEARTBEAT_MS: u64 = 125;
-const ELECTION_MS_MIN: u64 = 325;
-const ELECTION_MS_MAX: u64 = 675;
+/// Openraft's followers refuse votes, and its leader writes, for this long after they last heard each other. `campaign`
+/// knows better, and overrides the first. No read rests on it.
+const LEASE_HEARTBEATS: u64 = 300;
+const HAND_OVER_HEARTBEATS: u64 = 5;
 
-pub fn config(compaction_entries: u64) -> openraft::Config {
+pub fn config(heartbeat: Duration, compaction_entries: u64) -> openraft::Config {
+    let heartbeat_ms = heartbeat.as_millis() as u64;
     let config = openraft::Config {
         cluster_name: "xorcast".into(),
-        heartbeat_interval: HEARTBEAT_MS,
-        election_timeout_min: ELECTION_MS_MIN,
-        election_timeout_max: ELECTION_MS_MAX,
-        enable_pre_vote: Some(true),
-        // The supervisor says when.
+        heartbeat_interval: heartbeat_ms,
+        election_timeout_min: heartbeat_ms * HAND_OVER_HEARTBEATS,
+        election_timeout_max: heartbeat_ms * LEASE_HEARTBEATS,
         enable_elect: false,
         enable_leader_restore: Some(false),
         // This only lets a leader start again with a follower whose log shrank. `standing` is what makes it safe.

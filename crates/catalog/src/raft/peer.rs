@@ -20,58 +20,61 @@ use tokio::time::timeout;
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
-use super::election::{Mandate, Support, Tally};
+use super::election::{Mandate, PATIENCE, Support, Tally};
 use super::{Metrics, Snapshot, Types, Vote};
 use crate::context::Context;
 use crate::message::{Appended, Ballot, NoAnswer, Request, SnapshotPart};
 
 /// The link notices a dead box by itself. These are for a box that is alive but stuck.
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SNAPSHOT_PART_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a candidate without a proven majority waits for voters beyond those that it needs.
-const PATIENCE: Duration = Duration::from_millis(150);
 const SNAPSHOT_PART_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
 pub struct Peers {
     context: Arc<Context>,
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, Metrics>>>,
-    /// The latest pre-vote and the latest vote.
-    campaigns: Arc<Mutex<[Option<Campaign>; 2]>>,
+    campaign: Arc<Mutex<Option<Campaign>>>,
 }
 
 struct Campaign {
     vote: Vote,
-    asked: Vec<NodeId>,
     tally: watch::Sender<Tally>,
+    /// Each call that may yet bring a vote holds a clone.
+    calls: Arc<()>,
 }
 
 impl Peers {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, metrics: Arc::default(), campaigns: Arc::default() }
+        Self { context, metrics: Arc::default(), campaign: Arc::default() }
     }
 
     pub fn was_elected_with(&self, leader: &Vote, voter: NodeId, run: u64) -> bool {
-        let [_, latest] = &*self.campaigns.lock();
-        latest
-            .as_ref()
-            .is_some_and(|it| it.vote.leader_id == leader.leader_id && it.tally.borrow().was_won_with(voter, run))
+        self.with_campaign(leader, |it| it.tally.borrow().was_won_with(voter, run)).unwrap_or(false)
     }
 
-    /// Openraft asks each voter separately. A second call for one voter starts the next campaign.
-    fn tally(&self, vote: Vote, is_binding: bool, voter: NodeId) -> watch::Sender<Tally> {
-        let latest = &mut self.campaigns.lock()[usize::from(is_binding)];
-        latest.take_if(|campaign| campaign.vote != vote || campaign.asked.contains(&voter));
+    /// Whether this box has won in this term, or still may. `None` before it has asked anyone.
+    pub fn may_win(&self, vote: &Vote) -> Option<bool> {
+        self.with_campaign(vote, |it| Arc::strong_count(&it.calls) > 1 || it.tally.borrow().is_won())
+    }
+
+    fn with_campaign<T>(&self, vote: &Vote, read: impl FnOnce(&Campaign) -> T) -> Option<T> {
+        self.campaign.lock().as_ref().filter(|it| it.vote.leader_id == vote.leader_id).map(read)
+    }
+
+    /// Openraft asks each voter separately.
+    fn join_campaign(&self, vote: Vote) -> Option<(watch::Sender<Tally>, Arc<()>)> {
+        let latest = &mut *self.campaign.lock();
+        latest.take_if(|campaign| campaign.vote.leader_id < vote.leader_id);
         let campaign = latest.get_or_insert_with(|| {
             let membership = self.metrics.get().map(|metrics| metrics.borrow_watched().membership_config.clone());
             let configurations = membership.map(|it| it.membership().get_joint_config().clone()).unwrap_or_default();
             let standing = self.context.standing.lock();
             let mandate = standing.mandate_in(vote.leader_id.term);
             let tally = Tally::new(configurations, mandate, self.context.link.id(), standing.support());
-            Campaign { vote, asked: Vec::new(), tally: watch::Sender::new(tally) }
+            Campaign { vote, tally: watch::Sender::new(tally), calls: Arc::default() }
         });
-        campaign.asked.push(voter);
-        campaign.tally.clone()
+        (campaign.vote == vote).then(|| (campaign.tally.clone(), campaign.calls.clone()))
     }
 }
 
@@ -90,40 +93,39 @@ pub struct Peer {
 
 impl Peer {
     async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T, NoAnswer> {
-        self.peers.context.call_within(CALL_TIMEOUT, self.node, Class::Control, &request).await
+        let context = &self.peers.context;
+        context.call_within(context.pace.stretch(CALL_TIMEOUT), self.node, Class::Control, &request).await
     }
 
-    async fn canvass(&self, request: VoteRequest<Types>, is_binding: bool) -> Result<VoteResponse<Types>, NoAnswer> {
+    async fn ask_for_vote(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>, NoAnswer> {
         let context = &self.peers.context;
-        let tally = self.peers.tally(request.vote, is_binding, self.node);
+        let (tally, call) = self.peers.join_campaign(request.vote).ok_or(NoAnswer::NotLeader)?;
         let wait_until = async |is_reached: fn(&Tally) -> bool| {
             let mut tally = tally.subscribe();
             let reached = context.stop.run_until_cancelled(timeout(CALL_TIMEOUT, tally.wait_for(is_reached))).await;
             reached.and_then(Result::ok).map(drop).ok_or(NoAnswer::TooFewVoters)
         };
-        let own_last = request.last_log_id;
-        let wakes_blank = context.standing.lock().mandate_in(request.vote.leader_id.term) == Some(Mandate::Operator);
-        let Ballot { response, support } = self.call(Request::Vote { request, is_binding, wakes_blank }).await?;
+        let (vote, own_last) = (request.vote, request.last_log_id);
+        let wakes_blank = context.standing.lock().mandate_in(vote.leader_id.term) == Some(Mandate::Operator);
+        let Ballot { response, support } = self.call(Request::Vote { request, wakes_blank }).await?;
         if let Some(refusal) = response.as_ref().filter(|response| !response.vote_granted) {
             if refusal.last_log_id > own_last {
                 tally.send_modify(Tally::saw_newer_log);
             }
-            return Ok(VoteResponse { vote: as_hearsay(refusal.vote), ..refusal.clone() });
+            return Ok(refusal.clone());
         }
         tally.send_modify(|tally| tally.grant(self.node, support));
-        if timeout(PATIENCE, wait_until(|it| it.is_granted() || it.lacks_only_a_mandate())).await.is_err() {
+        if timeout(context.pace.stretch(PATIENCE), wait_until(Tally::is_granted)).await.is_err() {
             tally.send_modify(Tally::waited);
         }
-        if tally.borrow().lacks_only_a_mandate() {
-            context.clearance_wanted.notify_waiters();
-        }
+        drop(call);
         wait_until(Tally::is_granted).await?;
-        if is_binding {
-            if self.call::<Support>(Request::Support).await?.run() == support.run() || support == Support::Blank {
-                tally.send_modify(|tally| tally.confirm(self.node));
-            }
-            wait_until(Tally::is_won).await?;
+        let call = self.peers.join_campaign(vote);
+        if self.call::<Support>(Request::Support).await?.run() == support.run() || support == Support::Blank {
+            tally.send_modify(|tally| tally.confirm(self.node));
         }
+        drop(call);
+        wait_until(Tally::is_won).await?;
         response.ok_or(NoAnswer::NotVoting)
     }
 }
@@ -156,15 +158,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request, true).await.map_err(unreachable)
-    }
-
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(request, false).await.map_err(unreachable)
+        self.ask_for_vote(request).await.map_err(unreachable)
     }
 
     async fn full_snapshot(
@@ -180,8 +174,16 @@ impl RaftNetworkV2<Types> for Peer {
                 let end = snapshot.len().min(offset + SNAPSHOT_PART_BYTES);
                 let (bytes, is_last) = (snapshot.slice(offset..end), end == snapshot.len());
                 let part = Request::Snapshot(SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last });
-                response =
-                    self.peers.context.call_within(SNAPSHOT_PART_TIMEOUT, self.node, Class::Repair, &part).await?;
+                response = self
+                    .peers
+                    .context
+                    .call_within(
+                        self.peers.context.pace.stretch(SNAPSHOT_PART_TIMEOUT),
+                        self.node,
+                        Class::Repair,
+                        &part,
+                    )
+                    .await?;
             }
             let SnapshotResponse::<Types> { vote: theirs } = response.ok_or(NoAnswer::Malformed)?;
             Ok(SnapshotResponse::new(if theirs == vote { vote } else { as_hearsay(theirs) }))

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Config, Error, Role};
+use xorcast_catalog::{Applied, Command, Config, Error, Role, Stamp};
+use xorcast_model::NodeId;
 use xorcast_net::sim::Conditions;
 
 use crate::harness::*;
@@ -32,7 +34,7 @@ async fn thirteen_voters_carry_on_without_the_leader_and_eleven_others() {
         cluster.lose_leader_and(11, seed);
         cluster.write("second").await.unwrap();
         // Simulated time: this checks the timers, not the machine.
-        assert!(struck.elapsed() < Duration::from_millis(1_500), "seed {seed}: {:?}", struck.elapsed());
+        assert!(struck.elapsed() < Duration::from_millis(550), "seed {seed}: {:?}", struck.elapsed());
         assert_eq!(cluster.tables().await.unwrap(), ["first", "second"]);
     }
 }
@@ -86,4 +88,57 @@ async fn without_a_majority_the_error_names_the_missing_voters() {
     cluster.crash(&cluster.nodes()[..2]);
     let error = cluster.write("second").await.unwrap_err();
     assert_eq!(error.to_string(), "the cluster has no leader: 2 of 3 voters are away (n000, n001)");
+}
+
+/// In simulated time, like all of these.
+#[tokio::test(start_paused = true)]
+async fn an_election_takes_half_a_second_and_ten_syncs_at_most() {
+    for (seed, (least, most)) in (0..12).zip([(10, 100), (10, 500), (300, 300), (1_000, 1_000)].into_iter().cycle()) {
+        let mut cluster = Cluster::up(2, 15, Config::new(12, seed)).await;
+        cluster.set_sync_ms(least, most);
+        let limit = Duration::from_millis(500 + 10 * (least + most) / 2);
+        cluster.crash(&cluster.nodes());
+        cluster.start(&cluster.nodes());
+        cluster.client().propose(create_table("second"), Instant::now() + 2 * limit).await.unwrap();
+        wait(10).await;
+        cluster.lose_leader_and(if seed % 8 < 4 { 0 } else { 11 }, seed);
+        cluster.client().propose(create_table("third"), Instant::now() + limit).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thin_or_lossy_link_is_slow_and_keeps_its_leader() {
+    for (mbps, loss) in [(1, 0.0), (2, 0.01), (20, 0.35)] {
+        let cluster = Cluster::with_rate(2, 25, Config::new(12, 1), mbps * 1_000_000).founded().await;
+        cluster.network.set_conditions(Conditions { loss, ..Conditions::default() });
+        let leadership = cluster.running[&cluster.leader()].lead().await;
+        let set = |node: &NodeId| {
+            let (name, value) = (node.to_string(), vec![0; 2_000]);
+            Command::SetSetting { name, replaces_version: 0, value, by: Stamp::default() }
+        };
+        let burst = cluster.running.iter().map(|(node, catalog)| catalog.propose(set(node), within(600)));
+        assert!(join_all(burst).await.iter().all(Result::is_ok), "{mbps} Mbit/s");
+        wait(60).await;
+        assert!(leadership.lost().now_or_never().is_none(), "{mbps} Mbit/s changed its leader");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_keeps_stalling_is_given_more_time() {
+    let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
+    let (leader, leadership) = (cluster.leader(), cluster.running[&cluster.leader()].lead().await);
+    for stall_ms in [200, 300, 400, 550, 700, 700] {
+        cluster.network.pause(leader);
+        sleep(Duration::from_millis(stall_ms)).await;
+        cluster.network.resume(leader);
+        wait(1).await;
+    }
+    assert!(leadership.lost().now_or_never().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_can_send_but_not_hear_is_replaced() {
+    let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
+    cluster.network.deafen(cluster.leader());
+    assert_eq!(cluster.client().propose(create_table("second"), within(2)).await, Ok(Applied::Changed));
 }

@@ -31,19 +31,38 @@ pub fn create_table(name: &str) -> Command {
 impl Cluster {
     /// No box is running yet.
     pub fn new(segments: u16, nodes_per_segment: u16, config: Config) -> Self {
+        Self::with_rate(segments, nodes_per_segment, config, 200_000_000)
+    }
+
+    pub fn with_rate(segments: u16, nodes_per_segment: u16, config: Config, bits_per_second: u64) -> Self {
         let grid = Grid::uniform(segments, nodes_per_segment);
-        let disks: BTreeMap<_, _> = grid.nodes().map(|node| (node, MemoryDisk::new(node.0.into()))).collect();
+        let disks: BTreeMap<_, _> =
+            grid.nodes().map(|node| (node, MemoryDisk::new(config.seed << 16 | u64::from(node.0)))).collect();
         disks.values().for_each(|disk| disk.set_sync_latency(Duration::from_millis(5)));
-        Self { network: Network::new(grid, config.seed), disks, running: BTreeMap::new(), config }
+        Self {
+            network: Network::with_rate(grid, config.seed, bits_per_second),
+            disks,
+            running: BTreeMap::new(),
+            config,
+        }
     }
 
     pub async fn up(segments: u16, nodes_per_segment: u16, config: Config) -> Self {
-        let mut cluster = Self::new(segments, nodes_per_segment, config);
+        Self::new(segments, nodes_per_segment, config).founded().await
+    }
+
+    pub async fn founded(self) -> Self {
+        let mut cluster = self;
         cluster.start(&cluster.nodes());
         cluster.client().found(None, within(10)).await.unwrap();
         cluster.write("first").await.unwrap();
         wait(1).await;
         cluster
+    }
+
+    pub fn set_sync_ms(&self, least: u64, most: u64) {
+        let latencies = Duration::from_millis(least)..=Duration::from_millis(most);
+        self.disks.values().for_each(|disk| disk.set_sync_latencies(latencies.clone()));
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {

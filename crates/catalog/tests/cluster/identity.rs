@@ -175,6 +175,21 @@ async fn voters_that_all_have_old_disks_wait_for_an_operator() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_was_acknowledged_a_moment_before_a_power_cut_is_witnessed() {
+    for (origin, full_disk) in [(7, None), (0, None), (7, Some(7)), (0, Some(3))] {
+        let mut cluster = Cluster::of_eight().await;
+        wait(5).await;
+        let images = cluster.images();
+        full_disk.inspect(|&node| cluster.disks[&NodeId(node)].set_capacity(Some(0)));
+        cluster.running[&NodeId(origin)].propose(create_table("second"), within(10)).await.unwrap();
+        cluster.crash(&cluster.nodes());
+        cluster.start(&cluster.nodes()[3..]);
+        cluster.reimage(&VOTERS, Some(&images));
+        assert!(matches!(cluster.obstacle().await, Obstacle::Forgotten { .. }), "through box {origin}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_disks_write_nothing_so_the_one_sound_voter_leads_when_it_returns() {
     let mut cluster = Cluster::up(1, 12, Config::new(2, 1)).await;
     let images = cluster.images();
@@ -327,7 +342,7 @@ async fn a_box_of_another_cluster_takes_no_part_and_a_data_folder_serves_only_it
 #[tokio::test(start_paused = true)]
 async fn a_witness_writes_little_under_load_and_nothing_at_rest() {
     let cluster = Cluster::up(1, 20, Config::new(1, 1)).await;
-    let written = || cluster.disks[&NodeId(19)].used_bytes();
+    let written = || cluster.disks[&NodeId(10)].used_bytes();
     let before = written();
     for name in 0..1_000 {
         cluster.write(&name.to_string()).await.unwrap();

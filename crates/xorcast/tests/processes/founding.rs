@@ -153,6 +153,20 @@ fn every_voter_restarts_on_an_old_disk_while_another_box_holds_the_newer_output(
 }
 
 #[test]
+fn a_file_that_was_acknowledged_just_before_the_voters_went_back_is_not_silently_missing() {
+    let grid = Grid::start(1);
+    std::fs::create_dir(grid.site.path("images")).unwrap();
+    grid.fault("pause", &grid.voters);
+    grid.voters.iter().for_each(|name| grid.copy(&format!("c/data/{name}"), "images"));
+    grid.fault("resume", &grid.voters);
+    grid.site.ok(&format!("ingest --cluster c --node {} --table t --window {WINDOW} a.csv", grid.others[4]));
+    grid.site.ok("cluster down --cluster c");
+    grid.fault("wipe", &grid.voters);
+    grid.voters.iter().for_each(|name| grid.copy(&format!("images/{name}"), "c/data"));
+    grid.site.fails("cluster up --cluster c", 4, "lacks commits that");
+}
+
+#[test]
 fn a_box_does_not_start_on_the_data_folder_of_another_cluster() {
     let grid = Grid::start(1);
     grid.site.ok("cluster up --cluster d --segments 1 --nodes-per-segment 3");

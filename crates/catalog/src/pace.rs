@@ -1,0 +1,46 @@
+//! How often the log's boxes speak, and how long they wait. On a thin link all of it stretches.
+
+use std::time::Duration;
+
+use xorcast_net::Link;
+
+const HEARTBEAT_MIN: Duration = Duration::from_millis(100);
+/// A heartbeat and its reply, on the wire.
+const HEARTBEAT_BYTES: u64 = 250;
+/// Heartbeats take a twentieth of the leader's segment at most.
+const HEARTBEAT_SHARE_DIVISOR: u32 = 20;
+const SURVEY_BYTES_PER_BOX: u64 = 200;
+/// Several boxes of one segment may survey at once.
+const SURVEY_SLACK: u32 = 8;
+const SURVEY_MIN: Duration = Duration::from_secs(1);
+/// One replication message takes about this much airtime.
+const BATCH_AIRTIME: Duration = Duration::from_millis(10);
+const BATCH_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=256 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub heartbeat: Duration,
+    /// A survey goes ahead without the rest once no reply has come for this long.
+    pub survey: Duration,
+    pub batch_bytes: usize,
+}
+
+impl Pace {
+    /// By the thinnest segment, so that all boxes agree.
+    pub fn of(link: &Link, voters: usize) -> Self {
+        let grid = link.grid();
+        let segments = grid.segments();
+        let airtime = |bytes| segments.iter().map(|&it| link.airtime(Some(it), bytes)).max().unwrap_or_default();
+        let fitting = 1e6 * BATCH_AIRTIME.as_secs_f64() / airtime(1_000_000).as_secs_f64();
+        Self {
+            heartbeat: HEARTBEAT_MIN.max(airtime(voters as u64 * HEARTBEAT_BYTES) * HEARTBEAT_SHARE_DIVISOR),
+            survey: SURVEY_MIN + airtime(grid.members.len() as u64 * SURVEY_BYTES_PER_BOX) * SURVEY_SLACK,
+            batch_bytes: (fitting as usize).clamp(*BATCH_BYTES.start(), *BATCH_BYTES.end()),
+        }
+    }
+
+    /// A wait that suits a fast link, stretched for this one.
+    pub fn stretch(&self, wait: Duration) -> Duration {
+        wait.mul_f64(self.heartbeat.div_duration_f64(HEARTBEAT_MIN))
+    }
+}

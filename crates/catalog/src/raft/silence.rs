@@ -1,0 +1,101 @@
+//! Decides when a voter gives up on its leader, or on the candidate that it voted for. It reads no clock.
+//!
+//! A voter waits a little longer than the longest silence that it has lately seen end well. So it is quick on a quiet
+//! grid, and patient where load or loss delay heartbeats. Waiting for its own disk is not silence.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use xorcast_model::NodeId;
+
+/// In heartbeats. Two in a row may be lost.
+const PATIENCE_MIN: f64 = 3.5;
+/// The link finds a box down in about this time. On a thin link that is sooner, so its word is waited for.
+const LINK_VERDICT: Duration = Duration::from_millis(600);
+const PATIENCE_IF_THIN: f64 = 20.0;
+/// Once the link finds the box down too.
+const PATIENCE_IF_DOWN: f64 = 10.0;
+const PATIENCE_MAX: f64 = 50.0;
+/// A silence is remembered for one or two of these, so that each window's close teaches the next.
+const MEMORY: Duration = Duration::from_secs(16 * 60);
+
+#[derive(Debug)]
+pub struct Silence {
+    heartbeat: Duration,
+    last: Option<NodeId>,
+    since: Instant,
+    requests_open: usize,
+    /// In the previous period of `MEMORY`, and in the present one.
+    longest: [Duration; 2],
+    period_began: Instant,
+}
+
+impl Silence {
+    pub fn new(heartbeat: Duration, now: Instant) -> Self {
+        Self { heartbeat, last: None, since: now, requests_open: 0, longest: Default::default(), period_began: now }
+    }
+
+    /// The box that it waits for.
+    pub fn awaited(&self) -> Option<NodeId> {
+        self.last
+    }
+
+    /// A request of a leader or candidate has come. `request_ended` must follow.
+    pub fn request_began(&mut self, from: NodeId, now: Instant) {
+        if now - self.period_began > MEMORY {
+            (self.longest, self.period_began) = ([self.longest[1], Duration::ZERO], now);
+        }
+        // A longer one was an outage, and says nothing about the next heartbeat.
+        let ended = Some(self.length(now)).filter(|&it| it < self.heartbeat.mul_f64(PATIENCE_MAX));
+        if self.last.replace(from) == Some(from) {
+            self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
+        }
+        self.requests_open += 1;
+    }
+
+    pub fn request_ended(&mut self, now: Instant) {
+        (self.requests_open, self.since) = (self.requests_open - 1, now);
+    }
+
+    /// How much longer it waits, if nothing comes.
+    pub fn patience_left(&self, is_down: bool, now: Instant) -> Duration {
+        let learned = self.longest[0].max(self.longest[1]).mul_f64(1.5) + self.heartbeat;
+        let most = self.heartbeat.mul_f64(if is_down { PATIENCE_IF_DOWN } else { PATIENCE_MAX });
+        let least = self.heartbeat.mul_f64(PATIENCE_MIN);
+        let least = if is_down || least < LINK_VERDICT { least } else { self.heartbeat.mul_f64(PATIENCE_IF_THIN) };
+        learned.clamp(least, most).saturating_sub(self.length(now))
+    }
+
+    fn length(&self, now: Instant) -> Duration {
+        if self.requests_open > 0 { Duration::ZERO } else { now - self.since }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patience_follows_the_silences_of_one_leader_for_a_while() {
+        let (began, ms) = (Instant::now(), Duration::from_millis);
+        let mut silence = Silence::new(ms(100), began);
+        let mut hear = |node, at, is_down| {
+            silence.request_began(NodeId(node), began + at);
+            silence.request_ended(began + at);
+            silence.patience_left(is_down, began + at).as_millis()
+        };
+        assert_eq!([hear(1, ms(0), false), hear(1, ms(100), false), hear(2, ms(3_000), false)], [350; 3]);
+        assert_eq!([hear(2, ms(4_000), false), hear(2, ms(4_100), true)], [1_600, 1_000]);
+        assert_eq!([hear(2, MEMORY * 2, false), hear(2, MEMORY * 4, false)], [1_600, 350]);
+    }
+
+    #[test]
+    fn a_request_that_waits_for_the_disk_is_not_silence() {
+        let (began, second) = (Instant::now(), Duration::from_secs(1));
+        let mut silence = Silence::new(second / 10, began);
+        silence.request_began(NodeId(1), began);
+        assert!(!silence.patience_left(false, began + second).is_zero());
+        silence.request_ended(began + second);
+        assert!(silence.patience_left(false, began + 2 * second).is_zero());
+    }
+}
