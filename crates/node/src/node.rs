@@ -61,7 +61,10 @@ impl Node {
     /// Does not wait for other boxes.
     pub async fn start(Parts { link, disk, cpu, engine, resources, policy, clock, log }: Parts) -> Result<Self> {
         assert_eq!(log.s, u16::from(policy.faults_max));
-        xorcast_catalog::check_data_folder(&*disk, log.identity).await.map_err(Error::invalid)?;
+        xorcast_catalog::check_data_folder(&*disk, log.identity).await.map_err(|error| match error.kind() {
+            std::io::ErrorKind::InvalidData => Error::invalid(error),
+            _ => error.into(),
+        })?;
         let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed: log.seed };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);

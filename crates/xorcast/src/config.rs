@@ -48,6 +48,9 @@ pub struct NodeConfig {
     pub memory_mib: usize,
     /// For parsing, mapping and reducing. By default one for each core, up to four.
     pub threads: Option<usize>,
+    /// The least and the most that each fsync is made to take. Only for an emulated grid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fsync_ms: Option<(u16, u16)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +128,12 @@ impl Config {
         }
         if self.node.memory_mib < MEMORY_MIB_MIN || self.node.threads == Some(0) {
             return Err(bad_input(format!("a box needs at least {MEMORY_MIB_MIN} MiB and one thread")));
+        }
+        if self.node.memory_mib > usize::MAX >> 20 {
+            return Err(bad_input(format!("this processor can address {} MiB at most", usize::MAX >> 20)));
+        }
+        if self.node.fsync_ms.is_some_and(|(least, most)| least > most || !self.is_emulated()) {
+            return Err(bad_input("slow fsyncs are for emulated grids, and need the shorter time first"));
         }
         self.network.boxes.iter().try_for_each(|config| check_name(&config.name, "box"))?;
         self.network.validate().map_err(bad_input)?;

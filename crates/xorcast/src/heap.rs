@@ -36,7 +36,7 @@ pub fn suit_to(threads: usize) {
 
 /// Gives the heap's free pages back to the system whenever the process nears its budget.
 pub fn trim_when_tight(budget_bytes: usize) -> std::io::Result<()> {
-    let percent = move || Some(resident_bytes()? * 100 / budget_bytes.max(1));
+    let percent = move || Some(resident_bytes()? / (budget_bytes / 100).max(1));
     let watch = move || {
         let mut trimmed_to = 0;
         loop {

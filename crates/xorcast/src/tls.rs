@@ -74,7 +74,11 @@ impl Issuer {
 
 /// It trusts nobody yet, and talks only to the address that it is given.
 pub fn client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).tls_built_in_root_certs(false)
+    reqwest::Client::builder()
+        .pool_idle_timeout(crate::deploy::IDLE_MAX / 2)
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .tls_built_in_root_certs(false)
 }
 
 pub fn trusted_certificate(dir: &Path) -> Result<reqwest::Certificate> {

@@ -18,6 +18,7 @@ const MEMORY_MIB: usize = 512;
 const BOXES_MAX: usize = 4000;
 /// The emulator of segment `i` listens on this port plus `i`.
 const FIRST_EMULATOR_PORT: u16 = 7400;
+const MILLISECONDS_MAX: i64 = 2_000;
 const API_PORT: u16 = 7300;
 
 #[derive(Clone, Debug, Default, Args)]
@@ -35,6 +36,12 @@ pub struct GridArgs {
     /// The share of frames that each receiver loses, independently [default: 0]
     #[arg(long, value_name = "FRACTION", allow_negative_numbers = true)]
     pub loss: Option<f64>,
+    /// The round trip between segments [default: 0]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=MILLISECONDS_MAX))]
+    pub delay_ms: Option<u16>,
+    /// The time that each fsync takes, or a range to draw it from [default: the disk's own]
+    #[arg(long, value_name = "MIN[-MAX]", value_parser = parse_fsync_ms)]
+    pub fsync_ms: Option<(u16, u16)>,
     /// Boxes that hold and map each chunk [default: automatic]
     #[arg(short, value_name = "R", value_parser = clap::value_parser!(u8).range(1..=32))]
     pub r: Option<u8>,
@@ -108,12 +115,21 @@ impl GridArgs {
             let [a, b, c]: [u8; 3] = std::array::from_fn(|_| rand::random_range(1..255));
             hosts.push((Ipv4Addr::new(127, a, b, c), FIRST_EMULATOR_PORT).into());
         }
-        let network =
+        let mut network =
             NetworkConfig::emulated(&self.grid()?, self.bits_per_second()?, self.loss.unwrap_or(0.0), |segment| {
                 let host = hosts[usize::from(segment.0) % hosts.len()];
                 SocketAddr::new(host.ip(), host.port().saturating_add(segment.0))
             });
+        self.set_delay(&mut network);
         self.create(dir, network)
+    }
+
+    fn set_delay(&self, network: &mut NetworkConfig) {
+        for segment in &mut network.segments {
+            if let Medium::Emulated { round_trip_ms, .. } = &mut segment.medium {
+                *round_trip_ms = self.delay_ms.unwrap_or(*round_trip_ms);
+            }
+        }
     }
 
     pub fn create(&self, dir: &Path, network: NetworkConfig) -> Result<Config> {
@@ -131,6 +147,7 @@ impl GridArgs {
             spool_root: SPOOL_ROOT.into(),
             memory_mib,
             threads: self.threads,
+            fsync_ms: self.fsync_ms,
         };
         Config::create(dir, policy, node, network, API_PORT)
     }
@@ -161,6 +178,8 @@ impl GridArgs {
         config.policy.flash_gb_per_day = self.flash_gb_per_day.or(config.policy.flash_gb_per_day);
         config.node.memory_mib = self.memory_mib.unwrap_or(config.node.memory_mib);
         config.node.threads = self.threads.or(config.node.threads);
+        config.node.fsync_ms = self.fsync_ms.or(config.node.fsync_ms);
+        self.set_delay(&mut config.network);
         config.save()
     }
 }
@@ -172,6 +191,13 @@ impl From<DesignArg> for DesignKind {
             DesignArg::Resolvable => Self::Resolvable,
         }
     }
+}
+
+fn parse_fsync_ms(text: &str) -> Result<(u16, u16), String> {
+    let (least, most) = text.split_once('-').unwrap_or((text, text));
+    let range = least.parse().ok().zip(most.parse().ok());
+    let range = range.filter(|&(least, most)| least <= most && i64::from(most) <= MILLISECONDS_MAX);
+    range.ok_or_else(|| format!("give milliseconds up to {MILLISECONDS_MAX}, such as 300 or 10-100"))
 }
 
 fn resolve(host: &str) -> Result<SocketAddr> {

@@ -63,7 +63,7 @@ pub struct InitArgs {
     #[arg(long, value_name = "HOST", value_delimiter = ',', required_unless_present = "inventory")]
     hosts: Vec<String>,
     /// Real boxes, as CSV with the columns name, address, segment and mbps
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["hosts", "segments", "nodes_per_segment", "loss"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hosts", "segments", "nodes_per_segment", "loss", "delay_ms", "fsync_ms"])]
     inventory: Option<PathBuf>,
     #[command(flatten)]
     grid: GridArgs,

@@ -1,10 +1,12 @@
 //! The processes that stay up: `xorcast node` and `xorcast emulator`.
 
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::serve::ListenerExt;
@@ -15,10 +17,10 @@ use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId};
 use xorcast_net::Link;
 use xorcast_node::http::Tokens;
 use xorcast_node::{LogConfig, Node, Parts};
-use xorcast_store::{RealDisk, make_empty_folder};
+use xorcast_store::{RealDisk, make_empty_folder, slow_down_syncs};
 
 use crate::config::Config;
-use crate::deploy::{BoxFile, Member};
+use crate::deploy::{BoxFile, Member, serve_http};
 use crate::exit::{bad_file, bad_input};
 use crate::heap;
 use crate::host::{self, now_unix_ms};
@@ -88,13 +90,16 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?
     };
     listener.set_nonblocking(true)?;
+    if let Some((least, most)) = config.node.fsync_ms {
+        slow_down_syncs(Duration::from_millis(least.into())..=Duration::from_millis(most.into()));
+    }
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     heap::suit_to(threads);
     heap::trim_when_tight(config.node.memory_mib << 20)?;
     let node = Node::start(Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
-        disk: Arc::new(RealDisk::open(&data_dir).map_err(bad_file(&data_dir))?),
+        disk: Arc::new(RealDisk::open(&data_dir).map_err(unusable(&data_dir))?),
         cpu: Cpu::with_threads(threads),
         engine: xorcast_query::engine(),
         resources: resources(config.node.memory_mib << 20, &data_dir)?,
@@ -104,14 +109,14 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     })
     .await?;
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
-    node.watch_spool(spool_dir.clone()).map_err(bad_file(&spool_dir))?;
+    node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");
     let tokens = Tokens::new(&config.api.tokens);
     let router = xorcast_node::http::router(node.clone(), tokens.clone(), &data_dir)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     match member {
         Some(member) => member.serve(node, router, tokens, listener).await,
-        None => Ok(axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await?),
+        None => serve_http(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await,
     }
 }
 
@@ -120,9 +125,18 @@ pub async fn emulator(args: EmulatorArgs) -> Result<()> {
     Ok(xorcast_net::run_emulator(Config::load(&args.config)?.network, SegmentId(args.segment)).await?)
 }
 
+/// Only a path that cannot be right is bad input, after which the service is not started again. A disk that is full,
+/// read-only or failing may be mended.
+fn unusable(folder: &Path) -> impl FnOnce(io::Error) -> anyhow::Error {
+    move |error| match error.kind() {
+        ErrorKind::NotADirectory | ErrorKind::AlreadyExists | ErrorKind::InvalidFilename => bad_file(folder)(error),
+        _ => anyhow::Error::new(error).context(folder.display().to_string()),
+    }
+}
+
 /// Two boxes on one folder would ruin its log.
 fn lock(data_dir: &Path) -> Result<File> {
-    let lock = fs::create_dir_all(data_dir).and_then(|()| File::open(data_dir)).map_err(bad_file(data_dir))?;
+    let lock = fs::create_dir_all(data_dir).and_then(|()| File::open(data_dir)).map_err(unusable(data_dir))?;
     lock.try_lock().map_err(|_| bad_file(data_dir)("another box is running on this folder"))?;
     Ok(lock)
 }
@@ -131,7 +145,7 @@ fn lock(data_dir: &Path) -> Result<File> {
 /// the link.
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join("scratch");
-    make_empty_folder(&dir).map_err(bad_file(&dir))?;
+    make_empty_folder(&dir).map_err(unusable(&dir))?;
     let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 4), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }

@@ -24,6 +24,7 @@ use xorcast_model::NodeId;
 use xorcast_node::http::Tokens;
 use xorcast_node::{LogIdentity, Node};
 
+use super::connections::serve_http;
 use super::peers::{Peers, ROSTER_PATH};
 use super::roster::{Contents, Roster, Secret};
 use crate::config::{Config, identity_of};
@@ -159,7 +160,7 @@ impl Member {
             }
         };
         tokio::select! {
-            served = axum::serve(listener, api.merge(routes)) => Ok(served?),
+            never = serve_http(listener, api.merge(routes)) => never,
             stopped = follow => stopped,
         }
     }

@@ -7,6 +7,7 @@
 
 mod authority;
 pub mod commands;
+mod connections;
 pub mod doctor;
 pub mod inventory;
 mod member;
@@ -14,5 +15,6 @@ mod peers;
 mod roster;
 
 pub use self::authority::Authority;
+pub use self::connections::{IDLE_MAX, serve_http};
 pub use self::member::{BoxFile, Member};
 pub use self::roster::Secret;

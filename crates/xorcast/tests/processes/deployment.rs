@@ -215,3 +215,27 @@ fn boxes_come_and_go_and_keys_change_while_jobs_run() {
     grid.site.ok("cluster token --cluster c forecaster --remove");
     status(2);
 }
+
+/// The unit starts a box again after any exit code but 2.
+#[test]
+fn a_disk_that_cannot_be_written_is_no_reason_to_stay_down() {
+    let site = Site::new();
+    site.ok("cluster init --cluster c --hosts 127.0.0.1 --nodes-per-segment 3");
+    site.write("file", "");
+    site.fails("node --config c/grid.toml --name n000 --data-dir file/data", 2, "file/data");
+    // No one, not even root, can write there.
+    site.fails("node --config c/grid.toml --name n000 --data-dir /proc/xorcast", 4, "/proc/xorcast");
+}
+
+#[test]
+fn a_local_cluster_computes_with_delay_and_slow_syncs() {
+    let site = Site::with_readings(2, 3, 20_000);
+    site.fails("cluster up --cluster c --fsync-ms 100-10", 2, "such as 300");
+    site.ok("cluster up --cluster c --segments 2 --nodes-per-segment 3 --delay-ms 30 --fsync-ms 10-100");
+    let config = site.read("c/grid.toml").parse::<toml::Table>().unwrap();
+    assert_eq!(config["node"]["fsync_ms"].to_string(), "[10, 100]");
+    assert_eq!(site.read("c/grid.toml").matches("round_trip_ms = 30").count(), 2);
+    site.ingest_readings();
+    site.ok(&format!("{SUBMIT} --job-id j --sql job.sql --output out.csv"));
+    site.assert_expected("out.csv");
+}
