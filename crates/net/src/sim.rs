@@ -15,7 +15,7 @@ use xorcast_model::{Grid, NodeId, SegmentId};
 
 use crate::channel::Channel;
 use crate::driver::{Addresses, Driver};
-use crate::protocol::{Audience, Datagram, Header, Identity, Time, Topology};
+use crate::protocol::{Audience, DATAGRAM_BYTES_MAX, Datagram, Header, IP_AND_UDP_BYTES, Identity, Time, Topology};
 pub use crate::pump::Handler;
 use crate::pump::Shared;
 use crate::{ClusterKey, Incarnation, KeyRing, Link, SegmentTraffic, Service};
@@ -33,6 +33,30 @@ pub struct Conditions {
     pub delay: Duration,
     /// A random extra delay of up to this much, which reorders frames.
     pub jitter: Duration,
+}
+
+/// What a cable or tunnel does to the frames that pass it, either way.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Cable {
+    pub loss: f64,
+    /// Longer IP packets vanish without a word.
+    pub mtu: usize,
+}
+
+impl Default for Cable {
+    fn default() -> Self {
+        Self { loss: 0.0, mtu: DATAGRAM_BYTES_MAX + IP_AND_UDP_BYTES }
+    }
+}
+
+impl Cable {
+    fn drops(&self, datagram: &[u8], random: &mut SmallRng) -> bool {
+        datagram.len() + IP_AND_UDP_BYTES > self.mtu || happens(random, self.loss)
+    }
+}
+
+fn happens(random: &mut SmallRng, share: f64) -> bool {
+    share > 0.0 && random.random_bool(share)
 }
 
 enum Hop {
@@ -56,6 +80,8 @@ struct State {
     conditions: Conditions,
     /// One way, between any two segments.
     far_delay: Duration,
+    far_cable: Cable,
+    cables: BTreeMap<NodeId, Cable>,
     channels: BTreeMap<SegmentId, Channel>,
     ports: BTreeMap<NodeId, Port>,
     /// By the millisecond in which they are due, since tokio's timers are no finer.
@@ -94,6 +120,8 @@ impl Network {
             random: SmallRng::seed_from_u64(seed),
             conditions: Conditions::default(),
             far_delay: Duration::ZERO,
+            far_cable: Cable::default(),
+            cables: BTreeMap::new(),
             channels,
             ports: BTreeMap::new(),
             hops: BTreeMap::new(),
@@ -201,6 +229,15 @@ impl Network {
         self.0.lock().far_delay = round_trip / 2;
     }
 
+    pub fn set_cable_between_segments(&self, cable: Cable) {
+        self.0.lock().far_cable = cable;
+    }
+
+    /// Between the box and its segment.
+    pub fn set_cable_of(&self, node: NodeId, cable: Cable) {
+        self.0.lock().cables.insert(node, cable);
+    }
+
     pub fn set_multicast_blocked(&self, segment: SegmentId, blocked: bool) {
         let segments = &mut self.0.lock().multicast_blocked;
         _ = if blocked { segments.insert(segment) } else { segments.remove(&segment) };
@@ -273,8 +310,12 @@ impl State {
         self.channels.get_mut(&self.topology.grid.segment_of(node)?)?.admit(self.started.elapsed(), datagram)
     }
 
+    fn cable_drops(&mut self, node: NodeId, datagram: &[u8]) -> bool {
+        self.cables.get(&node).is_some_and(|cable| cable.drops(datagram, &mut self.random))
+    }
+
     fn send(&mut self, from: NodeId, Datagram { to, bytes, .. }: Datagram) {
-        if self.muted.contains(&from) {
+        if self.muted.contains(&from) || self.cable_drops(from, &bytes) {
             return;
         }
         let Some(at) = self.cross_segment_of(from, &bytes) else { return };
@@ -287,6 +328,7 @@ impl State {
         match to {
             Some(node) if !joined(self, node) => {}
             Some(node) if topology.grid.segment_of(node) == Some(segment) => self.approach(at, node, &datagram),
+            Some(_) if self.far_cable.drops(&datagram, &mut self.random) => {}
             Some(node) => self.schedule(at + self.far_delay, Hop::Enter(node, datagram)),
             None if self.multicast_blocked.contains(&segment) => {}
             None => {
@@ -304,8 +346,7 @@ impl State {
     /// Applies the conditions to a frame that leaves its last queue at `at`.
     fn approach(&mut self, at: Time, node: NodeId, datagram: &Bytes) {
         let Conditions { loss, duplication, corruption, delay, jitter } = self.conditions;
-        let happens = |random: &mut SmallRng, share: f64| share > 0.0 && random.random_bool(share);
-        if happens(&mut self.random, loss) {
+        if happens(&mut self.random, loss) || self.cable_drops(node, datagram) {
             return;
         }
         for _ in 0..=u8::from(happens(&mut self.random, duplication)) {

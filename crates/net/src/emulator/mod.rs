@@ -30,6 +30,7 @@ use self::port::Port;
 use self::record::{COMMAND_V1, RECORDS_V1};
 use self::segment::Segment;
 use self::stream::{Stream, socket_path};
+use crate::protocol::IP_AND_UDP_BYTES;
 use crate::{ConfigError, Medium, NetworkConfig};
 
 /// A busy channel delivers in batches, because waking a box costs far more than a frame does. The timer rounds this
@@ -39,7 +40,6 @@ const BATCH_TIME: Duration = Duration::from_millis(1);
 const STALLED_BOX_INTERVAL: Duration = Duration::from_millis(5);
 const NICENESS: i32 = -15;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-const IP_AND_UDP_HEADER_BYTES: usize = 28;
 const UDP_BYTES_MAX: usize = 64 << 10;
 
 struct Emulator {
@@ -62,7 +62,7 @@ fn emulator_address(config: &NetworkConfig, segment: SegmentId) -> Result<Socket
 fn unfragmented_bytes_max(to: SocketAddr) -> io::Result<usize> {
     let socket = std::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
     socket.connect(to)?;
-    Ok((getsockopt(&socket, IpMtu)? as usize).saturating_sub(IP_AND_UDP_HEADER_BYTES))
+    Ok((getsockopt(&socket, IpMtu)? as usize).saturating_sub(IP_AND_UDP_BYTES))
 }
 
 /// Runs one segment's emulator until the future is dropped.

@@ -14,8 +14,9 @@ use crate::{Class, Incarnation};
 
 const VERSION: u8 = 3;
 
-/// Ethernet, IPv4 and UDP headers.
-pub const FRAMING_BYTES: usize = 14 + 20 + 8;
+pub const IP_AND_UDP_BYTES: usize = 20 + 8;
+/// Those and the Ethernet header.
+pub const FRAMING_BYTES: usize = 14 + IP_AND_UDP_BYTES;
 /// The UDP payload at an MTU of 1,500.
 pub const DATAGRAM_BYTES_MAX: usize = 1472;
 pub const AUDIENCE_OFFSET: usize = 3;

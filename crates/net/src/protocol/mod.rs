@@ -40,6 +40,6 @@ pub use clock::Time;
 pub use context::Event;
 pub use courier::{Datagram, Identity};
 pub use endpoint::Endpoint;
-pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header};
+pub use header::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, IP_AND_UDP_BYTES};
 pub use sprays::Spray;
 pub use topology::Topology;
