@@ -61,6 +61,7 @@ mod tests {
             Header {
                 class,
                 sender: Default::default(),
+                is_piece: false,
                 isolated: false,
                 audience: None,
                 counter: 0,

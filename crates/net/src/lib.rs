@@ -13,14 +13,15 @@ mod protocol;
 mod pump;
 pub mod sim;
 mod stragglers;
+mod survey;
 mod types;
 
 pub use config::{BoxConfig, ClusterKey, ConfigError, KeyRing, Medium, NetworkConfig, SegmentConfig};
 pub use emulator::{EmulatorControl, run_emulator};
 pub use link::Link;
 pub use types::{
-    Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, SPRAY_BYTES_MAX, SegmentTraffic,
-    Service,
+    Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, NarrowPath, SPRAY_BYTES_MAX,
+    SegmentTraffic, Service,
 };
 #[doc(hidden)]
 pub use {emulator::fuzz as fuzz_emulator, protocol::fuzz as fuzz_protocol};

@@ -21,8 +21,8 @@ use crate::protocol::{Endpoint, Identity, Order, Spray, Ticket, Topology};
 use crate::pump::{Reply, Shared, ShutDownOnDrop};
 use crate::stragglers::{PING, Paces};
 use crate::{
-    CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NetworkConfig,
-    SPRAY_BYTES_MAX, Service,
+    CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NarrowPath,
+    NetworkConfig, SPRAY_BYTES_MAX, Service,
 };
 
 /// Added to the link's thread, where that is allowed, so that it keeps its slots and answers its roll call under load.
@@ -250,6 +250,26 @@ impl Link {
     /// Some boxes of our segment hear unicast but not multicast, and get a copy of their own of each frame.
     pub fn multicast_is_failing(&self) -> bool {
         self.shared().endpoint.lock().multicast_is_failing()
+    }
+
+    /// The boxes of the whole grid that are up, but have lately missed a fifth or more of their roll calls.
+    pub fn lossy(&self) -> BTreeSet<NodeId> {
+        let lossy = self.shared().endpoint.lock().lossy().clone();
+        lossy.into_iter().filter(|&node| self.is_up(node)).collect()
+    }
+
+    /// The ways from this box that have been found to drop long packets. Only long messages can show that.
+    pub fn narrow_paths(&self) -> Vec<NarrowPath> {
+        self.shared().endpoint.lock().paths().narrow()
+    }
+
+    pub(crate) fn is_searching_paths(&self) -> bool {
+        self.shared().endpoint.lock().paths().is_searching()
+    }
+
+    /// How many times longer than usual the link's timeouts are. It is 1 unless some segment's share is below 5 Mbit/s.
+    pub fn slowness(&self) -> f64 {
+        self.shared().topology.read().slowness
     }
 
     pub fn counters(&self) -> Counters {

@@ -41,7 +41,7 @@ impl Class {
 /// Why a call has no reply. Its handler may or may not have run, but not more than once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum CallError {
-    #[error("the box shows no sign of life, has restarted, or is not in the grid")]
+    #[error("the box shows no sign of life, has restarted, is not in the grid, or cannot get the message")]
     Unreachable,
     #[error("the box has no handler for this service, or its handler failed")]
     NotServed,
@@ -73,6 +73,13 @@ impl Incarnation {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     pub down: BTreeSet<NodeId>,
+}
+
+/// The way to a box drops IP packets that are longer than `mtu`. We send shorter ones to its whole segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NarrowPath {
+    pub to: NodeId,
+    pub mtu: usize,
 }
 
 /// Bytes on the wire by class, with Ethernet, IP and UDP framing.
@@ -143,7 +150,7 @@ pub struct Counters {
     pub sent: Airtime,
     /// Frames for a call that is over, or sent before this box or their sender restarted.
     pub late: u64,
-    /// Frames that had arrived before.
+    /// Frames that had arrived before. Where packets get lost, some short frames are sent twice on purpose.
     pub repeated: u64,
     /// Frames that are cut short, malformed or of another version.
     pub damaged: u64,

@@ -3,14 +3,17 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{self, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nix::errno::Errno;
 use nix::libc;
 use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmsg};
-use socket2::{Domain, SockFilter, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
+use tokio::time::Instant;
+use xorcast_model::NodeId;
 
 use super::{Addresses, Driver};
 use crate::protocol::{AUDIENCE_OFFSET, Audience, DATAGRAM_BYTES_MAX, Datagram};
@@ -26,10 +29,15 @@ const RECEIVE_BATCH_MAX: usize = 32;
 const RECEIVE_BATCHES_MAX: usize = 128;
 /// One byte more than is valid, so that an oversized datagram is seen as such.
 const SLOT_BYTES: usize = DATAGRAM_BYTES_MAX + 1;
+/// Longer than the time between two roll calls on the thinnest link. A monitor hears its own.
+const REJOIN_AFTER: Duration = Duration::from_millis(1500);
 
 pub struct Udp {
+    me: NodeId,
     unicast: UdpSocket,
     multicast: UdpSocket,
+    /// When we last heard the group, or tried to join it.
+    joined_at: Instant,
     /// Sends what `unicast` has no room for, from any port.
     spare: Option<net::UdpSocket>,
     own_ip: Ipv4Addr,
@@ -46,14 +54,10 @@ impl Udp {
         let explain =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot use {address} and {group}: {error}"));
         let unicast = bind_sender(address).and_then(UdpSocket::from_std);
-        let multicast = bind(group, |socket| {
-            socket.set_reuse_address(true)?;
-            socket.attach_filter(&audience_filter(Audience::of([own.id])))?;
-            socket.join_multicast_v4(group.ip(), address.ip())
-        });
-        let (unicast, multicast) =
-            (unicast.map_err(explain)?, multicast.and_then(UdpSocket::from_std).map_err(explain)?);
+        let (unicast, multicast) = (unicast.map_err(explain)?, join(own.id, *address.ip(), group).map_err(explain)?);
         Ok(Self {
+            me: own.id,
+            joined_at: Instant::now(),
             unicast,
             multicast,
             spare: None,
@@ -63,6 +67,13 @@ impl Udp {
             segmentation: true,
             slots: vec![0; SLOT_BYTES * RECEIVE_BATCH_MAX],
         })
+    }
+
+    /// The kernel ties both ways of multicast to an interface, and does not follow our address to a new one.
+    fn rejoin(&mut self) -> io::Result<()> {
+        SockRef::from(&self.unicast).set_multicast_if_v4(&self.own_ip)?;
+        (self.multicast, self.spare) = (join(self.me, self.own_ip, self.group)?, None);
+        Ok(())
     }
 
     /// Never waits. Datagrams for a box that has lost power stay in the kernel for 3 s, while ARP asks for it, and count
@@ -82,6 +93,14 @@ impl Udp {
         // The kernel still sends what a closed socket held, and bounds each queue in which that waits.
         Ok(send(self.spare.insert(bind_sender(SocketAddrV4::new(self.own_ip, 0))?).as_raw_fd())?)
     }
+}
+
+fn join(me: NodeId, own_ip: Ipv4Addr, group: SocketAddrV4) -> io::Result<UdpSocket> {
+    UdpSocket::from_std(bind(group, |socket| {
+        socket.set_reuse_address(true)?;
+        socket.attach_filter(&audience_filter(Audience::of([me])))?;
+        socket.join_multicast_v4(group.ip(), &own_ip)
+    })?)
 }
 
 fn bind_sender(address: SocketAddrV4) -> io::Result<net::UdpSocket> {
@@ -142,7 +161,14 @@ impl Driver for Udp {
     async fn receive(&mut self, datagrams: &mut Vec<Bytes>) {
         let mut unicast = Vec::new();
         drain(&self.unicast, &mut self.slots, &mut unicast);
+        let before = datagrams.len();
         drain(&self.multicast, &mut self.slots, datagrams);
+        if datagrams.len() > before {
+            self.joined_at = Instant::now();
+        } else if self.joined_at.elapsed() > REJOIN_AFTER {
+            self.joined_at = Instant::now();
+            _ = self.rejoin().inspect_err(|error| tracing::debug!(%error, "the multicast group cannot be joined"));
+        }
         datagrams.append(&mut unicast);
     }
 

@@ -8,6 +8,8 @@
 //! Busy boxes get equal slots, unless some are spraying. Then those with the earliest sprays get slots in proportion to
 //! what they have left, so that they end together, and the rest get half of an equal one.
 //!
+//! Control traffic that cannot go without a slot claims an `urgent` one, for which all other slots move back.
+//!
 //! Claims are entered at the time when they were made, not heard, so the copies agree even if a box reads them late.
 //! Silence never means that the segment is free: a box without news assumes that the others go on as they said, and
 //! after a while that all of them are sending.
@@ -18,6 +20,7 @@ use xorcast_model::NodeId;
 use super::clock::Time;
 use super::frame::{Claim, FULL_FRAME_BYTES, Spraying};
 use super::stretch::Stretch;
+use super::urgent::Urgent;
 
 pub type Micros = i64;
 
@@ -26,6 +29,11 @@ const SHARE_USED: f64 = 0.99;
 /// How long the busy boxes take to have one slot each.
 const ROUND: Micros = 40_000;
 const SLOT_MAX: Micros = 8_000;
+const URGENT_SLOT_MAX: Micros = 2_000;
+/// Less would not be worth its claim.
+const SLOT_BYTES_MIN: usize = 2 * FULL_FRAME_BYTES;
+/// On a larger segment, few boxes are busy at once.
+pub const BUSY_BOXES_MAX: usize = 32;
 /// Slots open this early, so that the wire stays busy when a sender wakes late.
 const LEAD: Micros = 10_000;
 /// No slot opens before claims made at the same moment have had time to arrive.
@@ -87,11 +95,14 @@ pub struct Calendar {
     bytes_per_micro: f64,
     /// Those of the segment that are up.
     boxes: i64,
+    /// On a thin link, even the least slots make a round longer than `ROUND`. Most times here then grow by this factor.
+    pace: f64,
     full_until: Micros,
     neighbours: FxHashMap<NodeId, Neighbour>,
     /// When the newest claim that we have heard was made.
     news_at: Micros,
     slot: Option<Slot>,
+    urgent: Urgent,
     /// All that we have booked and may use by now. Less our cost so far, it is what we may still send.
     paid_bytes: i64,
     total: u32,
@@ -125,10 +136,12 @@ impl Calendar {
             me,
             bytes_per_micro: 1.0,
             boxes: 1,
+            pace: 1.0,
             full_until: 0,
             neighbours: FxHashMap::default(),
             news_at: -IDLE,
             slot: None,
+            urgent: Urgent::default(),
             paid_bytes: 0,
             total: 0,
             claimed_at: -IDLE,
@@ -143,6 +156,22 @@ impl Calendar {
     pub fn configure(&mut self, share_bits_per_second: u64, boxes_up: usize) {
         self.bytes_per_micro = share_bits_per_second as f64 * SHARE_USED / 8e6;
         self.boxes = boxes_up as i64;
+        let least_round = (boxes_up.min(BUSY_BOXES_MAX) * SLOT_BYTES_MIN) as f64 / self.bytes_per_micro;
+        self.pace = (least_round / ROUND as f64).max(1.0);
+    }
+
+    fn paced(&self, time: Micros) -> Micros {
+        (time as f64 * self.pace) as Micros
+    }
+
+    /// The controller's clock.
+    fn unpaced(&self, time: Micros) -> Micros {
+        (time as f64 / self.pace) as Micros
+    }
+
+    /// Whether a slot that is claimed now would have to wait for others.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.full_until > micros(now) + LEAD + self.paced(LISTEN)
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -150,7 +179,7 @@ impl Calendar {
     }
 
     fn bytes_in(&self, time: Micros) -> usize {
-        ((time as f64 * self.bytes_per_micro / self.stretch.factor()) as usize).max(2 * FULL_FRAME_BYTES)
+        ((time as f64 * self.bytes_per_micro / self.stretch.factor()) as usize).max(SLOT_BYTES_MIN)
     }
 
     fn airtime_of(&self, bytes: i64) -> Micros {
@@ -164,7 +193,7 @@ impl Calendar {
 
     /// The most that is worth counting when asking for a slot.
     pub fn demand_bytes_max(&self) -> usize {
-        if self.has_slot() { 0 } else { self.bytes_in(SLOT_MAX) + 1 }
+        if self.has_slot() && self.urgent.slot.is_some() { 0 } else { self.bytes_in(SLOT_MAX) + 1 }
     }
 
     pub fn has_slot(&self) -> bool {
@@ -174,6 +203,7 @@ impl Calendar {
     /// Enters a neighbour's claim. `sounding` says that its delay is a fair measure of the queue.
     pub fn hear(&mut self, now: Time, from: NodeId, claim: Claim, sounding: bool) {
         let (now, airtime, ahead) = (micros(now), Micros::from(claim.airtime), Micros::from(claim.ahead));
+        let [round, tie, long_ago] = [ROUND, TIE, 3 * IDLE].map(|time| self.paced(time));
         let their_clock = claim.at.min(1 << 60) as Micros;
         let neighbour = self.neighbours.entry(from).or_insert(Neighbour {
             offset: now - their_clock,
@@ -183,7 +213,7 @@ impl Calendar {
             spraying: None,
         });
         let (elapsed, unheard) = (their_clock - neighbour.claimed_at, claim.total.wrapping_sub(neighbour.total));
-        if elapsed < 0 || elapsed < 3 * IDLE && (unheard as i32) < 0 {
+        if elapsed < 0 || elapsed < long_ago && (unheard as i32) < 0 {
             return;
         }
         neighbour.offset = (neighbour.offset + elapsed / CLOCK_DRIFT).min(now - their_clock);
@@ -194,18 +224,25 @@ impl Calendar {
             (neighbour.slot, neighbour.spraying) = (Some((at + ahead, airtime)), claim.spraying);
         }
         // What we missed long ago has long been sent.
-        let booked = if elapsed < 3 * IDLE { Micros::from(unheard).min(airtime + ROUND) } else { airtime };
+        let booked = if elapsed < long_ago { Micros::from(unheard).min(airtime + round) } else { airtime };
 
         // A copy that is far fuller than the others would starve its box.
-        let excess = (self.full_until - at - ahead - 2 * ROUND).max(0);
+        let excess = (self.full_until - at - ahead - 2 * round).max(0);
         self.full_until = (self.full_until - excess / 8).max(at) + booked;
-        if let Some(slot) = &mut self.slot {
-            let precedes = if (at - slot.claimed_at).abs() < TIE { from < self.me } else { at < slot.claimed_at };
-            // A box that wakes reads seconds of claims that precede its own, and whose slots are long past.
-            slot.starts_at = (slot.starts_at + if precedes { booked } else { 0 }).min(self.full_until);
+        let precedes = |ours: Micros| if (at - ours).abs() < tie { from < self.me } else { at < ours };
+        let urgent = Micros::from(claim.urgent).min(airtime);
+        if urgent > 0 && now < at + round {
+            self.urgent.hear(at, urgent, precedes);
         }
-        if sounding {
-            self.stretch.observe(now, now - at);
+        if let Some(slot) = &mut self.slot {
+            // A box that wakes reads seconds of claims that precede its own, and whose slots are long past.
+            let ahead_of_ours = if precedes(slot.claimed_at) { booked } else { urgent };
+            slot.starts_at = (slot.starts_at + ahead_of_ours).min(self.full_until);
+        }
+        // A claim behind a single slot has met no queue, however long that slot lasts on a thin link.
+        let queue = now - at - (SLOT_BYTES_MIN as f64 / self.bytes_per_micro) as Micros;
+        if sounding && let Some(lengthening) = self.stretch.observe(self.unpaced(now), queue.max(0)) {
+            self.neighbours.values_mut().for_each(|neighbour| neighbour.offset += lengthening);
         }
     }
 
@@ -213,29 +250,48 @@ impl Calendar {
     pub fn sound(&mut self, now: Time, heard: Claim, rank: u8) -> Option<Claim> {
         let (now, is_sounder) = (micros(now), rank < SOUNDERS && heard.is_for_slot);
         let quiet_for = now - self.claimed_at;
-        (rank < heard.asked && quiet_for >= LISTEN || is_sounder && quiet_for >= SOUNDING_INTERVAL)
-            .then(|| self.book(now, 0))
+        (rank < heard.asked && quiet_for >= self.paced(LISTEN)
+            || is_sounder && quiet_for >= self.paced(SOUNDING_INTERVAL))
+        .then(|| self.book(now, 0))
     }
 
     /// Claims arrive in order, so one that was made after our first shows that we have heard of all who began with us.
     fn has_news(&self, at: Micros) -> bool {
         self.boxes == 1
-            || self.backlog_since.is_none_or(|since| self.news_at >= since) && at - self.news_at < NEWS_AGE_MAX
+            || self.backlog_since.is_none_or(|since| self.news_at >= since)
+                && at - self.news_at < self.paced(NEWS_AGE_MAX)
     }
 
     pub fn opens_at(&self) -> Option<Time> {
         let slot = self.slot.as_ref()?;
         let turn_at = if self.has_news(slot.claimed_at) { slot.turn_at } else { slot.blind_turn_at };
         // Claims that precede ours may still be on their way.
-        let unheard = (slot.claimed_at - self.news_at).clamp(0, ROUND) * (self.busy_boxes - 1) / self.busy_boxes;
-        Some(Time::from_micros((slot.starts_at + unheard - LEAD).max(slot.claimed_at + LISTEN).max(turn_at) as u64))
+        let unheard =
+            (slot.claimed_at - self.news_at).clamp(0, self.paced(ROUND)) * (self.busy_boxes - 1) / self.busy_boxes;
+        // A box that has been alone for a turn has no one to listen for.
+        let is_alone = self.busy_boxes == 1 && self.backlog_since.is_some_and(|since| since < slot.claimed_at);
+        let heard_at = slot.claimed_at + if is_alone { LISTEN } else { self.paced(LISTEN) };
+        Some(Time::from_micros((slot.starts_at + unheard - LEAD).max(heard_at).max(turn_at) as u64))
+    }
+
+    fn urgent_opens_at(&self) -> Option<Time> {
+        let slot = self.urgent.slot?;
+        Some(Time::from_micros(slot.starts_at.max(slot.claimed_at + self.paced(LISTEN)) as u64))
+    }
+
+    pub fn next_timer(&self) -> Option<Time> {
+        self.opens_at().into_iter().chain(self.urgent_opens_at()).min()
     }
 
     /// How many bytes our slots allow now, given all that we have cost so far.
     pub fn allowance(&mut self, now: Time, cost_bytes: i64) -> i64 {
         if self.opens_at().is_some_and(|at| at <= now) {
-            self.paid_bytes += self.slot.take().map_or(0, |slot| slot.bytes);
+            let is_used = !self.stretch.is_draining(self.unpaced(micros(now)));
+            self.paid_bytes += self.slot.take().filter(|_| is_used).map_or(0, |slot| slot.bytes);
             self.slot_opened_at = micros(now);
+        }
+        if self.urgent_opens_at().is_some_and(|at| at <= now) {
+            self.paid_bytes += self.urgent.slot.take().map_or(0, |slot| slot.bytes);
         }
         self.paid_bytes - cost_bytes
     }
@@ -253,17 +309,39 @@ impl Calendar {
         self.spare.0 -= bytes as f64;
     }
 
+    /// What we have used without a slot, with the next claim, and how much of that is still worth booking.
+    fn debt(&self, now: Micros, cost_bytes: i64, demand: Demand) -> (i64, i64) {
+        let debt = (cost_bytes - self.paid_bytes).max(0) + demand.claim_bytes as i64;
+        let room = self.paced(DEBT_HORIZON) - (self.full_until - now).max(0);
+        (debt, if room > 0 { debt.min(self.bytes_in(room) as i64) } else { 0 })
+    }
+
+    /// Books a slot for the control traffic of `demand`.
+    pub fn claim_urgently(&mut self, now: Time, cost_bytes: i64, demand: Demand) -> Option<Claim> {
+        if demand.control_bytes == 0 || self.urgent.slot.is_some() {
+            return None;
+        }
+        let bytes = demand.control_bytes.min(self.bytes_in(URGENT_SLOT_MAX).max(10 * demand.claim_bytes)) as i64;
+        let (now, airtime) = (micros(now), self.airtime_of(bytes));
+        let (debt, owed) = self.debt(now, cost_bytes, demand);
+        self.paid_bytes += debt;
+        self.urgent.book(now, self.full_until, bytes, airtime);
+        self.slot.iter_mut().for_each(|slot| slot.starts_at += airtime);
+        Some(Claim { urgent: airtime as u32, ..self.book(now, owed + bytes) })
+    }
+
     /// Books a slot for `demand`, and any airtime that we have used without one.
-    pub fn claim(&mut self, now: Time, cost_bytes: i64, demand: Demand) -> Option<Claim> {
+    pub fn claim(&mut self, now: Time, cost_bytes: i64, mut demand: Demand) -> Option<Claim> {
         let (now, claim_bytes) = (micros(now), demand.claim_bytes as i64);
-        self.paid_bytes = self.paid_bytes.min(cost_bytes + SLACK_BYTES);
-        let debt = (cost_bytes - self.paid_bytes).max(0) + claim_bytes;
-        let room = DEBT_HORIZON - (self.full_until - now).max(0);
-        let owed = if room > 0 { debt.min(self.bytes_in(room) as i64) } else { 0 };
-        if demand.bytes == 0 {
+        let slack_bytes = SLACK_BYTES.min(self.bytes_in(SLOT_MAX) as i64);
+        self.paid_bytes = self.paid_bytes.min(cost_bytes + slack_bytes);
+        let (debt, owed) = self.debt(now, cost_bytes, demand);
+        let urgent_bytes = self.urgent.slot.map_or(0, |slot| slot.bytes as usize).min(demand.control_bytes);
+        (demand.bytes, demand.control_bytes) = (demand.bytes - urgent_bytes, demand.control_bytes - urgent_bytes);
+        if demand.bytes == 0 || self.has_slot() {
             self.backlog_since = self.backlog_since.filter(|_| self.slot.is_some());
             let is_overdue =
-                debt >= SLACK_BYTES.max(10 * claim_bytes) + self.slot.as_ref().map_or(0, |slot| slot.bytes);
+                debt >= slack_bytes.max(10 * claim_bytes) + self.slot.as_ref().map_or(0, |slot| slot.bytes);
             self.paid_bytes += if is_overdue { debt } else { 0 };
             return is_overdue.then(|| self.book(now, owed));
         }
@@ -272,7 +350,7 @@ impl Calendar {
         self.backlog_since = (slot.bytes < demand.bytes as i64).then_some(backlog_since);
         let asked = match self.backlog_since {
             Some(since) if since == now => SOUNDERS,
-            Some(_) if !self.has_news(now + SOUNDING_INTERVAL) => SOUNDERS_MAX,
+            Some(_) if !self.has_news(now + self.paced(SOUNDING_INTERVAL)) => SOUNDERS_MAX,
             _ => 0,
         };
         self.paid_bytes += debt;
@@ -284,7 +362,8 @@ impl Calendar {
     fn next_slot(&mut self, now: Micros, demand: Demand) -> Slot {
         // A box is done, slow or dead only if claims from well after its slot have come through, and none of its own.
         let slots = self.neighbours.values().filter_map(|neighbour| Some((neighbour.slot?, neighbour.spraying)));
-        let busy = slots.filter(|&((at, _), _)| self.news_at < at + ROUND / 2 && now < at + IDLE);
+        let (news_at, round, idle) = (self.news_at, self.paced(ROUND), self.paced(IDLE));
+        let busy = slots.filter(|&((at, _), _)| news_at < at + round / 2 && now < at + idle);
         let others: Micros = busy.clone().map(|((_, airtime), _)| airtime).sum();
         self.busy_boxes = 1 + busy.clone().count() as i64;
         let turn = turn_length(demand.spraying, busy.filter_map(|(_, spraying)| spraying), self.busy_boxes);
@@ -299,7 +378,7 @@ impl Calendar {
             starts_at: self.full_until.max(now),
             bytes,
             turn_at: self.slot_opened_at + others * 7 / 8,
-            blind_turn_at: self.slot_opened_at + (self.airtime_of(bytes) * self.boxes).min(IDLE),
+            blind_turn_at: self.slot_opened_at + (self.airtime_of(bytes) * self.boxes).min(self.paced(IDLE)),
         }
     }
 
@@ -315,6 +394,7 @@ impl Calendar {
             total: self.total,
             ahead,
             is_for_slot: false,
+            urgent: 0,
             asked: 0,
             spraying: None,
         }

@@ -130,7 +130,7 @@ impl Callee {
         match self.served.get_mut(&(from, call)) {
             Some(served) => {
                 served.heard_at = courier.now();
-                if !sending.repeat_or_insist(MessageId::reply(call), from, !quiet) && !quiet {
+                if !sending.repeat_or_insist(MessageId::reply(call), from, !quiet, courier) && !quiet {
                     served.acknowledged = true;
                     courier.send(from, served.class, &Frame::Received(call));
                 }
@@ -155,7 +155,7 @@ impl Callee {
         let head: ReplyHead = reply.as_ref().map(|_| ()).map_err(|&error| error);
         let message = Message { head: wire::encode(&head), body: reply.unwrap_or_default() };
         context.sending.start(MessageId::reply(id.call), served.class, message, &[id.from], false, &context.courier);
-        context.sending.repeat_or_insist(MessageId::reply(id.call), id.from, served.acknowledged);
+        context.sending.repeat_or_insist(MessageId::reply(id.call), id.from, served.acknowledged, &mut context.courier);
     }
 
     pub fn close(&mut self, from: NodeId, call: CallId, context: &mut Context) {

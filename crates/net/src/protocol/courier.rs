@@ -15,6 +15,9 @@ use xorcast_model::{NodeId, SegmentId};
 use super::clock::{Clock, Time};
 use super::frame::Frame;
 use super::header::{Audience, DATAGRAM_BYTES_MAX, FRAMING_BYTES, Header, Introduction, SHORT_COUNTER_BITS};
+use super::paths::Paths;
+use super::pieces::{self, PIECE_BYTES_MAX};
+use super::ration::Ration;
 use super::replay::Novelty;
 use super::session::{Binding, FrameKey, Session, TAG_BYTES, extract};
 use super::topology::{Segment, Topology};
@@ -25,6 +28,14 @@ const HELLO_INTERVAL_MIN: Duration = Duration::from_millis(25);
 const ISOLATED_AFTER: Duration = Duration::from_millis(320);
 /// A peer that has missed this many of our frames might misread a short counter.
 const SHORT_FRAMES_MAX: u64 = 1 << (SHORT_COUNTER_BITS - 3);
+/// Frames that no later one would show to be lost are sent twice, for this long after we last saw a loss.
+const LOSS_MEMORY: Duration = Duration::from_secs(60);
+/// Only those that take no longer: any frame at 200 Mbit/s, and none below 10.
+const COPY_AIRTIME_MAX_US: u64 = 64;
+/// Of bulk, only those that are this short, and only while the segment has room.
+const BULK_COPY_BYTES_MAX: usize = 256;
+/// Long enough for the answer to the one before.
+const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Copy)]
 pub struct Identity {
@@ -34,6 +45,7 @@ pub struct Identity {
     pub first_counter: u64,
 }
 
+#[derive(Clone)]
 pub struct Datagram {
     /// `None` for multicast.
     pub to: Option<NodeId>,
@@ -93,6 +105,10 @@ pub struct Courier {
     pub changes: Vec<Change>,
     /// The boxes of other segments that are down.
     pub written_off: BTreeSet<NodeId>,
+    pub paths: Paths,
+    pub segment_is_busy: bool,
+    lost_at: Option<Time>,
+    probe_ration: Ration,
     cluster_keys: Vec<Prk>,
     key: FrameKey,
     counter: u64,
@@ -107,13 +123,17 @@ impl Courier {
             me,
             segment: topology.grid.segment_of(me).ok_or_else(|| ConfigError(format!("there is no box {me}")))?,
             incarnation,
+            clock: Clock::new(topology.slowness),
             topology,
-            clock: Clock::default(),
             counters: Counters::default(),
             cost_bytes: 0,
             outbox: Vec::new(),
             changes: Vec::new(),
             written_off: BTreeSet::new(),
+            paths: Paths::default(),
+            segment_is_busy: false,
+            lost_at: None,
+            probe_ration: Ration::default(),
             cluster_keys: keys.keys.iter().map(extract).collect(),
             key: FrameKey::derive(&extract(keys.sending_key()?), me, incarnation),
             counter: first_counter,
@@ -137,6 +157,8 @@ impl Courier {
                 session.rekey(&self.cluster_keys, node, *incarnation);
             }
         }
+        self.clock.slowness = topology.slowness;
+        self.paths.retain(|node| topology.grid.members.contains_key(&node));
         self.topology = topology;
         Ok(())
     }
@@ -205,6 +227,53 @@ impl Courier {
         self.send_with(to, class, frame, [&[], &[]]);
     }
 
+    /// For a frame whose loss only a timer would mend.
+    pub fn send_surely(&mut self, to: NodeId, class: Class, frame: &Frame) {
+        self.send(to, class, frame);
+        self.copy_last(class == Class::Control);
+    }
+
+    pub fn note_loss(&mut self) {
+        self.lost_at = Some(self.now());
+    }
+
+    /// Sends the latest datagram again, if packets get lost and that is cheap. The receiver drops the second to arrive.
+    pub fn copy_last(&mut self, is_urgent: bool) {
+        let is_lossy = self.lost_at.is_some_and(|at| self.now() < at + LOSS_MEMORY);
+        let Some(last) = self.outbox.last().filter(|_| is_lossy) else { return };
+        let airtime_bytes_max = self.own_segment().share_bits_per_second / 8 * COPY_AIRTIME_MAX_US / 1_000_000;
+        let has_room = is_urgent || !self.segment_is_busy && last.bytes.len() <= BULK_COPY_BYTES_MAX;
+        if has_room && (last.bytes.len() + FRAMING_BYTES) as u64 <= airtime_bytes_max {
+            self.post(last.clone());
+        }
+    }
+
+    pub fn suspect_path(&mut self, to: NodeId) {
+        self.topology.grid.segment_of(to).inspect(|&segment| self.paths.suspect(segment, to, self.clock.awake));
+    }
+
+    pub fn next_probe_at(&self) -> Option<Time> {
+        Some(self.paths.next_timer()?.max(self.probe_ration.free_at()))
+    }
+
+    pub fn send_probes(&mut self) {
+        while self.next_probe_at().is_some_and(|at| at <= self.now())
+            && let Some((to, len)) = self.paths.next_probe(self.now(), PROBE_INTERVAL)
+        {
+            let probe = Frame::Probe(len as u16);
+            let padding = len - Header::len(false, false) - xorcast_model::wire::encode(&probe).len() - TAG_BYTES;
+            let binding = Binding { receiver: to, tag: self.incarnation_of(to).map_or(0, Incarnation::tag) };
+            self.seal(
+                Recipient::One(binding),
+                None,
+                Class::Control,
+                &probe,
+                [&[0; DATAGRAM_BYTES_MAX][..padding], &[]],
+            );
+            self.probe_ration.spend(&self.clock, len as u64, &self.topology.segments[&self.segment]);
+        }
+    }
+
     /// Returns the frame's counter.
     pub fn send_with(&mut self, to: NodeId, class: Class, frame: &Frame, payload: [&[u8]; 2]) -> u64 {
         let peer = self.peers.entry(to).or_default();
@@ -259,17 +328,27 @@ impl Courier {
         self.counter += 1;
         let mut bytes = Vec::with_capacity(payload[0].len() + payload[1].len() + 80);
         let isolated = self.is_isolated_from(to);
-        Header { class, sender: self.me, isolated, audience, counter, introduction }.write(&mut bytes);
+        let header = Header { class, sender: self.me, is_piece: false, isolated, audience, counter, introduction };
+        header.write(&mut bytes);
         let header_len = bytes.len();
         let mut bytes = postcard::to_extend(frame, bytes).expect("postcard can write every frame");
         payload.iter().for_each(|part| bytes.extend_from_slice(part));
         self.key.seal(counter, binding, &mut bytes, header_len);
         assert!(bytes.len() <= DATAGRAM_BYTES_MAX, "a frame outgrew the MTU");
-        let airtime = bytes.len() + FRAMING_BYTES;
-        self.counters.sent[class] += airtime as u64;
-        self.cost_bytes += airtime as i64;
-        self.outbox.push(Datagram { to, class, bytes });
+        let fits = || bytes.len() <= self.paths.bytes_max(|| self.topology.grid.segment_of(to.unwrap_or(self.me)));
+        if bytes.len() <= PIECE_BYTES_MAX || matches!(frame, Frame::Probe(_)) || fits() {
+            self.post(Datagram { to, class, bytes });
+        } else {
+            pieces::split(header, &bytes).into_iter().for_each(|bytes| self.post(Datagram { to, class, bytes }));
+        }
         counter
+    }
+
+    fn post(&mut self, datagram: Datagram) {
+        let airtime = datagram.bytes.len() + FRAMING_BYTES;
+        self.counters.sent[datagram.class] += airtime as u64;
+        self.cost_bytes += airtime as i64;
+        self.outbox.push(datagram);
     }
 
     /// Decrypts into `plain`. Whatever is dropped is counted, unless it is for other boxes.
@@ -312,7 +391,10 @@ impl Courier {
         let session = peer.session.as_mut().expect("the session was entered above");
         match session.window.record(counter) {
             Novelty::New => {}
-            Novelty::Repeated => return Err(Dropped::Repeated),
+            Novelty::Repeated => {
+                self.cost_bytes += if self.is_local(from) { 0 } else { (datagram.len() + FRAMING_BYTES) as i64 };
+                return Err(Dropped::Repeated);
+            }
             Novelty::Late => return Err(Dropped::Late),
         }
         if names_us {
@@ -326,8 +408,12 @@ impl Courier {
         if fresh && !isolated {
             peer.heard_at = Some(self.clock.awake);
         }
-        if let Frame::Hello(number) = frame {
-            self.send(from, Class::Control, &Frame::Welcome(number));
+        match frame {
+            Frame::Hello(number) => self.send(from, Class::Control, &Frame::Welcome(number)),
+            Frame::Probe(len) => self.send(from, Class::Control, &Frame::Probed(len)),
+            Frame::Probed(len) if fresh => self.paths.note_passed(from, len.into()),
+            Frame::Resent(_) | Frame::Parity(_) => self.note_loss(),
+            _ => {}
         }
         if !multicast && !names_us {
             self.greet(from);

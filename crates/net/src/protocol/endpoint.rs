@@ -3,6 +3,7 @@
 //! Its owner calls `advance` with the time, then any of the inputs, then `poll`. It sends the datagrams, acts on the
 //! events, and comes back by the deadline.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +17,11 @@ use super::clock::Time;
 use super::context::{Context, Event};
 use super::courier::{Arrival, Courier, Datagram, Identity};
 use super::frame::{Claim, FULL_FRAME_BYTES, Fragment, Frame};
-use super::header::FRAMING_BYTES;
+use super::header::{FRAMING_BYTES, Header};
 use super::health::Watch;
 use super::incoming::opening_limit;
+use super::paths::Paths;
+use super::pieces::{PIECE_BYTES_MAX, Pieces};
 use super::schedule::Work;
 use super::sprays::{Spray, Sprays};
 use super::topology::Topology;
@@ -28,7 +31,7 @@ use crate::{CallError, ConfigError, Counters, Incarnation, KeyRing, Service};
 const TURN_BYTES_MAX: i64 = 44 * FULL_FRAME_BYTES as i64;
 /// Bulk goes without a slot only if there is no more of it than this.
 const UNBOOKED_BULK_BYTES_MAX: usize = 4 * FULL_FRAME_BYTES;
-const CLAIM_BYTES: usize = 108;
+const CLAIM_BYTES: usize = 109;
 /// The other side's part of a call is dropped when it has not been mentioned for this long.
 const CALL_EXPIRY: Duration = Duration::from_secs(7);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,6 +48,7 @@ pub struct Endpoint {
     caller: Caller,
     callee: Callee,
     sprays: Sprays,
+    pieces: Pieces,
     sweep_at: Time,
     plain: Vec<u8>,
 }
@@ -55,8 +59,8 @@ impl Endpoint {
         let calendar = Calendar::new(courier.me);
         let (sending, receiving, schedule, events) = Default::default();
         let context = Context { health: Watch::new(&courier), courier, sending, receiving, schedule, events };
-        let (caller, callee, sprays, sweep_at, plain) = Default::default();
-        let mut endpoint = Self { context, calendar, caller, callee, sprays, sweep_at, plain };
+        let (caller, callee, sprays, pieces, sweep_at, plain) = Default::default();
+        let mut endpoint = Self { context, calendar, caller, callee, sprays, pieces, sweep_at, plain };
         endpoint.configure_calendar();
         Ok(endpoint)
     }
@@ -86,8 +90,17 @@ impl Endpoint {
         !self.context.health.deaf().is_empty()
     }
 
+    pub fn lossy(&self) -> &BTreeSet<NodeId> {
+        self.context.health.lossy()
+    }
+
+    pub fn paths(&self) -> &Paths {
+        &self.context.courier.paths
+    }
+
     pub fn advance(&mut self, now: Time) {
         self.context.courier.clock.advance(now);
+        self.context.courier.segment_is_busy = self.calendar.is_busy(now);
     }
 
     pub fn call(&mut self, order: Order) {
@@ -108,6 +121,19 @@ impl Endpoint {
     }
 
     pub fn handle_datagram(&mut self, datagram: &[u8]) {
+        let Some((header, len)) = Header::read(datagram).filter(|(header, _)| header.is_piece) else {
+            return self.handle_whole(datagram);
+        };
+        let courier = &mut self.context.courier;
+        if !courier.is_member(header.sender) || datagram.len() > PIECE_BYTES_MAX {
+            courier.counters.damaged += 1;
+        } else if let Some(whole) = self.pieces.join(&header, &datagram[len..]) {
+            courier.cost_bytes += if courier.is_local(header.sender) { 0 } else { (2 * len + FRAMING_BYTES) as i64 };
+            self.handle_whole(&whole);
+        }
+    }
+
+    fn handle_whole(&mut self, datagram: &[u8]) {
         let mut plain = std::mem::take(&mut self.plain);
         let opened = self.context.courier.open(datagram, &mut plain);
         self.apply_changes();
@@ -150,19 +176,19 @@ impl Endpoint {
                 if status.message.is_reply() {
                     self.callee.keep(from, call, now);
                 }
-                if !context.sending.handle_status(from, &status, now) && !status.message.is_reply() {
+                if !context.sending.handle_status(from, &status, courier) && !status.message.is_reply() {
                     courier.send(from, arrival.class, &Frame::Close(call));
                 }
             }
             Frame::Received(call) => _ = self.caller.note_delivered(call, from, context),
             Frame::Close(call) => self.callee.close(from, call, context),
             Frame::Gone(call) => self.caller.finish(call, from, Err(CallError::Unreachable), context),
-            Frame::Hello(_) | Frame::Welcome(_) => {}
+            Frame::Hello(_) | Frame::Welcome(_) | Frame::Probe(_) | Frame::Probed(_) => {}
             // Two segments may share a wire and a multicast address by mistake.
             Frame::Claim(_) | Frame::Roll(_) if !courier.is_local(from) => {}
             Frame::Claim(claim) => self.handle_claim(from, claim),
             Frame::Roll(roll) => context.health.handle_roll(roll, arrival, courier),
-            Frame::Pulse { following, deaf } => context.health.handle_pulse(from, following, deaf, courier),
+            Frame::Pulse(pulse) => context.health.handle_pulse(from, pulse, courier),
             // If the sender can hear this, its next summary will count.
             Frame::Summary(_) if arrival.isolated => courier.greet(from),
             Frame::Summary(summary) => context.health.handle_summary(from, summary, courier),
@@ -210,9 +236,9 @@ impl Endpoint {
         self.handle_timers();
         self.transmit();
         let Context { courier, health, sending, events, .. } = &mut self.context;
-        let slot_at = self.calendar.opens_at().map(|at| courier.now() + at.saturating_sub(courier.clock.real));
-        let timers = [slot_at, sending.next_timer(), self.caller.next_timer()];
-        let deadline = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
+        let timers = [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at()];
+        let alarm = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
+        let deadline = self.calendar.next_timer().map_or(alarm, |slot_at| slot_at.min(alarm));
         Output { datagrams: std::mem::take(&mut courier.outbox), events: std::mem::take(events), deadline }
     }
 
@@ -223,6 +249,7 @@ impl Endpoint {
         if let Some((health, fallen)) = context.health.take_change(&context.courier) {
             let courier = &mut context.courier;
             courier.written_off = health.down.iter().copied().filter(|&node| !courier.is_local(node)).collect();
+            courier.paths.retain(|node| !health.down.contains(&node));
             context.events.push(Event::Health(health));
             context.sending.suspect(&fallen, now);
             self.configure_calendar();
@@ -231,9 +258,14 @@ impl Endpoint {
         if self.caller.next_timer().is_some_and(|at| at <= now) {
             self.caller.resume(context);
         }
-        for (request, node) in context.sending.handle_timers(&mut context.courier, &context.health) {
-            self.caller.finish(request.call(), node, Err(CallError::Unreachable), context);
+        for (message, node) in context.sending.handle_timers(&mut context.courier, &context.health) {
+            if message.is_reply() {
+                self.callee.close(node, message.call(), context);
+            } else {
+                self.caller.finish(message.call(), node, Err(CallError::Unreachable), context);
+            }
         }
+        context.courier.send_probes();
         // The health service wakes us often enough for this.
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_INTERVAL;
@@ -267,24 +299,27 @@ impl Endpoint {
             self.take_turn(work, FULL_FRAME_BYTES as i64);
             self.context.sending.enter_ready(&mut self.context.schedule);
         }
-        let demand = Demand { spraying: self.sprays.earliest(), ..self.demand(self.calendar.demand_bytes_max()) };
+        let demand = self.demand(self.calendar.demand_bytes_max(), !self.calendar.has_slot());
+        let demand = Demand { spraying: self.sprays.earliest(), ..demand };
         let Context { courier, health, .. } = &mut self.context;
-        if let Some(claim) = self.calendar.claim(now, courier.cost_bytes, demand) {
-            // It goes ahead of the burst, which would delay it, and at worst leave no room for it in the queue.
-            let burst = courier.outbox.len();
+        let urgent = self.calendar.claim_urgently(now, courier.cost_bytes, demand);
+        // Claims go ahead of the burst, which would delay them, and at worst leave no room for them in the queue.
+        let burst = courier.outbox.len();
+        for claim in urgent.into_iter().chain(self.calendar.claim(now, courier.cost_bytes, demand)) {
             health.broadcast(&Frame::Claim(claim), courier);
-            courier.outbox.rotate_left(burst);
         }
+        courier.outbox.rotate_left(burst);
     }
 
     fn take_turn(&mut self, work: Work, bytes: i64) {
         let Context { courier, sending, receiving, schedule, .. } = &mut self.context;
-        let cost_bytes_max = courier.cost_bytes + bytes;
+        let (cost_bytes, cost_bytes_max) = (courier.cost_bytes, courier.cost_bytes + bytes);
         match work {
             Work::Send(key) => sending.take_turn(key, cost_bytes_max, courier),
             Work::Credit(key) => receiving.take_turn(key, bytes as usize, courier, schedule),
             Work::Spray(ticket) => self.sprays.take_turn(ticket, cost_bytes_max, &mut self.context),
         }
+        self.context.schedule.charge(self.context.courier.cost_bytes - cost_bytes);
     }
 
     /// Control traffic may. So may a little bulk, if it leaves as much for control. A spray waits for its greetings.
@@ -293,16 +328,16 @@ impl Endpoint {
         let schedule = &self.context.schedule;
         schedule.has_control()
             || !self.calendar.has_slot()
-                && self.demand(bytes_max + 1).bytes <= bytes_max
+                && self.demand(bytes_max + 1, true).bytes <= bytes_max
                 && !schedule.iter().any(|(_, work)| matches!(work, Work::Spray(_)))
     }
 
     /// Stops counting at `bytes_max`.
-    fn demand(&self, bytes_max: usize) -> Demand {
+    fn demand(&self, bytes_max: usize, with_bulk: bool) -> Demand {
         let Context { health, sending, receiving, schedule, .. } = &self.context;
         let mut demand = Demand { claim_bytes: CLAIM_BYTES * (1 + health.deaf().len()), ..Demand::default() };
         for (is_control, work) in schedule.iter() {
-            if demand.bytes >= bytes_max {
+            if demand.bytes >= bytes_max || !is_control && !with_bulk {
                 break;
             }
             let bytes = match work {

@@ -69,12 +69,11 @@ pub enum Frame {
     Welcome(u64),
     Claim(Claim),
     Roll(Roll),
-    /// The answer to a roll call.
-    Pulse {
-        following: bool,
-        deaf: bool,
-    },
+    Pulse(Pulse),
     Summary(Summary),
+    /// Its payload pads the datagram to this length.
+    Probe(u16),
+    Probed(u16),
 }
 
 impl Frame {
@@ -134,6 +133,8 @@ pub struct Claim {
     pub ahead: u32,
     /// Otherwise the airtime has been used already.
     pub is_for_slot: bool,
+    /// How much of the airtime is a slot for control traffic, which goes ahead of all others.
+    pub urgent: u32,
     /// How many of the first boxes of the segment are to answer with a claim, so that the sender has news.
     pub asked: u8,
     pub spraying: Option<Spraying>,
@@ -153,9 +154,19 @@ pub struct Roll {
     pub down: Runs,
     /// The boxes of this segment that multicast does not reach.
     pub deaf: Runs,
+    pub lossy: Runs,
     /// The monitors of other segments, for a successor.
     pub monitors: Runs,
     pub incarnations: Vec<(NodeId, Incarnation)>,
+}
+
+/// The answer to a roll call.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub following: bool,
+    pub deaf: bool,
+    /// And not a copy of the roll call by unicast.
+    pub answers_multicast: bool,
 }
 
 /// A monitor's account of its own segment, for the other monitors.
@@ -164,6 +175,7 @@ pub struct Summary {
     pub monitor: NodeId,
     pub followers: u16,
     pub down: Runs,
+    pub lossy: Runs,
     pub incarnations: Vec<(NodeId, Incarnation)>,
 }
 

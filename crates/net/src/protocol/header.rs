@@ -12,7 +12,9 @@ use xorcast_model::NodeId;
 
 use crate::{Class, Incarnation};
 
-const VERSION: u8 = 3;
+/// The fourth. It has two bits, and 0 marks a piece.
+const VERSION: u8 = 1;
+const PIECE: u8 = 0;
 
 pub const IP_AND_UDP_BYTES: usize = 20 + 8;
 /// Those and the Ethernet header.
@@ -62,6 +64,8 @@ pub struct Introduction {
 pub struct Header {
     pub class: Class,
     pub sender: NodeId,
+    /// What follows is half of another datagram.
+    pub is_piece: bool,
     /// The sender has heard no box lately, or has given the receiver up. So the frame does not show that it can be reached.
     pub isolated: bool,
     /// Present in multicast frames.
@@ -79,7 +83,8 @@ impl Header {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         let form = u8::from(self.introduction.is_some()) << 1 | u8::from(self.audience.is_some());
-        out.put_u8(u8::from(self.isolated) << 7 | VERSION << 5 | (self.class as u8) << 2 | form);
+        let version = if self.is_piece { PIECE } else { VERSION };
+        out.put_u8(u8::from(self.isolated) << 7 | version << 5 | (self.class as u8) << 2 | form);
         out.put_u16(self.sender.0);
         if let Some(audience) = self.audience {
             out.put_u32(audience.places);
@@ -98,7 +103,8 @@ impl Header {
         let first = *bytes.first()?;
         let (isolated, long, multicast) = (first >> 7 != 0, first & 2 != 0, first & 1 != 0);
         let len = Self::len(multicast, long);
-        if first >> 5 & 3 != VERSION || bytes.len() < len {
+        let (version, is_piece) = (first >> 5 & 3, first >> 5 & 3 == PIECE);
+        if version != VERSION && !is_piece || bytes.len() < len {
             return None;
         }
         let class = *Class::ALL.get(usize::from(bytes.get_u8() >> 2 & 7))?;
@@ -111,6 +117,6 @@ impl Header {
             receiver_tag: bytes.get_u32(),
             acquainted: bytes.get_u8() != 0,
         });
-        Some((Self { class, sender, isolated, audience, counter, introduction }, len))
+        Some((Self { class, sender, is_piece, isolated, audience, counter, introduction }, len))
     }
 }

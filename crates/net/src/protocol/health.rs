@@ -14,7 +14,7 @@ use xorcast_model::NodeId;
 
 use super::clock::Time;
 use super::courier::{Arrival, Courier};
-use super::frame::{Frame, Roll, Runs, Summary};
+use super::frame::{Frame, Pulse, Roll, Runs, Summary};
 use super::header::Audience;
 use super::monitor::Monitor;
 use crate::{Class, Health};
@@ -34,6 +34,7 @@ const DEAF_AFTER: Duration = Duration::from_millis(900);
 pub struct Findings {
     pub down: BTreeSet<NodeId>,
     pub deaf: BTreeSet<NodeId>,
+    pub lossy: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +66,8 @@ pub struct Watch {
     stale: bool,
     /// Since when roll calls have come by unicast alone.
     unicast_only_since: Option<Time>,
+    /// We have stepped down once, to see whether the packets that seemed lost everywhere were lost on our own cable.
+    has_resigned: bool,
 }
 
 impl Watch {
@@ -75,7 +78,7 @@ impl Watch {
             other_monitors: Runs::default(),
             take_over_at: takeover_time(&findings, None, courier),
         };
-        Self { role, findings, down: BTreeSet::new(), stale: false, unicast_only_since: None }
+        Self { role, findings, down: BTreeSet::new(), stale: false, unicast_only_since: None, has_resigned: false }
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
@@ -88,6 +91,14 @@ impl Watch {
 
     pub fn deaf(&self) -> &BTreeSet<NodeId> {
         &self.findings.deaf
+    }
+
+    pub fn is_lossy(&self, node: NodeId) -> bool {
+        self.findings.lossy.contains(&node)
+    }
+
+    pub fn lossy(&self) -> &BTreeSet<NodeId> {
+        &self.findings.lossy
     }
 
     /// Sends to all boxes of the segment: by multicast, and by unicast to those that it does not reach.
@@ -127,20 +138,28 @@ impl Watch {
         };
         self.unicast_only_since = if arrival.multicast { None } else { self.unicast_only_since.or(Some(now)) };
         let deaf = self.unicast_only_since.is_some_and(|since| now >= since + DEAF_AFTER);
-        courier.send(arrival.from, Class::Control, &Frame::Pulse { following, deaf });
+        let pulse = Pulse { following, deaf, answers_multicast: arrival.multicast };
+        courier.send(arrival.from, Class::Control, &Frame::Pulse(pulse));
+        // We are being chased, so the roll call or our answer was most likely lost.
+        let was_following = matches!(self.role, Role::Follower { leader: Some(it), .. } if it.monitor == arrival.from);
+        if was_following && !arrival.multicast {
+            courier.note_loss();
+        }
         if following {
             roll.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
             let members = |runs: &Runs| runs.iter().map(NodeId).filter(|&node| courier.is_member(node)).collect();
-            self.findings = Findings { down: members(&roll.down), deaf: members(&roll.deaf) };
+            self.findings =
+                Findings { down: members(&roll.down), deaf: members(&roll.deaf), lossy: members(&roll.lossy) };
+            self.has_resigned &= self.findings.lossy.contains(&courier.me);
             self.stale = true;
             let take_over_at = takeover_time(&self.findings, Some(arrival.from), courier);
             self.role = Role::Follower { leader: Some(standing), other_monitors: roll.monitors, take_over_at };
         }
     }
 
-    pub fn handle_pulse(&mut self, from: NodeId, following: bool, deaf: bool, courier: &Courier) {
+    pub fn handle_pulse(&mut self, from: NodeId, pulse: Pulse, courier: &Courier) {
         if let Role::Monitor(monitor) = &mut self.role {
-            self.stale |= monitor.handle_pulse(from, following, deaf, &mut self.findings, courier);
+            self.stale |= monitor.handle_pulse(from, pulse, &mut self.findings, courier);
         }
     }
 
@@ -167,11 +186,16 @@ impl Watch {
             return;
         }
         if let Role::Follower { other_monitors, .. } = &self.role {
-            self.role = Role::Monitor(Box::new(Monitor::new(other_monitors, courier)));
+            self.role = Role::Monitor(Box::new(Monitor::new(other_monitors, &self.findings, courier)));
         }
         if let Role::Monitor(monitor) = &mut self.role {
             monitor.tick(&mut self.findings, courier);
             self.stale = true;
+            if !self.has_resigned && monitor.loses_much(courier) {
+                let take_over_at = courier.now() + 2 * TAKEOVER_AFTER;
+                self.role = Role::Follower { leader: None, other_monitors: monitor.other_monitors(), take_over_at };
+                self.has_resigned = true;
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use crate::Class;
 
 /// How far a sender may run ahead of our first gap: 120 ms at 200 Mbit/s, enough for a few rounds of repair.
 const WINDOW_FRAGMENTS: usize = 2048;
-const WANTED_BYTES_MAX: usize = 1200;
+const WANTED_BYTES_MAX: usize = 600;
 
 /// How many fragments may be sent before the receiver has answered. Both sides work it out.
 pub fn opening_limit(class: Class, remote: bool) -> usize {

@@ -1,11 +1,12 @@
 //! The protocol, free of sockets and clocks. From the wire upwards:
 //!
 //! - `header`, `session`, `courier`: sealed datagrams between incarnations of boxes
+//! - `paths`, `pieces`: paths that drop long datagrams
 //! - `frame`: what a datagram says
-//! - `calendar`, `stretch`, `schedule`: when this box may send, and what it sends first
-//! - `outgoing`, `incoming`, `parity`, `sending`, `receiving`: reliable messages to one box or many
+//! - `calendar`, `urgent`, `stretch`, `schedule`: when this box may send, and what it sends first
+//! - `outgoing`, `incoming`, `parity`, `stall`, `sending`, `receiving`: reliable messages to one box or many
 //! - `caller`, `callee`, `sprays`: calls and sprays
-//! - `health`, `monitor`, `gossip`: who is up
+//! - `health`, `monitor`, `gossip`, `loss`: who is up, and who loses packets
 //! - `endpoint`: all of it, for one box
 
 mod calendar;
@@ -21,9 +22,12 @@ mod gossip;
 mod header;
 mod health;
 mod incoming;
+mod loss;
 mod monitor;
 mod outgoing;
 mod parity;
+mod paths;
+mod pieces;
 mod ration;
 mod receiving;
 mod replay;
@@ -31,8 +35,10 @@ mod schedule;
 mod sending;
 mod session;
 mod sprays;
+mod stall;
 mod stretch;
 mod topology;
+mod urgent;
 
 pub use callee::RequestId;
 pub use caller::{Order, Ticket};

@@ -8,10 +8,11 @@ use xorcast_model::{NodeId, SegmentId};
 
 use super::clock::Time;
 use super::courier::Courier;
-use super::frame::{Frame, Roll, Runs, Summary};
+use super::frame::{Frame, Pulse, Roll, Runs, Summary};
 use super::gossip::Gossip;
 use super::header::Audience;
 use super::health::{Findings, Standing};
+use super::loss::{LOSSY_TRIES, Loss};
 use crate::Class;
 
 const ROLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -26,9 +27,10 @@ const ROLLS_PER_RETRY: u32 = 5;
 const SEARCH_AFTER: Duration = Duration::from_millis(300);
 const SEGMENT_DOWN_AFTER: Duration = Duration::from_millis(1000);
 
-const DOWN_BYTES_MAX: usize = 1000;
+const DOWN_BYTES_MAX: usize = 720;
 const LIST_BYTES_MAX: usize = 150;
-const ROLL_BYTES_MAX: usize = 1380;
+/// It passes an MTU of 1,280 whole, since no transfer would show that it is too long.
+const ROLL_BYTES_MAX: usize = 1200;
 
 #[derive(Default)]
 struct Attendance {
@@ -46,6 +48,7 @@ struct OtherSegment {
 
 pub struct Monitor {
     attendance: BTreeMap<NodeId, Attendance>,
+    losses: BTreeMap<NodeId, Loss>,
     others: BTreeMap<SegmentId, OtherSegment>,
     for_followers: Gossip,
     for_monitors: Gossip,
@@ -57,7 +60,7 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(other_monitors: &Runs, courier: &Courier) -> Self {
+    pub fn new(other_monitors: &Runs, findings: &Findings, courier: &Courier) -> Self {
         let now = courier.now();
         let other =
             |monitor: NodeId| Some((courier.topology.grid.segment_of(monitor)?, OtherSegment::new(monitor, now)));
@@ -65,7 +68,9 @@ impl Monitor {
         for_monitors.tell_once(courier.own_segment().members.iter().copied());
         // Our predecessor's silence counts towards the time that a box has to answer.
         let absent = || Attendance { chases: CHASES_MAX / 3, ..Attendance::default() };
+        let loss = |&node: &NodeId| (node, Loss::inherited(findings.lossy.contains(&node)));
         Self {
+            losses: courier.own_segment().members.iter().map(loss).collect(),
             attendance: courier.own_segment().members.iter().map(|&node| (node, absent())).collect(),
             others: other_monitors.iter().map(NodeId).filter_map(other).collect(),
             for_followers: Gossip::default(),
@@ -86,6 +91,18 @@ impl Monitor {
     fn followers(&self, courier: &Courier) -> u16 {
         let answers = self.attendance.values().filter_map(|attendance| attendance.followed_at);
         answers.filter(|&at| courier.clock.real < at + 2 * ROLL_INTERVAL).count() as u16
+    }
+
+    /// Whether most boxes of the segment seem to lose many packets, as they would if the fault were ours.
+    pub fn loses_much(&self, courier: &Courier) -> bool {
+        let severe = self.losses.values().filter(|loss| loss.is_severe()).count();
+        severe > 1 && 2 * severe > self.followers(courier).into()
+    }
+
+    pub fn other_monitors(&self) -> Runs {
+        let mut monitors: Vec<_> = self.others.values().map(|other| other.standing.monitor.0).collect();
+        monitors.sort_unstable();
+        Runs::new(monitors, LIST_BYTES_MAX)
     }
 
     /// If we do not yield, the rival is told why.
@@ -122,8 +139,7 @@ impl Monitor {
     pub fn handle_pulse(
         &mut self,
         from: NodeId,
-        following: bool,
-        deaf: bool,
+        Pulse { following, deaf, answers_multicast }: Pulse,
         findings: &mut Findings,
         courier: &Courier,
     ) -> bool {
@@ -134,6 +150,9 @@ impl Monitor {
             from,
             Attendance { called_at: None, chases: 0, followed_at: following.then_some(courier.clock.real) },
         );
+        if answers_multicast {
+            self.losses.entry(from).or_default().note_answer();
+        }
         _ = if deaf { findings.deaf.insert(from) } else { findings.deaf.remove(&from) };
         let returned = findings.down.remove(&from);
         if returned {
@@ -152,11 +171,12 @@ impl Monitor {
         }
         self.others.insert(segment, OtherSegment { standing, searches: 0 });
         summary.incarnations.iter().for_each(|&(node, incarnation)| courier.learn(node, incarnation));
-        let down: Vec<_> = summary.down.iter().collect();
+        let (down, lossy) = (Vec::from_iter(summary.down.iter()), Vec::from_iter(summary.lossy.iter()));
         let mut changed = false;
         for &node in &courier.topology.segments[&segment].members {
             let is_down = down.binary_search(&node.0).is_ok();
             changed |= if is_down { findings.down.insert(node) } else { findings.down.remove(&node) };
+            _ = if lossy.contains(&node.0) { findings.lossy.insert(node) } else { findings.lossy.remove(&node) };
         }
         if changed {
             self.hasten(false);
@@ -180,13 +200,12 @@ impl Monitor {
     }
 
     fn roll(&self, findings: &Findings, courier: &Courier) -> Roll {
-        let mut monitors: Vec<_> = self.others.values().map(|other| other.standing.monitor.0).collect();
-        monitors.sort_unstable();
         Roll {
             followers: self.followers(courier),
             down: Runs::new(findings.down.iter().map(|node| node.0), DOWN_BYTES_MAX),
             deaf: Runs::new(findings.deaf.iter().map(|node| node.0), LIST_BYTES_MAX),
-            monitors: Runs::new(monitors, LIST_BYTES_MAX),
+            lossy: Runs::new(findings.lossy.iter().map(|node| node.0), LIST_BYTES_MAX),
+            monitors: self.other_monitors(),
             incarnations: Vec::new(),
         }
     }
@@ -200,6 +219,7 @@ impl Monitor {
         if findings.deaf.len() * 2 > self.followers(courier).into() {
             findings.deaf.insert(me);
         }
+        self.judge_losses(findings, courier);
         let mut roll = self.roll(findings, courier);
         let room = ROLL_BYTES_MAX - xorcast_model::wire::encode(&roll).len();
         roll.incarnations = self.for_followers.next(courier, false, room);
@@ -216,6 +236,25 @@ impl Monitor {
         }
     }
 
+    fn judge_losses(&mut self, findings: &mut Findings, courier: &Courier) {
+        let (mut called, mut lossy) = (0, 0);
+        self.losses.retain(|&node, _| courier.is_local(node));
+        findings.lossy.retain(|&node| node != courier.me && courier.is_member(node));
+        for &node in courier.own_segment().members.iter().filter(|&&node| node != courier.me) {
+            let loss = self.losses.entry(node).or_default();
+            let is_lossy = loss.judge(findings.lossy.contains(&node));
+            _ = if is_lossy { findings.lossy.insert(node) } else { findings.lossy.remove(&node) };
+            if !findings.down.contains(&node) && !findings.deaf.contains(&node) {
+                loss.note_call();
+                (called, lossy) = (called + 1, lossy + u32::from(is_lossy));
+            }
+        }
+        // Like our hearing, our own cable is taken to be like most.
+        if 2 * lossy > called {
+            findings.lossy.insert(courier.me);
+        }
+    }
+
     fn chase(&mut self, findings: &mut Findings, courier: &mut Courier) {
         let now = courier.now();
         // A monitor that is itself slow makes up for the turns that it has missed.
@@ -227,7 +266,7 @@ impl Monitor {
             if courier.heard_at(node).is_some_and(|at| at > self.ticked_at) {
                 attendance.chases = 0;
             }
-            if attendance.chases >= CHASES_MAX {
+            if attendance.chases >= CHASES_MAX * if findings.lossy.contains(&node) { LOSSY_TRIES } else { 1 } {
                 *attendance = Attendance::default();
                 findings.down.insert(node);
                 (self.roll_at, self.summary_at) = (now, now);
@@ -235,6 +274,9 @@ impl Monitor {
             }
             for _ in 0..if overdue < CHASE_INTERVAL { 1 } else { turns } {
                 attendance.chases += 1;
+                if attendance.followed_at.is_some() {
+                    courier.note_loss();
+                }
                 courier.send(node, Class::Control, &roll);
             }
         }
@@ -246,13 +288,16 @@ impl Monitor {
         let is_due = now >= self.summary_at;
         let down = courier.own_segment().members.iter().filter(|node| findings.down.contains(node));
         let down = Runs::new(down.map(|node| node.0), DOWN_BYTES_MAX / 2);
+        let lossy = courier.own_segment().members.iter().filter(|node| findings.lossy.contains(node));
+        let lossy = Runs::new(lossy.map(|node| node.0), LIST_BYTES_MAX);
         let mut incarnations = Vec::new();
         if is_due {
             self.summary_at = now + ROLL_INTERVAL;
-            incarnations = self.for_monitors.next(courier, true, ROLL_BYTES_MAX - DOWN_BYTES_MAX / 2 - 16);
+            incarnations =
+                self.for_monitors.next(courier, true, ROLL_BYTES_MAX - DOWN_BYTES_MAX / 2 - LIST_BYTES_MAX - 16);
         }
-        let summary =
-            Frame::Summary(Summary { monitor: courier.me, followers: self.followers(courier), down, incarnations });
+        let followers = self.followers(courier);
+        let summary = Frame::Summary(Summary { monitor: courier.me, followers, down, lossy, incarnations });
 
         let mut searching = false;
         self.others.retain(|segment, _| topology.segments.contains_key(segment));

@@ -15,6 +15,7 @@ use super::frame::{
 };
 use super::header::Audience;
 use super::parity::{BLOCK_FRAGMENTS, Places, SPARE_PARITY, block_range, parity_count, xor};
+use super::stall::Losses;
 use crate::Class;
 
 /// In place of a frame counter, for a fragment that waits to be sent.
@@ -116,10 +117,16 @@ impl Outgoing {
         !self.stamps.is_empty()
     }
 
-    /// The first fragment that this receiver has lost, and how many it wants, if all have been sent and no repair waits.
-    pub fn losses(&self, status: &Status) -> Option<(u16, usize)> {
+    pub fn is_all_sent(&self) -> bool {
+        self.stamps.len() == fragments_in(self.len)
+    }
+
+    /// This receiver's, if it has any, all have been sent that may be, and no repair waits.
+    pub fn losses(&self, status: &Status) -> Option<Losses> {
         let is_settled = self.backlog_bytes() == 0 && was_overtaken(self.last_stamp, status.seen);
-        status.wanted.iter().next().filter(|_| is_settled).map(|first| (first, status.wanted.iter().count()))
+        let mut lost = status.wanted.iter().take_while(|&index| is_settled && usize::from(index) < self.stamps.len());
+        let (first, count) = (lost.next()?, 1 + lost.count());
+        Some(Losses { first, count, is_total: count + 1 >= self.stamps.len() })
     }
 
     pub fn repairs_waiting(&self) -> usize {
@@ -204,7 +211,7 @@ impl Outgoing {
             // Parity is lost at the same rate as data was.
             let extra = (need + SPARE_PARITY + need * need / range.len()).saturating_sub(under_way);
             let left = parity_count(range.len()) - sent.len();
-            if need > under_way + left {
+            if need > (under_way + left).min(range.len() / 2) {
                 // Such a receiver is slow, and must not keep the others waiting for what they have yet to be sent.
                 if self.stamps.len() == fragments {
                     self.resend_lost(status, range);

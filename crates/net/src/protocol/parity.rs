@@ -18,9 +18,9 @@ pub fn block_range(block: usize, fragments: usize) -> Range<usize> {
     (block * BLOCK_FRAGMENTS).min(fragments)..((block + 1) * BLOCK_FRAGMENTS).min(fragments)
 }
 
-/// How many parity fragments a block of this size has. Heavier loss is mended by resending.
+/// How many parity fragments a block of this size has.
 pub fn parity_count(block_fragments: usize) -> usize {
-    if block_fragments < BLOCK_FRAGMENTS_MIN { 0 } else { block_fragments / 2 }
+    if block_fragments < BLOCK_FRAGMENTS_MIN { 0 } else { block_fragments }
 }
 
 pub fn xor(into: &mut [u8], from: &[u8]) {

@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use super::clock::Time;
+use super::calendar::BUSY_BOXES_MAX;
+use super::clock::{Clock, Time};
 use super::topology::Segment;
 
 /// With their answers, the polls of all boxes take about twice this part of the share.
 const SHARE_ONE_IN: u64 = 8;
-/// On a larger segment, few boxes are busy at once.
-const BUSY_BOXES_MAX: usize = 32;
 /// So much of the ration may be used at once.
 const BURST: Duration = Duration::from_millis(250);
 
@@ -25,9 +24,9 @@ impl Ration {
         self.used_until.saturating_sub(BURST)
     }
 
-    pub fn spend(&mut self, now: Time, bytes: u64, segment: &Segment) {
+    pub fn spend(&mut self, clock: &Clock, bytes: u64, segment: &Segment) {
         let parts = SHARE_ONE_IN * segment.members.len().min(BUSY_BOXES_MAX) as u64;
         let lasts = Duration::from_secs_f64((bytes * 8 * parts) as f64 / segment.share_bits_per_second as f64);
-        self.used_until = self.used_until.max(now) + lasts;
+        self.used_until = self.used_until.max(clock.awake) + lasts.div_f64(clock.slowness);
     }
 }

@@ -112,7 +112,7 @@ impl Receiving {
             (false, false) => is_last || passed(STATUS_INTERVAL_FRAGMENTS),
         };
         if report {
-            courier.send(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
+            courier.send_surely(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
         }
         self.ask_for_credit(key, schedule);
         None
@@ -130,7 +130,7 @@ impl Receiving {
             Some(incoming) => incoming.status(message),
             None => Status { message, seen: arrival.counter as u32, limit: 0, wanted: Runs::default() },
         };
-        courier.send(arrival.from, arrival.class, &Frame::Status(status));
+        courier.send_surely(arrival.from, arrival.class, &Frame::Status(status));
         self.ask_for_credit((arrival.from, message), schedule);
     }
 
@@ -169,7 +169,7 @@ impl Receiving {
         if fragments > 0 {
             courier.cost_bytes += (incoming.bytes_of_credit(fragments) + fragments * FRAGMENT_OVERHEAD_BYTES) as i64;
             incoming.add_credit(fragments);
-            courier.send(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
+            courier.send_surely(key.0, incoming.class, &Frame::Status(incoming.status(key.1)));
             self.ask_for_credit(key, schedule);
         }
     }

@@ -23,13 +23,22 @@ pub enum Lane {
     Bulk,
     /// One after another, since every receiver must find room for all that the segment's boxes have begun.
     Multicast,
+    Spray,
 }
 
-/// Lanes in order of rank, except that the last three take turns. Inside a lane, all work takes turns.
+/// The two lanes of a pair take turns. The pairs get equal bytes, or a spray would take a whole slot for each short call.
+const PAIRS: [[Lane; 2]; 2] = [[Lane::Credit, Lane::Bulk], [Lane::Multicast, Lane::Spray]];
+
+/// Lanes in order of rank, except for the `PAIRS`. Inside a lane, all work takes turns.
 #[derive(Default)]
 pub struct Schedule {
-    lanes: [VecDeque<Work>; 5],
-    turn: usize,
+    lanes: [VecDeque<Work>; 6],
+    /// For each pair, which lane went last.
+    turns: [usize; 2],
+    /// What each pair has had since both have had work.
+    spent_bytes: [i64; 2],
+    /// The pair of the latest work.
+    serving: Option<usize>,
 }
 
 impl Schedule {
@@ -43,17 +52,30 @@ impl Schedule {
     }
 
     pub fn pop(&mut self) -> Option<Work> {
+        self.serving = None;
         self.lanes[Lane::Control as usize].pop_front().or_else(|| self.pop_bulk())
     }
 
     pub fn pop_bulk(&mut self) -> Option<Work> {
-        let [_, awaited, equals @ ..] = &mut self.lanes;
-        awaited.pop_front().or_else(|| {
-            (0..equals.len()).find_map(|_| {
-                self.turn = (self.turn + 1) % equals.len();
-                equals[self.turn].pop_front()
-            })
+        self.serving = None;
+        if let Some(work) = self.lanes[Lane::Awaited as usize].pop_front() {
+            return Some(work);
+        }
+        let has_work = PAIRS.map(|pair| pair.iter().any(|&lane| !self.lanes[lane as usize].is_empty()));
+        if has_work.contains(&false) {
+            self.spent_bytes = [0; 2];
+        }
+        let pair = (0..PAIRS.len()).filter(|&pair| has_work[pair]).min_by_key(|&pair| self.spent_bytes[pair])?;
+        self.serving = Some(pair);
+        (0..2).find_map(|_| {
+            self.turns[pair] ^= 1;
+            self.lanes[PAIRS[pair][self.turns[pair]] as usize].pop_front()
         })
+    }
+
+    /// Says what the latest work has cost.
+    pub fn charge(&mut self, bytes: i64) {
+        self.serving.inspect(|&pair| self.spent_bytes[pair] += bytes);
     }
 
     pub fn has_control(&self) -> bool {

@@ -12,10 +12,13 @@ use super::frame::{FRAGMENT_BYTES, FULL_FRAME_BYTES, Frame, MessageId, Status, f
 use super::header::Audience;
 use super::health::Watch;
 use super::incoming::opening_limit;
+use super::loss::LOSSY_TRIES;
 use super::outgoing::{Message, Outgoing, Target};
+use super::pieces::PIECE_BYTES_MAX;
 use super::ration::Ration;
 use super::receiving::SHORT_MESSAGE_BYTES_MAX;
 use super::schedule::{Lane, Schedule, Work};
+use super::stall::{Losses, Stall};
 use crate::Class;
 
 /// About a round trip on a busy segment. Between segments it is doubled.
@@ -36,8 +39,6 @@ const UNANSWERED_POLLS_MAX: u32 = 11;
 /// For a peer that the health service reports as down.
 const PROBES_MAX: u32 = 6;
 const PROBE_INTERVAL: Duration = Duration::from_millis(35);
-/// After this many rounds of multicast repair that bring it nothing, a receiver is served by unicast.
-const FRUITLESS_REPAIRS_MAX: u32 = 2;
 /// A reply this short is a receipt. Behind its sender's own bulk it would make a busy box look like a slow one.
 const RECEIPT_BYTES_MAX: usize = 16;
 
@@ -53,8 +54,7 @@ struct Leg {
     polls: u32,
     /// When we last polled, and how many polls in a row have brought no sign of life.
     unanswered: Option<(Time, u32)>,
-    /// Its losses after the last round of multicast repair, and for how many rounds they have been the same.
-    stuck: ((u16, usize), u32),
+    stall: Stall,
 }
 
 struct Transfer {
@@ -89,11 +89,28 @@ impl Transfer {
         self.legs.iter().filter(|(_, leg)| !leg.delivered).map(|(&node, _)| node)
     }
 
-    /// Giving up on multicast multiplies the airtime, so mere loss, however heavy, must not look like this.
-    fn multicast_fails_for(&mut self, node: NodeId, status: &Status) -> bool {
-        let Some((leg, losses)) = self.legs.get_mut(&node).zip(self.outgoing.losses(status)) else { return false };
-        leg.stuck = (losses, if losses == leg.stuck.0 { leg.stuck.1 + 1 } else { 0 });
-        leg.stuck.1 >= FRUITLESS_REPAIRS_MAX
+    /// It goes ahead of bulk.
+    fn is_urgent(&self) -> bool {
+        self.outgoing.class == Class::Control || self.outgoing.id.is_reply() && self.outgoing.len <= RECEIPT_BYTES_MAX
+    }
+
+    /// How long after its last frame it is first polled. The receiver of a whole reply answers without a slot.
+    fn first_patience(&self, far_bulk_wait: Duration) -> Duration {
+        let is_request = !self.outgoing.id.is_reply();
+        match self.is_far_bulk() && (is_request || self.outgoing.is_all_sent()) {
+            true => (far_bulk_wait * 2).clamp(POLL_AFTER, if is_request { Duration::MAX } else { 2 * POLL_AFTER }),
+            false => Duration::MAX,
+        }
+        .min(self.patience(far_bulk_wait))
+    }
+
+    fn note_losses(&mut self, node: NodeId, losses: Losses, courier: &mut Courier) {
+        let Some(leg) = self.legs.get_mut(&node) else { return };
+        courier.note_loss();
+        leg.stall.note_losses(losses, courier.now());
+        if self.outgoing.len > PIECE_BYTES_MAX && leg.stall.take_path_is_suspect() {
+            courier.suspect_path(node);
+        }
     }
 
     fn poll(&self, quiet: bool) -> Frame {
@@ -185,11 +202,10 @@ impl Sending {
             self.transfers.remove(&key);
         } else if !transfer.scheduled && transfer.outgoing.backlog_bytes() > 0 {
             transfer.scheduled = true;
-            let lane = match transfer.outgoing.class {
-                Class::Control => Lane::Control,
-                _ if key.0.is_reply() && transfer.outgoing.len <= RECEIPT_BYTES_MAX => Lane::Control,
-                _ if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
-                _ if key.1.is_none() && transfer.outgoing.len > SHORT_MESSAGE_BYTES_MAX => Lane::Multicast,
+            let lane = match key.1 {
+                _ if transfer.is_urgent() => Lane::Control,
+                Some(_) if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
+                None if transfer.outgoing.len > SHORT_MESSAGE_BYTES_MAX => Lane::Multicast,
                 _ => Lane::Bulk,
             };
             self.ready.push((lane, key));
@@ -213,7 +229,7 @@ impl Sending {
                 transfer.legs.insert(node, Leg { delivered: true, poll_at, polls: QUIET_POLLS, ..Leg::default() });
             let is_news = transfer.is_far_bulk() && before.is_some_and(|leg| !leg.delivered);
             if let Some(started_at) = transfer.started_at.filter(|_| is_news) {
-                let wait = (clock.real - started_at).min(*FAR_BULK_POLL_AFTER.end());
+                let wait = (clock.real - started_at).div_f64(clock.slowness).min(*FAR_BULK_POLL_AFTER.end());
                 let usual = self.far_bulk_wait;
                 self.far_bulk_wait = wait.clamp(usual.saturating_sub(WAIT_STEP), usual + WAIT_STEP);
             }
@@ -238,28 +254,37 @@ impl Sending {
     }
 
     /// Sends a short reply again, or has a reply acknowledged from now on. Returns whether it did the former.
-    pub fn repeat_or_insist(&mut self, id: MessageId, node: NodeId, insist: bool) -> bool {
+    pub fn repeat_or_insist(&mut self, id: MessageId, node: NodeId, insist: bool, courier: &mut Courier) -> bool {
         let Some((key, transfer)) = self.find(id, node) else { return false };
-        let repeat = transfer.unacknowledged && transfer.outgoing.has_started();
-        if repeat {
+        let (has_started, is_idle) = (transfer.outgoing.has_started(), transfer.outgoing.backlog_bytes() == 0);
+        let repeat = transfer.unacknowledged && has_started;
+        if repeat && is_idle {
+            transfer.note_losses(node, Losses::ONLY_FRAGMENT, courier);
             transfer.outgoing.resend(0);
-        } else if insist {
+        } else if insist && !repeat {
             transfer.unacknowledged = false;
+        } else if has_started && is_idle {
+            // A quiet poll comes from a caller that has had nothing of the reply.
+            transfer.poll_quietly(key, courier);
         }
         self.settle(key);
         repeat
     }
 
     /// Returns false if the box is no receiver of this message.
-    pub fn handle_status(&mut self, from: NodeId, status: &Status, now: Time) -> bool {
-        let far_bulk_wait = self.far_bulk_wait;
+    pub fn handle_status(&mut self, from: NodeId, status: &Status, courier: &mut Courier) -> bool {
+        let (now, far_bulk_wait) = (courier.now(), self.far_bulk_wait);
         let Some((key, transfer)) = self.find(status.message, from) else { return false };
         if transfer.legs[&from].delivered {
             return true;
         }
+        transfer.legs.entry(from).and_modify(|leg| leg.stall.note_answer());
+        if let Some(losses) = transfer.outgoing.losses(status) {
+            transfer.note_losses(from, losses, courier);
+        }
         if key.1.is_some() {
             transfer.outgoing.repair_by_resending(status);
-        } else if !transfer.multicast_fails_for(from, status) {
+        } else if !transfer.legs[&from].stall.multicast_fails() {
             transfer.outgoing.repair_by_parity(status);
         } else {
             let legs = transfer.legs.remove_entry(&from).into_iter().collect();
@@ -267,9 +292,10 @@ impl Sending {
                 Transfer { outgoing: transfer.outgoing.fork(), legs, scheduled: false, timer: None, ..*transfer };
             self.transfers.insert((key.0, Some(from)), fork);
             self.settle(key);
-            return self.handle_status(from, status, now);
+            return self.handle_status(from, status, courier);
         }
         let wait = match transfer.outgoing.backlog_bytes() {
+            _ if transfer.legs[&from].stall.is_hopeless(now) => Duration::ZERO,
             0 => (transfer.patience(far_bulk_wait) * (1 << transfer.legs[&from].polls.min(4)))
                 .min(WAITING_POLL_INTERVAL_MAX),
             _ => KEEPALIVE_INTERVAL,
@@ -301,7 +327,8 @@ impl Sending {
             if repairs > 2 || key.1.is_none() && fragments_in(transfer.outgoing.len) > 2 {
                 transfer.poll_quietly(key, courier);
             }
-            let poll_at = courier.now() + transfer.patience(self.far_bulk_wait);
+            courier.copy_last(transfer.is_urgent());
+            let poll_at = courier.now() + transfer.first_patience(self.far_bulk_wait);
             for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
                 (leg.poll_at, leg.polls) = (poll_at, 0);
             }
@@ -329,22 +356,26 @@ impl Sending {
         self.polling.iter().filter_map(Polling::next).min()
     }
 
-    /// Sends the polls that are due. Returns the callees that have fallen silent, with their requests.
+    /// Sends the polls that are due. Returns the messages that are given up, with their receivers.
     pub fn handle_timers(&mut self, courier: &mut Courier, health: &Watch) -> Vec<(MessageId, NodeId)> {
-        let (now, mut silent) = (courier.now(), Vec::new());
+        let (now, mut given_up) = (courier.now(), Vec::new());
         while let Some((_, key)) = self.next_poll().filter(|&(at, _)| at <= now) {
             let cost_before = courier.cost_bytes;
             let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
             let (patience, class, loud) =
                 (transfer.patience(self.far_bulk_wait), transfer.outgoing.class, transfer.poll(false));
             let busy = transfer.outgoing.backlog_bytes() > 0;
-            let is_queued_multicast = key.1.is_none() && transfer.started_at.is_none();
             let mut quiet = false;
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {
                 let down = health.is_down(node);
-                // A poll would make the receivers set memory aside.
-                if is_queued_multicast && !down {
+                // All boxes polling all others would fill a thin link, and make them set memory aside too soon.
+                if key.1.is_none() && busy && !down && !leg.delivered && leg.unanswered.is_none() {
                     leg.poll_at = now + KEEPALIVE_INTERVAL;
+                    continue;
+                }
+                if leg.stall.is_hopeless(now) {
+                    leg.poll_at = now + KEEPALIVE_INTERVAL;
+                    given_up.push((key.0, node));
                     continue;
                 }
                 leg.polls += 1;
@@ -357,14 +388,16 @@ impl Sending {
                     Some((polled_at, count)) if courier.heard_at(node).is_none_or(|at| at <= polled_at) => count,
                     _ => 0,
                 };
-                let is_silent = unanswered >= if down { PROBES_MAX } else { UNANSWERED_POLLS_MAX };
+                let tries = if health.is_lossy(node) || health.is_lossy(courier.me) { LOSSY_TRIES } else { 1 };
+                let is_silent = unanswered >= tries * if down { PROBES_MAX } else { UNANSWERED_POLLS_MAX };
                 leg.unanswered = Some((now, unanswered + 1));
                 // A reply waits for a caller that may only be paused, until its call expires.
                 let interval = if down { PROBE_INTERVAL } else { UNANSWERED_POLL_INTERVAL };
                 leg.poll_at = now + if is_silent { KEEPALIVE_INTERVAL } else { interval };
                 if is_silent && !key.0.is_reply() {
-                    silent.push((key.0, node));
+                    given_up.push((key.0, node));
                 } else {
+                    leg.stall.note_poll(now);
                     courier.send(node, class, &loud);
                     // A box that is swamped with bulk still answers this.
                     if unanswered >= 2 && class != Class::Control {
@@ -376,10 +409,10 @@ impl Sending {
                 transfer.poll_quietly(key, courier);
             }
             let bytes = (courier.cost_bytes - cost_before) as u64;
-            self.polling[transfer.polling()].ration.spend(now, bytes, courier.own_segment());
+            self.polling[transfer.polling()].ration.spend(&courier.clock, bytes, courier.own_segment());
             self.settle(key);
         }
-        silent
+        given_up
     }
 }
 

@@ -33,7 +33,7 @@ impl Sprays {
                 context.courier.introduce(node);
             }
         }
-        context.schedule.push(Lane::Bulk, Work::Spray(ticket));
+        context.schedule.push(Lane::Spray, Work::Spray(ticket));
         self.0.insert(ticket, spray);
     }
 
@@ -85,7 +85,7 @@ impl Sprays {
             self.0.remove(&ticket);
             events.push(Event::Sprayed(ticket));
         } else {
-            schedule.push(Lane::Bulk, Work::Spray(ticket));
+            schedule.push(Lane::Spray, Work::Spray(ticket));
         }
     }
 }

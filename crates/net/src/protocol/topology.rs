@@ -5,9 +5,14 @@ use std::sync::Arc;
 
 use xorcast_model::{Grid, NodeId, SegmentId};
 
+/// The link's timeouts suit a share of this much. On less, roll calls and polls would crowd out all else.
+const FULL_PACE_BITS_PER_SECOND: f64 = 5e6;
+
 pub struct Topology {
     pub grid: Arc<Grid>,
     pub segments: BTreeMap<SegmentId, Segment>,
+    /// How many times longer all timeouts are. Boxes must agree on it, so it follows the thinnest share of the grid.
+    pub slowness: f64,
 }
 
 pub struct Segment {
@@ -23,6 +28,8 @@ impl Topology {
             let empty = || Segment { members: Vec::new(), share_bits_per_second: share_of(member.segment) };
             segments.entry(member.segment).or_insert_with(empty).members.push(node);
         }
-        Self { grid: Arc::new(grid), segments }
+        let slowness_of = |segment: &Segment| FULL_PACE_BITS_PER_SECOND / segment.share_bits_per_second as f64;
+        let slowness = segments.values().map(slowness_of).fold(1.0, f64::max);
+        Self { grid: Arc::new(grid), segments, slowness }
     }
 }

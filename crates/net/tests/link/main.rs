@@ -1,5 +1,6 @@
 //! The link as its users see it. All but `drivers` run on the in-memory network, under a paused clock.
 
+mod cables;
 mod calls;
 mod chaos;
 mod drivers;
@@ -8,6 +9,7 @@ mod health;
 mod multicast;
 mod overload;
 mod security;
+mod thin;
 
 use std::time::Duration;
 
