@@ -16,6 +16,7 @@ mod output;
 mod placement;
 mod policy;
 mod receipt;
+mod recent_parts;
 mod retention;
 mod runner;
 mod schedule;

@@ -5,7 +5,6 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use xorcast_model::OutputPart;
 use xorcast_model::engine::OutputFormat;
-use xorcast_net::Class;
 
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -36,10 +35,12 @@ impl Node {
         {
             (parts, skip) = (rest, skip - first.bytes);
         }
-        let (vault, cpu) = (self.vault.clone(), self.cpu.clone());
+        let (node, cpu) = (self.clone(), self.cpu.clone());
         let fetch = move |part: OutputPart| {
-            let vault = vault.clone();
-            async move { Ok::<_, Error>(stream::iter(vault.fetch_all(Class::Output, &part.object).await?).map(Ok)) }
+            let node = node.clone();
+            async move {
+                Ok::<_, Error>(stream::iter(node.recent_parts.fetch(node.vault.clone(), part.object).await?).map(Ok))
+            }
         };
         let inflate = move |frame: Bytes| {
             let cpu = cpu.clone();

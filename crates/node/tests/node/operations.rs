@@ -53,6 +53,21 @@ async fn a_file_far_larger_than_memory_comes_back_from_any_offset() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_crowd_of_readers_costs_the_airtime_of_one_for_each_box() {
+    let (network, nodes) = start(usize::MAX).await;
+    ingest(&nodes[1], "a", &rows(20_000)).await.unwrap();
+    run(&nodes[2], "j", "sort t").await.unwrap();
+    let expected = xorcast_toy::reference("sort", &rows(20_000));
+    let airtime = || network.traffic(xorcast_model::SegmentId(0)).by_class.output;
+    let before = airtime();
+    for _ in 0..2 {
+        let readers = nodes.iter().cycle().take(100).map(|node| output(node, "j", 0));
+        assert!(join_all(readers).await.iter().all(|read| *read == expected));
+    }
+    assert!((1..(nodes.len() * expected.len()) as u64).contains(&(airtime() - before)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn of_racing_deliveries_under_one_name_only_one_content_counts() {
     let (_network, nodes) = start(usize::MAX).await;
     let contents = [rows(100), rows(200), rows(100), rows(200)];

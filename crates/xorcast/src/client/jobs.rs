@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use serde::Serialize;
 use tokio::time::timeout;
-use xorcast_node::api::{Job, JobState, Missing, Submit};
+use xorcast_model::{Digest, wire};
+use xorcast_node::api::{Job, JobState, Missing, Status, Submit};
 use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, PATIENCE, json, send};
@@ -20,6 +21,8 @@ const WAIT_MS: &str = "1000";
 const WAITING_PATIENCE: Duration = Duration::from_secs(120);
 /// A download that stalls for this long goes on through another box.
 const STALL_MAX: Duration = Duration::from_secs(3);
+/// For a shorter output it is not worth asking which box to read it through.
+const SHARED_OUTPUT_BYTES_MIN: u64 = 64 << 10;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -55,11 +58,23 @@ impl Client {
         self.any_box(PATIENCE, ask).await
     }
 
+    /// All who read a job's output through one segment turn to the same box there, which then fetches it once.
+    async fn join_other_readers(&self, id: &str) -> Result<(), Error> {
+        let status: Status = self.get("/v1/status", &()).await?;
+        let segment = status.boxes.iter().find(|it| it.name == status.name).map(|it| it.segment);
+        let near = status.boxes.iter().filter(|it| it.is_up && Some(it.segment) == segment);
+        near.min_by_key(|it| Digest::of(&wire::encode(&(id, &it.name)))).inspect(|it| self.prefer(&it.name));
+        Ok(())
+    }
+
     /// Writes a committed job's output to `path`, whole or not at all.
     pub async fn fetch(&self, job: Job, path: &Path) -> Result<Report> {
         let length = job.output_bytes.context("the job has not committed")?;
         let missing =
             if job.provisional { Some(self.get("/v1/job/missing", &[("id", &job.job_id)]).await?) } else { None };
+        if length >= SHARED_OUTPUT_BYTES_MIN {
+            self.join_other_readers(&job.job_id).await?;
+        }
         let mut file = WholeFile::create(path)?;
         let mut sha256 = ring::digest::Context::new(&ring::digest::SHA256);
         let mut offset = 0;
