@@ -78,6 +78,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Multicast fails on the segment of {{ $labels.instance }}, so coding saves nothing there"
+      - alert: XorcastLosingPackets
+        expr: xorcast_losing_packets == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} loses many packets. Check its cable, switch port and card"
       - alert: XorcastForgedFrames
         expr: sum by (job) (rate(xorcast_dropped_frames_total{cause="forged"}[2m])) > 0
         for: 10m

@@ -35,12 +35,13 @@ impl Node {
     }
 
     pub fn status(&self) -> api::Status {
-        let (grid, log) = (self.link.grid(), self.catalog.status());
+        let (grid, log, lossy) = (self.link.grid(), self.catalog.status(), self.link.lossy());
         let boxes = grid.members.iter().map(|(node, member)| api::BoxStatus {
             name: member.name.clone(),
             segment: member.segment.0,
             is_up: self.link.is_up(*node),
             is_voter: log.voters.contains(node),
+            loses_packets: lossy.contains(node),
         });
         api::Status {
             name: grid.name(self.link.id()),

@@ -190,4 +190,6 @@ pub struct BoxStatus {
     pub segment: u16,
     pub is_up: bool,
     pub is_voter: bool,
+    /// It is up, but has lately missed a fifth or more of its roll calls.
+    pub loses_packets: bool,
 }

@@ -23,6 +23,7 @@ async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
 }
 
 async fn diagnosis(State(api): State<Api>) -> Result<Json<Diagnosis>> {
+    api.node.link.survey_paths().await;
     api.node.diagnosis().map(Json)
 }
 

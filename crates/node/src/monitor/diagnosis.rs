@@ -21,6 +21,10 @@ pub struct Diagnosis {
     pub down: Vec<String>,
     /// Some boxes of its segment hear unicast but not multicast.
     pub multicast_is_failing: bool,
+    /// It has lately missed a fifth or more of its roll calls.
+    pub loses_packets: bool,
+    /// The MTU of the way to some boxes, where that is below 1,500.
+    pub narrow_paths: BTreeMap<String, usize>,
     pub disk_is_failing: bool,
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,
@@ -41,6 +45,8 @@ impl Node {
             log_obstacle: self.log_obstacle(),
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
             multicast_is_failing: self.link.multicast_is_failing(),
+            loses_packets: self.link.lossy().contains(&self.link.id()),
+            narrow_paths: self.link.narrow_paths().iter().map(|path| (grid.name(path.to), path.mtu)).collect(),
             disk_is_failing: log.disk_is_failing,
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: disk.f_bavail * disk.f_frsize,

@@ -76,6 +76,7 @@ impl Node {
         );
         let is_deaf = own.multicast_is_failing;
         page.single("multicast_failing", "Whether some boxes of this segment miss multicast.", is_deaf.into());
+        page.single("losing_packets", "Whether this box misses many roll calls.", own.loses_packets.into());
         page.single("disk_failing", "Whether the log cannot be written to this disk.", own.disk_is_failing.into());
         page.single(
             "spools_failing",

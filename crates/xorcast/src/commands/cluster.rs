@@ -145,9 +145,13 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     let mut segments = BTreeMap::<u16, Vec<&BoxStatus>>::new();
     status.boxes.iter().for_each(|it| segments.entry(it.segment).or_default().push(it));
     for (segment, boxes) in segments {
-        let down: Vec<_> = boxes.iter().filter(|it| !it.is_up).map(|it| it.name.as_str()).collect();
-        let named = if down.is_empty() { String::new() } else { format!("; down: {}", down.join(" ")) };
-        print(format_args!("segment {segment}: {} of {} boxes up{named}", boxes.len() - down.len(), boxes.len()))?;
+        let named = |label: &str, is_named: fn(&BoxStatus) -> bool| {
+            let names: Vec<_> = boxes.iter().filter(|it| is_named(it)).map(|it| it.name.as_str()).collect();
+            if names.is_empty() { String::new() } else { format!("; {label}: {}", names.join(" ")) }
+        };
+        let (down, lossy) = (named("down", |it| !it.is_up), named("losing packets", |it| it.loses_packets));
+        let up = boxes.iter().filter(|it| it.is_up).count();
+        print(format_args!("segment {segment}: {up} of {} boxes up{down}{lossy}", boxes.len()))?;
     }
     Ok(())
 }

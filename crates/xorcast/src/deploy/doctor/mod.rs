@@ -105,10 +105,11 @@ fn about<'a>(names: impl IntoIterator<Item = &'a String>, text: impl std::fmt::D
 }
 
 impl Survey {
-    fn findings(&self) -> [(&'static str, Vec<String>); 10] {
+    fn findings(&self) -> [(&'static str, Vec<String>); 11] {
         [
             ("reachability", self.reachability()),
             ("multicast", self.multicast()),
+            ("packets", self.packets()),
             ("clocks", self.clocks()),
             ("disks", self.disks()),
             ("leader", self.leader()),
@@ -157,6 +158,18 @@ impl Survey {
         let advice = "so coding saves nothing there. Let the group's UDP port through, and give switches that snoop IGMP a querier";
         let segments: BTreeSet<_> = failing.collect();
         segments.iter().map(|segment| format!("it does not reach every box of segment {segment}, {advice}")).collect()
+    }
+
+    fn packets(&self) -> Vec<String> {
+        let lossy = "many packets get lost, which slows every job. Check the cable, the switch port and the card";
+        let mut by_mtu = BTreeMap::<_, Vec<_>>::new();
+        for Diagnosis { name, narrow_paths, .. } in self.answers.iter().map(|it| &it.diagnosis) {
+            narrow_paths.iter().for_each(|(to, mtu)| by_mtu.entry(mtu).or_default().push(format!("{name}>{to}")));
+        }
+        let advice = "so longer ones go in two pieces, for 4% more airtime. Give the tunnel on that way an MTU of 1500";
+        let narrow =
+            |(mtu, paths): (_, Vec<_>)| about(&paths, format_args!("packets over {mtu} bytes vanish, {advice}"));
+        self.those(|it| it.loses_packets, lossy).into_iter().chain(by_mtu.into_iter().filter_map(narrow)).collect()
     }
 
     fn clocks(&self) -> Vec<String> {
@@ -228,11 +241,13 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 12] = [
+        let ailments: [Ailment; 14] = [
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
             ("multicast", "it does not reach every box of segment 3", |it| it.diagnosis.multicast_is_failing = true),
+            ("packets", "b: many packets get lost", |it| it.diagnosis.loses_packets = true),
+            ("packets", "b>c: packets over 1400", |it| it.diagnosis.narrow_paths = [("c".into(), 1400)].into()),
             ("clocks", "b: +4 s", |it| it.ahead_ms = (4000, 9000)),
             ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
