@@ -54,7 +54,9 @@ async fn a_file_far_larger_than_memory_comes_back_from_any_offset() {
 
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_readers_costs_the_airtime_of_one_for_each_box() {
-    let (network, nodes) = start(usize::MAX).await;
+    // Too many boxes for all to hold the output.
+    let network = Network::new(Grid::uniform(1, 12), 0);
+    let nodes = start_all(&network, |id| parts(&network, id, 2)).await;
     ingest(&nodes[1], "a", &rows(20_000)).await.unwrap();
     run(&nodes[2], "j", "sort t").await.unwrap();
     let expected = xorcast_toy::reference("sort", &rows(20_000));
@@ -64,7 +66,8 @@ async fn a_crowd_of_readers_costs_the_airtime_of_one_for_each_box() {
         let readers = nodes.iter().cycle().take(100).map(|node| output(node, "j", 0));
         assert!(join_all(readers).await.iter().all(|read| *read == expected));
     }
-    assert!((1..(nodes.len() * expected.len()) as u64).contains(&(airtime() - before)));
+    let bytes = (airtime() - before) as usize;
+    assert!((1..nodes.len() * expected.len()).contains(&bytes), "{bytes} for an output of {}", expected.len());
 }
 
 #[tokio::test(start_paused = true)]
