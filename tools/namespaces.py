@@ -35,11 +35,15 @@ class Segments:
             self.run("fabric", f"ip link add seg{segment} up type bridge mcast_snooping 0")
             self.run("fabric", f"ip addr add 10.200.{segment}.1/24 dev seg{segment}")
         for box in self.boxes():
-            segment, peer = box // self.boxes_each, f"peer name eth0 netns {self.prefix}-{box}"
-            self.run("fabric", f"ip link add port{box} up master seg{segment} type veth {peer}")
-            for words in [f"addr add {self.address(box)}/24 dev eth0", "link set eth0 up", "link set lo up"]:
-                self.run(box, f"ip {words}")
-            self.run(box, f"ip route add default via 10.200.{segment}.1")
+            self.plug(box)
+
+    def plug(self, box: int) -> None:
+        """Makes the box's interface."""
+        segment, peer = box // self.boxes_each, f"peer name eth0 netns {self.prefix}-{box}"
+        self.run("fabric", f"ip link add port{box} up master seg{segment} type veth {peer}")
+        for words in [f"addr add {self.address(box)}/24 dev eth0", "link set eth0 up", "link set lo up"]:
+            self.run(box, f"ip {words}")
+        self.run(box, f"ip route add default via 10.200.{segment}.1")
 
     def cap(self, mbps: int) -> None:
         """Sends all that enters a bridge, from a box or from the router, through one token bucket."""
