@@ -139,6 +139,8 @@ pub struct ResultFile {
     pub format: OutputFormat,
     pub window: Window,
     pub is_provisional: bool,
+    /// The table's other columns may be left NULL. `None` asks for all.
+    pub wanted_columns: Option<Vec<usize>>,
 }
 
 pub trait Engine: Send + Sync {
@@ -245,6 +247,11 @@ pub trait Plan: Send + Sync {
     fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()>;
 
     fn output_header(&self) -> Bytes;
+
+    /// The only columns of a table on which the output depends, if that is known.
+    fn columns_read(&self, _table: &str) -> Option<Vec<usize>> {
+        None
+    }
 
     /// The columns of the table that this query's results would make, each as in a `CREATE TABLE` statement.
     fn result_columns(&self) -> Vec<String> {

@@ -9,3 +9,4 @@ pub const IS_STALLING: Service = Service(67);
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);
 pub const RESULT: Service = Service(82);
+pub const STORE_RESULTS: Service = Service(83);

@@ -120,6 +120,10 @@ impl Plan for SqlPlan {
         csv_header(&self.output).into()
     }
 
+    fn columns_read(&self, table: &str) -> Option<Vec<usize>> {
+        crate::results::columns_read(&self.query.plan, table)
+    }
+
     fn result_columns(&self) -> Vec<String> {
         xorcast_table::result_columns(&self.output)
     }

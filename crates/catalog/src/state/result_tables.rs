@@ -9,7 +9,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::RESULTS_PREFIX;
-use xorcast_model::{Digest, Window, wire};
+use xorcast_model::{Digest, NodeId, Window, wire};
 
 use super::ranges::{steps, window_after};
 use super::{Gaps, Job, Position, Refusal, State, Totals};
@@ -30,6 +30,8 @@ pub struct PinnedResult {
     pub job_id: String,
     pub window: Window,
     pub output_bytes: u64,
+    /// The boxes that hold its largest part.
+    pub keepers: Vec<NodeId>,
 }
 
 /// Why a job that reads one schedule's results is provisional.
@@ -120,8 +122,11 @@ impl State {
     pub(super) fn pinned_results(&self, reader: &str, pinned: &PinnedResults) -> Result<Vec<PinnedResult>, Refusal> {
         let result = |&position: &Position| {
             let job = self.jobs.before(position + 1).next()?;
-            let output_bytes = job.output()?.parts.iter().map(|part| part.bytes).sum();
-            Some(PinnedResult { job_id: job.id.clone(), window: *job.windows.last()?, output_bytes })
+            let parts = &job.output()?.parts;
+            let largest = parts.iter().max_by_key(|part| part.bytes).into_iter();
+            let keepers = largest.flat_map(|part| &part.object.placement.keepers).map(|keeper| keeper.node).collect();
+            let output_bytes = parts.iter().map(|part| part.bytes).sum();
+            Some(PinnedResult { job_id: job.id.clone(), window: *job.windows.last()?, output_bytes, keepers })
         };
         let results: Option<Vec<_>> = pinned.jobs.iter().map(result).collect();
         let results = results.filter(|results| digest_of(results.iter().map(|it| &it.job_id)) == pinned.digest);

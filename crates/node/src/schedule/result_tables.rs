@@ -1,26 +1,55 @@
 //! Lets a query read `results.NAME`: gives it the table's columns, and turns the outputs that it pinned into chunks.
+//!
+//! A box that holds an output does that, and stores the chunks on its own segment, so the output crosses no link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use xorcast_catalog::{PinnedResult, RankedSchedule, results_definition};
 use xorcast_job::JobSpec;
 use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX, ResultFile};
-use xorcast_model::{Blob, JobError, Object};
+use xorcast_model::{Blob, Digest, JobError, Object, Window, wire};
+use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
 use crate::ingest::{PUTS_AT_ONCE_MAX, Packer};
+use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
 
 /// Of output. Small results share an object.
-const GROUP_BYTES: u64 = 8 << 20;
-const GROUPS_AT_ONCE_MAX: usize = 4;
+const GROUP_BYTES: u64 = 2 << 20;
+/// What is under way when the job is suspended goes on, so it is kept to about 0.1 s of airtime.
+const GROUPS_PER_SEGMENT: usize = 3;
 const FETCHES_AT_ONCE_MAX: usize = 16;
 
 /// The columns of each table of results, as in a `CREATE TABLE` statement.
 pub(crate) type ResultColumns = BTreeMap<String, Vec<String>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct StoreResults {
+    job: Digest,
+    is_background: bool,
+    definition: String,
+    columns: Option<Vec<usize>>,
+    results: Vec<PinnedResult>,
+}
+
+type Stored = std::result::Result<Vec<Object>, JobError>;
+
+pub(super) fn serve(node: &Node) {
+    let server = node.clone();
+    node.link.serve(STORE_RESULTS, move |_, request| {
+        let node = server.clone();
+        async move {
+            let stored = async { node.store_results(wire::decode(&request).map_err(Error::unavailable)?).await };
+            wire::encode::<Stored>(&stored.await.map_err(job_error))
+        }
+    });
+}
 
 /// The objects that one job's results have become. They are freed with the job's other scratch objects.
 #[derive(Default)]
@@ -36,9 +65,20 @@ impl StoredResults {
         for (index, table) in spec.query.tables.clone().into_iter().enumerate() {
             let Some(results) = results.get(&table.name) else { continue };
             if !self.0.contains_key(&table.name) {
-                let stores: Vec<_> = groups(results).map(|group| node.store_results(spec, &table, group)).collect();
-                let objects = stream::iter(stores).buffered(GROUPS_AT_ONCE_MAX).try_concat().await;
-                self.0.insert(table.name.clone(), objects.map_err(job_error)?);
+                let columns = node.plan(spec.query.clone()).await.map_err(job_error)?.columns_read(&table.name);
+                let (job, is_background, is_suspended) = (spec.key, node.cpu.is_background(), &spec.is_suspended);
+                let request =
+                    StoreResults { job, is_background, definition: table.definition, columns, results: Vec::new() };
+                let store = |(turn, group): (usize, &[PinnedResult])| {
+                    node.have_results_stored(
+                        StoreResults { results: group.to_vec(), ..request.clone() },
+                        turn,
+                        is_suspended.clone(),
+                    )
+                };
+                let stores: Vec<_> = groups(results).enumerate().map(store).collect();
+                let at_once = GROUPS_PER_SEGMENT * node.link.grid().segments().len();
+                self.0.insert(table.name.clone(), stream::iter(stores).buffered(at_once).try_concat().await?);
             }
             let objects = &self.0[&table.name];
             spec.query.tables[index].bytes = objects.iter().map(|object| object.bytes).sum();
@@ -90,31 +130,58 @@ impl Node {
         Ok(self.plan(query).await?.result_columns())
     }
 
-    async fn store_results(&self, spec: &JobSpec, table: &QueryTable, results: &[PinnedResult]) -> Result<Vec<Object>> {
-        let until_resumed = async || _ = spec.is_suspended.clone().wait_for(|&it| !it).await;
-        until_resumed().await;
-        let fetches: Vec<_> = results.iter().map(|result| self.result_file(result)).collect();
+    /// The segments take turns, and so do their keepers. If none of them can, this box fetches the outputs.
+    async fn have_results_stored(
+        &self,
+        request: StoreResults,
+        turn: usize,
+        mut is_suspended: watch::Receiver<bool>,
+    ) -> Stored {
+        _ = is_suspended.wait_for(|&it| !it).await;
+        let largest = request.results.iter().max_by_key(|it| it.output_bytes);
+        let mut keepers = largest.map(|it| it.keepers.clone()).unwrap_or_default();
+        let grid = self.link.grid();
+        let segments = Vec::from_iter(BTreeSet::from_iter(keepers.iter().map(|&it| grid.segment_of(it))));
+        let rotation = turn / segments.len().max(1) % keepers.len().max(1);
+        keepers.rotate_left(rotation);
+        keepers.sort_by_key(|&it| grid.segment_of(it) != segments[turn % segments.len()]);
+        for keeper in keepers.into_iter().filter(|&it| self.link.keeps_pace(it)) {
+            let reply = tokio::select! { biased;
+                reply = self.link.call(keeper, STORE_RESULTS, Class::Control, wire::encode(&request)) => reply,
+                () = self.link.straggles(keeper) => continue,
+            };
+            match reply.ok().and_then(|reply| wire::decode::<Stored>(&reply).ok()) {
+                None | Some(Err(JobError::Unavailable { .. })) => {}
+                Some(stored) => return stored,
+            }
+        }
+        self.store_results(request).await.map_err(job_error)
+    }
+
+    async fn store_results(
+        &self,
+        StoreResults { job, is_background, definition, columns, results }: StoreResults,
+    ) -> Result<Vec<Object>> {
+        let fetches: Vec<_> = results.iter().map(|result| self.result_file(result, columns.clone())).collect();
         let files: Vec<_> = stream::iter(fetches).buffered(FETCHES_AT_ONCE_MAX).try_collect().await?;
         let (sender, filled) = mpsc::unbounded();
-        let mut packer = Packer::new(self.scratch.for_job(), results[0].window, sender);
-        let (engine, definition) = (self.engine.clone(), table.definition.clone());
+        let (engine, mut packer) = (self.engine.clone(), Packer::new(self.scratch.for_job(), Window::EARLIEST, sender));
         let read = move || {
             files.iter().try_for_each(|file| engine.read_result(&definition, file, &mut |chunk| packer.push(chunk)))?;
             packer.flush()
         };
-        self.cpu.heavy(read).await?;
+        if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
         let put = |(_, blobs): (_, Vec<Blob>)| async move {
-            until_resumed().await;
             let chunks =
                 self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
-            Ok::<_, Error>(self.vault.put(chunks, Purpose::Intermediate { job: spec.key }).await?)
+            Ok::<_, Error>(self.vault.put(chunks, Purpose::Intermediate { job }).await?)
         };
         filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect().await
     }
 
     /// One result, as a file that the reference run takes for its rows.
     pub(crate) async fn export_result(&self, definition: String, result: &PinnedResult) -> Result<Bytes> {
-        let (engine, file) = (self.engine.clone(), self.result_file(result).await?);
+        let (engine, file) = (self.engine.clone(), self.result_file(result, None).await?);
         let export = move || {
             let mut chunks = Vec::new();
             engine.read_result(&definition, &file, &mut |chunk| {
@@ -126,14 +193,20 @@ impl Node {
         Ok(self.cpu.heavy(export).await?)
     }
 
-    async fn result_file(&self, result: &PinnedResult) -> Result<ResultFile> {
+    async fn result_file(&self, result: &PinnedResult, wanted_columns: Option<Vec<usize>>) -> Result<ResultFile> {
         let (output, scratch) = (self.output(&result.job_id, 0).await?, self.scratch.for_job());
         let keep = |piece| {
             let scratch = scratch.clone();
             async move { Ok(self.cpu.brief(move || scratch.keep(piece)).await?) }
         };
         let pieces = output.pieces.and_then(keep).try_collect().await?;
-        Ok(ResultFile { pieces, format: output.format, window: result.window, is_provisional: output.is_provisional })
+        Ok(ResultFile {
+            pieces,
+            format: output.format,
+            window: result.window,
+            is_provisional: output.is_provisional,
+            wanted_columns,
+        })
     }
 }
 

@@ -22,6 +22,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(node: Node) {
     super::results::serve(&node);
+    super::result_tables::serve(&node);
     let duties = async |lead: Leadership| {
         let is_needed = |now_unix_ms| {
             look(&node, &lead, &Arrivals::default(), now_unix_ms, |outlook| outlook.needs_expired_input())

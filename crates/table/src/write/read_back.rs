@@ -63,8 +63,9 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
     };
     let mut emit = |names: &[String], arrays: &[ArrayRef], rows: usize| {
         let schema = table.schema();
-        let columns = schema.fields().iter().map(|field| {
-            let found = names.iter().position(|name| match_key(name) == match_key(field.name()));
+        let columns = schema.fields().iter().enumerate().map(|(column, field)| {
+            let is_wanted = file.wanted_columns.as_ref().is_none_or(|wanted| wanted.contains(&column));
+            let found = names.iter().position(|name| is_wanted && match_key(name) == match_key(field.name()));
             Ok(match (field.name().as_str(), found) {
                 (WINDOW_START, _) => {
                     let start_us = file.window.start_unix_s.saturating_mul(SECOND_US);

@@ -208,4 +208,28 @@ fn a_table_of_results_has_every_value_as_the_output_has_it() {
         assert_eq!(site.read("back.csv"), site.read("csv").replacen("provisional", "provisional_1", 1));
         site.ok(&format!("audit verify --cluster c --job-id {format}"));
     }
+    // Only the columns that a query reads are stored for it, but the export has them all.
+    let table = r#"results."My-csv""#;
+    let some = format!(
+        "SELECT day, (SELECT max(clock) FROM {table}) FROM {table} WHERE flag AND text IN (SELECT text FROM {table})"
+    );
+    site.write("some.sql", &some);
+    site.ok(&format!("{SUBMIT} --provisional --job-id some --sql some.sql --output some.csv"));
+    assert!(site.read("some.csv").ends_with("\n0001-01-01,07:05:01.250000\n"));
+    site.ok("audit verify --cluster c --job-id some");
+}
+
+#[test]
+fn results_are_read_while_a_box_that_holds_them_is_paused() {
+    let site = site();
+    push(&site, "n000", WINDOW, 10);
+    set(&site);
+    site.ok(&format!("{RESULT} --wait 120"));
+    site.write("back.sql", "SELECT feeder, n, kw FROM results.s");
+    for keeper in site.json("report.json")["output_copies"].as_array().unwrap().iter().filter_map(Value::as_str) {
+        site.ok(&format!("cluster fault --cluster c pause {keeper}"));
+        site.ok(&format!("{SUBMIT} --provisional --job-id {keeper} --sql back.sql --output back.csv"));
+        assert_eq!(site.read("back.csv"), "feeder,n,kw\nnorth,1,10\n");
+        site.ok(&format!("cluster fault --cluster c resume {keeper}"));
+    }
 }
