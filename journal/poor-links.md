@@ -41,6 +41,13 @@ At 35% loss, a chase and its answer both arrive 42% of the time, so twelve fail 
 lossy now gets three times the tries. A block's parity also ran out there, so a block may now have as much parity as data
 (12.5 to 11.4 s). That case is still slower than before, and I did not find out why.
 
+Whole segments still seemed down now and then. A monitor that missed another's summaries sent more of its own, but got only
+the usual five a second back, and five in a row are lost once in 200 times. It now asks for an answer. In eight minutes at 35% loss
+the views changed 94 times without that, and never with it.
+
+When all 50 boxes call all others at once, 1 Mbit/s takes 7 to 9 s and drops thousands of frames, though no call fails. A smaller
+allowance without a slot halved the drops of later rounds, but took 7 to 11 s, so it was not kept.
+
 ## Delay that is no queue
 
 The calendar slows down when claims arrive later than the quickest so far. A lasting delay therefore held it at a tenth of
@@ -81,6 +88,27 @@ count, and rounds of repair that change nothing.
 The monitor already asks every box five times a second, so it keeps the share of roll calls that are never answered. Counting
 chases would have blamed slow boxes. If the monitor's own cable is bad, everyone looks lossy. It then steps down, once,
 and its successor finds either one lossy box or a lossy segment. Probes between neighbours would tell at once, for 40% more idle traffic.
+
+## A crowd of readers
+
+Each request for an output fetched it from its holders again. A box now keeps the parts that it has lately fetched, up to 16 MiB. That alone
+would do little on 400 boxes, where 200 clients pick 157 different ones. So the clients that reach one segment all turn to the same
+box there. One box for the whole grid would save more airtime, but would send all their downloads over one segment.
+
+## On real processes
+
+One run each, on a machine with a load of 200 to 300 on 32 cores. The first four ran on 2 x 25 boxes with emulators, and the rest
+with `tools/cables.py`. "Now" also has the changes to the log that were made in between.
+
+| | Before | Now |
+|---|---|---|
+| 50 ingests of 200 kB at 2 Mbit/s | Not done after 300 s | 33 s, none failed |
+| 50 ingests of 400 kB at 20 Mbit/s and 35% loss | All failed | 13 s, none failed |
+| The same without loss, after the round trip rose to 80 ms | 215 s, 8 failed | 6 s, none failed |
+| 200 readers of one output at 20 Mbit/s: airtime; a small job alone and beside them | 25.4 MB; 1.6 and 3.8 s | 3.8 MB; 1.3 and 1.3 s |
+| An interface is made anew | No multicast after 45 s | Multicast within 5 s |
+| A box loses 30% each way | Not named in 40 s | Named by `status` and `doctor` in 14 s |
+| A tunnel of 1,400 bytes | No result in 40 s | The right result, and `doctor` gives the MTU |
 
 ## The tail of short calls
 

@@ -173,6 +173,8 @@ pub struct Pulse {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub monitor: NodeId,
+    /// The receiver's summaries have stopped coming, and it is to send one at once.
+    pub wants_answer: bool,
     pub followers: u16,
     pub down: Runs,
     pub lossy: Runs,

@@ -1,7 +1,7 @@
 //! The duties of a segment's monitor: call the roll, chase those who do not answer, and trade summaries with the
 //! monitors of other segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use xorcast_model::{NodeId, SegmentId};
@@ -165,6 +165,9 @@ impl Monitor {
     pub fn handle_summary(&mut self, summary: &Summary, findings: &mut Findings, courier: &mut Courier) -> bool {
         let segment = courier.topology.grid.segment_of(summary.monitor);
         let Some(segment) = segment.filter(|&segment| segment != courier.segment) else { return false };
+        if summary.wants_answer {
+            courier.send(summary.monitor, Class::Control, &Frame::Summary(self.summary(findings, courier)));
+        }
         let standing = Standing { monitor: summary.monitor, followers: summary.followers, heard_at: courier.now() };
         if self.others.get(&segment).is_some_and(|other| !standing.displaces(&other.standing)) {
             return false;
@@ -282,22 +285,30 @@ impl Monitor {
         }
     }
 
+    fn summary(&self, findings: &Findings, courier: &Courier) -> Summary {
+        let ours = |nodes: &BTreeSet<NodeId>, bytes_max| {
+            Runs::new(nodes.iter().filter(|&&node| courier.is_local(node)).map(|node| node.0), bytes_max)
+        };
+        Summary {
+            monitor: courier.me,
+            wants_answer: false,
+            followers: self.followers(courier),
+            down: ours(&findings.down, DOWN_BYTES_MAX),
+            lossy: ours(&findings.lossy, LIST_BYTES_MAX),
+            incarnations: Vec::new(),
+        }
+    }
+
     /// Returns whether some segment is silent but not yet given up.
     fn trade_summaries(&mut self, findings: &mut Findings, courier: &mut Courier) -> bool {
         let (now, topology) = (courier.now(), courier.topology.clone());
         let is_due = now >= self.summary_at;
-        let down = courier.own_segment().members.iter().filter(|node| findings.down.contains(node));
-        let down = Runs::new(down.map(|node| node.0), DOWN_BYTES_MAX / 2);
-        let lossy = courier.own_segment().members.iter().filter(|node| findings.lossy.contains(node));
-        let lossy = Runs::new(lossy.map(|node| node.0), LIST_BYTES_MAX);
-        let mut incarnations = Vec::new();
+        let mut summary = self.summary(findings, courier);
         if is_due {
             self.summary_at = now + ROLL_INTERVAL;
-            incarnations =
-                self.for_monitors.next(courier, true, ROLL_BYTES_MAX - DOWN_BYTES_MAX / 2 - LIST_BYTES_MAX - 16);
+            let room = ROLL_BYTES_MAX - xorcast_model::wire::encode(&summary).len();
+            summary.incarnations = self.for_monitors.next(courier, true, room);
         }
-        let followers = self.followers(courier);
-        let summary = Frame::Summary(Summary { monitor: courier.me, followers, down, lossy, incarnations });
 
         let mut searching = false;
         self.others.retain(|segment, _| topology.segments.contains_key(segment));
@@ -312,15 +323,16 @@ impl Monitor {
             }
             let is_sought = (SEARCH_AFTER..SEGMENT_DOWN_AFTER).contains(&silence);
             searching |= is_sought;
+            let summary = || Frame::Summary(Summary { wants_answer: is_sought, ..summary.clone() });
             if is_due || is_sought {
-                courier.send(other.standing.monitor, Class::Control, &summary);
+                courier.send(other.standing.monitor, Class::Control, &summary());
             }
             if silence >= SEARCH_AFTER && (is_due || is_sought) {
                 // Each is tried twice, since the first frame may only bring a greeting. The last are least likely to
                 // have gone the way of the monitor.
                 let candidate = members[members.len() - 1 - other.searches / 2 % members.len()];
                 other.searches += 1;
-                courier.send(candidate, Class::Control, &summary);
+                courier.send(candidate, Class::Control, &summary());
             }
         }
         searching
