@@ -64,4 +64,6 @@ reads! {
     fn backfill_plan(schedule: String, from: Window, to: Window) -> Option<BackfillPlan> =
         |state| state.backfill_plan(&schedule, from, to);
     fn position() -> Position = |state| state.position();
+    fn windows_needed(table: String, range: std::ops::Range<Window>, open: Window, window_s: u32) -> Result<WindowsNeeded, Refusal> =
+        |state| state.windows_needed(&table, range, open, window_s);
 }

@@ -11,7 +11,7 @@
 //! answer. Every method blocks, and is called through [`crate::Cpu`].
 
 use std::any::Any;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -119,6 +119,34 @@ pub struct TableInfo {
     pub window_s: u32,
 }
 
+/// What a statement would read and give, as far as can be told without running it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outline {
+    /// The SELECT that answers it. That is the statement itself, unless it is `DESCRIBE` or `SHOW TABLES`.
+    pub sql: String,
+    pub columns: Vec<Column>,
+    /// The tables that it names.
+    pub tables: Vec<String>,
+    /// One for each time that it reads a table which has windows.
+    pub scans: Vec<Scan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: String,
+    /// As `CREATE TABLE` spells it.
+    pub sql_type: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Scan {
+    pub table: String,
+    pub window_s: u32,
+    pub time_column: Option<String>,
+    /// Rows of other times make no difference to the answer. `None` if any row may.
+    pub times_unix_s: Option<Range<i64>>,
+}
+
 /// What a file gives when its rows are put in windows by their time.
 pub enum Timed {
     /// So many more rows belong to this window.
@@ -162,6 +190,18 @@ pub trait Engine: Send + Sync {
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;
 
+    /// Like `read_file`, and names the window of each row's time at least once.
+    fn read_noting_windows(
+        &self,
+        definition: &str,
+        path: &Path,
+        name: &str,
+        chunks: Sink<'_>,
+        _note: &mut dyn FnMut(Window),
+    ) -> Result<u64> {
+        self.read_file(definition, path, name, chunks)
+    }
+
     /// Like `read_file`, with each row in the window of its time. Rows of plausible windows that are not `wanted` are
     /// only counted.
     fn read_by_window(
@@ -187,6 +227,11 @@ pub trait Engine: Send + Sync {
     }
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>>;
+
+    /// Refuses whatever `plan` would. `SHOW TABLES` lists `all_tables`.
+    fn outline(&self, _query: &Query, _all_tables: &[String]) -> Result<Outline> {
+        Err(EngineError::Invalid("this engine runs only jobs that name their windows".into()))
+    }
 }
 
 pub type StageId = u16;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
+use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source, Spills};
 use xorcast_model::engine::{EngineError, TableInfo};
 use xorcast_model::{Blob, Digest, Object, Scratch, SegmentId, Window};
 use xorcast_vault::{BROADCAST_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, VaultError};
@@ -148,8 +148,14 @@ impl Node {
         let (engine, definition, Delivery { name, path, .. }) =
             (self.engine.clone(), table.definition.clone(), delivery.clone());
         let parse = self.cpu.heavy(move || {
-            let rows = engine.read_file(&definition, &path, &name, &mut |chunk| packer.push(chunk))?;
-            packer.flush().map(|()| rows)
+            let mut spills = Spills::default();
+            let mut note = |own| {
+                if own != window {
+                    spills.add(own)
+                }
+            };
+            let rows = engine.read_noting_windows(&definition, &path, &name, &mut |it| packer.push(it), &mut note)?;
+            packer.flush().map(|()| (rows, spills))
         });
         let objects = filled
             .map(|(window, chunks)| self.put(&table.name, chunks, window))
@@ -157,7 +163,10 @@ impl Node {
             .try_collect();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
-        let ((rows, digests), objects) = futures::try_join!(read, objects)?;
+        let (((rows, spills), digests), objects) = futures::try_join!(read, objects)?;
+        if !table.is_lookup && !spills.is_empty() {
+            self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }).await?;
+        }
         let (node, segment) = (self.link.id(), self.segment()?);
         Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests))
     }

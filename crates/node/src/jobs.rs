@@ -9,6 +9,7 @@ use xorcast_catalog::{Applied, Command, Job, JobFilter, JobOptions, JobState, Po
 use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable};
 use xorcast_model::{JobStats, Window};
 
+use crate::queries::parse_range;
 use crate::schedule::ResultColumns;
 use crate::{Error, Node, Result, api, runner};
 
@@ -23,18 +24,28 @@ impl Node {
     /// Pins the job's input and returns at once. A refusal leaves the ID unused.
     pub async fn submit(&self, who: &str, request: api::Submit) -> Result<api::Job> {
         let api::Submit { job_id: id, sql, format, shuffle, provisional, .. } = request;
-        let windows = parse_windows(&request.windows)?;
+        if id.starts_with(xorcast_catalog::QUERY_ID_PREFIX) {
+            return Err(Error::invalid(format!("{id:?} starts like the IDs of queries, whose outputs are not kept")));
+        }
+        if request.from.is_some() != request.to.is_some() {
+            return Err(Error::invalid("a job needs both from and to, or neither"));
+        }
+        let (windows, asked_range) = (parse_windows(&request.windows)?, parse_range(&request.from, &request.to)?);
         let deadline = request.deadline_s.map_or(Ok(DEFAULT_DEADLINE), Duration::try_from_secs_f64);
         let deadline_ms = deadline.map_err(|_| Error::invalid("a deadline cannot be negative"))?.as_millis();
         let known = self.catalog.job(id.clone(), self.deadline()).await?;
-        if known.as_ref().is_some_and(|job| (&job.sql, &job.windows, job.format) != (&sql, &windows, format)) {
+        // A scheduled job can be asked for by its window alone.
+        let range = asked_range.or_else(|| known.as_ref().filter(|job| job.schedule.is_some())?.pin.range.clone());
+        if known
+            .as_ref()
+            .is_some_and(|job| (&job.sql, &job.windows, &job.pin.range, job.format) != (&sql, &windows, &range, format))
+        {
             return Err(Refusal::JobIdTaken(id).into());
         }
         let (s, limit) = (request.s.unwrap_or(self.policy.faults_max.into()), self.policy.faults_max);
         if s > limit.into() && known.as_ref().is_none_or(|job| job.output().is_none()) {
             return Err(Error::invalid(format!("s = {s} is more than this cluster's limit of {limit}")));
         }
-        let range = known.as_ref().and_then(|job| job.pin.range.clone());
         let (tables, results) = match known {
             Some(job) if job.output().is_some() && (provisional || !job.is_provisional()) => return Ok(self.view(job)),
             Some(job) => (job.pin.tables.into_keys().collect(), ResultColumns::new()),

@@ -98,6 +98,7 @@ impl Node {
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
         node.spawn(crate::stalls::run(node.clone()));
+        node.spawn(crate::queries::forget_old(node.clone()));
         time::serve(&node);
         node.spawn(schedule::run(node.clone()));
         node.spawn(placement::run(node.clone()));

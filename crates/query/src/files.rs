@@ -10,7 +10,6 @@ use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, TimestampMicrosecondType};
 use bytes::Bytes;
 use itertools::Itertools;
-
 use xorcast_codec::{ChunkWriter, read_chunk};
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
@@ -23,11 +22,19 @@ const SECOND_US: i64 = 1_000_000;
 const HELD_BYTES_MAX: usize = 32 << 20;
 const HELD_WINDOWS_MAX: usize = 1_000;
 
-pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
+pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>, note: &mut dyn FnMut(Window)) -> Result<u64> {
     let (mut writer, mut rows) = (ChunkWriter::new(table.schema()), 0);
     for batch in table.read(path, name)? {
         let batch = canonical(batch?)?;
         rows += batch.num_rows() as u64;
+        if let Some(column) = table.time_column() {
+            let times = batch.column(column).as_primitive::<TimestampMicrosecondType>();
+            let window_of = |time_us: i64| Window::containing(time_us.div_euclid(SECOND_US), table.window_s());
+            match (arrow::compute::min(times).map(window_of), arrow::compute::max(times).map(window_of)) {
+                (Some(first), Some(last)) if first == last => note(first),
+                _ => times.iter().flatten().map(window_of).dedup().for_each(&mut *note),
+            }
+        }
         writer.push(&batch, chunks)?;
     }
     writer.finish(chunks)?;

@@ -9,6 +9,7 @@ mod error;
 mod explain;
 mod files;
 mod leaf;
+mod outline;
 mod plan;
 mod reference;
 mod results;
@@ -23,7 +24,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use xorcast_model::Window;
-use xorcast_model::engine::{Engine, EngineError, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink};
+use xorcast_model::engine::{
+    Engine, EngineError, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
+};
 use xorcast_table::Table;
 
 pub use reference::{Progress, Reference, TableFiles, reference};
@@ -47,7 +50,18 @@ impl Engine for SqlEngine {
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {
-        files::read(&Table::parse(definition)?, path, name, chunks)
+        self.read_noting_windows(definition, path, name, chunks, &mut |_| {})
+    }
+
+    fn read_noting_windows(
+        &self,
+        definition: &str,
+        path: &Path,
+        name: &str,
+        chunks: Sink<'_>,
+        note: &mut dyn FnMut(Window),
+    ) -> Result<u64> {
+        files::read(&Table::parse(definition)?, path, name, chunks, note)
     }
 
     fn read_by_window(
@@ -72,5 +86,9 @@ impl Engine for SqlEngine {
 
     fn plan(&self, query: &Query) -> Result<Arc<dyn Plan>> {
         Ok(Arc::new(error::without_panic(EngineError::Invalid, || plan::SqlPlan::new(query, self.lookups.clone()))?))
+    }
+
+    fn outline(&self, query: &Query, all_tables: &[String]) -> Result<Outline> {
+        error::without_panic(EngineError::Invalid, || outline::of(query, all_tables))
     }
 }

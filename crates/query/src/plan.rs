@@ -20,10 +20,10 @@ use crate::run::{self, Limits, Lookups, Sides, SqlStage};
 use crate::sql::{self, Compiled};
 
 pub struct SqlPlan {
-    query: Compiled,
+    pub query: Compiled,
     format: OutputFormat,
     table_bytes: BTreeMap<String, u64>,
-    output: SchemaRef,
+    pub output: SchemaRef,
     lookups: Arc<Lookups>,
     /// Of the SQL and the tables' definitions. A query that reads the time has none.
     fingerprint: Option<Digest>,

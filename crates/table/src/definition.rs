@@ -229,13 +229,19 @@ fn arrow_type(declared: &ast::DataType) -> Result<DataType, String> {
     })
 }
 
-pub(crate) fn type_name(data_type: &DataType) -> String {
-    match data_type {
+/// As SQL spells it.
+pub fn type_name(data_type: &DataType) -> String {
+    match &crate::write::plain_type(data_type) {
         DataType::Boolean => "BOOLEAN",
         DataType::Int8 => "TINYINT",
         DataType::Int16 => "SMALLINT",
         DataType::Int32 => "INTEGER",
         DataType::Int64 => "BIGINT",
+        DataType::UInt8 => "UTINYINT",
+        DataType::UInt16 => "USMALLINT",
+        DataType::UInt32 => "UINTEGER",
+        DataType::UInt64 => "UBIGINT",
+        DataType::Interval(_) | DataType::Duration(_) => "INTERVAL",
         DataType::Float32 => "REAL",
         DataType::Float64 => "DOUBLE",
         DataType::Decimal128(precision, scale) => return format!("DECIMAL({precision}, {scale})"),

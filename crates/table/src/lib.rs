@@ -11,7 +11,7 @@ mod write;
 use arrow::compute::CastOptions;
 use arrow::util::display::FormatOptions;
 
-pub use definition::Table;
+pub use definition::{Table, type_name};
 pub use read::Reader;
 pub use write::{ParquetWriter, csv_header, read_result, result_columns, write_csv_rows};
 

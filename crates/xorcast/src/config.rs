@@ -58,7 +58,14 @@ pub struct NodeConfig {
 pub struct ApiConfig {
     /// With TLS, on a box's own address. A box of an emulated segment has none, and takes a free port on loopback.
     pub port: u16,
+    /// Likewise, for the PostgreSQL protocol.
+    #[serde(default = "usual_postgres_port")]
+    pub postgres_port: u16,
     pub tokens: Vec<TokenDigest>,
+}
+
+fn usual_postgres_port() -> u16 {
+    5432
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,10 +75,10 @@ struct DrawnIdentity(#[serde(with = "hex")] [u8; 8]);
 impl Config {
     /// Writes a new grid's configuration and credentials into `dir`.
     pub fn create(dir: &Path, policy: Policy, node: NodeConfig, network: NetworkConfig, api_port: u16) -> Result<Self> {
-        let api = ApiConfig { port: api_port, tokens: Vec::new() };
+        let api = ApiConfig { port: api_port, postgres_port: usual_postgres_port(), tokens: Vec::new() };
         let mut config = Self { version: VERSION, log_identity: None, policy, node, api, network, dir: dir.to_owned() };
         config.validate()?;
-        for role in [Role::Admin, Role::Read] {
+        for role in [Role::Admin, Role::Analyst, Role::Read] {
             config.make_token(role.name(), role)?;
         }
         if !config.is_emulated() {
@@ -176,8 +183,16 @@ impl Config {
     }
 
     pub fn api_address(&self, name: &str) -> SocketAddr {
+        self.address(name, self.api.port)
+    }
+
+    pub fn postgres_address(&self, name: &str) -> SocketAddr {
+        self.address(name, self.api.postgres_port)
+    }
+
+    fn address(&self, name: &str, port: u16) -> SocketAddr {
         match self.network.boxes.iter().find(|config| config.name == name).and_then(|config| config.address) {
-            Some(address) => (*address.ip(), self.api.port).into(),
+            Some(address) => (*address.ip(), port).into(),
             None => (Ipv4Addr::LOCALHOST, 0).into(),
         }
     }

@@ -21,7 +21,7 @@ use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use commands::{audit, cluster as cluster_command, demo, job, reference, run, schedule, serve, submit, table};
+use commands::{audit, cluster as cluster_command, demo, job, reference, run, schedule, serve, sql, submit, table};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 static VERSION: LazyLock<String> = LazyLock::new(|| xorcast_query::engine().version());
@@ -52,6 +52,8 @@ enum Command {
     Ingest(table::IngestArgs),
     /// Run a job, wait for its commit, and write its output
     Submit(submit::Args),
+    /// Run a query and print its answer
+    Sql(sql::Args),
     /// Show how a query would run
     Explain(job::ExplainArgs),
     /// List, show, fetch and cancel jobs
@@ -101,6 +103,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Table(command) => table::execute(command).await,
             Command::Ingest(args) => table::ingest(args).await,
             Command::Submit(args) => exit::interruptible(submit::submit(args)).await,
+            Command::Sql(args) => sql::sql(args).await,
             Command::Explain(args) => job::explain(args).await,
             Command::Job(command) => exit::interruptible(job::execute(command)).await,
             Command::Schedule(command) => exit::interruptible(schedule::execute(command)).await,

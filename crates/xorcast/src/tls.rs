@@ -109,6 +109,10 @@ impl TlsListener {
 pub struct ServedIdentity(Arc<Mutex<TlsAcceptor>>);
 
 impl ServedIdentity {
+    pub fn acceptor(&self) -> TlsAcceptor {
+        self.0.lock().clone()
+    }
+
     pub fn replace(&self, identity: &Identity) -> Result<()> {
         *self.0.lock() = identity.acceptor()?;
         Ok(())

@@ -191,6 +191,16 @@ pub enum Command {
         agreed_unix_ms: i64,
         default_retention_s: Option<u64>,
     },
+    /// A file that is about to be listed under `window` has rows of other windows.
+    NoteSpills {
+        table: String,
+        window: Window,
+        spills: super::Spills,
+    },
+    /// Drops those of these queries that have ended, with their outputs.
+    ForgetQueries {
+        ids: Vec<String>,
+    },
 }
 
 impl Command {

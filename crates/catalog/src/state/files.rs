@@ -95,11 +95,14 @@ pub(super) struct WindowFiles {
     /// Retention counts from this time, once the leader has dated the window's last change.
     pub keep_from_unix_ms: i64,
     pub is_dated: bool,
+    /// It is from 0.3.0 or earlier, when nobody noted the times of a file's rows.
+    pub may_spill_anywhere: bool,
 }
 
 impl WindowFiles {
+    /// For a window of 0.3.0 or earlier.
     pub fn dated(unix_ms: i64) -> Self {
-        Self { keep_from_unix_ms: unix_ms, is_dated: true, ..Self::default() }
+        Self { keep_from_unix_ms: unix_ms, is_dated: true, may_spill_anywhere: true, ..Self::default() }
     }
 
     pub fn add(&mut self, file: File, now: Position) {

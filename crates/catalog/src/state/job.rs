@@ -15,6 +15,7 @@ pub struct Submission {
     pub sql: String,
     pub windows: BTreeSet<Window>,
     /// The job also reads every window that starts in this range, and of results only those. Any of them may be empty.
+    /// For a query it holds only for results.
     pub range: Option<Range<Window>>,
     /// The tables that the SQL reads.
     pub tables: BTreeSet<String>,
@@ -129,7 +130,8 @@ impl Job {
     }
 
     pub fn reads(&self, window: Window) -> bool {
-        self.windows.contains(&window) || self.pin.range.as_ref().is_some_and(|range| range.contains(&window))
+        self.windows.contains(&window)
+            || super::queries::readings_range(&self.id, &self.pin.range).is_some_and(|range| range.contains(&window))
     }
 
     pub fn is_running(&self) -> bool {

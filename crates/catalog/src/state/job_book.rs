@@ -98,6 +98,10 @@ impl JobBook {
             self.running.insert(position);
             self.ended.retain(|&ended| ended != position);
             self.pages.insert(position, Page::Open(Arc::new(job)));
+        } else if super::is_query_id(&job.id) {
+            // It is soon forgotten, and must not push other jobs' statistics out meanwhile.
+            self.running.remove(&position);
+            self.pages.insert(position, Page::Open(Arc::new(job)));
         } else {
             self.ended.extend(self.running.take(&position));
             self.pack(job);
@@ -109,6 +113,19 @@ impl JobBook {
             take_stats(&mut job);
             self.pack(job);
         }
+    }
+
+    /// In order, from `first` on.
+    pub fn ids_from(&self, first: &str) -> impl Iterator<Item = &str> {
+        self.positions.range(Arc::from(first)..).map(|(id, _)| &**id)
+    }
+
+    /// For a query. One that is running stays.
+    pub fn forget(&mut self, id: &str) -> Option<Job> {
+        let job = self.get(id).filter(|job| !job.is_running())?.into_owned();
+        self.positions.remove(id);
+        self.pages.remove(&job.pin.position);
+        Some(job)
     }
 
     fn pack(&mut self, mut job: Job) {

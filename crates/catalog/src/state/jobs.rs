@@ -7,6 +7,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::{Query, QueryTable};
 
 use super::files::WindowFiles;
+use super::queries::readings_range;
 use super::tables::TableData;
 use super::{
     Applied, File, Gaps, Job, JobFilter, JobState, PAGE_ITEMS_MAX, Pin, PinnedInput, Position, RANGE_WINDOWS_MAX,
@@ -34,7 +35,7 @@ impl State {
     pub(super) fn files_read<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a WindowFiles> {
         let tables = job.pin.tables.keys().filter_map(|name| self.tables.get_key_value(name));
         tables.flat_map(|(name, data)| {
-            let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
+            let windows = self.windows_read(name, &job.windows, readings_range(&job.id, &job.pin.range));
             windows.into_iter().filter_map(|window| data.windows.get(&window))
         })
     }
@@ -72,7 +73,7 @@ impl State {
                 results.insert(name.clone(), self.pinned_results(id, pinned)?);
                 continue;
             }
-            let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
+            let windows = self.windows_read(name, &job.windows, readings_range(&job.id, &job.pin.range));
             let data = self.tables.get(name).filter(|it| it.table.created_at < job.pin.position).ok_or_else(expired)?;
             let mut pinned = Vec::new();
             let version = job.pin.versions.get(name);
@@ -161,7 +162,10 @@ impl State {
         if self.jobs.running_count() >= RUNNING_JOBS_MAX {
             return Err(Refusal::Invalid(format!("{RUNNING_JOBS_MAX} jobs are waiting already")));
         }
-        self.record(submission.by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));
+        // A dashboard's queries would soon push all else out of the audit trail.
+        if !super::is_query_id(&job.id) {
+            self.record(submission.by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));
+        }
         self.jobs.put(job.clone());
         Ok(Applied::Job(Box::new(job)))
     }
@@ -178,7 +182,7 @@ impl State {
                 pin.tables.insert(name.clone(), totals);
                 continue;
             }
-            let read = self.windows_read(name, windows, range.as_ref());
+            let read = self.windows_read(name, windows, readings_range(&submission.id, range));
             if range.is_some() && read.len() > RANGE_WINDOWS_MAX {
                 return Err(Refusal::Invalid(format!("a range may have {RANGE_WINDOWS_MAX} windows at most")));
             }
@@ -206,11 +210,12 @@ impl State {
                 }
             });
         }
-        if windows.is_empty() && range.is_none() && !(windowed.is_empty() && pin.results.is_empty()) {
+        let is_chosen = range.is_some() || super::is_query_id(&submission.id);
+        if windows.is_empty() && !is_chosen && !(windowed.is_empty() && pin.results.is_empty()) {
             return Err(Refusal::Invalid("the job names no window".into()));
         }
         // In a range, a window without files is no mistake.
-        if !windowed.is_empty() && range.is_none() {
+        if !windowed.is_empty() && !is_chosen {
             let has_files = |window| windowed.iter().any(|it| it.windows.get(window).is_some_and(|w| w.changed_at > 0));
             // Every source has said that there was nothing to deliver.
             let is_vouched_empty = |&window: &Window| {
@@ -240,6 +245,7 @@ impl State {
                     self.objects.list(objects());
                     self.note_result(&job);
                 }
+                JobState::Cancelled(_) if super::is_query_id(id) => {}
                 JobState::Cancelled(cancelled) => self.record(cancelled.by.clone(), format!("cancelled job {id:?}")),
                 JobState::Running(_) | JobState::Failed(_) => {}
             }

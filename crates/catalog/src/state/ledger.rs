@@ -99,6 +99,10 @@ impl Ledger {
         self.boxes.values().any(|it| it.has_spool() || it.has_had_receipt())
     }
 
+    pub fn first_receipt(&self) -> Option<Window> {
+        self.boxes.values().flat_map(|it| it.sources()).filter_map(|source| Some(source.receipts?.0)).min()
+    }
+
     pub fn has_receipt(&self, window: Window) -> bool {
         self.boxes.values().any(|it| it.has_receipt(window))
     }

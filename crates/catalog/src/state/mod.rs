@@ -14,6 +14,7 @@ mod jobs;
 mod label;
 mod ledger;
 mod objects;
+mod queries;
 mod ranges;
 mod recovery;
 mod result_tables;
@@ -36,6 +37,7 @@ pub use job::{
 pub use label::Label;
 pub use ledger::{Feed, Rejection, Source};
 pub use objects::Owner;
+pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, is_query_id};
 pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
 pub use recovery::*;
 pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
@@ -129,7 +131,10 @@ impl State {
                 if range.as_ref().is_some_and(std::ops::Range::is_empty) {
                     return Err(Refusal::Invalid("a range of windows must end after its start".into()));
                 }
-                let gaps = self.gaps_in(tables, windows, range.as_ref(), schedule.is_some());
+                let gaps = match is_query_id(&submission.id) {
+                    true => self.gaps_of_query(&submission),
+                    false => self.gaps_in(tables, windows, range.as_ref(), schedule.is_some()),
+                };
                 self.submit(submission, gaps)
             }
             Command::Commit { job, attempt, output, stats, unix_ms } => {
@@ -148,6 +153,8 @@ impl State {
             Command::SetSetting { name, replaces_version, value, .. } => self.set(name, replaces_version, value),
             Command::Note { .. } => Ok(Applied::Changed),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
+            Command::NoteSpills { table, window, spills } => self.note_spills(&table, window, spills),
+            Command::ForgetQueries { ids } => self.forget_queries(&ids),
             Command::Recovery(change) => self.change_recovery(change),
             old @ (Command::AddFile { .. }
             | Command::SubmitV1(_)

@@ -33,6 +33,11 @@ impl Tombstones {
         self.has_had(window) && !self.lifted.contains(&window)
     }
 
+    /// The first and the last of each.
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = (Window, Window)> {
+        self.runs.iter().map(|(&first, &last)| (first, last))
+    }
+
     pub fn lift(&mut self, window: Window) -> bool {
         self.has_had(window) && self.lifted.insert(window)
     }

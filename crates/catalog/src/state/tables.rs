@@ -55,12 +55,14 @@ pub(super) struct TableData {
     pub last_removal: Position,
     /// As its boxes read it from the definition. It is 0 until the first file.
     pub window_s: u32,
+    /// These outlive their windows, so that a query learns of rows that expired under another window.
+    pub spills: BTreeMap<Window, super::Spills>,
 }
 
 impl TableData {
     pub fn new(table: Table) -> Self {
-        let (windows, versions, version_dates, ledger, tombstones) = Default::default();
-        Self { table, windows, versions, version_dates, ledger, tombstones, last_removal: 0, window_s: 0 }
+        let (windows, versions, version_dates, ledger, tombstones, spills) = Default::default();
+        Self { table, windows, versions, version_dates, ledger, tombstones, last_removal: 0, window_s: 0, spills }
     }
 
     /// Retention starts again. For a window that goes by the time, it does not start before the close.

@@ -80,6 +80,9 @@ pub struct Submit {
     pub sql: String,
     #[serde(default)]
     pub windows: Vec<String>,
+    /// With `to`: also every window that starts in [from, to). These may be empty.
+    pub from: Option<String>,
+    pub to: Option<String>,
     #[serde(default)]
     pub format: OutputFormat,
     /// The faulty boxes to survive. By default the cluster's limit.
@@ -90,6 +93,30 @@ pub struct Submit {
     pub deadline_s: Option<f64>,
     #[serde(default)]
     pub provisional: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sql {
+    pub sql: String,
+    /// Without these three, the bounds in WHERE choose the windows.
+    #[serde(default)]
+    pub windows: Vec<String>,
+    pub from: Option<String>,
+    pub to: Option<String>,
+    #[serde(default)]
+    pub format: OutputFormat,
+    #[serde(default)]
+    pub provisional: bool,
+    /// The same request with the same key is the same query, so it is safe to repeat.
+    pub key: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartedQuery {
+    pub job: Job,
+    /// What the reader of the answer should know.
+    pub notices: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,8 @@ use crate::{Error, ErrorKind, Result};
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Read,
+    /// May also run queries, and cancel its own.
+    Analyst,
     Admin,
 }
 
@@ -23,6 +25,7 @@ impl Role {
     pub fn name(self) -> &'static str {
         match self {
             Self::Read => "read",
+            Self::Analyst => "analyst",
             Self::Admin => "admin",
         }
     }
@@ -56,6 +59,19 @@ impl Tokens {
     pub fn replace(&self, tokens: &[TokenDigest]) {
         *self.0.write() = tokens.into();
     }
+
+    /// The holder of `token`, if it has at least this role.
+    pub fn admit(&self, token: &str, role: Role) -> Result<TokenDigest> {
+        // The time that digests take to compare says nothing about a token.
+        let digest = sha256(token.trim());
+        let known = self.0.read().iter().find(|known| known.sha256 == digest).cloned();
+        match known.ok_or_else(|| Error::new(ErrorKind::Unauthorized, "this needs a valid token"))? {
+            known if known.role < role => {
+                Err(Error::new(ErrorKind::Forbidden, format!("this needs an {} token", role.name())))
+            }
+            known => Ok(known),
+        }
+    }
 }
 
 /// The name of the token that a request came with.
@@ -69,15 +85,11 @@ pub(super) async fn require(
 ) -> Result<Response> {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
-    // The time that digests take to compare says nothing about a token.
-    let digest = bearer.map(|(_, token)| sha256(token.trim()));
-    let Some(token) = api.tokens.0.read().iter().find(|known| Some(&known.sha256) == digest.as_ref()).cloned() else {
-        return Err(Error::new(ErrorKind::Unauthorized, "this needs a valid token, as `Authorization: Bearer TOKEN`"));
-    };
-    if token.role < role {
-        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token"));
-    }
+    let unauthorized =
+        || Error::new(ErrorKind::Unauthorized, "this needs a valid token, as `Authorization: Bearer TOKEN`");
+    let token = api.tokens.admit(bearer.ok_or_else(unauthorized)?.1, role)?;
     request.extensions_mut().insert(Caller(token.name));
+    request.extensions_mut().insert(token.role);
     Ok(next.run(request).await)
 }
 

@@ -7,6 +7,7 @@ mod feeds;
 mod inbox;
 mod monitor;
 mod openapi;
+mod queries;
 mod schedules;
 
 use std::io;
@@ -57,19 +58,21 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         .merge(feeds::read_routes())
         .merge(audit::read_routes())
         .route_layer(from_fn_with_state((api.clone(), Role::Read), auth::require));
+    let analyst = queries::routes()
+        .route("/v1/job/cancel", post(cancel))
+        .route_layer(from_fn_with_state((api.clone(), Role::Analyst), auth::require));
     let admin = Router::new()
         .route("/v1/tables", post(create_table))
         .route("/v1/upload", put(upload))
         .route("/v1/ingest", post(ingest))
         .route("/v1/jobs", post(submit))
-        .route("/v1/job/cancel", post(cancel))
         .route("/v1/found", post(found))
         .route("/v1/recover", post(recover))
         .merge(schedules::admin_routes())
         .merge(feeds::admin_routes())
         .merge(audit::admin_routes())
         .route_layer(from_fn_with_state((api.clone(), Role::Admin), auth::require));
-    Ok(open.merge(read).merge(admin).with_state(api))
+    Ok(open.merge(read).merge(analyst).merge(admin).with_state(api))
 }
 
 impl IntoResponse for Error {
@@ -217,17 +220,25 @@ async fn job(State(api): State<Api>, Params(params): Params<JobParams>) -> Resul
 async fn cancel(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Extension(role): Extension<Role>,
     Params(params): Params<JobParams>,
 ) -> Result<Json<api::Job>> {
+    if role < Role::Admin && api.node.find_job(&params.id).await?.submitted.who != caller.0 {
+        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token, since the job is someone else's"));
+    }
     api.node.cancel(&caller.0, &params.id).await.map(Json)
 }
 
-/// A failure after the first piece breaks the connection short of `Content-Length`, so no client takes it for whole.
 async fn output(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Response> {
-    let mut file = api.node.output(&params.id, params.offset).await?;
+    let file = api.node.output(&params.id, params.offset).await?;
     if file.is_provisional && !params.provisional {
         return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));
     }
+    send_file(file).await
+}
+
+/// A failure after the first piece breaks the connection short of `Content-Length`, so no client takes it for whole.
+async fn send_file(mut file: crate::OutputFile) -> Result<Response> {
     let first = file.pieces.try_next().await?;
     let content_type = match file.format {
         OutputFormat::Csv => "text/csv; charset=utf-8",

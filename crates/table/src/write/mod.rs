@@ -13,7 +13,7 @@ pub use self::parquet::ParquetWriter;
 pub use self::read_back::{read_result, result_columns};
 
 /// One type for all the ways in which Arrow can lay out the same values.
-fn plain_type(data_type: &DataType) -> DataType {
+pub(crate) fn plain_type(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Dictionary(_, values) => plain_type(values),
         DataType::RunEndEncoded(_, values) => plain_type(values.data_type()),

@@ -60,8 +60,9 @@ impl Client {
     pub fn open(dir: &Path) -> Result<Self> {
         let mut nodes = State::load(dir)?.nodes;
         nodes.shuffle(&mut rand::rng());
-        let admin = Some(token_path(dir, Role::Admin)).filter(|path| path.exists());
-        let path = std::env::var_os(TOKEN_FILE_VARIABLE).map(Into::into).or(admin);
+        let strongest =
+            [Role::Admin, Role::Analyst].map(|role| token_path(dir, role)).into_iter().find(|it| it.exists());
+        let path = std::env::var_os(TOKEN_FILE_VARIABLE).map(Into::into).or(strongest);
         let path = path.unwrap_or_else(|| token_path(dir, Role::Read));
         let token = fs::read_to_string(&path).map_err(bad_file(&path))?.trim().to_owned();
         let mut http = tls::client();

@@ -136,13 +136,11 @@ impl Cluster {
         let is_here = |segment: SegmentId| only_segments.is_empty() || only_segments.contains(&segment.0);
         let earlier = std::mem::take(&mut self.state.nodes);
         for config in self.config.network.boxes.iter().filter(|config| is_here(config.segment)) {
-            let api = earlier.iter().find(|node| node.name == config.name).map(|node| node.api.clone());
-            self.state.nodes.push(NodeState::new(
-                config.name.clone(),
-                config.segment,
-                api.unwrap_or_default(),
-                &self.config,
-            ));
+            let mut node = NodeState::new(config.name.clone(), config.segment, String::new(), &self.config);
+            if let Some(earlier) = earlier.iter().find(|node| node.name == config.name) {
+                (node.api, node.postgres) = (earlier.api.clone(), earlier.postgres.clone());
+            }
+            self.state.nodes.push(node);
         }
         fs::create_dir_all(self.dir.join(LOGS_FOLDER))?;
         for segment in self.config.network.segments.iter().map(|segment| segment.id).filter(|&id| is_here(id)) {
@@ -201,21 +199,26 @@ impl Cluster {
         self.state.save(&self.dir).and(started)
     }
 
-    /// The box gets its API's socket already bound, so that its address is known and no one else can take it.
+    /// The box gets its sockets already bound, so that their addresses are known and no one else can take them.
     fn start_node(&mut self, position: usize) -> Result<()> {
         let node = &self.state.nodes[position];
-        let earlier = node.api.trim_start_matches("http://").parse::<SocketAddr>();
-        let addresses: Vec<_> = earlier.into_iter().chain([self.config.api_address(&node.name)]).collect();
-        let listener = TcpListener::bind(&addresses[..]).context("cannot listen on loopback")?;
-        let api = format!("http://{}", listener.local_addr()?);
+        let listen = |earlier: &str, otherwise| {
+            let addresses: Vec<SocketAddr> = earlier.parse().into_iter().chain([otherwise]).collect();
+            TcpListener::bind(&addresses[..]).context("cannot listen on loopback")
+        };
+        let listener = listen(node.api.trim_start_matches("http://"), self.config.api_address(&node.name))?;
+        let postgres_listener = listen(&node.postgres, self.config.postgres_address(&node.name))?;
+        let (api, postgres) =
+            (format!("http://{}", listener.local_addr()?), postgres_listener.local_addr()?.to_string());
         let threads = self.config.node.threads.unwrap_or_else(|| threads_for_each_of(self.state.nodes.len()));
         let configure = |command: &mut std::process::Command| {
             command.args(["node", "--name", &node.name, "--config"]).arg(self.config.path());
             command.args(["--threads", &threads.to_string(), "--api-on-stdin"]).stdin(OwnedFd::from(listener));
+            command.arg("--postgres-on-stdout").stdout(OwnedFd::from(postgres_listener));
         };
         let process = Process::spawn(configure, &self.log_path(&node.name), self.lifetime)?;
         let node = &mut self.state.nodes[position];
-        node.api = api;
+        (node.api, node.postgres) = (api, postgres);
         node.set_process(Some(process));
         Ok(())
     }

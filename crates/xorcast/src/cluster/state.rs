@@ -29,6 +29,9 @@ pub struct NodeState {
     /// `process.pid`, where scripts look for it.
     pid: Option<i32>,
     pub api: String,
+    /// `HOST:PORT`.
+    #[serde(default)]
+    pub postgres: String,
     pub data_dir: PathBuf,
     pub spool_dir: PathBuf,
     process: Option<Process>,
@@ -50,7 +53,8 @@ impl NodeState {
 
     pub fn new(name: String, segment: SegmentId, api: String, config: &Config) -> Self {
         let (data_dir, spool_dir) = (config.data_dir(&name), config.spool_dir(&name));
-        Self { name, segment, pid: None, api, data_dir, spool_dir, process: None, throttle: None }
+        let postgres = config.postgres_address(&name).to_string();
+        Self { name, segment, pid: None, api, postgres, data_dir, spool_dir, process: None, throttle: None }
     }
 
     pub fn process(&self) -> Option<&Process> {

@@ -9,6 +9,7 @@ mod report;
 pub mod run;
 pub mod schedule;
 pub mod serve;
+pub mod sql;
 pub mod submit;
 pub mod table;
 

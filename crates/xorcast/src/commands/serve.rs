@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -27,6 +27,7 @@ use crate::host::{self, now_unix_ms};
 
 const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
+const SCRATCH_FOLDER: &str = "scratch";
 const DEFAULT_THREADS_MAX: usize = 4;
 
 #[derive(Args)]
@@ -49,6 +50,9 @@ pub struct NodeArgs {
     /// Standard input is a listening socket, on which to serve the API
     #[arg(long, hide = true)]
     api_on_stdin: bool,
+    /// Likewise standard output, for the PostgreSQL protocol
+    #[arg(long, hide = true)]
+    postgres_on_stdout: bool,
     /// Log one JSON object on each line
     #[arg(long)]
     json_logs: bool,
@@ -114,10 +118,29 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     let tokens = Tokens::new(&config.api.tokens);
     let router = xorcast_node::http::router(node.clone(), tokens.clone(), &data_dir)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
+    let postgres = xorcast_postgres::Server::new(node.clone(), tokens.clone(), data_dir.join(SCRATCH_FOLDER));
+    let serve_postgres = |tls| match postgres_listener(args.postgres_on_stdout, config.postgres_address(&name)) {
+        Ok(listener) => _ = tokio::spawn(postgres.serve(listener, tls)),
+        // Another program may have that port. Readings and forecasts must not stop for it.
+        Err(error) => tracing::error!(%error, "cannot serve the PostgreSQL protocol: see api.postgres_port"),
+    };
     match member {
-        Some(member) => member.serve(node, router, tokens, listener).await,
-        None => serve_http(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await,
+        Some(member) => member.serve(node, router, tokens, listener, serve_postgres).await,
+        None => {
+            serve_postgres(None);
+            serve_http(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await
+        }
     }
+}
+
+fn postgres_listener(is_on_stdout: bool, address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    let listener = if is_on_stdout {
+        TcpListener::from(std::io::stdout().as_fd().try_clone_to_owned()?)
+    } else {
+        TcpListener::bind(address)?
+    };
+    listener.set_nonblocking(true)?;
+    tokio::net::TcpListener::from_std(listener)
 }
 
 pub async fn emulator(args: EmulatorArgs) -> Result<()> {
@@ -144,7 +167,7 @@ fn lock(data_dir: &Path) -> Result<File> {
 /// Of 512 MiB, 128 go to what a job keeps and 128 to a reduce. The rest is for the program, waves under way, the log and
 /// the link.
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
-    let dir = data_dir.join("scratch");
+    let dir = data_dir.join(SCRATCH_FOLDER);
     make_empty_folder(&dir).map_err(unusable(&dir))?;
     let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 4), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })

@@ -21,6 +21,11 @@ pub struct Args {
     /// A window's start, such as 2027-01-05T10:15Z. Repeat it to read several
     #[arg(long, value_name = "W")]
     window: Vec<Window>,
+    /// Read every window that starts from this time on, and before --to
+    #[arg(long, value_name = "W", requires = "to")]
+    from: Option<Window>,
+    #[arg(long, value_name = "W", requires = "from")]
+    to: Option<Window>,
     #[arg(long, value_name = "FILE")]
     sql: PathBuf,
     #[command(flatten)]
@@ -52,6 +57,8 @@ pub async fn submit(args: Args) -> Result<()> {
         job_id: args.job_id,
         sql: read_text(&args.sql)?,
         windows: args.window.iter().map(Window::to_string).collect(),
+        from: args.from.map(|from| from.to_string()),
+        to: args.to.map(|to| to.to_string()),
         format: args.output.format(),
         s: args.s,
         shuffle: args.shuffle.into(),

@@ -138,10 +138,18 @@ impl Member {
     }
 
     /// Serves the API and follows the roster, until one leaves this box out.
-    pub async fn serve(self: Arc<Self>, node: Node, api: Router, tokens: Tokens, tcp: TcpListener) -> Result<()> {
+    pub async fn serve(
+        self: Arc<Self>,
+        node: Node,
+        api: Router,
+        tokens: Tokens,
+        tcp: TcpListener,
+        serve_postgres: impl FnOnce(Option<xorcast_postgres::Tls>),
+    ) -> Result<()> {
         let mut rosters = self.roster.subscribe();
         let listener = TlsListener::new(tcp, &self.contents()?.identity)?;
-        let identity = listener.identity();
+        let (identity, shared) = (listener.identity(), listener.identity());
+        serve_postgres(Some(Box::new(move || shared.acceptor())));
         let routes = Router::new().route(ROSTER_PATH, get(give).put(take)).with_state(self.clone());
         let follow = async {
             loop {

@@ -239,3 +239,24 @@ fn a_local_cluster_computes_with_delay_and_slow_syncs() {
     site.ok(&format!("{SUBMIT} --job-id j --sql job.sql --output out.csv"));
     site.assert_expected("out.csv");
 }
+
+#[test]
+#[test]
+fn postgres_clients_need_tls_and_a_token_that_still_holds() {
+    let grid = Grid::start(3);
+    grid.site.ok("cluster token --cluster c dashboard --role analyst");
+    let token = grid.site.read("c/dashboard.token");
+    let psql = |options: &str| {
+        let address = grid.site.node(1)["postgres"].as_str().unwrap().to_owned();
+        let mut psql = std::process::Command::new("psql");
+        psql.args(["-XAtw", "-c", "SET xorcast.from = '2027-01-05T00:00Z'; SELECT sum(v) FROM t"]);
+        psql.arg(format!("postgresql://me@{address}/xorcast?{options}")).current_dir(grid.site.path("c"));
+        let output = psql.env("PGPASSWORD", token.trim()).output().expect("this test needs psql");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let verified = "sslmode=verify-full&sslrootcert=api.crt";
+    assert_eq!(psql(verified), "SET\n6\n");
+    assert!(psql("sslmode=disable").contains("needs TLS"));
+    grid.site.ok("cluster token --cluster c dashboard --remove");
+    assert!(psql(verified).contains("not a valid token"));
+}

@@ -19,5 +19,6 @@ mod random;
 mod schedules;
 mod several_machines;
 mod spool;
+mod sql;
 mod standing_bench;
 mod stored_formats;

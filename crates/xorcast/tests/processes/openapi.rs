@@ -79,7 +79,7 @@ async fn the_description_matches_the_router_and_its_answers() {
         "table" => json!("t"),
         "schedule" => json!("s"),
         "name" if path.ends_with("/backfill") => json!("s"),
-        "from" => json!(WINDOW),
+        "from" if path.ends_with("/backfill") => json!(WINDOW),
         "name" => json!("other"),
         "node" => json!("n001"),
         "part" => json!("0"),
@@ -102,7 +102,7 @@ async fn the_description_matches_the_router_and_its_answers() {
                 continue;
             };
             let role = operation["security"][0]["token"][0].as_str().unwrap_or("");
-            for lesser in ["", "read", "admin"].into_iter().take_while(|&lesser| lesser != role) {
+            for lesser in ["", "read", "analyst", "admin"].into_iter().take_while(|&lesser| lesser != role) {
                 let status = call(&site, lesser, method, path, &Value::Null).await.0;
                 assert!([401, 403].contains(&status.as_u16()), "{method} {path} lets in {lesser:?}");
             }
@@ -113,6 +113,8 @@ async fn the_description_matches_the_router_and_its_answers() {
             let fields = body.and_then(|name| document.pointer(&name[1..])?["properties"].as_object());
             let fields = fields.into_iter().flatten().map(|(name, _)| (name.clone(), example(path, name)));
             let body = fields.filter(|(_, value)| !value.is_null()).collect();
+            // Job `j` is the admin's.
+            let role = if path == "/v1/job/cancel" { "admin" } else { role };
             let (status, answer) = call(&site, role, method, &format!("{path}?{query}"), &body).await;
             if path == "/v1/found" {
                 assert_eq!(status, StatusCode::CONFLICT, "a running cluster was founded again: {answer}");

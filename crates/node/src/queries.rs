@@ -1,0 +1,242 @@
+//! Queries: jobs that need no ID, choose their own windows, and are forgotten soon after they end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use ring::rand::{SystemRandom, generate};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use xorcast_catalog::Error::Refused;
+use xorcast_catalog::{
+    Command, Job, JobOptions, Leadership, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp, Submission,
+};
+use xorcast_model::engine::{Column, Outline, OutputFormat, RESULTS_PREFIX, Scan};
+use xorcast_model::{Digest, Window, wire};
+
+use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
+use crate::schedule::ResultColumns;
+use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
+
+/// An output is kept for between one and two of these.
+const KEEP_TIME: Duration = Duration::from_secs(600);
+const FORGOTTEN_AT_ONCE_MAX: usize = 1_000;
+const WAIT_STEP: Duration = Duration::from_secs(30);
+const WINDOWS_NAMED_MAX: usize = 5;
+const ALL_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MAX };
+const NO_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MIN + 1 };
+
+pub struct Answer {
+    pub columns: Vec<Column>,
+    pub notices: Vec<String>,
+    pub file: OutputFile,
+}
+
+struct Started {
+    job: Job,
+    columns: Vec<Column>,
+    notices: Vec<String>,
+}
+
+/// What is known of a statement before its windows are chosen.
+struct Study {
+    outline: Outline,
+    now_unix_ms: i64,
+    results: ResultColumns,
+    /// By table of results.
+    result_window_s: BTreeMap<String, u32>,
+}
+
+/// The windows that a query reads.
+#[derive(Default)]
+struct Choice {
+    windows: BTreeSet<Window>,
+    of_results: Option<Range<Window>>,
+    /// These have rows of the time asked for, and are not read.
+    passed_over: BTreeSet<Window>,
+}
+
+impl Node {
+    /// Returns as soon as the input is pinned.
+    pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
+        let Started { job, notices, .. } = self.pin_query(who, request).await?;
+        Ok(api::StartedQuery { job: self.view(job), notices })
+    }
+
+    /// Waits for the output. The query is cancelled if this future is dropped first.
+    pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
+        let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
+        self.spawn(async move {
+            let outcome = match node.pin_query(&who, request).await {
+                Err(error) => Err(error),
+                Ok(Started { job, columns, notices }) => tokio::select! {
+                    file = node.output_when_done(&job.id) => file.map(|file| Answer { columns, notices, file }),
+                    () = reply.closed() => node.cancel(&who, &job.id).await.and(Err(Error::unavailable("cancelled"))),
+                },
+            };
+            _ = reply.send(outcome);
+        });
+        replied.await.map_err(|_| Error::unavailable("this box is shutting down"))?
+    }
+
+    /// The columns that a statement would give.
+    pub async fn columns_of(&self, sql: &str) -> Result<Vec<Column>> {
+        Ok(self.study(sql, OutputFormat::Parquet).await?.outline.columns)
+    }
+
+    async fn output_when_done(&self, id: &str) -> Result<OutputFile> {
+        loop {
+            let job = self.job(id, WAIT_STEP).await?;
+            if let Some(reason) = job.reason {
+                return Err(Error::new(ErrorKind::NotNow, format!("the query failed: {reason}")));
+            } else if job.state == api::JobState::Committed {
+                return self.output(id, 0).await;
+            }
+        }
+    }
+
+    async fn study(&self, sql: &str, format: OutputFormat) -> Result<Study> {
+        let schedules = async { Ok(self.catalog.schedules(self.deadline()).await?) };
+        let (mut query, schedules) = futures::try_join!(self.query(sql, format), schedules)?;
+        let result_window_s: BTreeMap<_, _> =
+            schedules.into_iter().map(|(name, it)| (format!("{RESULTS_PREFIX}{name}"), it.window_s)).collect();
+        let all_tables = Vec::from_iter(query.tables.iter().map(|it| &it.name).chain(result_window_s.keys()).cloned());
+        let mut results = self.add_result_tables(&mut query).await?;
+        let (engine, now_unix_ms) = (self.engine.clone(), query.now_unix_ms);
+        let outline = self.cpu.brief(move || engine.outline(&query, &all_tables)).await?;
+        results.retain(|table, _| outline.tables.contains(table));
+        Ok(Study { outline, now_unix_ms, results, result_window_s })
+    }
+
+    async fn pin_query(&self, who: &str, request: api::Sql) -> Result<Started> {
+        let study = self.study(&request.sql, request.format).await?;
+        let Choice { windows, of_results, passed_over } = self.choose_windows(&request, &study).await?;
+        let Study { outline: Outline { sql, columns, tables, .. }, now_unix_ms, results, .. } = study;
+        // The job's `now()` must be the one that chose its windows.
+        let by = Stamp { who: who.to_owned(), unix_ms: now_unix_ms };
+        let id = query_id(who, &request)?;
+        let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);
+        let submission = Submission {
+            id: id.clone(),
+            sql,
+            windows,
+            range: of_results,
+            results,
+            tables: tables.into_iter().collect(),
+            format: request.format,
+            options: JobOptions { s, deadline_ms, ..JobOptions::default() },
+            provisional: request.provisional,
+            by,
+            ..Submission::default()
+        };
+        let job = match self.catalog.propose(Command::Submit(submission), self.deadline()).await {
+            // The same request came through another box first, at another time.
+            Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&id).await?,
+            Err(Refused(refusal @ Refusal::Incomplete(_))) => {
+                let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
+                return Err(Error::new(ErrorKind::NotNow, format!("{refusal}; {advice}")));
+            }
+            applied => applied?.into_job().ok_or_else(|| Error::unavailable("the log did not return the job"))?,
+        };
+        let mut notices =
+            Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", job.pin.gaps)));
+        if !passed_over.is_empty() {
+            let named: Vec<_> = passed_over.iter().take(WINDOWS_NAMED_MAX).map(Window::to_string).collect();
+            let more = if passed_over.len() > named.len() { ", ..." } else { "" };
+            notices.push(format!(
+                "rows of this time were filed under other windows ({}{more}), which are not read; to read them, bound \
+                 the time in WHERE",
+                named.join(", ")
+            ));
+        }
+        Ok(Started { job, columns, notices })
+    }
+
+    async fn choose_windows(&self, request: &api::Sql, study: &Study) -> Result<Choice> {
+        let (named, given) = (parse_windows(&request.windows)?, parse_range(&request.from, &request.to)?);
+        if !named.is_empty() && given.is_some() {
+            return Err(Error::invalid("give either windows or a range, not both"));
+        } else if !named.is_empty() {
+            return Ok(Choice { windows: named, ..Choice::default() });
+        }
+        let mut choice = Choice::default();
+        let mut result_ranges = Vec::new();
+        for scan in &study.outline.scans {
+            let result_window_s = study.result_window_s.get(&scan.table).copied();
+            // A result's time is its window's start.
+            let slack_s = if result_window_s.is_some() { 1 } else { scan.window_s };
+            let bounded = scan.times_unix_s.as_ref().map(|times| windows_over(times, slack_s));
+            let range = given.clone().or(bounded.clone()).ok_or_else(|| unbounded(scan))?;
+            let open = Window::containing(study.now_unix_ms.div_euclid(1000), result_window_s.unwrap_or(scan.window_s));
+            if result_window_s.is_some() {
+                result_ranges.push(range.start..range.end.min(open));
+                continue;
+            }
+            let needed =
+                self.catalog.windows_needed(scan.table.clone(), range.clone(), open, scan.window_s, self.deadline());
+            let needed = needed.await??;
+            choice.windows.extend(needed.within);
+            // Another window can be read only if WHERE keeps its other rows out.
+            if bounded.is_some_and(|bounded| range.start <= bounded.start && bounded.end <= range.end) {
+                choice.windows.extend(needed.spilling);
+            } else {
+                choice.passed_over.extend(needed.spilling);
+            }
+        }
+        let hull =
+            result_ranges.into_iter().filter(|it| !it.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        choice.of_results = (!study.results.is_empty()).then(|| hull.unwrap_or(NO_TIME));
+        choice.passed_over.retain(|window| !choice.windows.contains(window));
+        check_count(choice.windows.len()).map(|()| choice)
+    }
+}
+
+/// Either end may be left open.
+pub(crate) fn parse_range(from: &Option<String>, to: &Option<String>) -> Result<Option<Range<Window>>> {
+    let parse = |text: &Option<String>| text.as_deref().map(str::parse::<Window>).transpose().map_err(Error::invalid);
+    match (parse(from)?, parse(to)?) {
+        (None, None) => Ok(None),
+        (Some(from), Some(to)) if from >= to => {
+            Err(Error::invalid(format!("no window starts from {from} and before {to}")))
+        }
+        (from, to) => Ok(Some(from.unwrap_or(ALL_TIME.start)..to.unwrap_or(ALL_TIME.end))),
+    }
+}
+
+fn windows_over(times_unix_s: &Range<i64>, window_s: u32) -> Range<Window> {
+    let start_unix_s = times_unix_s.start.saturating_sub(times_unix_s.start.rem_euclid(window_s.into()));
+    Window { start_unix_s }..Window { start_unix_s: times_unix_s.end }
+}
+
+fn unbounded(Scan { table, time_column, .. }: &Scan) -> Error {
+    let bounds = time_column
+        .iter()
+        .map(|it| format!(", or compare {it} with a time in WHERE, as in {it} >= '2027-01-05 10:00'"));
+    let bounds: String = bounds.collect();
+    Error::invalid(format!("the query does not say which windows of table {table:?} to read: give from and to{bounds}"))
+}
+
+fn check_count(windows: usize) -> Result<()> {
+    if windows > RANGE_WINDOWS_MAX {
+        return Err(Error::invalid(format!("the range has more than {RANGE_WINDOWS_MAX} windows: take it in parts")));
+    }
+    Ok(())
+}
+
+fn query_id(who: &str, request: &api::Sql) -> Result<String> {
+    let drawn = request.key.is_none().then(|| generate::<[u8; 16]>(&SystemRandom::new()).map(|it| it.expose()));
+    let drawn = drawn.transpose().map_err(|_| Error::unavailable("this box has no source of random numbers"))?;
+    Ok(format!("{QUERY_ID_PREFIX}{}", hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)))
+}
+
+/// The leader's own monotonic clock times this, so no wrong date can take an output from under its reader.
+pub(crate) async fn forget_old(node: Node) {
+    let duty = async |lead: Leadership| loop {
+        let ended = lead.state(|state| state.ended_queries());
+        sleep(KEEP_TIME).await;
+        for ids in ended.chunks(FORGOTTEN_AT_ONCE_MAX) {
+            _ = lead.propose(Command::ForgetQueries { ids: ids.to_vec() }).await;
+        }
+    };
+    node.catalog.while_leading(duty).await;
+}

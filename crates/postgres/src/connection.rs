@@ -1,0 +1,135 @@
+//! One connection, from its first byte: TLS, and then message after message.
+//!
+//! pgwire has a loop of its own, which takes messages of up to 1 GiB. A box has half that much memory.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::SinkExt;
+use pgwire::api::cancel::DefaultCancelHandler;
+use pgwire::api::{ClientInfo, DefaultClient, NoopHandler, PgWireConnectionState as State};
+use pgwire::error::{PgWireError, PgWireResult};
+use pgwire::messages::{PgWireFrontendMessage as Message, SslNegotiationMetaMessage as Negotiation};
+use pgwire::tokio::server::{PgWireMessageServerCodec, process_error, process_message};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::codec::{Decoder, Framed};
+
+use crate::handlers::Prepared;
+use crate::session::Session;
+use crate::{Server, code, fatal};
+
+/// Four times the longest SQL.
+const MESSAGE_BYTES_MAX: usize = 1 << 20;
+const LOGIN_WAIT_MAX: Duration = Duration::from_secs(10);
+
+type Codec = PgWireMessageServerCodec<Prepared>;
+
+pub async fn serve(
+    server: Arc<Server>,
+    mut tcp: TcpStream,
+    peer: SocketAddr,
+    tls: Option<TlsAcceptor>,
+) -> io::Result<()> {
+    tcp.set_nodelay(true)?;
+    // Without it, a client that vanished would keep its place for ever.
+    socket2::SockRef::from(&tcp).set_keepalive(true)?;
+    let (login_by, mut unread) = (Instant::now() + LOGIN_WAIT_MAX, BytesMut::new());
+    let (mut codec, session) =
+        (Codec::new(DefaultClient::new(peer, false)), Session::new(server.clone(), tls.is_some()));
+    loop {
+        match (timeout_at(login_by, receive(&mut tcp, &mut codec, &mut unread)).await??, &tls) {
+            (Some(Message::SslNegotiation(Negotiation::PostgresSsl(_))), Some(tls)) => {
+                tcp.write_all(b"S").await?;
+                // Whatever came before the handshake was not encrypted, and is dropped.
+                let stream = timeout_at(login_by, tls.accept(tcp)).await??;
+                let codec = Codec::new(DefaultClient::new(peer, true));
+                return converse(&server, session, stream, codec, BytesMut::new(), login_by).await;
+            }
+            (Some(Message::SslNegotiation(Negotiation::PostgresSsl(_) | Negotiation::PostgresGss(_))), _) => {
+                timeout_at(login_by, tcp.write_all(b"N")).await??
+            }
+            (Some(Message::CancelRequest(request)), _) => {
+                server.cancellers.cancel(request.pid, &request.secret_key).await;
+                return Ok(());
+            }
+            (Some(_), _) => return converse(&server, session, tcp, codec, unread, login_by).await,
+            (None, _) => return Ok(()),
+        }
+    }
+}
+
+async fn converse(
+    server: &Server,
+    session: Session,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static,
+    codec: Codec,
+    mut unread: BytesMut,
+    login_by: Instant,
+) -> io::Result<()> {
+    let (mut reader, writer) = tokio::io::split(stream);
+    let (mut socket, session) = (Framed::new(writer, codec), Arc::new(session));
+    let canceller = Arc::new(DefaultCancelHandler::new(server.cancellers.clone()));
+    socket.set_state(State::AwaitingStartup);
+    loop {
+        let is_logging_in = matches!(socket.state(), State::AwaitingStartup | State::AuthenticationInProgress);
+        let message = tokio::select! {
+            message = receive(&mut reader, socket.codec_mut(), &mut unread) => message,
+            () = sleep_until(login_by), if is_logging_in => return Ok(()),
+        };
+        let message = match message {
+            Ok(None | Some(Message::Terminate(_))) => return socket.close().await,
+            Ok(Some(message)) => message,
+            Err(error) => return process_error(&mut socket, error, true).await,
+        };
+        let (is_extended, is_last) = (message.is_extended_query(), matches!(message, Message::CancelRequest(_)));
+        let is_cancellable = matches!(message, Message::Query(_) | Message::Execute(_));
+        let [login, simple, extended] = [(); 3].map(|()| session.clone());
+        let work =
+            process_message(message, &mut socket, login, simple, extended, Arc::new(NoopHandler), canceller.clone());
+        // Dropping the work cancels its query.
+        let outcome = tokio::select! { biased;
+            () = session.cancelled(), if is_cancellable => Err(PgWireError::QueryCanceled),
+            outcome = work => outcome,
+            () = hung_up(&mut reader, &mut unread) => return Ok(()),
+        };
+        match outcome {
+            // pgwire would take a failed login for a failed query, and be ready for the next.
+            Err(error) if is_logging_in || error.is_fatal() => return process_error(&mut socket, error, true).await,
+            Err(error) => process_error(&mut socket, error, is_extended).await?,
+            Ok(()) if is_last => return Ok(()),
+            Ok(()) => {}
+        }
+    }
+}
+
+async fn receive(
+    reader: &mut (impl AsyncRead + Unpin),
+    codec: &mut Codec,
+    unread: &mut BytesMut,
+) -> PgWireResult<Option<Message>> {
+    loop {
+        if let Some(message) = codec.decode(unread).map_err(|error| fatal(code::PROTOCOL_VIOLATION, error))? {
+            return Ok(Some(message));
+        } else if unread.len() > MESSAGE_BYTES_MAX {
+            return Err(fatal(code::PAST_LIMIT, format!("a message may have {MESSAGE_BYTES_MAX} bytes at most")));
+        } else if reader.read_buf(unread).await? == 0 {
+            return Ok(None);
+        }
+    }
+}
+
+/// Reads ahead, since only reading shows that the client has gone.
+async fn hung_up(reader: &mut (impl AsyncRead + Unpin), unread: &mut BytesMut) {
+    while unread.len() <= MESSAGE_BYTES_MAX {
+        if !matches!(reader.read_buf(unread).await, Ok(1..)) {
+            return;
+        }
+    }
+    std::future::pending().await
+}

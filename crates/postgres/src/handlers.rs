@@ -1,0 +1,235 @@
+//! The protocol's three conversations: logging in, simple queries, and prepared statements.
+
+use std::fmt::Debug;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use futures::{Sink, SinkExt};
+use pgwire::api::auth::{self, DefaultServerParameterProvider, StartupHandler};
+use pgwire::api::portal::{Format, Portal, PortalExecutionState};
+use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler, send_partial_query_response};
+use pgwire::api::results::{DescribePortalResponse, DescribeStatementResponse, FieldInfo, Response};
+use pgwire::api::stmt::{QueryParser, StoredStatement};
+use pgwire::api::store::{Entry, PortalStore};
+use pgwire::api::{ClientInfo, ClientPortalStore, DEFAULT_NAME, PgWireConnectionState, Type};
+use pgwire::error::{PgWireError, PgWireResult};
+use pgwire::messages::extendedquery::Execute;
+use pgwire::messages::startup::Authentication;
+use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
+
+use crate::session::Session;
+use crate::settings::SERVER_VERSION;
+use crate::statement::{self, Statement};
+use crate::{code, error, fatal, parameters, report};
+
+/// Each holds its answer in a file until all are sent.
+const STATEMENTS_AT_ONCE_MAX: usize = 32;
+
+#[derive(Clone)]
+pub struct Prepared {
+    statement: Statement,
+    /// The types that the client was told before it gave the parameters, and by which it will read the rows.
+    promised: OnceLock<Vec<Type>>,
+}
+
+#[async_trait]
+impl StartupHandler for Session {
+    async fn on_startup<C>(&self, client: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        match message {
+            _ if self.needs_tls && !client.is_secure() => Err(fatal(
+                code::NOT_AUTHORIZED,
+                "this box needs TLS: use sslmode=verify-full, with api.crt as sslrootcert",
+            )),
+            PgWireFrontendMessage::Startup(startup) => {
+                auth::protocol_negotiation(client, &startup).await?;
+                auth::save_startup_parameters_to_metadata(client, &startup);
+                client.set_state(PgWireConnectionState::AuthenticationInProgress);
+                // A box has only a digest of each token, from which no challenge can be made.
+                Ok(client.send(PgWireBackendMessage::Authentication(Authentication::CleartextPassword)).await?)
+            }
+            PgWireFrontendMessage::PasswordMessageFamily(message) => {
+                self.log_in(client, message.into_password()?.password)?;
+                let mut server = DefaultServerParameterProvider::default();
+                (server.server_version, server.time_zone) = (SERVER_VERSION.into(), "UTC".into());
+                (server.is_superuser, server.default_transaction_read_only) = (false, true);
+                server.date_style = "ISO, MDY".into();
+                auth::finish_authentication(client, &server).await
+            }
+            _ => Err(fatal(code::PROTOCOL_VIOLATION, "log in first")),
+        }
+    }
+}
+
+impl Session {
+    async fn respond<C>(
+        &self,
+        client: &mut C,
+        statement: &Statement,
+        values: &[String],
+        format: &Format,
+    ) -> PgWireResult<Response>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let (response, notices) = self.execute(statement, values, format).await?;
+        for notice in notices {
+            client.feed(PgWireBackendMessage::NoticeResponse(report("NOTICE", code::WARNING, notice).into())).await?;
+        }
+        if let Statement::Deallocate(Some(name)) = statement {
+            client.portal_store().rm_statement(name);
+        }
+        Ok(response)
+    }
+}
+
+#[async_trait]
+impl SimpleQueryHandler for Session {
+    async fn do_query<C>(&self, client: &mut C, sql: &str) -> PgWireResult<Vec<Response>>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let (statements, mut responses) = (statement::parse(sql)?, Vec::new());
+        if statements.len() > STATEMENTS_AT_ONCE_MAX {
+            return Err(error(
+                code::PAST_LIMIT,
+                format!("a message may have {STATEMENTS_AT_ONCE_MAX} statements at most"),
+            ));
+        }
+        for statement in &statements {
+            responses.push(self.respond(client, statement, &[], &Format::UnifiedText).await?);
+        }
+        responses.extend(statements.is_empty().then_some(Response::EmptyQuery));
+        Ok(responses)
+    }
+}
+
+pub struct Parser;
+
+#[async_trait]
+impl QueryParser for Parser {
+    type Statement = Prepared;
+
+    async fn parse_sql<C>(&self, _: &C, sql: &str, _: &[Option<Type>]) -> PgWireResult<Option<Prepared>>
+    where
+        C: ClientInfo + Unpin + Send + Sync,
+    {
+        let mut statements = statement::parse(sql)?;
+        if statements.len() > 1 {
+            return Err(error(code::BAD_SQL, "only one statement can be prepared at a time"));
+        }
+        Ok(statements.pop().map(|statement| Prepared { statement, promised: OnceLock::new() }))
+    }
+
+    fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
+        let count = if let Statement::Query(text) = &prepared.statement { text.parameter_count() } else { 0 };
+        Ok(vec![Type::TEXT; count])
+    }
+
+    fn get_result_schema(&self, _: &Prepared, _: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
+        Err(error(code::NOT_SUPPORTED, "only a session can tell a statement's columns"))
+    }
+}
+
+#[async_trait]
+impl ExtendedQueryHandler for Session {
+    type Statement = Prepared;
+    type QueryParser = Parser;
+
+    fn query_parser(&self) -> Arc<Parser> {
+        Arc::new(Parser)
+    }
+
+    async fn do_describe_statement<C>(
+        &self,
+        _: &mut C,
+        stored: &StoredStatement<Prepared>,
+    ) -> PgWireResult<DescribeStatementResponse>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let mut types = Parser.get_parameter_types(&stored.statement)?;
+        types.resize(types.len().max(stored.parameter_types.len()), Type::TEXT);
+        types
+            .iter_mut()
+            .zip(&stored.parameter_types)
+            .for_each(|(kind, given)| *kind = given.clone().unwrap_or(Type::TEXT));
+        let nulls: Vec<_> = types.iter().map(parameters::null_of).collect();
+        let fields = self.describe(&stored.statement.statement, &nulls, &Format::UnifiedText).await?;
+        stored.statement.promised.get_or_init(|| fields.iter().map(|field| field.datatype().clone()).collect());
+        Ok(DescribeStatementResponse::new(types, fields))
+    }
+
+    async fn do_describe_portal<C>(&self, _: &mut C, portal: &Portal<Prepared>) -> PgWireResult<DescribePortalResponse>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let (statement, values) = (&portal.statement.statement.statement, parameters::literals(portal)?);
+        Ok(DescribePortalResponse::new(self.describe(statement, &values, &portal.result_column_format).await?))
+    }
+
+    async fn do_query<C>(&self, client: &mut C, portal: &Portal<Prepared>, _: usize) -> PgWireResult<Response>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let Prepared { statement, promised } = &portal.statement.statement;
+        let response =
+            self.respond(client, statement, &parameters::literals(portal)?, &portal.result_column_format).await?;
+        if let (Response::Query(rows), Some(promised)) = (&response, promised.get())
+            && !rows.row_schema.iter().map(FieldInfo::datatype).eq(promised)
+        {
+            let advice = "prepare it again, with a type for each parameter, as in $1::bigint";
+            return Err(error(
+                code::NOT_SUPPORTED,
+                format!("the answer's types are not those of the prepared statement: {advice}"),
+            ));
+        }
+        Ok(response)
+    }
+
+    /// pgwire's own would gather all rows in memory before it sent any.
+    async fn on_execute<C>(&self, client: &mut C, message: Execute) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let portal = match client.portal_store().get_portal(message.name.as_deref().unwrap_or(DEFAULT_NAME)) {
+            Some(Entry::Value(portal)) if matches!(portal.statement.statement.statement, Statement::Query(_)) => portal,
+            _ => return self._on_execute(client, Execute::new(message.name, 0)).await,
+        };
+        let mut state = portal.state.lock().await;
+        let mut rows = match std::mem::replace(&mut *state, PortalExecutionState::Finished) {
+            PortalExecutionState::Suspended(rows) => rows,
+            PortalExecutionState::Initial => match ExtendedQueryHandler::do_query(self, client, &portal, 0).await? {
+                Response::Query(rows) => rows,
+                _ => unreachable!("a query gives rows"),
+            },
+            PortalExecutionState::Finished => return Err(error(code::NOT_NOW, "this portal has already been run")),
+        };
+        if send_partial_query_response(client, &mut rows, message.max_rows.try_into().unwrap_or(0)).await? {
+            *state = PortalExecutionState::Suspended(rows);
+        }
+        Ok(())
+    }
+}

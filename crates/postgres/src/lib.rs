@@ -1,0 +1,109 @@
+//! Answers queries over the PostgreSQL protocol, read-only. Each statement is one query of [`xorcast_node::Node`].
+
+mod connection;
+mod handlers;
+mod parameters;
+mod rows;
+mod session;
+mod settings;
+mod statement;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pgwire::api::{ConnectionManager, RandomPidSecretKeyGenerator};
+use pgwire::error::{ErrorInfo, PgWireError};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+use xorcast_node::http::Tokens;
+use xorcast_node::{ErrorKind, Node};
+
+/// Connections that have not logged in count too. There are more of those, so that a full box can still be told to cancel.
+const CONNECTIONS_MAX: usize = 256;
+const SESSIONS_MAX: usize = 64;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Gives the certificate to show to a new connection.
+pub type Tls = Box<dyn Fn() -> TlsAcceptor + Send + Sync>;
+
+pub struct Server {
+    node: Node,
+    tokens: Tokens,
+    /// An answer waits here, in a file without a name, while its rows are sent.
+    scratch_dir: PathBuf,
+    sessions: Arc<Semaphore>,
+    cancellers: Arc<ConnectionManager>,
+    cancel_keys: RandomPidSecretKeyGenerator,
+}
+
+impl Server {
+    pub fn new(node: Node, tokens: Tokens, scratch_dir: PathBuf) -> Self {
+        let (cancellers, cancel_keys) = Default::default();
+        Self { node, tokens, scratch_dir, sessions: Arc::new(Semaphore::new(SESSIONS_MAX)), cancellers, cancel_keys }
+    }
+
+    /// With `tls`, a client that does not use it is refused before it is asked for its password. This never returns.
+    pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) {
+        let (server, room) = (Arc::new(self), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
+        while let Ok(place) = room.clone().acquire_owned().await {
+            let Ok((stream, peer)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            };
+            let (server, tls) = (server.clone(), tls.as_ref().map(|acceptor| acceptor()));
+            tokio::spawn(async move {
+                if let Err(error) = connection::serve(server, stream, peer, tls).await {
+                    tracing::debug!(%peer, %error, "a PostgreSQL connection broke");
+                }
+                drop(place);
+            });
+        }
+    }
+}
+
+/// The SQLSTATE codes of PostgreSQL's manual.
+mod code {
+    pub const WARNING: &str = "01000";
+    pub const PROTOCOL_VIOLATION: &str = "08P01";
+    pub const NOT_SUPPORTED: &str = "0A000";
+    pub const INVALID_VALUE: &str = "22023";
+    pub const READ_ONLY: &str = "25006";
+    pub const NOT_AUTHORIZED: &str = "28000";
+    pub const INVALID_PASSWORD: &str = "28P01";
+    pub const BAD_SQL: &str = "42000";
+    pub const NO_PRIVILEGE: &str = "42501";
+    pub const UNDEFINED_OBJECT: &str = "42704";
+    pub const TOO_MANY_CONNECTIONS: &str = "53300";
+    pub const PAST_LIMIT: &str = "54000";
+    pub const NOT_NOW: &str = "55000";
+    pub const SYSTEM_ERROR: &str = "58000";
+}
+
+/// The protocol's library sends no longer message.
+const MESSAGE_CHARS_MAX: usize = 4_000;
+
+fn report(severity: &str, code: &str, message: impl ToString) -> ErrorInfo {
+    let message = message.to_string().replace('\0', "\\0").chars().take(MESSAGE_CHARS_MAX).collect();
+    ErrorInfo::new(severity.into(), code.into(), message)
+}
+
+fn error(code: &str, message: impl ToString) -> PgWireError {
+    PgWireError::UserError(Box::new(report("ERROR", code, message)))
+}
+
+/// It ends the connection.
+fn fatal(code: &str, message: impl ToString) -> PgWireError {
+    PgWireError::UserError(Box::new(report("FATAL", code, message)))
+}
+
+fn refusal(refused: xorcast_node::Error) -> PgWireError {
+    match refused.kind {
+        ErrorKind::Unauthorized => fatal(code::INVALID_PASSWORD, "the password is not a valid token"),
+        ErrorKind::Forbidden => fatal(code::NO_PRIVILEGE, refused),
+        ErrorKind::Invalid | ErrorKind::NotFound | ErrorKind::IdTaken => error(code::BAD_SQL, refused),
+        ErrorKind::NotNow => error(code::NOT_NOW, refused),
+        ErrorKind::Unavailable => error(code::SYSTEM_ERROR, refused),
+    }
+}

@@ -1,0 +1,159 @@
+//! What a connection remembers, and what its statements do.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use pgwire::api::portal::Format;
+use pgwire::api::results::{FieldInfo, Response, Tag};
+use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator};
+use pgwire::error::PgWireResult;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::OwnedSemaphorePermit;
+use xorcast_model::engine::OutputFormat;
+use xorcast_node::http::Role;
+use xorcast_node::{Answer, api};
+
+use crate::settings::Settings;
+use crate::statement::{Statement, Text};
+use crate::{SESSIONS_MAX, Server, code, fatal, refusal, rows};
+
+pub struct Session {
+    server: Arc<Server>,
+    pub needs_tls: bool,
+    login: OnceLock<Login>,
+    settings: Mutex<Scopes>,
+}
+
+struct Login {
+    token: String,
+    canceller: Arc<ConnectionHandle>,
+    _registered: ConnectionGuard,
+    _place: OwnedSemaphorePermit,
+}
+
+#[derive(Default)]
+struct Scopes {
+    now: Settings,
+    at_login: Settings,
+    at_begin: Option<Settings>,
+}
+
+impl Session {
+    pub fn new(server: Arc<Server>, needs_tls: bool) -> Self {
+        Self { server, needs_tls, login: OnceLock::new(), settings: Mutex::default() }
+    }
+
+    pub fn log_in(&self, client: &mut impl ClientInfo, token: String) -> PgWireResult<()> {
+        self.server.tokens.admit(&token, Role::Analyst).map_err(refusal)?;
+        let full = |_| fatal(code::TOO_MANY_CONNECTIONS, format!("this box has {SESSIONS_MAX} sessions: try another"));
+        let _place = self.server.sessions.clone().try_acquire_owned().map_err(full)?;
+        let at_login = Settings::at_login(client.metadata())?;
+        *self.settings.lock() = Scopes { now: at_login.clone(), at_login, at_begin: None };
+        let (pid, key) = self.server.cancel_keys.generate(client);
+        client.set_pid_and_secret_key(pid, key.clone());
+        let (canceller, _registered) = self.server.cancellers.register(pid, key);
+        self.login.get_or_init(|| Login { token, canceller, _registered, _place });
+        Ok(())
+    }
+
+    /// Resolves when the client asks, from now on, to cancel.
+    pub async fn cancelled(&self) {
+        if let Some(login) = self.login.get()
+            && login.canceller.start_query().await.await.is_ok()
+        {
+            return;
+        }
+        std::future::pending().await
+    }
+
+    /// Asked for each statement, so that a token that is withdrawn stops working at once.
+    fn caller(&self) -> PgWireResult<String> {
+        let token = self.login.get().map_or("", |login| &login.token);
+        Ok(self.server.tokens.admit(token, Role::Analyst).map_err(refusal)?.name)
+    }
+
+    fn sql(&self, text: &Text, values: &[String]) -> PgWireResult<String> {
+        text.fill(values, &self.settings.lock().now)
+    }
+
+    pub async fn describe(
+        &self,
+        statement: &Statement,
+        values: &[String],
+        format: &Format,
+    ) -> PgWireResult<Vec<FieldInfo>> {
+        self.caller()?;
+        match statement {
+            Statement::Query(text) => {
+                rows::fields(&self.server.node.columns_of(&self.sql(text, values)?).await.map_err(refusal)?, format)
+            }
+            Statement::Show(name) => rows::fields(&[rows::text_column(name)], format),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// `values` are the parameters, as SQL. Notices come with the response.
+    pub async fn execute(
+        &self,
+        statement: &Statement,
+        values: &[String],
+        format: &Format,
+    ) -> PgWireResult<(Response, Vec<String>)> {
+        let who = self.caller()?;
+        match statement {
+            Statement::Query(text) => self.query(&who, self.sql(text, values)?, format).await,
+            Statement::Show(name) => {
+                let value = self.settings.lock().now.get(name)?;
+                Ok((
+                    Response::Query(rows::one_text(self.describe(statement, values, format).await?, &value)?),
+                    Vec::new(),
+                ))
+            }
+            Statement::Set(name, value) => self.change(|scopes| {
+                match value {
+                    Some(value) => scopes.now.set(name, value)?,
+                    None => scopes.now.set(name, &scopes.at_login.get(name)?)?,
+                }
+                Ok(Response::Execution(Tag::new("SET")))
+            }),
+            Statement::ResetAll => self.change(|scopes| {
+                scopes.now = scopes.at_login.clone();
+                Ok(Response::Execution(Tag::new("RESET")))
+            }),
+            Statement::Begin => self.change(|scopes| {
+                scopes.at_begin.get_or_insert_with(|| scopes.now.clone());
+                Ok(Response::TransactionStart(Tag::new("BEGIN")))
+            }),
+            Statement::Commit => self.change(|scopes| {
+                scopes.at_begin = None;
+                Ok(Response::TransactionEnd(Tag::new("COMMIT")))
+            }),
+            Statement::Rollback => self.change(|scopes| {
+                scopes.now = scopes.at_begin.take().unwrap_or_else(|| scopes.now.clone());
+                Ok(Response::TransactionEnd(Tag::new("ROLLBACK")))
+            }),
+            Statement::Deallocate(_) => Ok((Response::Execution(Tag::new("DEALLOCATE")), Vec::new())),
+        }
+    }
+
+    fn change(
+        &self,
+        change: impl FnOnce(&mut Scopes) -> PgWireResult<Response>,
+    ) -> PgWireResult<(Response, Vec<String>)> {
+        Ok((change(&mut self.settings.lock())?, Vec::new()))
+    }
+
+    /// The job writes Parquet, since CSV does not tell NULL from an empty text.
+    async fn query(&self, who: &str, sql: String, format: &Format) -> PgWireResult<(Response, Vec<String>)> {
+        let Settings { provisional, from, to, .. } = self.settings.lock().now.clone();
+        let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
+        let Answer { columns, notices, mut file } = self.server.node.answer(who, request).await.map_err(refusal)?;
+        let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.scratch_dir)?);
+        while let Some(piece) = file.pieces.try_next().await.map_err(refusal)? {
+            parquet.write_all(&piece).await?;
+        }
+        parquet.flush().await?;
+        Ok((Response::Query(rows::of_parquet(rows::fields(&columns, format)?, parquet.into_std().await)?), notices))
+    }
+}

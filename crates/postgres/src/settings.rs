@@ -1,0 +1,96 @@
+//! A session's settings. One that would change an answer is either obeyed or refused.
+
+use std::collections::{BTreeMap, HashMap};
+
+use pgwire::error::PgWireResult;
+use xorcast_model::Window;
+
+use crate::{code, error};
+
+/// Clients choose what to send by this number.
+pub const SERVER_VERSION: &str = concat!("16.0 (xorcast ", env!("CARGO_PKG_VERSION"), ")");
+/// Some tools can name a database, and set nothing.
+const PROVISIONAL_DATABASE: &str = "provisional";
+/// Each has its value, and then the other spellings of that.
+const FIXED: [(&str, &[&str]); 13] = [
+    ("client_encoding", &["UTF8", "utf-8", "unicode"]),
+    ("datestyle", &["ISO, MDY", "iso"]),
+    ("default_transaction_read_only", &["on"]),
+    ("integer_datetimes", &["on"]),
+    ("intervalstyle", &["postgres"]),
+    ("search_path", &["public"]),
+    ("server_encoding", &["UTF8"]),
+    ("server_version", &[SERVER_VERSION]),
+    ("server_version_num", &["160000"]),
+    ("standard_conforming_strings", &["on"]),
+    ("timezone", &["UTC", "etc/utc", "gmt"]),
+    ("transaction_isolation", &["read committed"]),
+    ("transaction_read_only", &["on"]),
+];
+/// These are only remembered.
+const IDLE: [&str; 2] = ["application_name", "extra_float_digits"];
+
+#[derive(Clone, Default)]
+pub struct Settings {
+    pub provisional: bool,
+    pub from: Option<String>,
+    pub to: Option<String>,
+    idle: BTreeMap<String, String>,
+}
+
+impl Settings {
+    /// Takes `-c name=value` from the parameter `options`. The server's answer tells the client of the fixed settings.
+    pub fn at_login(parameters: &HashMap<String, String>) -> PgWireResult<Self> {
+        let provisional = parameters.get("database").is_some_and(|name| name == PROVISIONAL_DATABASE);
+        let mut settings = Self { provisional, ..Self::default() };
+        let own = parameters.iter().filter(|(name, _)| name.starts_with("xorcast.") || IDLE.contains(&name.as_str()));
+        own.into_iter().try_for_each(|(name, value)| settings.set(name, value))?;
+        for option in
+            parameters.get("options").into_iter().flat_map(|it| it.split_whitespace()).filter(|&it| it != "-c")
+        {
+            let pair = option.trim_start_matches("--").trim_start_matches("-c").split_once('=');
+            let (name, value) = pair.ok_or_else(|| error(code::INVALID_VALUE, "options are written -c name=value"))?;
+            settings.set(&name.to_lowercase(), value)?;
+        }
+        Ok(settings)
+    }
+
+    pub fn get(&self, name: &str) -> PgWireResult<String> {
+        Ok(match name {
+            "xorcast.provisional" => if self.provisional { "on" } else { "off" }.into(),
+            "xorcast.from" => self.from.clone().unwrap_or_default(),
+            "xorcast.to" => self.to.clone().unwrap_or_default(),
+            _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
+            _ => fixed(name)?[0].into(),
+        })
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> PgWireResult<()> {
+        let invalid = |problem: String| error(code::INVALID_VALUE, problem);
+        let window =
+            || (!value.is_empty()).then(|| value.parse().map(|it: Window| it.to_string()).map_err(invalid)).transpose();
+        match name {
+            "xorcast.provisional" => {
+                self.provisional = match value.to_lowercase().as_str() {
+                    "on" | "true" | "yes" | "1" => true,
+                    "off" | "false" | "no" | "0" => false,
+                    _ => return Err(invalid(format!("{name} is on or off"))),
+                }
+            }
+            "xorcast.from" => self.from = window()?,
+            "xorcast.to" => self.to = window()?,
+            _ if IDLE.contains(&name) => _ = self.idle.insert(name.into(), value.into()),
+            _ if fixed(name)?.iter().any(|spelling| spelling.eq_ignore_ascii_case(value)) => {}
+            _ => return Err(error(code::NOT_SUPPORTED, format!("{name} is always {}", self.get(name)?))),
+        }
+        Ok(())
+    }
+}
+
+fn fixed(name: &str) -> PgWireResult<&'static [&'static str]> {
+    let unknown = || {
+        let ours = "xorcast.provisional, xorcast.from and xorcast.to";
+        error(code::UNDEFINED_OBJECT, format!("there is no setting {name:?}; those that can be set are {ours}"))
+    };
+    FIXED.iter().find(|(known, _)| *known == name).map(|(_, spellings)| *spellings).ok_or_else(unknown)
+}

@@ -1,0 +1,167 @@
+//! Cuts a client's text into statements, and tells those of the session from queries. A query's text is only spliced,
+//! never printed from a tree, so the engine reads what the client wrote.
+
+use pgwire::error::PgWireResult;
+use sqlparser::dialect::GenericDialect;
+use sqlparser::tokenizer::{Location, Token, Tokenizer};
+
+use crate::parameters::quoted;
+use crate::settings::{SERVER_VERSION, Settings};
+use crate::{code, error};
+
+const WRITES: [&str; 11] =
+    ["alter", "copy", "create", "delete", "drop", "grant", "insert", "merge", "revoke", "truncate", "update"];
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Statement {
+    Query(Text),
+    /// Without a value, to what it was at login.
+    Set(String, Option<String>),
+    ResetAll,
+    Show(String),
+    Begin,
+    Commit,
+    Rollback,
+    /// Without a name, all prepared statements.
+    Deallocate(Option<String>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Text(Vec<Piece>);
+
+#[derive(Clone, Debug, PartialEq)]
+enum Piece {
+    Sql(String),
+    /// Counted from 0.
+    Parameter(usize),
+    Setting(String),
+}
+
+impl Text {
+    pub fn parameter_count(&self) -> usize {
+        self.0.iter().map(|piece| if let Piece::Parameter(index) = piece { index + 1 } else { 0 }).max().unwrap_or(0)
+    }
+
+    pub fn fill(&self, values: &[String], settings: &Settings) -> PgWireResult<String> {
+        let (mut sql, unbound) =
+            (String::new(), |index| error(code::BAD_SQL, format!("there is no parameter ${}", index + 1)));
+        for piece in &self.0 {
+            match piece {
+                Piece::Sql(text) => sql += text,
+                // The spaces keep a value from joining a word or another value.
+                Piece::Parameter(index) => sql += &format!(" {} ", values.get(*index).ok_or_else(|| unbound(index))?),
+                Piece::Setting(name) => sql += &format!(" {} ", quoted(&settings.get(name)?)),
+            }
+            if sql.len() > FILLED_BYTES_MAX {
+                return Err(error(
+                    code::PAST_LIMIT,
+                    format!("with its parameters, the SQL has over {FILLED_BYTES_MAX} bytes"),
+                ));
+            }
+        }
+        Ok(sql)
+    }
+}
+
+/// The engine's own limit is lower.
+const FILLED_BYTES_MAX: usize = 1 << 20;
+
+/// A token, with its text and the blanks after it.
+type Spelled<'a> = (Token, &'a str);
+
+pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
+    let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
+    let mut tokens = tokens.map_err(|problem| error(code::BAD_SQL, problem))?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let mut places = sql.char_indices().scan(Location::new(1, 1), |next, (offset, c)| {
+        let after = if c == '\n' { Location::new(next.line + 1, 1) } else { Location::new(next.line, next.column + 1) };
+        Some((std::mem::replace(next, after), offset))
+    });
+    let starts = tokens.iter().map(|token| places.find(|(at, _)| *at == token.span.start).map(|(_, offset)| offset));
+    let starts: Option<Vec<_>> = starts.chain([Some(sql.len())]).collect();
+    let starts = starts.ok_or_else(|| error(code::NOT_SUPPORTED, "hints in comments are not supported"))?;
+    let texts = starts.windows(2).map(|pair| &sql[pair[0]..pair[1]]);
+    let spelled: Vec<Spelled> = tokens.into_iter().map(|token| token.token).zip(texts).collect();
+    spelled.split(|(token, _)| *token == Token::SemiColon).filter(|tokens| !tokens.is_empty()).map(classify).collect()
+}
+
+fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
+    let words: Vec<_> = tokens.iter().map(|(token, _)| plain(token).to_lowercase()).collect();
+    let words: Vec<_> = words.iter().map(String::as_str).collect();
+    let name = |words: &[&str]| match words {
+        ["time", "zone"] => "timezone".to_owned(),
+        ["transaction", "isolation", "level"] => "transaction_isolation".to_owned(),
+        _ => words.concat(),
+    };
+    let set = |name: String, from: usize| {
+        let value =
+            tokens[from..].iter().map(|(token, _)| if *token == Token::Comma { ", ".into() } else { plain(token) });
+        Statement::Set(name, (words[from..] != ["default"]).then(|| value.collect()))
+    };
+    let unsupported = |what: &str| Err(error(code::NOT_SUPPORTED, what));
+    Ok(match words[..] {
+        ["begin" | "start", ..] if words.contains(&"serializable") || words.contains(&"repeatable") => {
+            return unsupported("each query pins its own input, so the only isolation level is READ COMMITTED");
+        }
+        ["begin", ..] | ["start", "transaction", ..] => Statement::Begin,
+        ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Statement::Commit,
+        ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Statement::Rollback,
+        ["reset" | "discard", "all"] => Statement::ResetAll,
+        ["reset", ref setting @ ..] => Statement::Set(name(setting), None),
+        ["deallocate", .., "all"] => Statement::Deallocate(None),
+        ["deallocate", .., statement] => Statement::Deallocate(Some(statement.to_owned())),
+        ["show", ref setting @ ..] if setting != ["tables"] => Statement::Show(name(setting)),
+        ["set", "time", "zone", ..] => set("timezone".into(), 3),
+        ["set", ..] => {
+            let first = if words.get(1) == Some(&"session") { 2 } else { 1 };
+            // The last part of `xorcast.to` is no keyword.
+            match (first..words.len()).find(|&at| matches!(words[at], "=" | "to") && words[at - 1] != ".") {
+                Some(sign) if words[1] != "local" => set(name(&words[first..sign]), sign + 1),
+                _ => return unsupported("the only form of SET is SET name = value"),
+            }
+        }
+        [verb, ..] if WRITES.contains(&verb) => {
+            return Err(error(code::READ_ONLY, format!("cannot {}: this connection only reads", verb.to_uppercase())));
+        }
+        _ => Statement::Query(text(tokens, &words)?),
+    })
+}
+
+fn plain(token: &Token) -> String {
+    match token {
+        Token::Word(word) => word.value.clone(),
+        Token::SingleQuotedString(text) => text.clone(),
+        other => other.to_string(),
+    }
+}
+
+fn text(tokens: &[Spelled], words: &[&str]) -> PgWireResult<Text> {
+    let (mut pieces, mut at) = (Vec::new(), 0);
+    while at < tokens.len() {
+        let call = at + if words[at..].starts_with(&["pg_catalog", "."]) { 2 } else { 0 };
+        let (piece, end) = match (&tokens[call..], &words[call..]) {
+            ([(Token::Word(_), _), (Token::LParen, _), (Token::RParen, _), ..], ["version", ..]) => {
+                (Piece::Sql(quoted(&format!("PostgreSQL {SERVER_VERSION}")) + " "), call + 3)
+            }
+            (
+                [(Token::Word(_), _), (Token::LParen, _), (Token::SingleQuotedString(_), _), (Token::RParen, _), ..],
+                ["current_setting", _, name, ..],
+            ) => (Piece::Setting((*name).to_owned()), call + 4),
+            _ => match &tokens[at] {
+                (Token::Placeholder(name), _) => {
+                    let index = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok()?.checked_sub(1));
+                    let index = index
+                        .ok_or_else(|| error(code::BAD_SQL, format!("{name}: parameters are $1, $2 and so on")))?;
+                    (Piece::Parameter(index.into()), at + 1)
+                }
+                (_, text) => (Piece::Sql((*text).to_owned()), at + 1),
+            },
+        };
+        match (pieces.last_mut(), piece) {
+            (Some(Piece::Sql(last)), Piece::Sql(next)) => last.push_str(&next),
+            (_, piece) => pieces.push(piece),
+        }
+        at = end;
+    }
+    Ok(Text(pieces))
+}

@@ -1,0 +1,186 @@
+//! `xorcast sql`, its HTTP requests and the analyst's role.
+
+use std::process::{Child, Output};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Site, eventually, expect};
+use crate::spool::File;
+
+const FIRST_HOUR: &str = "ts >= '2027-01-05 10:00' AND ts < '2027-01-05 11:00'";
+const ENDLESS: &str = "SELECT sum(value % 7) FROM range(1000000000000)";
+
+impl Site {
+    fn start_sql(&self, options: &str, sql: &str) -> Child {
+        let mut command = self.command(&format!("sql --cluster c {options}"));
+        command.arg(sql).env("XORCAST_TOKEN_FILE", "c/analyst.token").spawn().unwrap()
+    }
+
+    #[track_caller]
+    pub fn sql(&self, options: &str, sql: &str) -> String {
+        String::from_utf8(expect(self.start_sql(options, sql), 0).stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn sql_says(&self, options: &str, sql: &str, code: i32, naming: &str) -> String {
+        let Output { stdout, stderr, .. } = expect(self.start_sql(options, sql), code);
+        let message = String::from_utf8(stderr).unwrap();
+        assert!(message.contains(naming), "{message:?} does not name {naming:?}");
+        String::from_utf8(stdout).unwrap()
+    }
+
+    /// Cluster `c`, with an empty table `r`.
+    pub fn with_timed_table(options: &str) -> Self {
+        let site = Self::new();
+        site.write("r.sql", &format!("CREATE TABLE r (meter VARCHAR NOT NULL, ts TIMESTAMP, v BIGINT) {options}"));
+        site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 5");
+        site.ok("table create --cluster c --schema r.sql");
+        site
+    }
+
+    /// Rows of 5 January, each with its time of day and its value.
+    fn push(&self, window: &str, rows: &[(&str, u32)], options: &str) {
+        let rows: String = rows.iter().map(|(time, v)| format!("m,2027-01-05 {time},{v}\n")).collect();
+        self.write("r.csv", &format!("meter,ts,v\n{rows}"));
+        self.write("receipt", &File::new("r.csv", self.read("r.csv")).receipt_line());
+        self.ok(&format!("ingest --cluster c --node n001 --table r --window 2027-01-05T{window}Z {options} r.csv"));
+    }
+}
+
+#[test]
+fn bounds_choose_every_window_that_has_rows_of_their_time() {
+    let site = Site::with_timed_table("");
+    site.push("10:00", &[("10:00:00", 1), ("10:14:59.5", 2)], "");
+    site.push("10:30", &[("10:30:00", 4), ("10:44:00", 8)], "");
+    site.push("12:00", &[("12:01:00", 16), ("10:05:00", 32)], "");
+    site.push("13:00", &[("13:00:00", 64)], "");
+    let every_window = "--from 2027-01-01T00:00Z --to 2027-01-06T00:00Z";
+    for (test, windows) in [
+        (FIRST_HOUR, 3),
+        ("ts < '2027-01-05 10:30'", 2),
+        ("ts <= '2027-01-05 10:30'", 3),
+        ("ts < '2027-01-05 10:30:00.1'", 3),
+        ("ts > '2027-01-05 10:14:59'", 4),
+        ("'2027-01-05 12:00' <= ts", 2),
+        ("ts = '2027-01-05 10:44'", 1),
+        ("ts BETWEEN '2027-01-05T10:30:00Z' AND '2027-01-05T10:40:00Z'", 1),
+        ("ts >= TIMESTAMPTZ '2027-01-05 11:30:00+01' AND ts < TIMESTAMPTZ '2027-01-05 11:45:00+01'", 1),
+        ("ts IN ('2027-01-05 12:01', '2027-01-05 12:02', '2027-01-05 12:03', '2027-01-05 13:00')", 2),
+        ("(ts = '2027-01-05 10:30' AND v = 4) OR ts = '2027-01-05 12:01'", 2),
+        ("ts::date = '2027-01-05'", 4),
+        ("ts::date <= DATE '2027-01-05' AND v > 1", 4),
+        ("ts > now() - INTERVAL 100 YEAR", 4),
+        ("ts >= '2027-01-05 11:00' AND ts < '2027-01-05 12:00'", 0),
+    ] {
+        let sql = format!("SELECT count(*), sum(v) FROM r WHERE {test}");
+        let chosen = site.sql("", &sql);
+        let jobs = site.ok_json("job list --cluster c --json");
+        assert_eq!(jobs[0]["windows"].as_array().unwrap().len(), windows, "{test}");
+        assert_eq!(chosen, site.sql(every_window, &sql), "{test}");
+    }
+    assert_eq!(site.sql("", &format!("SELECT sum(v) AS v FROM r WHERE {FIRST_HOUR}")), "v\n47\n");
+    let two_times =
+        format!("SELECT sum(v) + (SELECT v FROM r WHERE ts >= '2027-01-05 13:00') AS v FROM r WHERE {FIRST_HOUR}");
+    assert_eq!(site.sql("", &two_times), "v\n111\n");
+
+    // Rows outside the bounds count in each of these.
+    for sql in [
+        "SELECT * FROM r".to_owned(),
+        format!("SELECT * FROM r WHERE {FIRST_HOUR} OR v = 64"),
+        format!("SELECT * FROM r WHERE {FIRST_HOUR} AND v < (SELECT avg(v) FROM r)"),
+        format!("SELECT * FROM (SELECT ts, sum(v) OVER (ORDER BY ts) FROM r) WHERE {FIRST_HOUR}"),
+        format!("SELECT * FROM (SELECT * FROM r ORDER BY v DESC LIMIT 2) WHERE {FIRST_HOUR}"),
+        format!("SELECT * FROM (SELECT ts - INTERVAL 3 HOUR AS ts FROM r) WHERE {FIRST_HOUR}"),
+        "SELECT * FROM r a LEFT JOIN r b ON a.v = b.v AND a.ts > '2027-01-05' AND b.ts > '2027-01-05'".to_owned(),
+    ] {
+        site.sql_says("", &sql, 2, "which windows of table \"r\"");
+    }
+
+    let hour = "--from 2027-01-05T10:00Z --to 2027-01-05T11:00Z";
+    assert_eq!(site.sql_says(hour, "SELECT sum(v) AS v FROM r", 0, "(2027-01-05T12:00Z)"), "v\n15\n");
+    assert_eq!(site.sql(hour, &format!("SELECT sum(v) AS v FROM r WHERE {FIRST_HOUR}")), "v\n47\n");
+    assert_eq!(site.sql("--window 2027-01-05T12:00Z", "SELECT sum(v) AS v FROM r"), "v\n48\n");
+    site.write("sum.sql", "SELECT sum(v) AS v FROM r");
+    site.ok(&format!("submit --cluster c {hour} --job-id hour --sql sum.sql --output out.csv"));
+    assert_eq!(site.read("out.csv"), "v\n15\n");
+    let other = "--from 2027-01-05T10:00Z --to 2027-01-05T13:00Z";
+    site.fails(&format!("submit --cluster c {other} --job-id hour --sql sum.sql --output out.csv"), 3, "taken");
+    site.fails(&format!("submit --cluster c {hour} --job-id .sql/1 --sql sum.sql --output out.csv"), 2, "not kept");
+
+    assert_eq!(site.sql("", "show tables;"), "name\nr\n");
+    let columns = "column_name,column_type,null\nmeter,VARCHAR,NO\nts,TIMESTAMP,YES\nv,BIGINT,YES\n";
+    assert_eq!(site.sql("", "-- what it has\nDESCRIBE R;"), columns);
+    assert_eq!(
+        site.sql("", "DESCRIBE SELECT v / 2 AS \"it's\" FROM r"),
+        "column_name,column_type,null\nit's,DOUBLE,YES\n"
+    );
+    site.sql_says("", "SELEC 1", 2, "SELEC");
+    site.sql_says("", "DESCRIBE nothing", 2, "no table nothing");
+    site.sql_says("", "DELETE FROM r", 2, "one SELECT");
+    site.sql_says("--from 2027-01-05T11:00Z --to 2027-01-05T10:00Z", "SELECT 1", 2, "no window starts");
+}
+
+#[test]
+fn a_window_that_is_owed_makes_the_answer_provisional_and_results_can_be_read() {
+    let site = Site::with_timed_table("");
+    site.push("10:00", &[("10:01:00", 1)], "--receipt receipt");
+    site.push("10:30", &[("10:31:00", 2)], "--receipt receipt");
+    let sum = |to: &str| format!("SELECT sum(v) AS v FROM r WHERE ts >= '2026-01-01' AND ts < '2027-01-05 {to}'");
+    assert_eq!(site.sql("", &sum("10:15")), "v\n1\n");
+    site.sql_says("", &sum("10:45"), 4, "for 2027-01-05T10:15Z");
+    assert_eq!(site.sql_says("--provisional", &sum("10:45"), 0, "provisional: for 2027-01-05T10:15Z"), "v\n3\n");
+
+    site.write("sum.sql", "SELECT sum(v) AS total FROM r");
+    site.ok("schedule set --cluster c --name s --sql sum.sql --from 2027-01-05T10:00Z");
+    site.ok("schedule backfill --cluster c --name s --from 2027-01-05T10:00Z --to 2027-01-05T10:15Z");
+    let first = "SELECT total FROM results.s WHERE window_start < '2027-01-05 10:15'";
+    eventually("there is a result", || site.start_sql("", first).wait_with_output().unwrap().stdout == b"total\n1\n");
+    site.sql_says("", "SELECT total FROM results.s WHERE window_start > '2027-01-05'", 4, "results.s has no result");
+    let both =
+        "SELECT total + v AS v FROM results.s, r WHERE window_start = '2027-01-05 10:00' AND ts = '2027-01-05 10:31'";
+    assert_eq!(site.sql("", both), "v\n3\n");
+    assert_eq!(site.sql("", "SHOW TABLES"), "name\nr\nresults.s\n");
+    assert!(site.sql("", "DESCRIBE results.s").contains("\nwindow_start,TIMESTAMP"));
+}
+
+#[test]
+fn a_window_that_has_expired_is_named() {
+    let site = Site::with_timed_table("WITH (window_seconds = 1)");
+    site.push("10:00", &[("10:00:00", 1), ("09:00:00", 2)], "");
+    site.ok("table retention --cluster c --table r --seconds 2");
+    eventually("it has expired", || !site.ok("table windows --cluster c --table r").contains("10:00"));
+    for test in [FIRST_HOUR, "ts = '2027-01-05 09:00'"] {
+        site.sql_says("", &format!("SELECT * FROM r WHERE {test}"), 4, "window 2027-01-05T10:00Z has expired");
+    }
+    assert_eq!(site.sql("", "SELECT v FROM r WHERE ts > '2027-01-05 10:00:01'"), "v\n");
+}
+
+#[tokio::test]
+async fn an_analyst_may_query_and_cancel_its_own_queries_only() {
+    let site = Site::with_timed_table("");
+    site.push("10:00", &[("10:00:00", 1)], "");
+    let post = async |token: &str, path: &str, body: Value| {
+        let url = format!("{}{path}", site.node(0)["api"].as_str().unwrap());
+        let token = std::fs::read_to_string(site.path(&format!("c/{token}.token"))).unwrap_or(token.into());
+        let request = reqwest::Client::builder().no_proxy().build().unwrap().post(url).json(&body);
+        let response = request.bearer_auth(token.trim()).send().await.unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    };
+    let sum = json!({ "sql": format!("SELECT sum(v) AS v FROM r WHERE {FIRST_HOUR}") });
+    assert_eq!(post("analyst", "/v1/sql", sum.clone()).await, (200, "v\n1\n".into()));
+    assert_eq!(post("read", "/v1/sql", sum.clone()).await.0, 403);
+    assert_eq!(post("wrong", "/v1/sql", sum).await.0, 401);
+    let (status, refusal) = post("analyst", "/v1/sql", json!({ "sql": "SELECT * FROM nothing" })).await;
+    assert!(status == 400 && refusal.contains("no table nothing"), "{refusal}");
+
+    let start = async |token: &str| {
+        let started = post(token, "/v1/queries", json!({ "sql": ENDLESS, "key": "k" })).await.1;
+        let started: Value = serde_json::from_str(&started).unwrap();
+        format!("/v1/job/cancel?id={}", started["job"]["job_id"].as_str().unwrap())
+    };
+    let (own, other) = (start("analyst").await, start("admin").await);
+    assert_eq!(start("analyst").await, own);
+    assert_eq!(post("analyst", &other, Value::Null).await.0, 403);
+    assert!(post("analyst", &own, Value::Null).await.1.contains("cancelled by analyst"));
+    assert!(post("admin", &other, Value::Null).await.1.contains("cancelled by admin"));
+}

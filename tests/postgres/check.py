@@ -1,0 +1,208 @@
+"""Talks to a local cluster with psql and psycopg. Usage: check.py PATH_TO_XORCAST"""
+
+import datetime as dt
+import hashlib
+import json
+import math
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import psycopg
+from psycopg import errors
+
+PROGRAM = str(Path(sys.argv.pop(1)).resolve())
+FOLDER = tempfile.TemporaryDirectory()
+ROOT = Path(FOLDER.name)
+WINDOW = "ts >= '2027-01-05 10:00' AND ts < '2027-01-05 10:15'"
+ENDLESS = "SELECT sum(value % 7) FROM range(1000000000000)"
+TEN = dt.datetime(2027, 1, 5, 10, tzinfo=dt.UTC)
+
+
+def xorcast(words: str) -> str:
+    command = [PROGRAM, *words.split(), "--cluster", "c"]
+    return subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def setUpModule() -> None:
+    rows = "meter,ts,kwh\na,2027-01-05 10:00:10,1.5\na,2027-01-05 10:00:50,2.5\nit's,2027-01-05 10:06:00,\n"
+    (ROOT / "r.csv").write_text(rows)
+    (ROOT / "r.sql").write_text("CREATE TABLE r (meter VARCHAR, ts TIMESTAMP, kwh DECIMAL(9, 3))")
+    (ROOT / "receipt").write_text(f"{hashlib.sha256(rows.encode()).hexdigest()}  r.csv\n")
+    unittest.addModuleCleanup(xorcast, "cluster down")
+    xorcast("cluster up --segments 1 --nodes-per-segment 5")
+    xorcast("table create --schema r.sql")
+    xorcast("ingest --node n001 --table r --window 2027-01-05T10:00Z --receipt receipt r.csv")
+
+
+def address(role: str = "analyst") -> dict[str, str]:
+    host, port = json.loads((ROOT / "c/cluster.json").read_text())["nodes"][2]["postgres"].split(":")
+    return {"host": host, "port": port, "user": "me", "password": (ROOT / f"c/{role}.token").read_text().strip()}
+
+
+def connect(role: str = "analyst", **more: str) -> psycopg.Connection[Any]:
+    return psycopg.connect(psycopg.conninfo.make_conninfo("", **(address(role) | more)), autocommit=True)
+
+
+def start_psql(*statements: str, **more: str) -> subprocess.Popen[str]:
+    environment = os.environ | {f"PG{name.upper()}": value for name, value in (address() | more).items()}
+    command = ["psql", "-XAtw", "-P", "null=NULL", *(f"--command={it}" for it in statements)]
+    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def psql(*statements: str, **more: str) -> str:
+    return start_psql(*statements, **more).communicate()[0]
+
+
+def wait_until(holds: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 120
+    while not holds():
+        assert time.monotonic() < deadline, "it never came true"
+        time.sleep(0.05)
+
+
+def is_running() -> bool:
+    return any(job["state"] == "running" for job in json.loads(xorcast("job list --json")))
+
+
+class Psql(unittest.TestCase):
+    def test_queries(self) -> None:
+        self.assertEqual(psql(f"SELECT meter, sum(kwh) FROM r WHERE {WINDOW} GROUP BY 1"), "a|4.000\nit's|NULL\n")
+        self.assertEqual(psql("SELECT '', NULL, 'é;'; /* ; */ SELECT 1 AS a, 2 AS a"), "|NULL|é;\n1|2\n")
+        self.assertEqual(psql("SHOW TABLES"), "r\n")
+        self.assertIn("kwh|DECIMAL(9, 3)|YES\n", psql("DESCRIBE r"))
+        self.assertEqual(psql("SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM r"), "SET\n3\n")
+
+    def test_refusals_leave_the_session_usable(self) -> None:
+        for sql, words in [
+            ("SELEC 1", "SELEC"),
+            ("SELECT 'open", "Unterminated"),
+            ("SELECT * FROM nothing", "no table nothing"),
+            ("SELECT * FROM r", "which windows"),
+            ("DROP TABLE r", "only reads"),
+            ("SET TIME ZONE 'Europe/Paris'", "always UTC"),
+            ("SET work_mem = 1", "no setting"),
+        ]:
+            self.assertRegex(psql(sql, "SELECT 7"), f"(?s)^ERROR: .*{words}.*\n7\n$")
+        self.assertIn("not a valid token", psql("SELECT 1", password="wrong"))
+        self.assertIn("analyst token", psql("SELECT 1", password=address("read")["password"]))
+
+    def test_a_provisional_answer_needs_the_setting_and_has_a_notice(self) -> None:
+        sql = "SELECT count(*) FROM r WHERE ts BETWEEN '2027-01-05 10:00' AND '2027-01-05 10:20'"
+        self.assertRegex(psql(sql), "^ERROR: .*not complete: for 2027-01-05T10:15Z.*xorcast.provisional")
+        for said in [
+            psql(f"SET xorcast.provisional = on; {sql}"),
+            psql(sql, options="-c xorcast.provisional=on"),
+            psql(sql, database="provisional"),
+        ]:
+            self.assertRegex(said, "(?s)NOTICE: +the answer is provisional: for 2027-01-05T10:15Z.*\n3\n$")
+        self.assertIn("ERROR", psql("BEGIN", "SET xorcast.provisional = on", "ROLLBACK", sql))
+
+    def test_an_interrupt_or_a_lost_client_cancels_the_job(self) -> None:
+        for sent, words in [(signal.SIGINT, "cancel"), (signal.SIGKILL, "")]:
+            process = start_psql(ENDLESS)
+            wait_until(is_running)
+            process.send_signal(sent)
+            self.assertIn(words, process.communicate()[0].lower())
+            wait_until(lambda: not is_running())
+
+
+class Psycopg(unittest.TestCase):
+    def test_values_come_back_as_they_went(self) -> None:
+        values = (
+            *(
+                True,
+                None,
+                -7,
+                2**62,
+                0.1,
+                -1e300,
+                math.inf,
+                Decimal("-0.050"),
+                Decimal("12345678901234567890123456789012.3456"),
+            ),
+            *("", "'", "''x'''", "\\'; SELECT 1 --", "é\n$1"),
+            *(TEN, TEN.replace(tzinfo=None, microsecond=5), TEN.date(), dt.time(1, 2, 3, 400)),
+        )
+        with connect() as connection:
+            for mark in ["%s", "%t"]:
+                for binary in [False, True]:
+                    sql = "SELECT " + ", ".join([mark] * len(values))
+                    self.assertEqual(connection.execute(sql, values, binary=binary).fetchall(), [values])
+            self.assertEqual(connection.execute("SELECT 1-%s, '$1'", [-1]).fetchall(), [(2, "$1")])
+
+    def test_parameters_choose_the_windows_in_a_transaction(self) -> None:
+        sql = "SELECT kwh FROM r WHERE ts >= %s AND ts < %s + %s AND meter = %s ORDER BY ts DESC LIMIT %s"
+        with connect() as connection:
+            connection.autocommit = False
+            for meter, limit, rows in [("a", 1, [(Decimal("2.5"),)]), ("it's", 5, [(None,)]), ("' OR ''='", 5, [])]:
+                parameters = [TEN, TEN, dt.timedelta(minutes=15), meter, limit]
+                self.assertEqual(connection.execute(sql, parameters, prepare=True).fetchall(), rows)
+            self.assertRaises(errors.ProgrammingError, connection.execute, "SELECT nothing(%s)", [1])
+            connection.rollback()
+            self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
+
+    def test_a_statement_is_described_before_it_has_values(self) -> None:
+        with connect() as connection:
+            link = connection.pgconn
+            link.prepare(b"s", b"SELECT count(*), max(ts) FROM r WHERE ts >= $1 AND ts < $2")
+            described = link.describe_prepared(b"s")
+            self.assertEqual((described.nparams, described.ftype(0), described.ftype(1)), (2, 20, 1114))
+            self.assertEqual(link.exec_prepared(b"s", [b"2027-01-05 10:00", b"2027-01-05 10:05"]).get_value(0, 0), b"2")
+
+    def test_a_long_answer_is_whole_and_long_sql_is_refused(self) -> None:
+        with connect() as connection:
+            rows = connection.execute("SELECT value FROM range(%s) ORDER BY 1", [300_000]).fetchall()
+            self.assertTrue(rows == [(it,) for it in range(300_000)])
+            self.assertRaisesRegex(errors.Error, "limit", connection.execute, "SELECT %s", ["x" * 300_000])
+            self.assertRaises(errors.OperationalError, connection.execute, "SELECT %s", ["x" * 3_000_000])
+
+    def test_cancelling(self) -> None:
+        with connect() as connection:
+
+            def cancel() -> None:
+                wait_until(is_running)
+                connection.cancel()
+
+            threading.Thread(target=cancel).start()
+            self.assertRaises(errors.QueryCanceled, connection.execute, ENDLESS, binary=True)
+            wait_until(lambda: not is_running())
+            self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
+
+    def test_grafana(self) -> None:
+        """Its ping and version, and what $__timeGroupAlias, $__timeEpoch and $__timeFilter become."""
+        between = "ts BETWEEN '2027-01-05T09:00:00.123Z' AND '2027-01-05T10:14:00Z'"
+        start = TEN.timestamp()
+        with connect() as connection:
+            connection.execute("-- ping")
+            connection.execute(";")
+            for binary in [False, True]:
+                for sql, rows in [
+                    ("SELECT current_setting('server_version_num')::int/100 as version", [(1600,)]),
+                    (
+                        f'SELECT floor(extract(epoch from ts)/300)*300 AS "time", meter AS metric, avg(kwh) FROM r WHERE {between} GROUP BY 1, 2 ORDER BY 1',
+                        [(start, "a", 2), (start + 300, "it's", None)],
+                    ),
+                    (
+                        f'SELECT extract(epoch from ts) as "time", kwh FROM r WHERE {between} ORDER BY 1 LIMIT 1',
+                        [(start + 10, 1.5)],
+                    ),
+                    (
+                        f'SELECT ts AS "time" FROM r WHERE {between} ORDER BY 1 LIMIT 1',
+                        [(TEN.replace(tzinfo=None, second=10),)],
+                    ),
+                ]:
+                    self.assertEqual(connection.execute(sql, binary=binary).fetchall(), rows)
+
+
+if __name__ == "__main__":
+    unittest.main()
