@@ -174,17 +174,46 @@ pub(crate) fn read_runs(kinds: &[Kind], chunk: &Bytes, wanted: &[bool]) -> Resul
 pub(crate) fn read_heads(kinds: &[Kind], chunk: &Bytes, wanted: &[bool]) -> Result<Runs> {
     let (check, frame) = chunk.split_first_chunk().ok_or(Damaged)?;
     let header = Header::read(frame, frame.len())?;
-    if *check != schema_check(kinds) {
-        return Err(EngineError::Local("a chunk was written with other columns".into()));
-    }
+    let (own, added) = kinds.split_at(
+        width(kinds, check).ok_or_else(|| EngineError::Local("a chunk was written with other columns".into()))?,
+    );
     ensure(header.payload.end == frame.len())?;
-    Ok(header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), kinds, |column| wanted[column])?)
+    let mut runs = header.read_runs(chunk.slice_ref(&frame[header.payload.clone()]), own, |column| wanted[column])?;
+    for &kind in added {
+        let mut nulls = Lane::default();
+        (0..runs.len()).for_each(|_| nulls.push_null(kind));
+        runs.heads.push(nulls);
+        runs.layout.columns.push(crate::layout::Column { kind, role: crate::layout::Role::Head, templates: None });
+    }
+    Ok(runs)
+}
+
+/// How many of these columns a chunk has. Those that its table has gained since it was written read as NULL.
+fn width(kinds: &[Kind], check: &[u8; 2]) -> Option<usize> {
+    (kinds.len().min(1)..=kinds.len()).rev().find(|&width| schema_check(&kinds[..width]) == *check)
+}
+
+/// Refuses columns, from `old_width` on, with which a chunk's check would no longer tell how many it has.
+pub fn check_widening(schema: &Schema, old_width: usize) -> Result<()> {
+    let kinds = Kind::all(schema);
+    match (old_width..kinds.len()).find(|&last| width(&kinds[..last], &schema_check(&kinds[..=last])).is_some()) {
+        None => Ok(()),
+        Some(last) => Err(EngineError::Invalid(format!(
+            "by a rare chance, rows stored with column {:?} could not be told from older ones: give it another type, or \
+             add a column of another type first",
+            schema.field(last).name()
+        ))),
+    }
 }
 
 /// About the bytes that these chunks take while their runs are read. Text and flat rows take many times what is stored.
 pub fn opened_len(schema: &Schema, chunks: &[Bytes]) -> usize {
     let kinds = Kind::all(schema);
-    chunks.iter().map(|chunk| chunk.get(2..).and_then(|it| frame::opened_len(it, &kinds)).unwrap_or(chunk.len())).sum()
+    let opened = |chunk: &Bytes| {
+        let (check, frame) = chunk.split_first_chunk()?;
+        frame::opened_len(frame, &kinds[..width(&kinds, check)?])
+    };
+    chunks.iter().map(|chunk| opened(chunk).unwrap_or(chunk.len())).sum()
 }
 
 /// The listed columns of a chunk that was written with this schema.

@@ -186,6 +186,16 @@ pub trait Engine: Send + Sync {
 
     fn parse_table(&self, create_table: &str) -> Result<TableInfo>;
 
+    /// The name of the table that an `ALTER TABLE` statement is about.
+    fn altered_table(&self, _statement: &str) -> Result<String> {
+        Err(EngineError::Invalid("this engine cannot alter tables".into()))
+    }
+
+    /// The definition after that statement. It reads the chunks of all earlier ones.
+    fn alter_table(&self, definition: &str, _statement: &str) -> Result<String> {
+        Ok(definition.to_owned())
+    }
+
     /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an
     /// error, the chunks already given must be thrown away. Errors call the file `name`.
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64>;

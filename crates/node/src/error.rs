@@ -72,6 +72,7 @@ impl From<Refusal> for Error {
             | Refusal::NotLoaded(_)
             | Refusal::InputExpired(_)
             | Refusal::TableInUse { .. }
+            | Refusal::TableScheduled { .. }
             | Refusal::ObjectMoved
             | Refusal::SettingChanged { .. } => ErrorKind::NotNow,
             Refusal::Swept => ErrorKind::Unavailable,

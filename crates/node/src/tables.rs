@@ -1,11 +1,20 @@
-//! Creating and listing tables.
+//! Creating, altering, dropping and listing tables.
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use futures::future::try_join_all;
-use xorcast_catalog::{Command, Refusal, Table, Totals, schedule_behind};
-use xorcast_model::engine::TableInfo;
+use tokio::time::timeout;
+use xorcast_catalog::{Command, Refusal, Table, TableChange, Totals, schedule_behind};
+use xorcast_model::engine::{Query, TableInfo};
+use xorcast_model::wire;
+use xorcast_net::Class;
 
 use crate::retention::DEFAULT_RETENTION_S;
-use crate::{Error, Node, Result, api};
+use crate::services::HAS_FOLDER;
+use crate::{Error, ErrorKind, Node, Result, api};
+
+const TELL_WAIT_MAX: Duration = Duration::from_secs(1);
 
 impl Node {
     /// The same definition again changes nothing.
@@ -16,6 +25,57 @@ impl Node {
         }
         self.propose(Command::CreateTable { name: name.clone(), definition, is_lookup, by: self.stamp(who) }).await?;
         self.view_table(self.table(&name).await?).await
+    }
+
+    /// Jobs that are pinned already go on reading the table as it was.
+    pub async fn alter_table(&self, who: &str, statement: String) -> Result<api::Table> {
+        let (engine, text) = (self.engine.clone(), statement.clone());
+        let table = self.table(&self.cpu.brief(move || engine.altered_table(&text)).await?).await?;
+        let (engine, from, text) = (self.engine.clone(), table.definition.clone(), statement.clone());
+        let to = self.cpu.brief(move || engine.alter_table(&from, &text)).await?;
+        self.check_schedules_under(&table.name, &to).await?;
+        let change = TableChange::Alter { from: table.definition, to, statement };
+        self.change_table(who, &table.name, table.created_at, change).await?;
+        self.view_table(self.table(&table.name).await?).await
+    }
+
+    pub async fn drop_table(&self, who: &str, request: api::DropTable) -> Result<()> {
+        let (name, created_at) = match request.created_at {
+            Some(created_at) => (request.table, created_at),
+            None => self.table(&request.table).await.map(|table| (table.name, table.created_at))?,
+        };
+        self.change_table(who, &name, created_at, TableChange::Drop).await
+    }
+
+    async fn change_table(&self, who: &str, name: &str, created_at: u64, change: TableChange) -> Result<()> {
+        self.propose(Command::ChangeTable { name: name.to_owned(), created_at, change, by: self.stamp(who) }).await?;
+        // A spool that is asked about a table looks it up again. One that misses this learns of it from its next file.
+        let boxes: Vec<_> = self.link.grid().nodes().filter(|&id| self.link.is_up(id)).collect();
+        _ = timeout(
+            TELL_WAIT_MAX,
+            self.link.multicall(&boxes, HAS_FOLDER, Class::Control, wire::encode(&name)).count(),
+        )
+        .await;
+        Ok(())
+    }
+
+    /// A new column can widen a `SELECT *`, or make a name in a join ambiguous.
+    async fn check_schedules_under(&self, table: &str, definition: &str) -> Result<()> {
+        let schedules = self.catalog.schedules(self.deadline()).await?;
+        for (name, schedule) in schedules.into_iter().filter(|(_, schedule)| schedule.tables.contains(table)) {
+            let mut query = self.query(&schedule.sql, schedule.format).await?;
+            self.add_result_tables(&mut query).await?;
+            let shape = async |query: Query| self.plan(query).await.map(|plan| (plan.result_columns(), plan.explain()));
+            let before = shape(query.clone()).await?;
+            query.tables.iter_mut().filter(|it| it.name == table).for_each(|it| it.definition = definition.to_owned());
+            let problem = match shape(query).await {
+                Ok(after) if after == before => continue,
+                Ok(_) => "would give other results: have it name its columns first".to_owned(),
+                Err(error) => format!("would fail: {error}"),
+            };
+            return Err(Error::new(ErrorKind::NotNow, format!("schedule {name:?} {problem}")));
+        }
+        Ok(())
     }
 
     pub async fn tables(&self) -> Result<Vec<api::Table>> {
@@ -29,6 +89,7 @@ impl Node {
             definition,
             is_lookup,
             window_s,
+            created_at: table.created_at,
             retention_s: table.retention_s.unwrap_or(DEFAULT_RETENTION_S),
         })
     }

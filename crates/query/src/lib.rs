@@ -27,7 +27,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::{
     Engine, EngineError, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
 };
-use xorcast_table::Table;
+use xorcast_table::{Alteration, Table};
 
 pub use reference::{Progress, Reference, TableFiles, reference};
 
@@ -47,6 +47,17 @@ impl Engine for SqlEngine {
 
     fn parse_table(&self, create_table: &str) -> Result<TableInfo> {
         Ok(Table::parse(create_table)?.info())
+    }
+
+    fn altered_table(&self, statement: &str) -> Result<String> {
+        Ok(Alteration::parse(statement)?.table)
+    }
+
+    fn alter_table(&self, definition: &str, statement: &str) -> Result<String> {
+        let old = Table::parse(definition)?;
+        let new = Alteration::parse(statement)?.apply(&old)?;
+        xorcast_codec::check_widening(&new.schema(), old.schema().fields().len())?;
+        Ok(new.definition().to_owned())
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {

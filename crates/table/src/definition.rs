@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnDef, ColumnOption, CreateTableOptions, ExactNumberInfo, Ident, Statement};
@@ -57,7 +57,7 @@ impl Table {
 
     /// The same columns without the options that say how to read them, for rows that have been read once already.
     pub(crate) fn without_options(&self) -> Self {
-        Self { options: Options::default(), ..self.clone() }
+        Self { options: Options { optional: self.options.optional.clone(), ..Options::default() }, ..self.clone() }
     }
 
     pub fn info(&self) -> TableInfo {
@@ -104,22 +104,33 @@ fn parse(text: &str) -> Result<Table, String> {
     if let Some(unknown) = options.series.iter().find(|key| !keys.contains(key)) {
         return Err(format!("series: there is no column {}", excerpt(unknown.as_bytes())));
     }
-    let columns = schema.fields().iter().map(|field| {
-        let not_null = if field.is_nullable() { "" } else { " NOT NULL" };
-        format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()))
-    });
-    let definition = format!("CREATE TABLE {} ({}){}", quoted(&name), columns.format(", "), options.canonical());
+    let may_be_null = |key| keys.iter().position(|it| it == key).is_some_and(|at| schema.field(at).is_nullable());
+    if let Some(odd) = options.optional.iter().find(|&key| !may_be_null(key)) {
+        return Err(format!("optional: there is no column {} that may be NULL", excerpt(odd.as_bytes())));
+    }
+    if !options.optional.is_empty() && options.header.is_some() {
+        return Err("columns that are taken by position cannot be added or optional".into());
+    }
+    let definition = canonical(&name, schema.fields(), &options);
     if definition.len() > DEFINITION_BYTES_MAX {
         return Err(too_long());
     }
     Ok(Table { name, schema: Arc::new(schema), definition, time_column, options })
 }
 
+pub(crate) fn canonical(name: &str, fields: &[FieldRef], options: &Options) -> String {
+    let columns = fields.iter().map(|field| {
+        let not_null = if field.is_nullable() { "" } else { " NOT NULL" };
+        format!("{} {}{not_null}", quoted(field.name()), type_name(field.data_type()))
+    });
+    format!("CREATE TABLE {} ({}){}", quoted(name), columns.format(", "), options.canonical())
+}
+
 fn too_long() -> String {
     format!("it is over the limit of {} KiB", DEFINITION_BYTES_MAX >> 10)
 }
 
-fn statement(text: &str) -> Result<ast::CreateTable, String> {
+pub(crate) fn statements(text: &str) -> Result<Vec<Statement>, String> {
     if text.len() > DEFINITION_BYTES_MAX {
         return Err(too_long());
     }
@@ -129,8 +140,11 @@ fn statement(text: &str) -> Result<ast::CreateTable, String> {
     if longest_clause(&tokens) > CLAUSE_TOKENS_MAX {
         return Err(format!("a column or option is over the limit of {CLAUSE_TOKENS_MAX} words and symbols"));
     }
-    let statements = Parser::parse_sql(&dialect, text);
-    let Ok(Statement::CreateTable(create)) = statements.map_err(syntax_error)?.into_iter().exactly_one() else {
+    Parser::parse_sql(&dialect, text).map_err(syntax_error)
+}
+
+fn statement(text: &str) -> Result<ast::CreateTable, String> {
+    let Ok(Statement::CreateTable(create)) = statements(text)?.into_iter().exactly_one() else {
         return Err("expected one CREATE TABLE statement".into());
     };
     let plain = CreateTableBuilder::new(create.name.clone())
@@ -169,7 +183,7 @@ fn longest_clause(tokens: &[Token]) -> usize {
     longest
 }
 
-fn field(column: &ColumnDef) -> Result<Field, String> {
+pub(crate) fn field(column: &ColumnDef) -> Result<Field, String> {
     let name = identifier(&column.name);
     if match_key(&name).is_empty() {
         return Err("a column has no name".into());
@@ -262,7 +276,7 @@ fn time_column(schema: &Schema, declared: Option<&str>) -> Result<Option<usize>,
     found.map(Some).ok_or_else(|| format!("time_column: there is no TIMESTAMP column {name:?}"))
 }
 
-fn identifier(ident: &Ident) -> String {
+pub(crate) fn identifier(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 

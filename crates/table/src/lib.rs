@@ -2,6 +2,7 @@
 //!
 //! A value is read exactly as its file has it, or the whole file is refused with the line, the column and the cure.
 
+mod alteration;
 mod definition;
 pub mod limits;
 mod options;
@@ -11,6 +12,7 @@ mod write;
 use arrow::compute::CastOptions;
 use arrow::util::display::FormatOptions;
 
+pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use read::Reader;
 pub use write::{ParquetWriter, csv_header, read_result, result_columns, write_csv_rows};

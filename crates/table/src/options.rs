@@ -14,12 +14,14 @@ use crate::{excerpt, literal};
 
 pub(crate) const DEFAULT_WINDOW_S: u32 = 15 * 60;
 /// The options that take several values.
-const LISTS: [&str; 5] = ["null", "comment", "footer", "series", "timestamp_columns"];
+const LISTS: [&str; 6] = ["null", "optional", "comment", "footer", "series", "timestamp_columns"];
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Options {
     /// Cells that mean NULL, besides the empty one.
     pub nulls: BTreeSet<String>,
+    /// The match keys of the columns that a file may lack, and which are then NULL.
+    pub optional: Vec<String>,
     pub timestamp_format: Option<TimeFormat>,
     pub date_format: Option<TimeFormat>,
     pub time_format: Option<TimeFormat>,
@@ -186,6 +188,7 @@ impl Options {
             }
             "repeated_hour" => self.repeated_hour = Choice::parse(value)?,
             "skipped_hour" => self.skipped_hour = Choice::parse(value)?,
+            "optional" => self.optional.push(match_key(&words()?)),
             "series" => self.series.push(match_key(&words()?)),
             "sub_microsecond" => self.sub_microsecond = Choice::parse(value)?,
             "timestamp_columns" => self.timestamp_columns.push(match_key(&words()?)),
@@ -212,7 +215,8 @@ impl Options {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
                             repeated_hour, skipped_hour, series, sub_microsecond, timestamp_columns, \
                             interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, header, comment, \
-                            footer, require_line_end, trust_last_line, lookup, time_column and window_seconds"
+                            footer, require_line_end, trust_last_line, optional, lookup, time_column and \
+                            window_seconds"
                     .into());
             }
         }
@@ -247,6 +251,7 @@ impl Options {
             ("timestamp_columns", &self.timestamp_columns),
             ("comment", &self.comments),
             ("footer", &self.footers),
+            ("optional", &self.optional),
         ];
         let lists = (lists.into_iter().filter(|(_, values)| !values.is_empty()))
             .map(|(name, values)| format!("{name} = ({})", values.iter().map(|value| literal(value)).format(", ")));

@@ -45,7 +45,7 @@ enum Command {
     /// Start, stop, watch and break a cluster that stays up
     #[command(subcommand)]
     Cluster(cluster_command::Command),
-    /// Create and list tables
+    /// Create, alter, drop and list tables
     #[command(subcommand)]
     Table(table::Command),
     /// Hand files to a box, and wait until they are acknowledged

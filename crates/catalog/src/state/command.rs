@@ -201,6 +201,12 @@ pub enum Command {
     ForgetQueries {
         ids: Vec<String>,
     },
+    ChangeTable {
+        name: String,
+        created_at: super::Position,
+        change: super::TableChange,
+        by: Stamp,
+    },
 }
 
 impl Command {
@@ -276,4 +282,6 @@ pub enum Refusal {
     WindowExpired(Window),
     #[error("an operator has withdrawn a file with these bytes")]
     Withdrawn,
+    #[error("schedule {schedule:?} reads table {table:?}")]
+    TableScheduled { table: String, schedule: String },
 }

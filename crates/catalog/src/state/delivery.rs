@@ -132,7 +132,7 @@ impl State {
             check_name("a file's name", &file.name)?;
             let may_be_stale =
                 data.tombstones.has_had(*window) || data.windows.get(window).is_some_and(|it| it.has_withdrawn());
-            if *stored_after < if may_be_stale { data.last_removal } else { data.table.created_at } {
+            if *stored_after < data.defined_at().max(if may_be_stale { data.last_removal } else { 0 }) {
                 return Err(Refusal::Swept);
             }
             let listed = data.windows.get(window).and_then(|files| files.get(file.node, &file.name));

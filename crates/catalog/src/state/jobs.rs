@@ -86,7 +86,7 @@ impl State {
             if Totals::of(&pinned) != *totals || version.is_some_and(|it| !data.versions.contains_key(it)) {
                 return Err(expired());
             }
-            let definition = data.table.definition.clone();
+            let definition = data.definition_at(job.pin.position).to_owned();
             tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
             files.insert(name.clone(), pinned);
         }

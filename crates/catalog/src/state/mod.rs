@@ -21,6 +21,7 @@ mod result_tables;
 mod results;
 mod retention;
 mod schedules;
+mod table_changes;
 mod tables;
 pub mod v1;
 
@@ -43,6 +44,7 @@ pub use recovery::*;
 pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
 pub use schedules::*;
 use serde::{Deserialize, Serialize};
+pub use table_changes::TableChange;
 pub use tables::{LookupVersion, Table, WindowSummary};
 
 /// The most items in one page of a listing.
@@ -154,6 +156,7 @@ impl State {
             Command::Note { .. } => Ok(Applied::Changed),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),
             Command::NoteSpills { table, window, spills } => self.note_spills(&table, window, spills),
+            Command::ChangeTable { name, created_at, change, by } => self.change_table(name, created_at, change, by),
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
             Command::Recovery(change) => self.change_recovery(change),
             old @ (Command::AddFile { .. }

@@ -57,12 +57,25 @@ pub(super) struct TableData {
     pub window_s: u32,
     /// These outlive their windows, so that a query learns of rows that expired under another window.
     pub spills: BTreeMap<Window, super::Spills>,
+    /// By the position at which each was replaced.
+    pub replaced_definitions: BTreeMap<Position, String>,
 }
 
 impl TableData {
     pub fn new(table: Table) -> Self {
-        let (windows, versions, version_dates, ledger, tombstones, spills) = Default::default();
-        Self { table, windows, versions, version_dates, ledger, tombstones, last_removal: 0, window_s: 0, spills }
+        let (windows, versions, version_dates, ledger, tombstones, spills, replaced_definitions) = Default::default();
+        Self {
+            table,
+            windows,
+            versions,
+            version_dates,
+            ledger,
+            tombstones,
+            last_removal: 0,
+            window_s: 0,
+            replaced_definitions,
+            spills,
+        }
     }
 
     /// Retention starts again. For a window that goes by the time, it does not start before the close.
@@ -139,6 +152,8 @@ impl State {
         check_name("a table's name", &name)?;
         match self.tables.get(&name) {
             Some(data) if data.table.definition == definition => Ok(Applied::Unchanged),
+            // The script that set up an older collector still works.
+            Some(data) if data.replaced_definitions.values().contains(&definition) => Ok(Applied::Unchanged),
             Some(_) => Err(Refusal::TableExists(name)),
             None => {
                 let table =

@@ -28,6 +28,22 @@ pub struct Table {
     pub is_lookup: bool,
     pub window_s: u32,
     pub retention_s: u64,
+    /// Tells it from an earlier or later table of its name.
+    pub created_at: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AlterTable {
+    pub statement: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DropTable {
+    pub table: String,
+    /// With it, the request is safe to repeat.
+    pub created_at: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

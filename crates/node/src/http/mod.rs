@@ -63,6 +63,8 @@ pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router>
         .route_layer(from_fn_with_state((api.clone(), Role::Analyst), auth::require));
     let admin = Router::new()
         .route("/v1/tables", post(create_table))
+        .route("/v1/table/alter", post(alter_table))
+        .route("/v1/table/drop", post(drop_table))
         .route("/v1/upload", put(upload))
         .route("/v1/ingest", post(ingest))
         .route("/v1/jobs", post(submit))
@@ -171,6 +173,22 @@ async fn create_table(
     Payload(request): Payload<api::CreateTable>,
 ) -> Result<Json<api::Table>> {
     api.node.create_table(&caller.0, request.statement).await.map(Json)
+}
+
+async fn alter_table(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::AlterTable>,
+) -> Result<Json<api::Table>> {
+    api.node.alter_table(&caller.0, request.statement).await.map(Json)
+}
+
+async fn drop_table(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::DropTable>,
+) -> Result<Json<()>> {
+    api.node.drop_table(&caller.0, request).await.map(Json)
 }
 
 async fn windows(

@@ -236,9 +236,11 @@ self.node.spool_errors.was_asked_about(&self.name);
 
     async fn catch_up(&mut self) -> Result<()> {
         let position = self.node.catalog.position(self.node.deadline()).await?;
-        if self.node.table(&self.name).await?.created_at > std::mem::replace(&mut self.position, position) {
+        let table = self.node.table(&self.name).await?;
+        if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));
         }
+        self.table = self.node.table_info(table.definition).await?;
         Ok(())
     }
 

@@ -242,6 +242,10 @@ impl Taker {
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
     pub async fn refuse(&self, sha256: Option<Digest>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
+        // It may fit the table as it is now.
+        if self.node.table(&self.table.name).await?.created_at > self.position {
+            return Err(Refusal::Swept.into());
+        }
         let sha256 = sha256.unwrap_or_else(|| self.stand_in_digest());
         let label = Label::new(&self.name(), sha256);
         self.reject(sha256, &label, reason.clone(), windows).await?;

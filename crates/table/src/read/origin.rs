@@ -13,7 +13,7 @@ const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 pub enum Origin {
     Column(usize),
     DateAndTime(usize, usize),
-    /// The value in the name of a folder above the file.
+    /// The value in the name of a folder above the file. It is empty, and so NULL, for an optional column that is absent.
     Folder(String),
 }
 
@@ -75,6 +75,7 @@ pub fn locate(table: &Table, keys: &[String], name: &str) -> Result<Vec<Origin>,
             },
             _ => match position(&key).map(Origin::Column).or_else(|| partition_value(name, &key).map(Origin::Folder)) {
                 Some(origin) => origins.push(origin),
+                None if table.options.optional.contains(&key) => origins.push(Origin::Folder(String::new())),
                 None => {
                     missing.push(field.name());
                     if is_time_column {

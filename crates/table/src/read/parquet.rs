@@ -56,7 +56,7 @@ impl ParquetFile {
         let found = guarded("its footer", || ArrowReaderMetadata::load(&file, options))?;
         let (metadata, fields) = (found.metadata(), found.schema().fields());
         let is_stored = (metadata.file_metadata().key_value_metadata().into_iter().flatten())
-            .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref() == Some(table.definition()));
+            .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref().is_some_and(|it| table.descends_from(it)));
         let table = if is_stored { table.without_options() } else { table.clone() };
         let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
         let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;

@@ -8,11 +8,12 @@ use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::Receipt;
 use xorcast_node::api::{
-    CreateTable, DeclareLost, DismissRefusals, Feed, SetRetention, StopFeeding, Table, WindowTotals, Withdraw,
+    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StopFeeding, Table,
+    WindowTotals, Withdraw,
 };
 
 use super::ClusterArg;
-use crate::exit::print;
+use crate::exit::{bad_input, print};
 use crate::files::{name_of, read_text};
 use crate::input::InputFile;
 use crate::progress::bytes;
@@ -27,6 +28,16 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         schema: PathBuf,
     },
+    /// Add columns. They are NULL in earlier rows, and in files that lack them
+    Alter {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// ALTER TABLE t ADD COLUMN name TYPE
+        #[arg(long, value_name = "STATEMENT")]
+        sql: String,
+    },
+    /// Drop a table with all its input, for good. Results are kept
+    Drop(TableArg),
     /// Print every table's definition
     List(ClusterArg),
     /// List a table's windows, newest first
@@ -128,6 +139,22 @@ pub async fn execute(command: Command) -> Result<()> {
             let request = CreateTable { statement: read_text(&schema)? };
             let table: Table = cluster.client()?.post("/v1/tables", &request).await?;
             print(format_args!("table {} is ready", table.name))
+        }
+        Command::Alter { cluster, sql } => {
+            let table: Table = cluster.client()?.post("/v1/table/alter", &AlterTable { statement: sql }).await?;
+            print(table.definition)
+        }
+        Command::Drop(TableArg { cluster, table }) => {
+            let client = cluster.client()?;
+            let tables: Vec<Table> = client.get("/v1/tables", &()).await?;
+            let named = |name: &str| tables.iter().find(|it| it.name == name);
+            let found = named(&table).or(named(&table.to_lowercase()));
+            let Table { name, created_at, .. } =
+                found.ok_or_else(|| bad_input(format!("there is no table {table:?}")))?;
+            client
+                .post::<()>("/v1/table/drop", &DropTable { table: name.clone(), created_at: Some(*created_at) })
+                .await?;
+            print(format_args!("table {name} is dropped"))
         }
         Command::List(cluster) => {
             let tables: Vec<Table> = cluster.client()?.get("/v1/tables", &()).await?;

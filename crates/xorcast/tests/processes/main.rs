@@ -1,5 +1,6 @@
 //! Tests of the program as users run it, with real processes, sockets and disks.
 
+mod alter;
 mod api;
 mod audit;
 mod commands;

@@ -1,0 +1,48 @@
+//! Queries, and tables that change.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+
+#[test]
+fn only_a_query_that_has_ended_is_forgotten_and_its_output_freed() {
+    let [done, running, by_hand] = ["0".repeat(32), "1".repeat(32), "mine".into()].map(|it| format!(".sql/{it}"));
+    let mut state = after([add(file(0, 1))]);
+    let audited = state.audit(None, 10).len();
+    for id in [&done, &running, &by_hand] {
+        state.apply(Command::Submit(submission(id))).unwrap();
+    }
+    assert_eq!(state.audit(None, 10).len(), audited + 1);
+    for (id, object_id) in [(&done, 7), (&by_hand, 8)] {
+        let output = Output { parts: vec![OutputPart { object: object(object_id), bytes: 1 }] };
+        let commit = Command::Commit { job: id.clone(), attempt: 1, output, stats: JobStats::default(), unix_ms: 0 };
+        state.apply(commit).unwrap();
+    }
+    assert_eq!(state.ended_queries(), [done.as_str()]);
+    let ids = vec![done, running.clone(), by_hand.clone()];
+    assert_eq!(state.apply(Command::ForgetQueries { ids: ids.clone() }), Ok(Applied::Changed));
+    assert_eq!(state.apply(Command::ForgetQueries { ids }), Ok(Applied::Unchanged));
+    let left = state.jobs(&JobFilter::default(), None, 10);
+    assert_eq!(Vec::from_iter(left.into_iter().map(|job| job.id)), [by_hand, running]);
+    assert_eq!(state.unlisted(&[1, 7, 8].map(ObjectId)), [ObjectId(7)]);
+}
+
+#[test]
+fn a_change_is_for_one_table_and_shuts_out_files_that_were_read_before_it() {
+    let mut state = after([add(file(0, 1)), Command::Submit(submission("j"))]);
+    let (created_at, stored_after) = (state.table(TABLE).unwrap().created_at, state.position());
+    let change = |change| Command::ChangeTable { name: TABLE.into(), created_at, change, by: Stamp::default() };
+    let alter = |to: &str| change(TableChange::Alter { from: TABLE.into(), to: to.into(), statement: String::new() });
+    state.apply(alter("wider")).unwrap();
+    assert!(matches!(state.apply(alter("other")), Err(Refusal::Invalid(_))));
+    assert_eq!(state.pinned_input("j").unwrap().query.tables[0].definition, TABLE);
+    let stale = Delivery { stored_after, ..delivery(Source::SPOOL, vec![(WINDOW, file(0, 2))]) };
+    assert_eq!(state.apply(intake(Intake::Deliver(stale))), Err(Refusal::Swept));
+
+    for command in [cancel(), change(TableChange::Drop), create(TABLE, false)] {
+        state.apply(command).unwrap();
+    }
+    assert_eq!(state.apply(change(TableChange::Drop)), Ok(Applied::Unchanged));
+    assert!(state.table(TABLE).is_some());
+}
