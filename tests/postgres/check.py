@@ -166,6 +166,17 @@ class Psycopg(unittest.TestCase):
             self.assertRaisesRegex(errors.Error, "limit", connection.execute, "SELECT %s", ["x" * 300_000])
             self.assertRaises(errors.OperationalError, connection.execute, "SELECT %s", ["x" * 3_000_000])
 
+    def test_prepared_statements_are_bounded(self) -> None:
+        with connect() as connection:
+
+            def prepare(name: bytes) -> bytes:
+                return connection.pgconn.prepare(name, b"SELECT '" + b"x" * 200_000 + b"'").error_message
+
+            self.assertEqual([prepare(b"s%d" % it) for it in range(5)], [b""] * 5)
+            self.assertIn(b"too many", prepare(b"more"))
+            connection.execute("DEALLOCATE ALL")
+            self.assertEqual(prepare(b"more"), b"")
+
     def test_cancelling(self) -> None:
         with connect() as connection:
 

@@ -298,8 +298,16 @@ pub trait Plan: Send + Sync {
     /// `sides[i]` has the chunks of `info.sides[i]`, in the same order on every box.
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>>;
 
-    /// Writes the whole output file. `inputs[i]` has the chunks of `sources[i]`, in any order.
-    fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()>;
+    /// Writes the whole output file. `inputs[i]` has the chunks of `sources[i]`, in any order. Gives up soon after
+    /// `cancelled` is set.
+    fn finish(
+        &self,
+        sources: &[Source],
+        inputs: Vec<Vec<Blob>>,
+        resources: &Resources,
+        cancelled: &AtomicBool,
+        file: Sink<'_>,
+    ) -> Result<()>;
 
     fn output_header(&self) -> Bytes;
 

@@ -89,6 +89,11 @@ async fn converse(
         };
         let (is_extended, is_last) = (message.is_extended_query(), matches!(message, Message::CancelRequest(_)));
         let is_cancellable = matches!(message, Message::Query(_) | Message::Execute(_));
+        let admitted = session.held.lock().admit(&message);
+        if let (Err(error), State::ReadyForQuery) = (admitted, socket.state()) {
+            process_error(&mut socket, error, true).await?;
+            continue;
+        }
         let [login, simple, extended] = [(); 3].map(|()| session.clone());
         let work =
             process_message(message, &mut socket, login, simple, extended, Arc::new(NoopHandler), canceller.clone());

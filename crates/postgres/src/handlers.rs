@@ -83,8 +83,8 @@ impl Session {
         for notice in notices {
             client.feed(PgWireBackendMessage::NoticeResponse(report("NOTICE", code::WARNING, notice).into())).await?;
         }
-        if let Statement::Deallocate(Some(name)) = statement {
-            client.portal_store().rm_statement(name);
+        if let Statement::Deallocate(only) = statement {
+            self.held.lock().deallocate(only.as_ref()).iter().for_each(|name| client.portal_store().rm_statement(name));
         }
         Ok(response)
     }

@@ -2,6 +2,7 @@
 
 mod connection;
 mod handlers;
+mod held;
 mod parameters;
 mod rows;
 mod session;

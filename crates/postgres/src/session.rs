@@ -14,6 +14,7 @@ use xorcast_model::engine::OutputFormat;
 use xorcast_node::http::Role;
 use xorcast_node::{Answer, api};
 
+use crate::held::Held;
 use crate::settings::Settings;
 use crate::statement::{Statement, Text};
 use crate::{SESSIONS_MAX, Server, code, fatal, refusal, rows};
@@ -21,6 +22,7 @@ use crate::{SESSIONS_MAX, Server, code, fatal, refusal, rows};
 pub struct Session {
     server: Arc<Server>,
     pub needs_tls: bool,
+    pub held: Mutex<Held>,
     login: OnceLock<Login>,
     settings: Mutex<Scopes>,
 }
@@ -41,7 +43,7 @@ struct Scopes {
 
 impl Session {
     pub fn new(server: Arc<Server>, needs_tls: bool) -> Self {
-        Self { server, needs_tls, login: OnceLock::new(), settings: Mutex::default() }
+        Self { server, needs_tls, held: Mutex::default(), login: OnceLock::new(), settings: Mutex::default() }
     }
 
     pub fn log_in(&self, client: &mut impl ClientInfo, token: String) -> PgWireResult<()> {

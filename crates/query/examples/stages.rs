@@ -63,7 +63,9 @@ fn run(plan: &dyn Plan, mut stored: BTreeMap<Source, Vec<Bytes>>, rows: u64) -> 
         };
         let info = match plan.next_step(&finished)? {
             Step::Run(info) => info,
-            Step::Finish(sources) => break plan.finish(&sources, blobs(&stored, &sources)?, &resources, &mut keep)?,
+            Step::Finish(sources) => {
+                break plan.finish(&sources, blobs(&stored, &sources)?, &resources, &false.into(), &mut keep)?;
+            }
         };
         let stage = plan.stage(&info, blobs(&stored, &info.sides)?, &resources)?;
         let [mut map_us, mut stream_us, mut reduce_us] = [0; 3];

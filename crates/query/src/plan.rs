@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
@@ -91,7 +92,14 @@ impl Plan for SqlPlan {
         )?))
     }
 
-    fn finish(&self, sources: &[Source], inputs: Vec<Vec<Blob>>, resources: &Resources, file: Sink<'_>) -> Result<()> {
+    fn finish(
+        &self,
+        sources: &[Source],
+        inputs: Vec<Vec<Blob>>,
+        resources: &Resources,
+        cancelled: &AtomicBool,
+        file: Sink<'_>,
+    ) -> Result<()> {
         let size = |(source, chunks): (&Source, &Vec<Blob>)| match source {
             Source::Stage(id) => Some((*id, chunks.iter().map(|chunk| chunk.len() as u64).sum())),
             Source::Table(_) => None,
@@ -99,8 +107,9 @@ impl Plan for SqlPlan {
         let measured = sources.iter().zip(&inputs).filter_map(size).collect_vec();
         let behind = measured.iter().fold(0, |answers, (id, _)| answers | id);
         let plan = self.cut(Sizes { behind, measured: &measured })?.finish.ok_or_else(planned_otherwise)?;
-        let plan = Sides::new(sources, inputs, resources, &self.lookups).bind_all(plan).map_err(failed)?;
-        let (limits, columns) = (Limits::of(resources), self.output.fields().len());
+        let plan =
+            Sides::new(sources, inputs, resources, &self.lookups).until(cancelled).bind_all(plan).map_err(failed)?;
+        let (limits, columns) = (Limits::of_task(resources, cancelled), self.output.fields().len());
         match self.format {
             OutputFormat::Csv => {
                 file(self.output_header())?;

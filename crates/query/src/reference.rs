@@ -145,7 +145,7 @@ impl Machine {
             let info = match plan.next_step(&finished)? {
                 Step::Run(info) => info,
                 Step::Finish(sources) => {
-                    return plan.finish(&sources, self.all_chunks(&sources), &self.resources, file);
+                    return plan.finish(&sources, self.all_chunks(&sources), &self.resources, &false.into(), file);
                 }
             };
             let stage = plan.stage(&info, self.all_chunks(&info.sides), &self.resources)?;

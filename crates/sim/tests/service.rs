@@ -16,8 +16,7 @@ fn the_first_seeds_keep_every_promise() {
 fn four_hundred_spools_can_start_at_once_on_a_thin_link() {
     let grid = Grid::uniform(16, 25);
     let policy = Policy { faults_max: Policy::default_faults_max(&grid), ..Policy::default() };
-    let (bits_per_second, conditions) =
-        (5_000_000, Default::default());
+    let (bits_per_second, conditions) = (5_000_000, Default::default());
     let outcome = start_all_spools(&Scenario { grid, policy, bits_per_second, conditions, ..Scenario::in_service(0) });
     println!("{}", outcome.events.join("\n"));
     assert_eq!(outcome.violation, None);

@@ -216,7 +216,14 @@ impl Plan for ToyPlan {
         Ok(Arc::new(Self { side, scratch: Some(resources.scratch.clone()), ..self.clone() }))
     }
 
-    fn finish(&self, _: &[Source], inputs: Vec<Vec<Blob>>, _: &Resources, sink: Sink<'_>) -> Result<()> {
+    fn finish(
+        &self,
+        _: &[Source],
+        inputs: Vec<Vec<Blob>>,
+        _: &Resources,
+        _: &AtomicBool,
+        sink: Sink<'_>,
+    ) -> Result<()> {
         let mut rows = decode_all(&inputs[0])?;
         rows.sort_unstable();
         sink((HEADER.to_owned() + &file(&rows)).into())

@@ -246,8 +246,11 @@ impl<'a> Run<'a> {
             inputs.push(self.collect(source).await?);
         }
         let (resources, mut file) = (self.env.resources.clone(), Results::new(self.scratch.clone()));
-        let write =
-            move || plan.finish(&sources, inputs, &resources, &mut |piece| file.push_output(&piece)).map(|()| file);
+        let guard = crate::worker::CancelOnDrop(Arc::default());
+        let cancelled = guard.0.clone();
+        let write = move || {
+            plan.finish(&sources, inputs, &resources, &cancelled, &mut |piece| file.push_output(&piece)).map(|()| file)
+        };
         let file = self.env.cpu.heavy(write).await?;
         self.until_resumed().await;
         file.store(self.env, Purpose::Output).await

@@ -33,6 +33,7 @@ use self::stage::{Progress, StageState};
 use self::standing::Caches;
 pub use self::standing::{OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
 use self::suspension::Suspensions;
+pub(crate) use self::task::CancelOnDrop;
 use self::wave::Waves;
 use crate::coordinator::{self, Desk, Phase, Standings};
 use crate::protocol::*;

@@ -189,7 +189,7 @@ async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, receive
 }
 
 /// Tells a reduce that is under way to stop, when nobody waits for it any more.
-struct CancelOnDrop(Arc<AtomicBool>);
+pub(crate) struct CancelOnDrop(pub Arc<AtomicBool>);
 
 impl Drop for CancelOnDrop {
     fn drop(&mut self) {

@@ -46,9 +46,9 @@ pub(super) async fn run(node: Node, folder: Folder, name: String, history_turn: 
 /// Boxes mostly fail together, as when their table has yet to be made. Their retries must not grow with the grid, and
 /// are spread so that they do not all come back at once.
 fn restart_delay(node: &Node) -> Duration {
-let boxes = node.link.grid().members.len() as u32;
-let longest = RETRY_DELAY.max(Duration::from_secs(1) * boxes / RESTARTS_PER_S_MAX);
-longest - longest / 2 * (u32::from(node.link.id().0) % boxes.max(1)) / boxes.max(1)
+    let boxes = node.link.grid().members.len() as u32;
+    let longest = RETRY_DELAY.max(Duration::from_secs(1) * boxes / RESTARTS_PER_S_MAX);
+    longest - longest / 2 * (u32::from(node.link.id().0) % boxes.max(1)) / boxes.max(1)
 }
 
 struct Feed {
@@ -71,7 +71,7 @@ struct Feed {
 impl Feed {
     async fn start(node: &Node, folder: &Folder, name: &str, history_turn: &Arc<Mutex<()>>) -> Result<Self> {
         let position = node.catalog.position(node.deadline()).await?;
-let table = node.table_info(node.table(name).await?.definition).await?;
+        let table = node.table_info(node.table(name).await?.definition).await?;
         let (told, readiness, queue, takes, failed) = Default::default();
         let (node, folder, name, last_receipt) = (node.clone(), folder.clone(), name.to_owned(), Window::EARLIEST);
         let history_turn = history_turn.clone();
@@ -156,8 +156,8 @@ let table = node.table_info(node.table(name).await?.definition).await?;
         };
         self.node.take_in(&self.table.name, open).await?;
         self.told = Some((folders, holds_files));
-// That has answered any roll call that came meanwhile.
-self.node.spool_errors.was_asked_about(&self.name);
+        // That has answered any roll call that came meanwhile.
+        self.node.spool_errors.was_asked_about(&self.name);
         Ok(())
     }
 

@@ -18,6 +18,7 @@ use crate::leaf::{self, Leaf, Origin};
 
 const DAY_S: i64 = 86_400;
 const ALL: Range<i64> = i64::MIN..i64::MAX;
+const NONE: Range<i64> = Range { start: i64::MAX, end: i64::MIN };
 
 type Tables<'a> = BTreeMap<&'a str, &'a Table>;
 
@@ -108,6 +109,17 @@ impl<'a> Chain<'a> {
                 let each = test.list.iter().map(|value| compare(&test.expr, Operator::Eq, value).unwrap_or(ALL));
                 each.reduce(either).unwrap_or(ALL)
             }
+            // A test that may fail has been put in a CASE, behind those that guard it.
+            Expr::Case(case) => {
+                let branches = case.when_then_expr.iter().map(|(when, then)| match (&case.expr, when.as_literal()) {
+                    (Some(base), Some(ScalarValue::Boolean(Some(true)))) => {
+                        both(self.times_of(base, schema), self.times_of(then, schema))
+                    }
+                    _ => self.times_of(then, schema),
+                });
+                branches.fold(case.else_expr.as_ref().map_or(NONE, |other| self.times_of(other, schema)), either)
+            }
+            Expr::Literal(ScalarValue::Boolean(Some(false) | None), _) => NONE,
             _ => ALL,
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -27,12 +28,22 @@ const HELD_BYTES_MAX: usize = 16 << 20;
 pub struct Sides<'a> {
     chunks: BTreeMap<Source, Arc<[Blob]>>,
     pub(super) resources: &'a Resources,
+    limits: Limits<'a>,
     pub(super) lookups: &'a Lookups,
 }
 
 impl<'a> Sides<'a> {
     pub fn new(sources: &[Source], chunks: Vec<Vec<Blob>>, resources: &'a Resources, lookups: &'a Lookups) -> Self {
-        Self { chunks: sources.iter().cloned().zip(chunks.into_iter().map(Arc::from)).collect(), resources, lookups }
+        Self {
+            chunks: sources.iter().cloned().zip(chunks.into_iter().map(Arc::from)).collect(),
+            resources,
+            limits: Limits::of(resources),
+            lookups,
+        }
+    }
+
+    pub fn until(self, cancelled: &'a AtomicBool) -> Self {
+        Self { limits: Limits::of_task(self.resources, cancelled), ..self }
     }
 
     pub fn chunks(&self, source: &Source) -> Result<Arc<[Blob]>> {
@@ -78,7 +89,7 @@ impl<'a> Sides<'a> {
             }
             Ok(())
         };
-        execute(self.bind_all(sorted)?, Limits::of(self.resources), &mut emit).map_err(external)?;
+        execute(self.bind_all(sorted)?, self.limits, &mut emit).map_err(external)?;
         if bytes <= HELD_BYTES_MAX {
             return Ok(Feed::of_batches(held));
         }
@@ -94,7 +105,7 @@ impl<'a> Sides<'a> {
             values.extend(rows.map(|row| ScalarValue::try_from_array(batch.column(0), row)));
             Ok(())
         };
-        execute(self.bind_all(subquery.clone())?, Limits::of(self.resources), &mut emit).map_err(external)?;
+        execute(self.bind_all(subquery.clone())?, self.limits, &mut emit).map_err(external)?;
         if values.len() > 1 {
             return exec_err!("a subquery that is used as a value gave more than one row");
         }

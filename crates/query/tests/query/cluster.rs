@@ -136,7 +136,7 @@ impl Cluster {
                         file.extend(piece);
                         Ok(())
                     };
-                    worker.finish(&sources, self.whole(&sources), &self.resources, &mut write)?;
+                    worker.finish(&sources, self.whole(&sources), &self.resources, &false.into(), &mut write)?;
                     return Ok(file);
                 }
             };

@@ -241,7 +241,6 @@ fn a_local_cluster_computes_with_delay_and_slow_syncs() {
 }
 
 #[test]
-#[test]
 fn postgres_clients_need_tls_and_a_token_that_still_holds() {
     let grid = Grid::start(3);
     grid.site.ok("cluster token --cluster c dashboard --role analyst");

@@ -69,6 +69,7 @@ fn bounds_choose_every_window_that_has_rows_of_their_time() {
         ("(ts = '2027-01-05 10:30' AND v = 4) OR ts = '2027-01-05 12:01'", 2),
         ("ts::date = '2027-01-05'", 4),
         ("ts::date <= DATE '2027-01-05' AND v > 1", 4),
+        ("(ts = '2027-01-05 12:01' AND 32 // v = 2) OR (ts = '2027-01-05 13:00' AND 64 // v = 1)", 2),
         ("ts > now() - INTERVAL 100 YEAR", 4),
         ("ts >= '2027-01-05 11:00' AND ts < '2027-01-05 12:00'", 0),
     ] {
@@ -87,6 +88,8 @@ fn bounds_choose_every_window_that_has_rows_of_their_time() {
     for sql in [
         "SELECT * FROM r".to_owned(),
         format!("SELECT * FROM r WHERE {FIRST_HOUR} OR v = 64"),
+        format!("SELECT * FROM r WHERE {FIRST_HOUR} OR 64 // v = 1"),
+        format!("SELECT * FROM r WHERE CASE WHEN v > 8 THEN v < 99 ELSE {FIRST_HOUR} END"),
         format!("SELECT * FROM r WHERE {FIRST_HOUR} AND v < (SELECT avg(v) FROM r)"),
         format!("SELECT * FROM (SELECT ts, sum(v) OVER (ORDER BY ts) FROM r) WHERE {FIRST_HOUR}"),
         format!("SELECT * FROM (SELECT * FROM r ORDER BY v DESC LIMIT 2) WHERE {FIRST_HOUR}"),
@@ -183,4 +186,15 @@ async fn an_analyst_may_query_and_cancel_its_own_queries_only() {
     assert_eq!(post("analyst", &other, Value::Null).await.0, 403);
     assert!(post("analyst", &own, Value::Null).await.1.contains("cancelled by analyst"));
     assert!(post("admin", &other, Value::Null).await.1.contains("cancelled by admin"));
+
+    // More than a box has threads, so the last query is answered only if cancelling frees them.
+    for _ in 0..5 {
+        let started = post("analyst", "/v1/queries", json!({ "sql": format!("SELECT ({ENDLESS})") })).await.1;
+        let id = serde_json::from_str::<Value>(&started).unwrap()["job"]["job_id"].as_str().unwrap().to_owned();
+        eventually("it computes", || site.ok_json(&format!("job show --cluster c --job-id {id}"))["phase"] == "output");
+        site.ok(&format!("job cancel --cluster c --job-id {id}"));
+    }
+    let mut last = site.start_sql("", "SELECT 1");
+    eventually("a later query is answered", || last.try_wait().unwrap().is_some());
+    expect(last, 0);
 }

@@ -1,0 +1,47 @@
+//! Bounds what a session keeps under names: prepared statements and portals.
+
+use std::collections::BTreeMap;
+
+use pgwire::error::PgWireResult;
+use pgwire::messages::extendedquery::{TARGET_TYPE_BYTE_PORTAL as PORTAL, TARGET_TYPE_BYTE_STATEMENT as STATEMENT};
+use pgwire::messages::{Message, PgWireFrontendMessage};
+
+use crate::{code, error};
+
+const HELD_BYTES_MAX: usize = 1 << 20;
+const STATEMENT_BYTES_MIN: usize = 512;
+/// A portal may keep a file open, and a batch of its rows.
+const PORTAL_BYTES_MIN: usize = HELD_BYTES_MAX / 16;
+
+/// The bytes of each, by kind and name.
+#[derive(Default)]
+pub struct Held(BTreeMap<(u8, String), usize>);
+
+impl Held {
+    pub fn admit(&mut self, message: &PgWireFrontendMessage) -> PgWireResult<()> {
+        let (kind, name, bytes) = match message {
+            PgWireFrontendMessage::Parse(it) => (STATEMENT, &it.name, it.message_length().max(STATEMENT_BYTES_MIN)),
+            PgWireFrontendMessage::Bind(it) => (PORTAL, &it.portal_name, it.message_length().max(PORTAL_BYTES_MIN)),
+            PgWireFrontendMessage::Close(it) => (it.target_type, &it.name, 0),
+            _ => return Ok(()),
+        };
+        let Some(key) = name.clone().map(|name| (kind, name)) else { return Ok(()) };
+        if bytes == 0 {
+            self.0.remove(&key);
+        } else if self.0.values().sum::<usize>() + bytes > HELD_BYTES_MAX {
+            return Err(error(
+                code::PAST_LIMIT,
+                "this session has too many prepared statements and portals: close some",
+            ));
+        } else {
+            self.0.insert(key, bytes);
+        }
+        Ok(())
+    }
+
+    /// One statement or all. Returns their names.
+    pub fn deallocate(&mut self, only: Option<&String>) -> Vec<String> {
+        let named = self.0.extract_if(.., |(kind, name), _| *kind == STATEMENT && only.is_none_or(|only| only == name));
+        named.map(|((_, name), _)| name).collect()
+    }
+}
