@@ -184,6 +184,11 @@ impl Rows {
         rows.append(schema, batch).map(|()| rows)
     }
 
+    pub fn clear(&mut self) {
+        self.lanes.iter_mut().for_each(Lane::clear);
+        self.len = 0;
+    }
+
     pub fn take(&mut self) -> Self {
         std::mem::replace(self, Self::new(self.lanes.len()))
     }

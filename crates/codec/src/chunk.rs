@@ -6,8 +6,9 @@ use bytes::Bytes;
 use xorcast_model::engine::{EngineError, Result, Sink};
 
 use crate::arrays::{Rows, batch_of, project};
-use crate::cut::{Cut, cut};
+use crate::cut::{Cut, cut, cut_intake};
 use crate::frame::{self, Header};
+use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
 use crate::layout::{Layout, TimeGrain};
 use crate::pile::Pile;
@@ -33,7 +34,7 @@ pub(crate) const SLICE_ROWS: usize = 8_192;
 pub struct ChunkWriter {
     schema: SchemaRef,
     kinds: Vec<Kind>,
-    rows: Rows,
+    rows: Intake,
     sort_bytes_max: usize,
     pile: Option<Pile>,
 }
@@ -46,18 +47,18 @@ impl ChunkWriter {
 
     /// For a query's rows. It holds 8 MiB.
     pub fn for_result(schema: SchemaRef) -> Self {
-        let (kinds, rows) = (Kind::all(&schema), Rows::new(schema.fields().len()));
-        Self { schema, kinds, rows, sort_bytes_max: RESULT_SORT_BYTES_MAX, pile: None }
+        let kinds = Kind::all(&schema);
+        Self { schema, rows: Intake::new(&kinds), kinds, sort_bytes_max: RESULT_SORT_BYTES_MAX, pile: None }
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.rows.memory_bytes() + self.pile.as_ref().map_or(0, Pile::bytes)
+        self.rows.bytes() + self.pile.as_ref().map_or(0, Pile::bytes)
     }
 
     pub fn push(&mut self, batch: &RecordBatch, chunks: Sink<'_>) -> Result<()> {
         for slice in slices(batch) {
-            self.rows.append(&self.schema, &slice)?;
-            if self.rows.memory_bytes() >= self.sort_bytes_max {
+            self.rows.append(&self.schema, &self.kinds, &slice)?;
+            if self.rows.bytes() >= self.sort_bytes_max {
                 self.sort(false, chunks)?;
             }
         }
@@ -65,19 +66,19 @@ impl ChunkWriter {
     }
 
     pub fn finish(mut self, chunks: Sink<'_>) -> Result<()> {
-        if self.rows.len > 0 {
+        if !self.rows.is_empty() {
             self.sort(true, chunks)?;
         }
         self.merge(chunks)
     }
 
     fn sort(&mut self, is_last: bool, chunks: Sink<'_>) -> Result<()> {
-        let (rows, kinds) = (self.rows.take(), &self.kinds);
-        let Some(pile) = &mut self.pile else { return deal(kinds, &cut(rows, kinds, None).runs, chunks) };
+        let (rows, kinds) = (std::mem::replace(&mut self.rows, Intake::new(&self.kinds)), &self.kinds);
+        let Some(pile) = &mut self.pile else { return deal(kinds, &cut_intake(rows, kinds).runs, chunks) };
         if pile.bytes() > 0 {
-            pile.add_rows(kinds, rows)?;
+            pile.add_rows(kinds, rows.into_rows())?;
         } else {
-            let Cut { runs, is_crowded, .. } = cut(rows, kinds, None);
+            let Cut { runs, is_crowded, .. } = cut_intake(rows, kinds);
             if is_last || !is_crowded {
                 return deal(kinds, &runs, chunks);
             }

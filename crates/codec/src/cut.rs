@@ -7,6 +7,7 @@ use crate::arrays::Rows;
 use crate::block::BlockWriter;
 use crate::frame::fits_head;
 use crate::groups::Groups;
+use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
 use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role};
 use crate::runs::{RUN_ROWS_MAX, Runs};
@@ -19,6 +20,7 @@ const RUN_ROWS_MEAN_MIN: usize = 3;
 const RUN_ROWS_MEAN_AMPLE: usize = 16;
 /// A run ends at the row that takes its text past this.
 const RUN_TEXT_BYTES_MAX: usize = 8 << 10;
+const COUNTED_MAX: usize = 63;
 
 pub struct Cut {
     pub runs: Runs,
@@ -30,7 +32,15 @@ pub struct Cut {
 
 /// Cuts rows, of which there must be some, in the way that suits them. Rows with different tokens never share a run.
 pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
-    let mut cutter = Cutter::new(rows, kinds);
+    cut_with(Cutter::new(rows, Vec::new(), kinds), kinds, tokens)
+}
+
+pub fn cut_intake(rows: Intake, kinds: &[Kind]) -> Cut {
+    let (rows, templates) = rows.into_numbered();
+    cut_with(Cutter::new(rows, templates, kinds), kinds, None)
+}
+
+fn cut_with(mut cutter: Cutter, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
     let time = kinds.iter().position(|kind| matches!(kind, Kind::Time { .. }));
     let stored: Vec<Kind> = cutter.columns.iter().map(Column::stored_kind).collect();
     let is_name: Vec<bool> = kinds.iter().map(|&kind| kind == Kind::Bytes).collect();
@@ -57,7 +67,7 @@ pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
 
 /// Cuts rows so that `constant` is in the head, and each run is in one minute of `time`.
 pub fn cut_by(rows: Rows, kinds: &[Kind], constant: &[usize], time: Option<usize>) -> Runs {
-    let mut cutter = Cutter::new(rows, kinds);
+    let mut cutter = Cutter::new(rows, Vec::new(), kinds);
     cutter.split_by_columns(constant);
     if let Some(time) = time {
         cutter.split_by_time(time, &PERIODS_SECONDS[..1]);
@@ -76,12 +86,14 @@ struct Cutter {
 }
 
 impl Cutter {
-    fn new(Rows { mut lanes, len }: Rows, kinds: &[Kind]) -> Self {
-        let columns = lanes.iter_mut().zip(kinds).map(|(lane, &kind)| {
-            let fitted = if kind == Kind::Bytes { Templates::fit(lane) } else { None };
-            let templates = fitted.map(|(templates, numbers)| {
+    /// Lanes that have `templates` are numbers already.
+    fn new(Rows { mut lanes, len }: Rows, mut templates: Vec<Option<Templates>>, kinds: &[Kind]) -> Self {
+        templates.resize(kinds.len(), None);
+        let columns = lanes.iter_mut().zip(kinds).zip(templates).map(|((lane, &kind), templates)| {
+            let templates = templates.or_else(|| {
+                let (templates, numbers) = (kind == Kind::Bytes).then(|| Templates::fit(lane))??;
                 *lane = numbers;
-                templates
+                Some(templates)
             });
             Column { kind, role: Role::Body, templates }
         });
@@ -135,18 +147,23 @@ impl Cutter {
 
     /// Runs come in order of period and then of `series`, last column first, so that their heads compress.
     fn into_runs(self, series: &[usize]) -> Cut {
-        let Self { columns, mut lanes, groups, periods, .. } = self;
-        let layout = Layout { columns, is_flat: false };
-        let ordered = series.iter().rev().filter(|&&column| layout.columns[column].stored_kind() != Kind::Bytes);
-        let ordered: Vec<&Lane> =
-            periods.iter().map(|(_, lane)| lane).chain(ordered.map(|&column| &lanes[column])).collect();
+        let Self { columns, mut lanes, groups, mut periods, .. } = self;
+        let (layout, time) = (Layout { columns, is_flat: false }, periods.as_ref().map(|&(time, _)| time));
+        // The rows of a head's lane are then no longer needed, and its pages are warm.
+        let (mut of_groups, mut spare) = (Lane::many(lanes.len()), Vec::new());
+        for (index, column) in layout.heads() {
+            let source = periods.take_if(|(time, _)| *time == index).map(|(_, lane)| lane);
+            let source = source.unwrap_or_else(|| std::mem::take(&mut lanes[index]));
+            of_groups[index].gather(column.stored_kind(), &source, groups.firsts.iter().map(|&row| row as usize));
+            spare = source.values;
+        }
+        let ordered = series.iter().copied().filter(|&column| layout.columns[column].stored_kind() != Kind::Bytes);
         let mut order: Vec<usize> = (0..groups.len()).collect();
-        for lane in ordered.iter().rev() {
-            order.sort_by_cached_key(|&group| lane.values[groups.firsts[group] as usize]);
+        for column in ordered.chain(time) {
+            order.sort_by_cached_key(|&group| of_groups[column].values[group]);
         }
         let firsts = groups.firsts.clone();
         let (places, group_ends) = groups.into_places(&order);
-        let mut spare = Vec::new();
         for (index, column) in layout.bodies() {
             lanes[index].scatter(column.stored_kind(), &places, &mut spare);
         }
@@ -157,11 +174,11 @@ impl Cutter {
         let (mut writer, mut run) = (BlockWriter::default(), Lane::default());
         let (mut members, mut ends, mut rows, mut start) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for group in order {
+            let span = std::mem::replace(&mut start, group_ends[group]) as usize..group_ends[group] as usize;
             rows.clear();
-            rows.extend(start..group_ends[group]);
-            start = group_ends[group];
-            if let Some((time, _)) = periods {
-                sort_by_value(&mut rows, &lanes[time].values);
+            rows.extend(span.start as u32..span.end as u32);
+            if let Some(time) = time {
+                sort_by_value(&mut rows, &lanes[time].values[span.clone()]);
             }
             let mut rest = rows.as_slice();
             while !rest.is_empty() {
@@ -172,7 +189,7 @@ impl Cutter {
                     run.gather(column.stored_kind(), &lanes[index], own.iter().map(|&row| row as usize));
                     writer.write(column.stored_kind(), &run, 0..own.len());
                 }
-                members.push(firsts[group]);
+                members.push(group as u32);
                 ends.push(writer.out.align());
                 rest = later;
             }
@@ -180,9 +197,9 @@ impl Cutter {
 
         let mut heads = Lane::many(lanes.len());
         for (index, column) in layout.heads() {
-            let source = periods.as_ref().filter(|(time, _)| *time == index).map_or(&lanes[index], |(_, lane)| lane);
-            heads[index].gather(column.stored_kind(), source, members.iter().map(|&row| row as usize));
+            heads[index].gather(column.stored_kind(), &of_groups[index], members.iter().map(|&group| group as usize));
         }
+        members.iter_mut().for_each(|group| *group = firsts[*group as usize]);
         Cut { runs: Runs { layout, heads, bodies: writer.out.finish().into(), ends }, members, is_crowded: false }
     }
 }
@@ -201,19 +218,35 @@ fn run_len(rows: &[u32], texts: &[&Lane]) -> usize {
     rows[..len].iter().position(overflows).map_or(len, |last| last + 1)
 }
 
-/// A stable sort. Rows arrive almost in order of time, which suits an insertion sort, until it has moved too many.
+/// A stable sort of consecutive rows, which have these values.
 fn sort_by_value(rows: &mut [u32], values: &[i64]) {
+    let first = rows[0];
+    // The seconds of a minute are counted, which takes no branch that depends on how late a row came.
+    if values.len() <= u8::MAX.into() && values.iter().fold(0, |bits, value| bits | value) as u64 <= COUNTED_MAX as u64
+    {
+        let mut next = [0_u8; COUNTED_MAX + 1];
+        values.iter().for_each(|&value| next[value as usize & COUNTED_MAX] += 1);
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for (row, &value) in (first..).zip(values) {
+            let next = &mut next[value as usize & COUNTED_MAX];
+            rows[usize::from(*next)] = row;
+            *next += 1;
+        }
+        return;
+    }
+    // Rows arrive almost in order of time, which suits an insertion sort, until it has moved too many.
+    let value = |row: u32| values[(row - first) as usize];
     let mut moves_left = 8 * rows.len();
     for next in 1..rows.len() {
         let (row, mut at) = (rows[next], next);
-        while at > 0 && values[rows[at - 1] as usize] > values[row as usize] {
+        while at > 0 && value(rows[at - 1]) > value(row) {
             rows[at] = rows[at - 1];
             at -= 1;
         }
         rows[at] = row;
         match moves_left.checked_sub(next - at) {
             Some(left) => moves_left = left,
-            None => return rows.sort_by_key(|&row| values[row as usize]),
+            None => return rows.sort_by_key(|&row| value(row)),
         }
     }
 }
@@ -221,12 +254,14 @@ fn sort_by_value(rows: &mut [u32], values: &[i64]) {
 /// Turns times into counts of the longest tick that they all are multiples of, and returns that tick.
 fn turn_to_ticks(times: &mut [i64], units_per_second: i64) -> i64 {
     // Dividing by a constant is several times faster.
-    let mut tick = 1;
-    while tick < units_per_second && times.iter().all(|time| time % 1_000 == 0) {
-        times.iter_mut().for_each(|time| *time /= 1_000);
-        tick *= 1_000;
+    fn divide<const TICK: i64>(times: &mut [i64], units_per_second: i64) -> Option<i64> {
+        (TICK <= units_per_second && times.iter().all(|time| time % TICK == 0)).then(|| {
+            times.iter_mut().for_each(|time| *time /= TICK);
+            TICK
+        })
     }
-    tick
+    let longest_first = [divide::<1_000_000_000>, divide::<1_000_000>, divide::<1_000>];
+    longest_first.iter().find_map(|divide| divide(times, units_per_second)).unwrap_or(1)
 }
 
 fn periods_of(ticks: &[i64], period_ticks: i64) -> Vec<i64> {

@@ -26,9 +26,25 @@ impl Groups {
 
     pub fn split_by(&mut self, kind: Kind, lane: &Lane) {
         if kind == Kind::Integer && lane.nulls.is_empty() {
-            self.split(|row| lane.values[row] as u64, |a, b| lane.values[a] == lane.values[b]);
+            self.split_by_integers(&lane.values);
         } else {
             self.split(|row| lane.fingerprint(kind, row), |a, b| lane.same(kind, a, b));
+        }
+    }
+
+    /// As `split`, without going back to any earlier row, which would miss the cache.
+    fn split_by_integers(&mut self, values: &[i64]) {
+        let of_firsts = Vec::from_iter(self.firsts.iter().map(|&row| values[row as usize]));
+        let mut moved: FxHashMap<(u32, i64), u32> = FxHashMap::default();
+        for (row, (group, &value)) in (0..).zip(self.of_row.iter_mut().zip(values)) {
+            if value != of_firsts[*group as usize] {
+                *group = moved.get(&(*group, value)).copied().unwrap_or_else(|| {
+                    let new = self.firsts.len() as u32;
+                    self.firsts.push(row);
+                    moved.insert((*group, value), new);
+                    new
+                });
+            }
         }
     }
 

@@ -19,6 +19,7 @@ mod cut;
 mod frame;
 mod groups;
 mod index;
+mod intake;
 mod integers;
 mod lane;
 mod layout;

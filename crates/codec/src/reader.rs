@@ -8,7 +8,7 @@ use xorcast_model::engine::Result;
 
 use crate::arrays::{Rows, batch_of};
 use crate::frame::{HEADER_BYTES_MAX, Header};
-use crate::lane::{Kind, Lane};
+use crate::lane::Kind;
 use crate::runs::Runs;
 
 /// A batch ends at the run that takes it past either.
@@ -84,8 +84,7 @@ impl StreamReader {
 
     fn read_batch(&mut self) -> Result<Option<RecordBatch>> {
         let rows = &mut self.rows;
-        rows.lanes.iter_mut().for_each(Lane::clear);
-        rows.len = 0;
+        rows.clear();
         let wanted = vec![true; rows.lanes.len()];
         while rows.len < BATCH_ROWS_MAX && rows.memory_bytes() < BATCH_BYTES_MAX {
             match &mut self.current {

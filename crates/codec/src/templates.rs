@@ -63,6 +63,14 @@ impl Template {
         (prefix.len() <= PREFIX_BYTES_MAX).then(|| Self::new(prefix.iter().copied(), digits))
     }
 
+    /// Goes on from the end of `numbers` for as long as names fit. With one template, the loop has all of it in registers.
+    fn parse_each(&self, names: &Lane, numbers: &mut Vec<i64>) {
+        let (template, mut start) = (self.clone(), names.start_of(numbers.len()));
+        let number =
+            |&end: &i64| template.parse(&names.bytes, &(std::mem::replace(&mut start, end as usize)..end as usize));
+        numbers.extend(names.values[numbers.len()..].iter().map_while(number));
+    }
+
     /// The number of the name at `bytes[name]`. Whole words are read, and what lies past the name is ignored.
     #[inline(always)]
     fn parse(&self, bytes: &[u8], name: &Range<usize>) -> Option<i64> {
@@ -119,9 +127,16 @@ impl Templates {
     /// The same, starting from these.
     pub fn widen(self, names: &Lane) -> Option<(Self, Lane)> {
         let mut templates = self;
-        let mut numbers = Lane { nulls: names.nulls.clone(), ..Lane::default() };
+        let mut numbers =
+            Lane { values: Vec::with_capacity(names.len()), nulls: names.nulls.clone(), ..Lane::default() };
         while numbers.len() < names.len() {
+            if let ([only], true) = (&templates.0[..], names.nulls.is_empty()) {
+                only.parse_each(names, &mut numbers.values);
+            }
             let row = numbers.len();
+            if row == names.len() {
+                break;
+            }
             let name = names.start_of(row)..names.values[row] as usize;
             if name.is_empty() && names.is_null(row) {
                 numbers.values.push(0);
@@ -132,7 +147,6 @@ impl Templates {
                 templates.0.push(Template::fitting(&names.bytes[name])?);
                 templates.0.sort();
                 numbers.values.clear();
-                numbers.values.reserve(names.len());
             } else {
                 return None;
             }

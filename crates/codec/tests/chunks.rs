@@ -180,3 +180,26 @@ fn a_decimal_past_its_precision_is_refused_not_cut() {
     let error = ChunkWriter::new(rows.schema()).push(&rows, &mut |_| Ok(())).unwrap_err();
     assert!(error.to_string().contains("overflows"));
 }
+
+#[test]
+fn names_may_change_their_pattern_in_any_batch() {
+    let rows = readings(20, 60, 1, 1);
+    let half = rows.num_rows() / 2;
+    let spellings: [fn(i64) -> Option<String>; 4] =
+        [|n| Some(format!("M{n:09}")), |n| Some(format!("A-{n:010}")), |n| Some(format!("{n} High St")), |_| None];
+    for (early, late) in spellings.iter().flat_map(|early| spellings.iter().map(move |late| (early, late))) {
+        let name = |(row, number)| if row < half { early(number) } else { late(number) };
+        let rows =
+            replace(&rows, 1, vec![Arc::new(StringArray::from_iter(meter_numbers(&rows).enumerate().map(name)))]);
+        let (mut writer, mut chunks) = (ChunkWriter::new(rows.schema()), Vec::new());
+        let mut keep = |chunk| {
+            chunks.push(chunk);
+            Ok(())
+        };
+        writer.push(&rows.slice(0, half), &mut keep).unwrap();
+        writer.push(&rows.slice(half, rows.num_rows() - half), &mut keep).unwrap();
+        writer.finish(&mut keep).unwrap();
+        assert_same_rows(&read_all(&rows, &chunks, &Vec::from_iter(0..rows.num_columns())), &rows);
+        assert!(chunks == chunks_of(&rows));
+    }
+}
