@@ -57,6 +57,13 @@ pub(crate) struct Site {
     pub feeder_number: usize,
 }
 
+impl Site {
+    /// The meter's and the feeder's.
+    pub fn names(&self) -> [String; 2] {
+        [format!("M{:09}", self.meter_number), format!("F{:04}", self.feeder_number)]
+    }
+}
+
 /// The meters that each box hears.
 pub(crate) fn lay_out(segments: usize, per_segment: usize, meters: usize, shape: Shape, seed: u64) -> Vec<Vec<Site>> {
     let random = &mut random_for(seed, "grid", 0);

@@ -7,6 +7,7 @@ mod folder;
 mod grid;
 mod meter;
 mod readings;
+mod register;
 mod terasort;
 
 use rand::SeedableRng;
@@ -19,12 +20,14 @@ pub use terasort::TeraSort;
 
 pub const SCHEMA_SQL: &str = include_str!("../../../examples/schema.sql");
 const FEEDER_LOAD_SQL: &str = include_str!("../../../examples/feeder_load.sql");
+const BARE_SCHEMA_SQL: &str = include_str!("../../../examples/lookup/readings.sql");
+const LOOKUP_SQL: &str = include_str!("../../../examples/lookup/meters.sql");
 const TERASORT_SCHEMA_SQL: &str = include_str!("../../../examples/terasort/schema.sql");
 const TERASORT_SQL: &str = include_str!("../../../examples/terasort/job.sql");
 
 /// The window that the readings fill.
 pub const WINDOW: &str = "2027-01-05T10:15Z";
-const WINDOW_START_UNIX_S: i64 = 1_799_144_100;
+pub const WINDOW_START_UNIX_S: i64 = 1_799_144_100;
 const WINDOW_S: usize = 900;
 
 /// Random numbers for one thing, which do not depend on what else is drawn or on which thread.

@@ -16,7 +16,7 @@ use xorcast_table::{ParquetWriter, Table, csv_header, write_csv_rows};
 use crate::folder::{Folder, Progress, Written, require};
 use crate::grid::{METER_NUMBERS, Shape, Site, lay_out};
 use crate::meter::Meter;
-use crate::{FEEDER_LOAD_SQL, SCHEMA_SQL, WINDOW_S, WINDOW_START_UNIX_S, random_for};
+use crate::{BARE_SCHEMA_SQL, FEEDER_LOAD_SQL, SCHEMA_SQL, WINDOW_S, WINDOW_START_UNIX_S, random_for, register};
 
 const BOXES_MAX: usize = 65_536;
 const MINUTES: usize = WINDOW_S / 60;
@@ -57,15 +57,35 @@ impl Meters {
 
     /// The same readings, in the 15 minutes from this time on.
     pub fn write_from(&self, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        self.write_as(false, start_unix_s, dir, progress)
+    }
+
+    /// The same readings without their feeders, which the job then takes from the table in `lookup.sql` and
+    /// `lookup.csv`. Its answer is the same.
+    pub fn write_with_lookup(&self, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        self.write_as(true, start_unix_s, dir, progress)
+    }
+
+    fn write_as(&self, has_lookup: bool, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
         let box_count = self.segments.saturating_mul(self.nodes_per_segment);
         let boxes = self.boxes.clone().unwrap_or(0..box_count);
         let meter_count = (self.rows / WINDOW_S as u64).max(1);
         require((1..=BOXES_MAX).contains(&box_count), "a grid has 1 to 65,536 boxes")?;
         require(!boxes.is_empty() && boxes.end <= box_count, "the range of boxes must lie inside the grid")?;
         require(self.rows > 0 && meter_count <= METER_NUMBERS as u64 / 10, "a window has 1 to 9e10 rows")?;
-        let folder = Folder::create(dir, SCHEMA_SQL, FEEDER_LOAD_SQL, boxes.len() * MINUTES, progress)?;
-        let schema = Table::parse(SCHEMA_SQL).map_err(io::Error::other)?.schema();
+        let (definition, job) = match has_lookup {
+            true => (
+                BARE_SCHEMA_SQL,
+                FEEDER_LOAD_SQL.replace("FROM readings", "FROM readings JOIN meters USING (meter_id)"),
+            ),
+            false => (SCHEMA_SQL, FEEDER_LOAD_SQL.to_owned()),
+        };
+        let folder = Folder::create(dir, definition, &job, boxes.len() * MINUTES, progress)?;
+        let schema = Table::parse(definition).map_err(io::Error::other)?.schema();
         let heard = lay_out(self.segments, self.nodes_per_segment, meter_count as usize, self.shape, self.seed);
+        if has_lookup {
+            register::write(dir, &heard, self.seed)?;
+        }
         boxes
             .into_par_iter()
             .with_max_len(1)
@@ -83,9 +103,7 @@ impl Meters {
     ) -> io::Result<()> {
         let random = &mut random_for(self.seed, "box", node);
         let mut meters: Vec<_> = sites.iter().map(|site| Meter::new(self.seed, site.meter_number)).collect();
-        let names: Vec<_> = (sites.iter())
-            .map(|site| [format!("M{:09}", site.meter_number), format!("F{:04}", site.feeder_number)])
-            .collect();
+        let names: Vec<_> = sites.iter().map(Site::names).collect();
         let mut arrivals: Vec<Vec<Arrival>> = (0..WINDOW_S).map(|_| Vec::new()).collect();
         for minute in 0..MINUTES {
             let mut row_count = 0;
@@ -146,12 +164,12 @@ fn send(values: [i32; 3], site: usize, second: usize, random: &mut SmallRng, arr
 fn batch(start_unix_s: i64, rows: &[Arrival], names: &[[String; 2]], schema: &SchemaRef) -> RecordBatch {
     let times = rows.iter().map(|row| (start_unix_s + i64::from(row.second)) * 1_000_000);
     let name = |index: usize| StringArray::from_iter_values(rows.iter().map(|row| &names[row.site as usize][index]));
-    let mut columns: Vec<ArrayRef> = vec![
-        Arc::new(TimestampMicrosecondArray::from_iter_values(times)),
-        Arc::new(name(0)),
-        Arc::new(name(1)),
-        Arc::new(Int32Array::from_iter_values(rows.iter().map(|row| row.revision.into()))),
-    ];
+    let mut columns: Vec<ArrayRef> =
+        vec![Arc::new(TimestampMicrosecondArray::from_iter_values(times)), Arc::new(name(0))];
+    if schema.column_with_name("feeder_id").is_some() {
+        columns.push(Arc::new(name(1)));
+    }
+    columns.push(Arc::new(Int32Array::from_iter_values(rows.iter().map(|row| row.revision.into()))));
     for (index, field) in schema.fields()[columns.len()..].iter().enumerate() {
         let units: Decimal128Array = rows.iter().map(|row| row.values[index].map(i128::from)).collect();
         columns.push(Arc::new(units.with_data_type(field.data_type().clone())));

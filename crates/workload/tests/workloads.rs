@@ -10,7 +10,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use tempfile::tempdir;
 use xorcast_model::Window;
 use xorcast_table::Table;
-use xorcast_workload::{Meters, Shape, TeraSort, WINDOW};
+use xorcast_workload::{Meters, Shape, TeraSort, WINDOW, WINDOW_START_UNIX_S};
 
 fn meters(shape: Shape) -> Meters {
     Meters { segments: 4, nodes_per_segment: 2, rows: 900_000, shape, seed: 7, boxes: None, is_compact: false }
@@ -34,6 +34,18 @@ fn rows(files: &BTreeMap<PathBuf, String>) -> impl Iterator<Item = (usize, Vec<&
         let node = path.to_str().unwrap()[7..10].parse().unwrap();
         text.lines().skip(1).map(move |line| (node, line.split(',').collect()))
     })
+}
+
+#[test]
+fn the_lookup_gives_each_reading_the_feeder_that_it_would_have_carried() {
+    let (small, dir) = (Meters { rows: 50_000, ..meters(Shape::Metro) }, tempdir().unwrap());
+    small.write_with_lookup(WINDOW_START_UNIX_S, dir.path(), &|_, _| ()).unwrap();
+    let (lookup, bare, whole) =
+        (fs::read_to_string(dir.path().join("lookup.csv")).unwrap(), files(dir.path()), made(&small));
+    let feeders: BTreeMap<_, _> = lookup.lines().skip(1).flat_map(|line| line.split_once(',')).collect();
+    assert_eq!((feeders.len(), lookup.lines().count()), (2_200_000, 2_200_001));
+    let joined = rows(&bare).map(|(node, cells)| (node, [&cells[..2], &[feeders[cells[1]]], &cells[2..]].concat()));
+    assert!(joined.eq(rows(&whole)));
 }
 
 #[test]
