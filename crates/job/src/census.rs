@@ -2,11 +2,18 @@
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xorcast_model::engine::Token;
+use xorcast_model::engine::{SLOTS, Token};
 
 /// A token is heavy if it has at least this share of the bytes counted.
 const HEAVY_ONE_IN: u64 = 32_768;
+/// If light tokens have more than this share of the bytes, those of one block are counted together.
+const FORGOTTEN_ONE_IN: u64 = 8;
 const TOKENS_TRACKED_MAX: usize = 4 * HEAVY_ONE_IN as usize;
+
+/// The minutes of a key share a block, and are mostly on one segment.
+pub fn end_of_block(token: Token) -> Token {
+    token | (SLOTS as Token - 1)
+}
 
 /// A map that leaves so little of its input costs more to repeat on every holder than XOR could save.
 pub fn is_sparse(output_bytes: u64, input_bytes: u64) -> bool {
@@ -83,7 +90,14 @@ impl Tally {
     }
 
     fn forget_light(&mut self) {
-        self.by_token.retain(|_, bytes| *bytes * HEAVY_ONE_IN > self.total_bytes);
+        let is_light = |_: &Token, bytes: &mut u64| *bytes * HEAVY_ONE_IN <= self.total_bytes;
+        let light: Vec<_> = self.by_token.extract_if(is_light).collect();
+        if light.iter().map(|(_, bytes)| bytes).sum::<u64>() * FORGOTTEN_ONE_IN > self.total_bytes {
+            light
+                .into_iter()
+                .for_each(|(token, bytes)| *self.by_token.entry(end_of_block(token)).or_default() += bytes);
+            self.by_token.retain(|token, bytes| !is_light(token, bytes));
+        }
     }
 }
 

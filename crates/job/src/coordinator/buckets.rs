@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 
 use xorcast_model::engine::{SLOTS, Token, TokenRange};
 
-use crate::census::Census;
+use crate::census::{Census, end_of_block};
 
 /// Each range is named in every pull, so more would cost more airtime than their locality saves.
 const HEAVY_BUCKETS_PER_REDUCER_MAX: usize = 256;
+/// Tokens of up to this many times the mean bucket may share one. It is then at most a quarter of a reducer's part.
+const SMALL_TIMES_MEAN: u64 = 2;
 const LIGHT_BUCKETS_PER_REDUCER: u64 = 32;
 const LIGHT_BUCKET_BYTES: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 20;
 /// So that the coordinator's memory does not follow the counts that it is told. Buckets grow past 64 GiB in all.
@@ -121,9 +123,17 @@ fn stretches(cells: &[CellCensus]) -> Vec<Stretch> {
         census.heavy().for_each(|(token, bytes)| by_token.entry(token).or_default().push((cell, bytes)));
     }
     let weight = |shares: &[(usize, u64)]| shares.iter().map(|(_, bytes)| bytes).sum::<u64>();
-    let mut heavy: Vec<_> = by_token.into_iter().collect();
-    let total_bytes = light.iter().sum::<u64>() + heavy.iter().map(|(_, shares)| weight(shares)).sum::<u64>();
+    let total_bytes = light.iter().sum::<u64>() + by_token.values().map(|shares| weight(shares)).sum::<u64>();
     let heavy_max = reducers as usize * HEAVY_BUCKETS_PER_REDUCER_MAX;
+    // Before any key loses its home, the minutes of the smaller ones share a bucket.
+    if by_token.len() > heavy_max {
+        let is_small =
+            |_: &Token, shares: &mut Vec<_>| weight(shares) * heavy_max as u64 <= total_bytes * SMALL_TIMES_MEAN;
+        for (token, shares) in Vec::from_iter(by_token.extract_if(.., is_small)) {
+            by_token.entry(end_of_block(token)).or_default().extend(shares);
+        }
+    }
+    let mut heavy: Vec<_> = by_token.into_iter().collect();
     if heavy.len() > heavy_max {
         heavy.sort_by_cached_key(|(_, shares)| Reverse(weight(shares)));
         heavy.drain(heavy_max..).flat_map(|(_, shares)| shares).for_each(|(cell, bytes)| light[cell] += bytes);
@@ -220,6 +230,20 @@ mod tests {
         };
         assert_eq!((cell_of(3, 5), cell_of(3, 6)), (Some((0, 10_000)), Some((1, 1000))));
         assert_eq!(cell_of(0, 5), Some((1, 10_000)));
+    }
+
+    #[test]
+    fn thousands_of_keys_keep_their_home_though_their_minutes_are_too_many_to_list() {
+        let minutes = |key: u32| (0..15).map(move |minute| key.wrapping_mul(0x9e37_79b1) << 5 | minute);
+        let census = |home: u32| {
+            let bytes = |key: u32| if key % 2 == home { 9000 } else { 1000 };
+            let tokens = (0..4000).flat_map(|key| minutes(key).map(move |token| (token, bytes(key))));
+            cell(&Vec::from_iter(tokens), 0, 8)
+        };
+        let buckets = cut(&[census(0), census(1)], &[], None);
+        let cell_of = |token| buckets[buckets.partition_point(|bucket| bucket.range.last < token)].cell;
+        let at_home = (0..4000).filter(|&key| minutes(key).all(|token| u32::from(cell_of(token)) == key % 2));
+        assert!(at_home.count() > 3800);
     }
 
     #[test]
