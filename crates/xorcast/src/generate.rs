@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
-use xorcast_workload::{Meters, Shape, TeraSort};
+use xorcast_workload::{Meters, Shape, TeraSort, WINDOW_START_UNIX_S};
 
 use crate::progress::Step;
 
@@ -16,6 +16,8 @@ pub enum Workload {
     /// The main job, on a window of meter readings
     #[default]
     Meters,
+    /// The same, where a lookup table of 2.2 million meters gives each reading its feeder
+    Lookup,
     /// A total sort of random 100-byte records
     Terasort,
 }
@@ -43,14 +45,11 @@ impl Recipe {
         let work = tokio::task::spawn_blocking(move || {
             let step = Step::begin("Making the input");
             let progress = |done, total| step.show_share(done, total);
+            let meters = Meters { segments, nodes_per_segment, rows, shape, seed, boxes, is_compact };
+            let start_unix_s = start_unix_s.unwrap_or(WINDOW_START_UNIX_S);
             let written = match workload {
-                Workload::Meters => {
-                    let meters = Meters { segments, nodes_per_segment, rows, shape, seed, boxes, is_compact };
-                    match start_unix_s {
-                        Some(start_unix_s) => meters.write_from(start_unix_s, &dir, &progress),
-                        None => meters.write(&dir, &progress),
-                    }
-                }
+                Workload::Meters => meters.write_from(start_unix_s, &dir, &progress),
+                Workload::Lookup => meters.write_with_lookup(start_unix_s, &dir, &progress),
                 Workload::Terasort => {
                     TeraSort { boxes: segments * nodes_per_segment, rows, seed }.write(&dir, &progress)
                 }

@@ -33,9 +33,12 @@ pub struct TaskArgs {
 }
 
 impl TaskArgs {
-    /// A workload's folder.
+    /// A workload's folder. It may have a lookup table too.
     pub fn of_folder(dir: &Path) -> Self {
-        Self { input: vec![dir.join("input")], schema: vec![dir.join("schema.sql")], sql: dir.join("job.sql") }
+        let lookup = Some(("lookup.csv", "lookup.sql")).filter(|(_, schema)| dir.join(schema).exists());
+        let tables = [("input", "schema.sql")].into_iter().chain(lookup);
+        let (input, schema) = tables.map(|(input, schema)| (dir.join(input), dir.join(schema))).unzip();
+        Self { input, schema, sql: dir.join("job.sql") }
     }
 }
 
@@ -122,6 +125,15 @@ impl Task {
                 client.ingest_dealt(&table.name, WINDOW, &dealt, |done, total| step.show_share(done, total)).await?;
         }
         Ok(rows)
+    }
+
+    /// Creates the lookup tables, and hands their files to the first box.
+    pub async fn load_lookups(&self, client: &Client) -> Result<()> {
+        for (table, files) in self.tables.iter().filter(|(table, _)| table.is_lookup) {
+            client.post::<Table>("/v1/tables", &CreateTable { statement: table.definition.clone() }).await?;
+            client.ingest_dealt(&table.name, WINDOW, std::slice::from_ref(files), |_, _| ()).await?;
+        }
+        Ok(())
     }
 
     pub fn submission(&self, job_id: &str, window: Window, shuffle: xorcast_model::Shuffle) -> Submit {

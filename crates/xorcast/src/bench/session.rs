@@ -66,6 +66,9 @@ impl<'a> Session<'a> {
         let cluster = step.during(up).await?;
         let client = cluster.client()?;
         task.create_tables(&client).await?;
+        if cluster.state.emulators[0].segment == cluster.config.network.segments[0].id {
+            task.load_lookups(&client).await?;
+        }
         let mut meeting = Meeting::open(&cluster, &client).await?;
         step.end();
 

@@ -51,7 +51,8 @@ impl Checker<'_> {
         let files = collectors.iter().flat_map(|it| {
             it.files.iter().filter(|file| pinned.contains(&(&it.node, name_of(&file.path).as_str()))).cloned()
         });
-        let tables = vec![(self.task.tables[0].0.clone(), files.collect())];
+        let mut tables = self.task.tables.clone();
+        tables[0].1 = files.collect();
         Task { tables, sql: self.task.sql.clone(), ..*self.task }.reference(self.output, REFERENCE_MEMORY_MIB).await?;
         sha256_of(self.output)
     }

@@ -55,7 +55,11 @@ impl<'a> Grid<'a> {
         let cluster = Step::begin("Starting the cluster").during(up).await?;
         let client = cluster.client()?;
         let (meeting, meter) = (Meeting::open(&cluster, &client).await?, Meter::new(&cluster));
-        Ok(Self { args, task, cluster, client, meeting, meter, windows: 0 })
+        let grid = Self { args, task, cluster, client, meeting, meter, windows: 0 };
+        if grid.is_first_machine() {
+            task.load_lookups(&grid.client).await?;
+        }
+        Ok(grid)
     }
 
     pub async fn stop(self) {
