@@ -146,8 +146,11 @@ impl State {
             self.begun_windows(of, table, schedule.from..before)
                 .for_each(|it| *windows.entry(it).or_default() |= is_read);
         }
-        // A window keeps the tables that its first result read.
-        windows.retain(|&window, is_read| *is_read || self.revisions(name, window).next().is_some());
+        // 0.3.0 took files for a window that starts at any time. And a window keeps the tables that its first result read.
+        let is_aligned = |window: Window| window == Window::containing(window.start_unix_s, schedule.window_s);
+        windows.retain(|&window, is_read| {
+            (*is_read && is_aligned(window)) || self.revisions(name, window).next().is_some()
+        });
         let (backfills, oldest) = (self.schedule_book.backfills.get(name), self.oldest_window(of));
         windows.extend(backfills.into_iter().flat_map(|it| it.range(oldest..)).map(|(&window, _)| (window, true)));
         windows.into_keys().rev().collect()
@@ -213,7 +216,7 @@ impl State {
             windows.extend(page.iter().flatten().copied());
             end = page.iter().filter_map(|it| it.last().copied()).max()?;
         }
-        windows.retain(|window| !has_expired(window));
+        windows.retain(|window| *window == Window::containing(window.start_unix_s, *window_s) && !has_expired(window));
         let lacks = |&it: &Window| !self.gaps_in(tables, &[it].into(), of.range(it).as_ref(), true).is_empty();
         let provisional = windows.iter().rev().copied().take(PAGE_ITEMS_MAX).filter(lacks).collect();
         let before = |window: &Window| Some(Window::containing(window.start_unix_s.checked_sub(1)?, *window_s));

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::channel::mpsc;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -145,9 +146,12 @@ impl Node {
         let rotation = turn / segments.len().max(1) % keepers.len().max(1);
         keepers.rotate_left(rotation);
         keepers.sort_by_key(|&it| grid.segment_of(it) != segments[turn % segments.len()]);
+        let mut asked = FuturesUnordered::new();
         for keeper in keepers.into_iter().filter(|&it| self.link.keeps_pace(it)) {
+            asked.push(self.link.call(keeper, STORE_RESULTS, Class::Control, wire::encode(&request)));
+            // One that straggles may still be the first to answer.
             let reply = tokio::select! { biased;
-                reply = self.link.call(keeper, STORE_RESULTS, Class::Control, wire::encode(&request)) => reply,
+                Some(reply) = asked.next() => reply,
                 () = self.link.straggles(keeper) => continue,
             };
             match reply.ok().and_then(|reply| wire::decode::<Stored>(&reply).ok()) {
