@@ -1,7 +1,8 @@
 //! Tells when a box that we wait for has stopped keeping pace, long before the roll call finds it down.
 //!
-//! A box is pinged for as long as anyone waits for it. It straggles once it has been silent several times as long as
-//! boxes of its segment usually take to answer. That only ever decides whom else to ask.
+//! A box is pinged for as long as anyone waits for it. It gets a strike whenever it is silent for twice as long as its
+//! neighbours take to answer, and a prompt answer clears them. So a box that only runs now and then straggles like a dead
+//! one, and a busy segment accuses nobody. That only ever decides whom else to ask.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,36 +17,48 @@ use xorcast_model::{NodeId, SegmentId};
 use crate::{Class, Link, Service};
 
 pub(crate) const PING: Service = Service(8);
-const USUAL_TIMES_WAITED: u32 = 4;
-/// Under a busy segment's usual jitter, a healthy box would be called a straggler.
-const PATIENCE_MIN: Duration = Duration::from_millis(80);
-/// Until some box of the segment has answered.
-const FIRST_PATIENCE: Duration = Duration::from_millis(250);
-/// So that one lost frame accuses nobody.
-const PINGS_PER_PATIENCE: u32 = 3;
-const ROUND_TRIPS_KEPT: usize = 15;
+/// So that a lost frame or two accuse nobody.
+const STRIKES_MAX: u32 = 3;
+/// Under this, a healthy box's scheduling would earn it strikes.
+const STRIKE_TIME_MIN: Duration = Duration::from_millis(25);
+const ROUND_TRIPS_KEPT: usize = 7;
+/// Some of the neighbours that are asked may be faulty too.
+const NEIGHBOURS_ASKED: usize = 2;
+/// How long a round trip says something about its segment, and how long a straggler is avoided.
 const MEMORY: Duration = Duration::from_secs(2);
 
-/// The round trips to each segment, and the boxes that were last found straggling.
 #[derive(Default)]
 pub(crate) struct Paces {
-    round_trips: BTreeMap<Option<SegmentId>, VecDeque<Duration>>,
+    segments: BTreeMap<Option<SegmentId>, SegmentPace>,
     straggled_at: BTreeMap<NodeId, Instant>,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
 }
 
-impl Paces {
-    fn note(&mut self, segment: Option<SegmentId>, round_trip: Duration) {
-        let recent = self.round_trips.entry(segment).or_default();
-        recent.truncate(ROUND_TRIPS_KEPT - 1);
-        recent.push_front(round_trip);
+#[derive(Default)]
+struct SegmentPace {
+    /// Newest first, each with the time of its answer.
+    round_trips: VecDeque<(Duration, Instant)>,
+    is_probed: bool,
+    probes: usize,
+}
+
+impl SegmentPace {
+    fn note(&mut self, round_trip: Duration) {
+        self.round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+        self.round_trips.retain(|(_, at)| at.elapsed() < MEMORY);
+        self.round_trips.push_front((round_trip, Instant::now()));
     }
 
-    fn patience(&self, segment: Option<SegmentId>) -> Duration {
-        let Some(recent) = self.round_trips.get(&segment) else { return FIRST_PATIENCE };
-        let mut sorted = Vec::from_iter(recent.iter().copied());
+    fn is_known(&self) -> bool {
+        self.round_trips.front().is_some_and(|(_, at)| at.elapsed() < MEMORY)
+    }
+
+    /// The latest round trip counts at once if it is longer, since a queue builds up faster than a median moves.
+    fn strike_time(&self) -> Duration {
+        let mut sorted = Vec::from_iter(self.round_trips.iter().map(|it| it.0));
+        let latest = sorted.first().copied().unwrap_or_default();
         sorted.sort_unstable();
-        PATIENCE_MIN.max(sorted[sorted.len() / 2] * USUAL_TIMES_WAITED)
+        STRIKE_TIME_MIN.max(sorted.get(sorted.len() / 2).map_or(latest, |&median| latest.max(median)) * 2)
     }
 }
 
@@ -66,10 +79,36 @@ impl Link {
         self.is_up(node) && self.paces().lock().straggled_at.get(&node).is_none_or(|at| at.elapsed() > MEMORY)
     }
 
-    /// How long a box of this one's segment may be silent before it straggles.
-    pub fn patience(&self, node: NodeId) -> Duration {
+    fn pace_around<T>(&self, node: NodeId, with: impl FnOnce(&mut SegmentPace) -> T) -> T {
         let segment = self.grid().segment_of(node);
-        self.paces().lock().patience(segment)
+        with(self.paces().lock().segments.entry(segment).or_default())
+    }
+
+    fn ping(&self, node: NodeId) -> impl Future<Output = bool> + Send + use<> {
+        self.call(node, PING, Class::Control, Bytes::new()).map(|answer| answer.is_ok())
+    }
+
+    /// Times the box's neighbours, unless that is under way.
+    fn probe_around(&self, node: NodeId) {
+        let begin = |pace: &mut SegmentPace| {
+            pace.probes += NEIGHBOURS_ASKED;
+            (!std::mem::replace(&mut pace.is_probed, true)).then_some(pace.probes)
+        };
+        let Some(turn) = self.pace_around(node, begin) else { return };
+        let (link, grid, asked_at) = (self.clone(), self.grid(), Instant::now());
+        let is_other = |it: &NodeId| ![node, self.id()].contains(it) && self.keeps_pace(*it);
+        let others =
+            Vec::from_iter(grid.segment_of(node).into_iter().flat_map(|it| grid.nodes_on(it)).filter(is_other));
+        let asked = others.iter().cycle().skip((turn + usize::from(self.id().0)) % others.len().max(1));
+        let pings: FuturesUnordered<_> =
+            asked.take(NEIGHBOURS_ASKED.min(others.len())).map(|&it| self.ping(it)).collect();
+        tokio::spawn(async move {
+            let is_answered = pings.any(std::future::ready).await;
+            link.pace_around(node, |pace| {
+                pace.is_probed = false;
+                is_answered.then(|| pace.note(asked_at.elapsed()))
+            })
+        });
     }
 }
 
@@ -77,30 +116,42 @@ async fn watch(link: Link, node: NodeId) {
     if node == link.id() {
         return std::future::pending().await;
     }
-    // Most calls have ended by the first ping.
-    while link.is_up(node) {
-        sleep(link.patience(node).min(PATIENCE_MIN) / 2).await;
-        if !answers_in_time(&link, node).await {
-            break;
-        }
+    let mut strikes = 0;
+    while link.is_up(node) && strikes < STRIKES_MAX {
+        // Most calls have ended by the first ping.
+        sleep(link.pace_around(node, |pace| pace.strike_time()) * if strikes == 0 { 2 } else { 1 }).await;
+        strikes = strikes_after_ping(&link, node, strikes).await;
     }
     link.paces().lock().straggled_at.insert(node, Instant::now());
 }
 
-/// A box that was itself paused has not sent its further pings yet, and so blames nobody.
-async fn answers_in_time(link: &Link, node: NodeId) -> bool {
-    let (segment, mut pings) = (link.grid().segment_of(node), FuturesUnordered::new());
-    for _ in 0..PINGS_PER_PATIENCE {
-        let pinger = link.clone();
-        // An answer is a sample even if it comes too late, or patience could never grow.
-        pings.push(tokio::spawn(async move {
-            let sent_at = Instant::now();
-            let answer = pinger.call(node, PING, Class::Control, Bytes::new()).await;
-            answer.is_ok().then(|| pinger.paces().lock().note(segment, sent_at.elapsed()))
-        }));
-        if let Ok(answer) = timeout(link.patience(node) / PINGS_PER_PATIENCE, pings.next()).await {
-            return matches!(answer, Some(Ok(Some(()))));
-        }
+/// A box that is itself paused gives at most one strike for that.
+async fn strikes_after_ping(link: &Link, node: NodeId, before: u32) -> u32 {
+    let (mut pings, mut strikes, mut asked_at) =
+        (FuturesUnordered::from_iter([link.ping(node)]), before, Instant::now());
+    let look = || link.pace_around(node, |pace| (pace.is_known(), pace.strike_time()));
+    if !look().0 {
+        link.probe_around(node);
     }
-    false
+    while link.is_up(node) && strikes < STRIKES_MAX {
+        match timeout(look().1, pings.next()).await {
+            Ok(Some(true)) if strikes == before => {
+                link.pace_around(node, |pace| {
+                    (asked_at.elapsed() < pace.strike_time()).then(|| pace.note(asked_at.elapsed()))
+                });
+                return 0;
+            }
+            Ok(Some(true)) => break,
+            Ok(_) => return STRIKES_MAX,
+            Err(_) => {}
+        }
+        if let (true, strike_time) = look()
+            && asked_at.elapsed() >= strike_time
+        {
+            (strikes, asked_at) = (strikes + 1, Instant::now());
+            pings.push(link.ping(node));
+        }
+        link.probe_around(node);
+    }
+    strikes
 }

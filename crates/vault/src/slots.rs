@@ -31,9 +31,12 @@ impl Vault {
     pub(crate) async fn first_slot(&self, cell: &Cell, purpose: Purpose, chunks: u32) -> u32 {
         let (link, peers) = (&self.0.link, &self.0.peers);
         let counted = async {
-            let &counter = cell.members.iter().find(|&&node| link.is_up(node) && peers.deserves_grace(node))?;
+            let &counter = cell.members.iter().find(|&&node| link.keeps_pace(node) && peers.deserves_grace(node))?;
             let call = link.call(counter, SLOTS, Class::Control, wire::encode(&(purpose, chunks)));
-            reply::<u64>(tokio::time::timeout(WAIT_MAX, call).await.ok()?).ok()
+            tokio::select! { biased;
+                answer = tokio::time::timeout(WAIT_MAX, call) => reply::<u64>(answer.ok()?).ok(),
+                () = link.straggles(counter) => None,
+            }
         };
         let slot = counted.await.unwrap_or_else(|| self.random());
         Layout::of(cell).map_or(0, |layout| (slot % u64::from(layout.batches())) as u32)

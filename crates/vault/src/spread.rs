@@ -1,6 +1,8 @@
 //! One attempt to get an object onto enough boxes: send, count the answers, and top up where boxes fail or lag.
 
-use std::collections::BTreeSet;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -45,6 +47,8 @@ pub struct Spread<'a> {
     pending: BTreeSet<NodeId>,
     /// Pending boxes that are no longer counted on. Their answers are still welcome.
     lagging: BTreeSet<NodeId>,
+    /// Each ends when its box straggles.
+    watches: BTreeMap<NodeId, BoxFuture<'static, ()>>,
     /// The receivers of the first request, or of its multicast if it has one, until one of them answers.
     unheard: Vec<NodeId>,
     top_ups: usize,
@@ -74,6 +78,7 @@ impl<'a> Spread<'a> {
             answers,
             pending,
             lagging,
+            watches: BTreeMap::new(),
             unheard,
             top_ups,
             backlog_bytes,
@@ -166,25 +171,43 @@ impl<'a> Spread<'a> {
         if can_do_without { self.patience(REPLACE_WAIT_MIN) } else { LAST_RESORT_WAIT + self.queueing_time_max() }
     }
 
-    /// Waits until a box answers or an awaited one goes down. False if `patience` since the latest answer ends first.
+    /// Waits until a box answers or an awaited one straggles. False if `patience` since the latest answer ends first.
     async fn wait(&mut self, patience: impl Fn(&Self) -> Duration, is_awaited: impl Fn(NodeId) -> bool) -> bool {
+        let link = &self.vault.0.link;
         loop {
+            let awaited =
+                Vec::from_iter(self.pending.difference(&self.lagging).copied().filter(|&node| is_awaited(node)));
+            // While most are awaited, they are all waiting for the same thing.
+            let are_few = awaited.len() < self.object.placement.keepers.len();
+            let gone = Vec::from_iter(
+                awaited.iter().filter(|&&node| !if are_few { link.keeps_pace(node) } else { link.is_up(node) }),
+            );
+            if !gone.is_empty() {
+                self.lagging.extend(gone);
+                return true;
+            }
+            self.watches.retain(|node, _| are_few && awaited.contains(node));
+            for node in awaited.into_iter().filter(|_| are_few) {
+                self.watches.entry(node).or_insert_with(|| link.straggles(node).boxed());
+            }
             self.backlog_bytes = self.backlog_bytes.max(self.vault.0.sending_bytes.load(Relaxed));
             let deadline = self.progressed + patience(self);
-            match timeout_at(deadline.min(Instant::now() + HEALTH_INTERVAL), self.answers.next()).await {
-                Ok(Some((node, kept))) => {
+            let mut straggling: FuturesUnordered<_> =
+                self.watches.iter_mut().map(|(&node, watch)| watch.map(move |()| node)).collect();
+            let event = tokio::select! { biased;
+                answer = timeout_at(deadline.min(Instant::now() + HEALTH_INTERVAL), self.answers.next()) => Ok(answer),
+                Some(node) = straggling.next() => Err(node),
+            };
+            drop(straggling);
+            match event {
+                Ok(Ok(Some((node, kept)))) => {
                     self.record(node, kept);
                     return true;
                 }
-                Ok(None) => return false,
-                Err(_) if Instant::now() >= deadline => return false,
-                Err(_) => {}
-            }
-            let is_down = |node: &NodeId| is_awaited(*node) && !self.vault.0.link.is_up(*node);
-            let down: Vec<_> = self.pending.difference(&self.lagging).copied().filter(is_down).collect();
-            if !down.is_empty() {
-                self.lagging.extend(down);
-                return true;
+                Ok(Ok(None)) => return false,
+                Ok(Err(_)) if Instant::now() >= deadline => return false,
+                Ok(Err(_)) => {}
+                Err(straggler) => _ = self.watches.remove(&straggler),
             }
         }
     }

@@ -18,7 +18,9 @@ pub(super) struct Pace {
     /// The change and the bytes that the last round had in full.
     covered: (Position, u64),
     next_unix_ms: i64,
+    /// What the last round took, and how much was new to it.
     last_ms: i64,
+    last_bytes: u64,
     failures: u32,
 }
 
@@ -45,7 +47,13 @@ impl Pace {
         let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
         let is_urgent = self.failures == 0 && ((has_much && is_quiet) || outlook.has_lost_owner);
         let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || outlook.has_lost_owner);
-        has_work && (has_waited || is_urgent) && outlook.close_unix_ms - now_unix_ms > self.last_ms
+        has_work && (has_waited || is_urgent) && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+    }
+
+    /// A round that the close cuts short is wasted, and its traffic delays the last files.
+    fn expected_ms(&self, outlook: &Outlook) -> i64 {
+        let growth = outlook.bytes.saturating_sub(self.covered.1) as f64 / self.last_bytes.max(1) as f64;
+        (self.last_ms as f64 * growth.clamp(0.25, 4.0)) as i64
     }
 
     /// Halving towards the close, so that little is left for the job whenever the last files come.
@@ -58,6 +66,7 @@ impl Pace {
         self.failures = if has_more.is_some() { 0 } else { self.failures + 1 };
         // A first round also deals the tokens, and says little of the next.
         self.last_ms = took.as_millis() as i64 / if self.covered.1 == 0 { 2 } else { 1 };
+        self.last_bytes = outlook.bytes.saturating_sub(self.covered.1);
         if has_more == Some(false) {
             self.covered = (outlook.changed_at, outlook.bytes);
         }
