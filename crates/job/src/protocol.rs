@@ -385,6 +385,8 @@ pub struct Pull {
     pub ranges: Vec<TokenRange>,
     /// Only a standing stage heeds this.
     pub slots: Slots,
+    /// The caller has all rows of these layers already.
+    pub without_layers: Vec<u32>,
     /// The answer may be large, so it comes in short pages.
     pub is_large: bool,
     /// Others have refused, so answer even if that means fetching much.

@@ -158,7 +158,7 @@ impl Node {
             packer.flush().map(|()| (rows, spills))
         });
         let objects = filled
-            .map(|(window, chunks)| self.put(&table.name, chunks, window))
+            .map(|(window, chunks)| self.put(&table.name, chunks, window, false))
             .buffered(PUTS_AT_ONCE_MAX)
             .try_collect();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
@@ -187,7 +187,7 @@ impl Node {
         )
     }
 
-    pub(crate) async fn put(&self, table: &str, blobs: Vec<Blob>, window: Window) -> Result<Object> {
+    pub(crate) async fn put(&self, table: &str, blobs: Vec<Blob>, window: Window, is_urgent: bool) -> Result<Object> {
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
         let design = self.design_for(window).await?;
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
@@ -195,7 +195,7 @@ impl Node {
         loop {
             match self
                 .vault
-                .put_by(Vec::clone(&chunks), Purpose::Input { window }, design, Some(topic(table, window)))
+                .put_by(Vec::clone(&chunks), Purpose::Input { window }, design, Some(topic(table, window)), is_urgent)
                 .await
             {
                 Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,

@@ -24,6 +24,7 @@ pub struct Content {
     pub manifest: Manifest,
     pub job: Option<Digest>,
     pub topic: Option<Digest>,
+    pub is_urgent: bool,
     pub protection: Protection,
     pub class: Class,
 }
@@ -34,16 +35,18 @@ pub type Failures = BTreeMap<NodeId, Refusal>;
 impl Vault {
     /// Returns when every chunk is fsynced so as to survive the loss of any s more boxes.
     pub async fn put(&self, chunks: Vec<Bytes>, purpose: Purpose) -> Result<Object, VaultError> {
-        self.put_by(chunks, purpose, None, None).await
+        self.put_by(chunks, purpose, None, None, false).await
     }
 
-    /// `put`, with a design for [`Self::cell`], and a topic for those who [`Self::overhear`].
+    /// `put`, with a design for [`Self::cell`], and a topic for those who [`Self::overhear`]. An urgent put hardly
+    /// waits for members that it is safe without.
     pub async fn put_by(
         &self,
         chunks: Vec<Bytes>,
         purpose: Purpose,
         design: Option<Design>,
         topic: Option<Digest>,
+        is_urgent: bool,
     ) -> Result<Object, VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > OBJECT_BYTES_MAX || count > OBJECT_CHUNKS_MAX {
@@ -66,7 +69,7 @@ impl Vault {
         let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
         self.0.listener.tell(topic, manifest.digest(), &chunks);
-        let content = Arc::new(Content { chunks, manifest, job, topic, protection, class });
+        let content = Arc::new(Content { chunks, manifest, job, topic, is_urgent, protection, class });
         self.place(&content, &cell, first_slot, Failures::new()).await
     }
 

@@ -22,6 +22,7 @@ use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, pack};
 
 /// For members that are not needed for safety. Each that is left out costs the job coding gain.
 const GRACE_MIN: Duration = Duration::from_millis(300);
+const URGENT_GRACE_MIN: Duration = Duration::from_millis(30);
 const GRACE_MAX: Duration = Duration::from_secs(1);
 /// Before other boxes are asked in the place of those that lag. It doubles with each of the first top-ups.
 const TOP_UP_WAIT_MIN: Duration = Duration::from_millis(400);
@@ -109,20 +110,29 @@ impl<'a> Spread<'a> {
                 }
             }
         }
+        let safe = self.started.elapsed();
         if self.content.protection == Protection::Shards {
             self.wait_for_members().await;
         }
+        let Self { first_answer_time: first_answer, top_ups, ref pending, .. } = self;
+        tracing::debug!(bytes = self.object.bytes, ?first_answer, ?safe, took = ?self.started.elapsed(), top_ups, ?pending, "placed");
         self.object.placement.keepers.sort();
         Ok(self.object.clone())
     }
 
     async fn wait_for_members(&mut self) {
         let (peers, members) = (&self.vault.0.peers, self.object.placement.cell.members.clone());
-        let grace = (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX);
+        let grace = match self.content.is_urgent {
+            // All members hear the object at once, so those that keep pace are not far behind the rest.
+            true => self.started.elapsed().saturating_sub(self.first_answer_time).clamp(URGENT_GRACE_MIN, GRACE_MIN),
+            false => (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX),
+        };
         let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
         // With s = 0 this box's own pack can make the object safe while its multicast still waits for airtime.
-        let patience = |spread: &Self| {
-            if spread.is_queueing() { spread.patience(grace) } else { grace.max(spread.disk_patience()) }
+        let patience = |spread: &Self| match (spread.is_queueing(), spread.content.is_urgent) {
+            (true, _) => spread.patience(grace),
+            (false, true) => grace,
+            (false, false) => grace.max(spread.disk_patience()),
         };
         while self.pending.difference(&self.lagging).any(|&node| is_awaited(node))
             && self.wait(patience, is_awaited).await

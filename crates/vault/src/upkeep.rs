@@ -72,7 +72,15 @@ impl Vault {
         }
         let chunks = self.fetch_all(Class::Repair, object).await?;
         let (manifest, chunks) = self.0.cpu.heavy(move || (Manifest::of(&chunks), chunks)).await;
-        let content = Arc::new(Content { chunks, manifest, job: None, topic: None, protection, class: Class::Repair });
+        let content = Arc::new(Content {
+            chunks,
+            manifest,
+            job: None,
+            topic: None,
+            is_urgent: false,
+            protection,
+            class: Class::Repair,
+        });
         match Spread::new(self, &content, left, Failures::new()).run(&members).await {
             Ok(restored) => Ok(restored),
             Err(mut failures) => {

@@ -51,6 +51,8 @@ pub struct Wanted {
     pub maps_once: bool,
     pub ranges: Vec<TokenRange>,
     pub slots: Slots,
+    /// Of its own cell, and not to be pulled.
+    pub overheard_layers: Vec<u32>,
     /// An estimate.
     pub bytes: u64,
     /// Its pulls are small and a result waits for them, so another box is asked as soon as one straggles.
@@ -61,7 +63,17 @@ impl Wanted {
     pub fn of(order: &WaveOrder, task: &TaskOrder) -> Self {
         let WaveOrder { stage, maps_once, .. } = *order;
         let (usable, own_cell, ranges) = (order.usable.clone(), Some(order.cell), task.ranges.clone());
-        Self { stage, usable, own_cell, maps_once, ranges, slots: Slots::MAX, bytes: task.bytes, is_urgent: false }
+        Self {
+            stage,
+            usable,
+            own_cell,
+            maps_once,
+            ranges,
+            slots: Slots::MAX,
+            overheard_layers: Vec::new(),
+            bytes: task.bytes,
+            is_urgent: false,
+        }
     }
 
     fn is_large(&self) -> bool {
@@ -225,8 +237,19 @@ impl<'a> Gatherer<'a> {
     async fn pull(&self, server: NodeId, cell: u16, selection: Selection, insists: bool) -> Outcome<Vec<Blob>> {
         let (ranges, is_large) = (self.wanted.ranges.clone(), self.wanted.is_large());
         let (seal, slots) = (Seal::new(self.stage.key, cell, &ranges), self.wanted.slots);
-        let mut request =
-            Pull { stage: self.wanted.stage, cell, selection, ranges, slots, is_large, insists, first_unit: 0 };
+        let without_layers =
+            if Some(cell) == self.wanted.own_cell { self.wanted.overheard_layers.clone() } else { Vec::new() };
+        let mut request = Pull {
+            stage: self.wanted.stage,
+            cell,
+            selection,
+            ranges,
+            slots,
+            without_layers,
+            is_large,
+            insists,
+            first_unit: 0,
+        };
         let mut blobs = Vec::new();
         loop {
             let asked_at = Instant::now();

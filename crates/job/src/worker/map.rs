@@ -40,7 +40,7 @@ pub struct CellInput {
 #[derive(Default)]
 pub struct Unit {
     input: u16,
-    layer: u32,
+    pub layer: u32,
     /// Each chunk's object in the manifest, and its number there.
     chunks: Vec<(u32, u32)>,
     pub bytes: u64,
@@ -108,6 +108,20 @@ impl StageState {
             ..all.clone()
         };
         Ok(batches.iter().map(|&batch| (batch, output_of(batch))).collect())
+    }
+
+    /// Those layers of a history of which this box still has every object as it overheard it, and their map output.
+    pub async fn overheard_layers(&self, cell: u16) -> Outcome<(Vec<u32>, MapOutput)> {
+        let (standing, input, stage) = (self.standing()?, self.input(cell, None).await?, self.engine().await?);
+        let mut by_layer = BTreeMap::<u32, Vec<_>>::new();
+        for Entry { input, layer, object, .. } in input.entries() {
+            let heard = self.caches.overheard.get((standing.key, *input, object.digest));
+            by_layer.entry(*layer).or_default().push(heard.and_then(|heard| heard.mapped()));
+        }
+        by_layer.retain(|_, mappings| mappings.iter().all(Option::is_some));
+        let (layers, units) =
+            (by_layer.keys().copied().collect(), by_layer.into_values().flatten().flatten().collect());
+        Ok((layers, MapOutput { stage: stage.clone(), has_slots: Some(standing.has_slots), units }))
     }
 
     /// The slots that a unit of a history has rows in, if an earlier map of the same chunks has shown that.

@@ -42,6 +42,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
         let budget = stage.env.resources.scratch.budget();
         if budget.used_bytes().saturating_add(needed_bytes) > budget.limit_bytes() {
             stage.caches.maps.evict_all();
+            stage.caches.overheard.evict_covered();
         }
     }
     let input_bytes = input.units(&counted).iter().map(|unit| unit.bytes).sum();
@@ -76,7 +77,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
 async fn learn_history(stage: &Arc<StageState>, cell: u16, member: u8, held: Vec<u32>) -> Outcome<Prepared> {
     let (key, input, stage) = (stage.standing()?.key, stage.input(cell, None).await?, stage.clone());
     let covered: BTreeSet<_> = input.entries().iter().map(|entry| (key, entry.input, entry.object.digest)).collect();
-    stage.caches.overheard.retain(|object| !covered.contains(object));
+    stage.caches.overheard.cover(|object| covered.contains(object));
     stage.clone().spawn(async move {
         let input = stage.input(cell, None).await?;
         stage.engine().await?;
@@ -120,6 +121,7 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
     let on_page = fitting.count().max(1);
     let next_unit = (on_page < units.len()).then_some(first_unit + on_page as u32);
     units.truncate(on_page);
+    units.retain(|unit| !request.without_layers.contains(&unit.layer));
     units.retain(|unit| stage.slots_of(input, unit).is_none_or(|known| known & slots != 0));
 
     let (output, seal) = (stage.map(input, units).await?, Seal::new(stage.key, cell, &ranges));

@@ -112,7 +112,7 @@ impl Waves {
     /// Closes a stage's waves for a new coordinator, in case their leads were lost with the old one.
     pub async fn close_all(&self, stage: Digest) {
         let waves: Vec<_> = self.0.lock().values().filter(|wave| wave.order.stage.key == stage).cloned().collect();
-        let see_out = async |wave: Arc<Wave>| {
+        let see_out = |wave: Arc<Wave>| async move {
             if wave.begun.is_cancelled() {
                 wave.sent.cancelled().await;
                 drop(timeout(UNLED_TIME_MAX, wave.closed.cancelled()).await);

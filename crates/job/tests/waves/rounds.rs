@@ -34,7 +34,7 @@ impl Open {
             let rows: Vec<_> =
                 (0..ROWS_PER_FILE).map(|_| (self.rng.random_range(0..keys), self.rng.random())).collect();
             let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
-            let put = self.cluster.boxes[origin].vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")));
+            let put = self.cluster.boxes[origin].vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")), false);
             self.cluster.objects.push(put.await.unwrap());
             self.cluster.rows.extend(rows);
         }

@@ -100,8 +100,8 @@ fn recent_series(schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Dig
 fn is_pressed(state: &State, schedules: &[RankedSchedule], now_unix_ms: i64) -> bool {
     schedules.iter().any(|it| {
         let closed = Window::containing(now_unix_ms / 1000 - i64::from(it.schedule.window_s), it.schedule.window_s);
-        let mut jobs = state.revisions(&it.name, closed);
-        let is_at_first = jobs.next().is_some_and(|job| job.is_running()) && jobs.next().is_none();
+        let jobs = Vec::from_iter(state.revisions(&it.name, closed));
+        let is_at_first = jobs.iter().any(|job| job.is_running()) && jobs.iter().all(|job| job.output().is_none());
         is_at_first || nearness(state, it, now_unix_ms) == Nearness::Closing
     })
 }

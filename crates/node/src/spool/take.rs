@@ -25,6 +25,8 @@ const PARTS_PER_ENTRY_MAX: usize = 256;
 /// A file that cannot be read is shown in this many windows at most.
 const SUSPECT_WINDOWS_MAX: usize = 96;
 
+const AWAITED_S: i64 = 3;
+
 /// What reading a file gave besides its chunks.
 #[derive(Default)]
 struct Tally {
@@ -98,7 +100,7 @@ impl Taker {
             }
         };
         let put =
-            async |(window, chunks)| Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window).await?));
+            async |(window, chunks)| Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window, self.is_awaited(window)).await?));
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
         let read = async {
             let pass = self.read(lane, wanted, sender).await;
@@ -108,6 +110,11 @@ impl Taker {
         let ((pass, result), objects) = futures::try_join!(read, objects)?;
         self.check_unchanged()?;
         Ok((Pass { objects, ..pass }, result))
+    }
+
+    /// Whether the window has only just closed, so that its first result waits for this file.
+    fn is_awaited(&self, window: Window) -> bool {
+        (-1..=AWAITED_S).contains(&(self.now_unix_s - window.close_unix_ms(self.table.window_s) / 1000))
     }
 
     pub fn name(&self) -> String {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -106,7 +107,7 @@ impl Units {
 pub type ObjectKey = (Digest, u16, Digest);
 
 /// Every box of a cell hears each file's broadcast. If it maps what it hears, its own cell's rows need no shuffle, and it
-/// can give another cell all of them.
+/// can give another cell all of them. The newest stay after a round has covered them, for when it must stand in for a neighbour.
 pub struct Overheard {
     bytes_max: usize,
     /// Oldest first.
@@ -115,6 +116,7 @@ pub struct Overheard {
 
 pub struct Heard {
     bytes: usize,
+    is_covered: AtomicBool,
     /// Until they are mapped.
     chunks: Mutex<Vec<Bytes>>,
     mapping: OnceCell<Mapping>,
@@ -127,7 +129,12 @@ impl Overheard {
 
     pub fn add(&self, key: ObjectKey, chunks: Vec<Bytes>) -> Arc<Heard> {
         let bytes = chunks.iter().map(Bytes::len).sum();
-        let heard = Arc::new(Heard { bytes, chunks: Mutex::new(chunks), mapping: OnceCell::new() });
+        let heard = Arc::new(Heard {
+            bytes,
+            is_covered: AtomicBool::new(false),
+            chunks: Mutex::new(chunks),
+            mapping: OnceCell::new(),
+        });
         let mut objects = self.objects.lock();
         if let Some((_, known)) = objects.iter().find(|(known, _)| *known == key) {
             return known.clone();
@@ -144,12 +151,40 @@ impl Overheard {
         self.objects.lock().iter().find(|(known, _)| *known == key).map(|(_, heard)| heard.clone())
     }
 
+    /// Covered objects may take half of the room.
+    pub fn cover(&self, is_covered: impl Fn(&ObjectKey) -> bool) {
+        let objects = self.objects.lock();
+        objects.iter().filter(|(key, _)| is_covered(key)).for_each(|(_, heard)| heard.is_covered.store(true, Relaxed));
+        drop(objects);
+        self.shrink_covered_to(self.bytes_max / 2);
+    }
+
+    /// For a job that would otherwise spill.
+    pub fn evict_covered(&self) {
+        self.shrink_covered_to(0);
+    }
+
+    fn shrink_covered_to(&self, bytes_max: usize) {
+        let mut objects = self.objects.lock();
+        let covered_bytes = |heard: &Heard| if heard.is_covered.load(Relaxed) { heard.bytes } else { 0 };
+        let mut bytes: usize = objects.iter().map(|(_, heard)| covered_bytes(heard)).sum();
+        objects.retain(|(_, heard)| {
+            let is_evicted = bytes > bytes_max && covered_bytes(heard) > 0;
+            bytes -= covered_bytes(heard);
+            !is_evicted
+        });
+    }
+
     pub fn retain(&self, is_wanted: impl Fn(&ObjectKey) -> bool) {
         self.objects.lock().retain(|(key, _)| is_wanted(key));
     }
 }
 
 impl Heard {
+    pub fn mapped(&self) -> Option<Mapping> {
+        self.mapping.get().cloned()
+    }
+
     pub async fn map(
         &self,
         cpu: &Cpu,

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join, try_join_all};
 use xorcast_model::engine::{SLOTS, Slots};
 use xorcast_model::{Blob, JobError};
 
@@ -29,9 +30,10 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
         stage.input(*cell, Some(manifest.clone())).await?;
     }
     let standing = stage.standing()?;
-    let mut traffic = TaskTraffic::default();
+    let (mut traffic, began) = (TaskTraffic::default(), tokio::time::Instant::now());
     let new = collect(&worker, &stage, &request, Slots::MAX, request.new_bytes, &mut traffic).await?;
     let (new, touched) = by_slot(&stage, new).await?;
+    let has_new = began.elapsed();
     let wanted = match request.reduce {
         Reduce::Touched { and } => (touched | and) & standing.slots(),
         Reduce::Whole => standing.slots(),
@@ -52,6 +54,7 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
     for (rows, new) in rows.iter_mut().zip(new) {
         rows.iter_mut().for_each(|rows| rows.extend(new.clone()));
     }
+    let has_past = began.elapsed();
     let generations = request.oldest_generation..=standing.generation;
     worker.caches.streams.put(standing.key, request.id, generations, rows.clone(), touched | lacking);
     let output = match request.reduce {
@@ -63,6 +66,7 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
         }
         Reduce::Nothing => ShareOutput::TooLarge,
     };
+    tracing::debug!(standing.is_round, ?has_new, ?has_past, took = ?began.elapsed(), traffic.rebuilt, "updated");
     Ok(Updated { output, traffic })
 }
 
@@ -93,10 +97,16 @@ async fn collect(
 ) -> Outcome<Vec<Blob>> {
     let link = &stage.env.link;
     let is_usable = |node| link.keeps_pace(node) && !request.stragglers.contains(&node);
+    let own_cell = stage.spec.cells.iter().position(|cell| cell.member(link.id()).is_some()).map(|cell| cell as u16);
+    let (overheard_layers, overheard) = match own_cell.filter(|_| stage.is_history()) {
+        Some(cell) => stage.overheard_layers(cell).await.map(|(layers, output)| (layers, Some(output)))?,
+        None => Default::default(),
+    };
     let wanted = Wanted {
+        overheard_layers,
         stage: StageRef { key: stage.key, ..request.stage },
         usable: stage.spec.cells.iter().map(|cell| cell.members_where(is_usable)).collect(),
-        own_cell: stage.spec.cells.iter().position(|cell| cell.member(link.id()).is_some()).map(|cell| cell as u16),
+        own_cell,
         maps_once: request.maps_once,
         ranges: request.ranges.clone(),
         slots,
@@ -120,7 +130,17 @@ async fn collect(
             None => Ok((Vec::new(), lacking)),
         }
     };
-    task::collect(stage, &gatherer, cell, decode, traffic).await
+    let (ranges, scratch) = (request.ranges.clone(), stage.env.resources.scratch.clone());
+    let cut = OptionFuture::from(overheard.map(|output| {
+        stage.env.cpu.brief(move || {
+            let mut stream = Vec::new();
+            output.stream(&ranges, slots, &mut stream)?;
+            Outcome::Ok(scratch.keep(stream)?)
+        })
+    }));
+    let (pulled, cut) =
+        try_join(task::collect(stage, &gatherer, cell, decode, traffic), cut.map(Option::transpose)).await?;
+    Ok(pulled.into_iter().chain(cut).collect())
 }
 
 async fn by_slot(stage: &StageState, streams: Vec<Blob>) -> Outcome<([Option<Rows>; SLOTS], Slots)> {
