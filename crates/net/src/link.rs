@@ -19,7 +19,7 @@ use xorcast_model::{Grid, NodeId, SegmentId};
 use crate::driver::{self, Addresses};
 use crate::protocol::{Endpoint, Identity, Order, Spray, Ticket, Topology};
 use crate::pump::{Reply, Shared, ShutDownOnDrop};
-use crate::stragglers::{PING, Paces};
+use crate::stragglers::{self, Paces};
 use crate::{
     CallError, Class, ConfigError, Counters, Health, Incarnation, KeyRing, MESSAGE_BYTES_MAX, NarrowPath,
     NetworkConfig, SPRAY_BYTES_MAX, Service,
@@ -66,7 +66,7 @@ impl Link {
 
     pub(crate) fn new(shared: Arc<Shared>, addresses: Addresses) -> Self {
         let link = Self(Arc::new(Owner { shared: ShutDownOnDrop(shared), addresses, paces: Mutex::default() }));
-        link.serve(PING, |_, _| std::future::ready(Bytes::new()));
+        stragglers::serve(&link);
         link
     }
 

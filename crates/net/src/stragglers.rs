@@ -1,22 +1,24 @@
 //! Tells when a box that we wait for has stopped keeping pace, long before the roll call finds it down.
 //!
 //! A box is pinged for as long as anyone waits for it. It gets a strike whenever it is silent for twice as long as its
-//! neighbours take to answer, and a prompt answer clears them. So a box that only runs now and then straggles like a dead
-//! one, and a busy segment accuses nobody. That only ever decides whom else to ask.
+//! neighbours take to answer, and a prompt answer clears them. So a busy segment accuses nobody. A box that only runs now
+//! and then finds that out by its own clock, and says so in its answer. All this only ever decides whom else to ask.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_model::{NodeId, SegmentId};
+use xorcast_model::{NodeId, SegmentId, wire};
 
 use crate::{Class, Link, Service};
 
-pub(crate) const PING: Service = Service(8);
+const PING: Service = Service(8);
 /// So that a lost frame or two accuse nobody.
 const STRIKES_MAX: u32 = 3;
 /// Under this, a healthy box's scheduling would earn it strikes.
@@ -26,6 +28,58 @@ const ROUND_TRIPS_KEPT: usize = 7;
 const NEIGHBOURS_ASKED: usize = 2;
 /// How long a round trip says something about its segment, and how long a straggler is avoided.
 const MEMORY: Duration = Duration::from_secs(2);
+
+/// A box that is pinged takes this many naps, and has stalled if one of them takes four times too long.
+const NAPS: u32 = 20;
+const NAP: Duration = Duration::from_millis(15);
+
+/// Whether this box gets to run. It is only looked into while others ask, so an idle box sleeps.
+#[derive(Default)]
+struct Naps {
+    left: u32,
+    /// Of the nap that is under way.
+    began: Option<Instant>,
+    stalled_at: Option<Instant>,
+}
+
+impl Naps {
+    fn is_overslept(&self) -> bool {
+        self.began.is_some_and(|at| at.elapsed() > NAP * 4)
+    }
+
+    fn has_stalled(&self) -> bool {
+        self.is_overslept() || self.stalled_at.is_some_and(|at| at.elapsed() < NAP * NAPS)
+    }
+}
+
+pub(crate) fn serve(link: &Link) {
+    let shared = Arc::new(Mutex::new(Naps::default()));
+    link.serve(PING, move |_, _| {
+        let shared = shared.clone();
+        async move {
+            let mut naps = shared.lock();
+            naps.left = NAPS;
+            if naps.began.is_none() {
+                naps.began = Some(Instant::now());
+                tokio::spawn(take_naps(shared.clone()));
+            }
+            wire::encode(&naps.has_stalled())
+        }
+    });
+}
+
+async fn take_naps(naps: Arc<Mutex<Naps>>) {
+    loop {
+        sleep(NAP).await;
+        let mut naps = naps.lock();
+        naps.stalled_at = naps.is_overslept().then(Instant::now).or(naps.stalled_at);
+        naps.left -= 1;
+        naps.began = (naps.left > 0).then(Instant::now);
+        if naps.left == 0 {
+            return;
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Paces {
@@ -84,8 +138,9 @@ impl Link {
         with(self.paces().lock().segments.entry(segment).or_default())
     }
 
+    /// Whether the box answers, and has not stalled.
     fn ping(&self, node: NodeId) -> impl Future<Output = bool> + Send + use<> {
-        self.call(node, PING, Class::Control, Bytes::new()).map(|answer| answer.is_ok())
+        self.call(node, PING, Class::Control, Bytes::new()).map(|answer| answer == Ok(wire::encode(&false)))
     }
 
     /// Times the box's neighbours, unless that is under way.

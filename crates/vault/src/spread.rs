@@ -123,8 +123,7 @@ impl<'a> Spread<'a> {
     async fn wait_for_members(&mut self) {
         let (peers, members) = (&self.vault.0.peers, self.object.placement.cell.members.clone());
         let grace = match self.content.is_urgent {
-            // All members hear the object at once, so those that keep pace are not far behind the rest.
-            true => self.started.elapsed().saturating_sub(self.first_answer_time).clamp(URGENT_GRACE_MIN, GRACE_MIN),
+            true => self.urgent_patience(),
             false => (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX),
         };
         let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
@@ -162,8 +161,16 @@ impl<'a> Spread<'a> {
     fn top_up_patience(&self) -> Duration {
         let late = self.pending.difference(&self.lagging).count();
         let is_general = late > self.object.placement.keepers.len().max(self.vault.0.config.s.into());
+        if self.content.is_urgent && !is_general && self.top_ups == 0 && !self.is_queueing() {
+            return self.urgent_patience();
+        }
         let least = if is_general { FIRST_ANSWER_WAIT } else { TOP_UP_WAIT_MIN * (1 << self.top_ups.min(3)) };
         self.patience(least)
+    }
+
+    /// All members hear the object at once, so those that keep pace are no further behind the rest than the rest were apart.
+    fn urgent_patience(&self) -> Duration {
+        (self.progressed - self.started).saturating_sub(self.first_answer_time).clamp(URGENT_GRACE_MIN, GRACE_MIN)
     }
 
     /// Twice the time for this box's backlog, if all boxes of its segment are as busy.

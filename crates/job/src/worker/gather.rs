@@ -189,6 +189,9 @@ impl<'a> Gatherer<'a> {
             Either::Right(_) => None,
         };
         drop(permit);
+        if self.wanted.is_urgent && asked_at.elapsed() > PATIENCE / 2 {
+            tracing::debug!(cell, ?server, batches = part.len(), ?tried, has_ended = early.is_some(), took = ?asked_at.elapsed(), "pulled late");
+        }
         let elsewhere = self.gather(cell, part, [tried, &[server]].concat());
         match early {
             Some(Err(Failure::Box(_))) => elsewhere.await,

@@ -99,8 +99,9 @@ impl Taker {
                 (sender, filled.right_stream())
             }
         };
-        let put =
-            async |(window, chunks)| Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window, self.is_awaited(window)).await?));
+        let put = async |(window, chunks)| {
+            Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window, self.is_awaited(window)).await?))
+        };
         let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
         let read = async {
             let pass = self.read(lane, wanted, sender).await;

@@ -169,7 +169,7 @@ fn lock(data_dir: &Path) -> Result<File> {
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join(SCRATCH_FOLDER);
     make_empty_folder(&dir).map_err(unusable(&dir))?;
-    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 4), dir);
+    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 8 * 3), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }
 

@@ -151,28 +151,14 @@ impl Overheard {
         self.objects.lock().iter().find(|(known, _)| *known == key).map(|(_, heard)| heard.clone())
     }
 
-    /// Covered objects may take half of the room.
     pub fn cover(&self, is_covered: impl Fn(&ObjectKey) -> bool) {
         let objects = self.objects.lock();
         objects.iter().filter(|(key, _)| is_covered(key)).for_each(|(_, heard)| heard.is_covered.store(true, Relaxed));
-        drop(objects);
-        self.shrink_covered_to(self.bytes_max / 2);
     }
 
     /// For a job that would otherwise spill.
     pub fn evict_covered(&self) {
-        self.shrink_covered_to(0);
-    }
-
-    fn shrink_covered_to(&self, bytes_max: usize) {
-        let mut objects = self.objects.lock();
-        let covered_bytes = |heard: &Heard| if heard.is_covered.load(Relaxed) { heard.bytes } else { 0 };
-        let mut bytes: usize = objects.iter().map(|(_, heard)| covered_bytes(heard)).sum();
-        objects.retain(|(_, heard)| {
-            let is_evicted = bytes > bytes_max && covered_bytes(heard) > 0;
-            bytes -= covered_bytes(heard);
-            !is_evicted
-        });
+        self.objects.lock().retain(|(_, heard)| !heard.is_covered.load(Relaxed));
     }
 
     pub fn retain(&self, is_wanted: impl Fn(&ObjectKey) -> bool) {

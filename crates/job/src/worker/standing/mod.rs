@@ -16,10 +16,10 @@ pub use self::maps::{MapCache, Mapping, OVERHEARD_OBJECTS_MAX, Overheard, UnitKe
 pub use self::streams::KeptStreams;
 use super::lookups::Lookups;
 
-/// Shares of the box's memory budget, in eighths. The rest is for the tasks that run.
-const MAPS_EIGHTHS: usize = 2;
-const STREAMS_EIGHTHS: usize = 2;
-const OVERHEARD_EIGHTHS: usize = 3;
+/// Shares of the box's memory budget, in sixteenths. The rest is for the tasks that run.
+const MAPS_SIXTEENTHS: usize = 2;
+const STREAMS_SIXTEENTHS: usize = 3;
+const OVERHEARD_SIXTEENTHS: usize = 9;
 
 type Planned = Arc<OnceCell<Arc<dyn Stage>>>;
 
@@ -34,7 +34,7 @@ pub struct Caches {
 }
 
 pub fn overheard_bytes_max(budget_bytes: usize) -> usize {
-    budget_bytes / 8 * OVERHEARD_EIGHTHS
+    budget_bytes / 16 * OVERHEARD_SIXTEENTHS
 }
 
 impl Caches {
@@ -42,9 +42,9 @@ impl Caches {
         let budget_bytes = scratch.budget().limit_bytes();
         Self {
             lookups: Lookups::new(scratch),
-            maps: MapCache::new(budget_bytes / 8 * MAPS_EIGHTHS),
+            maps: MapCache::new(budget_bytes / 16 * MAPS_SIXTEENTHS),
             overheard: Overheard::new(overheard_bytes_max(budget_bytes)),
-            streams: KeptStreams::new(budget_bytes / 8 * STREAMS_EIGHTHS),
+            streams: KeptStreams::new(budget_bytes / 16 * STREAMS_SIXTEENTHS),
             engines: Mutex::default(),
         }
     }
