@@ -18,7 +18,7 @@ use xorcast_model::{NodeId, SegmentId, wire};
 
 use crate::{Class, Link, Service};
 
-const PING: Service = Service(8);
+pub(crate) const PING: Service = Service(8);
 /// So that a lost frame or two accuse nobody.
 const STRIKES_MAX: u32 = 3;
 /// Under this, a healthy box's scheduling would earn it strikes.

@@ -37,6 +37,8 @@ const CROWDED_PATIENCE_FACTOR: u32 = 16;
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 /// A page takes at least its bytes at this speed before it counts as stuck.
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
+/// Enough for one round trip to ask some twenty cells, so that all stragglers are found at the same time.
+const URGENT_PULLS_MAX: usize = 160;
 const SERVERS_TRIED_MAX: usize = 40;
 /// If so many have not overheard a file, it is quicker to shuffle it.
 const OVERHEARERS_TRIED_MAX: usize = 6;
@@ -92,7 +94,13 @@ pub struct Gatherer<'a> {
 
 impl<'a> Gatherer<'a> {
     pub fn new(stage: &'a StageState, wanted: &'a Wanted) -> Self {
-        let permits_max = if wanted.is_large() { PULLS_MIN } else { PULLS_MAX };
+        let permits_max = if wanted.is_large() {
+            PULLS_MIN
+        } else if wanted.is_urgent {
+            URGENT_PULLS_MAX
+        } else {
+            PULLS_MAX
+        };
         Self {
             stage,
             wanted,
@@ -174,7 +182,7 @@ impl<'a> Gatherer<'a> {
     ) -> Outcome<Vec<Blob>> {
         let patience = self.patience(cell, server, &part, tried);
         // Second tries, and what packets did not bring, belong to old tasks and must not queue behind new ones.
-        let is_planned = tried.is_empty() && matches!(selection, Selection::Share(_));
+        let is_planned = !self.wanted.is_urgent && tried.is_empty() && matches!(selection, Selection::Share(_));
         let place = OptionFuture::from(is_planned.then(|| self.stage.pulls.enter())).await;
         let permit = (place, self.permits.acquire().await);
         let asked_at = Instant::now();
