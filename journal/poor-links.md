@@ -97,7 +97,7 @@ box there. One box for the whole grid would save more airtime, but would send al
 
 ## On real processes
 
-One run each, on a machine with a load of 200 to 300 on 32 cores. The first four ran on 2 x 25 boxes with emulators, and the rest
+One run each, on a machine with a load of 200 to 300 on 32 cores. The first five ran on 2 x 25 boxes with emulators, and the rest
 with `tools/cables.py`. "Now" also has the changes to the log that were made in between.
 
 | | Before | Now |
@@ -106,6 +106,7 @@ with `tools/cables.py`. "Now" also has the changes to the log that were made in 
 | 50 ingests of 400 kB at 20 Mbit/s and 35% loss | All failed | 13 s, none failed |
 | The same without loss, after the round trip rose to 80 ms | 215 s, 8 failed | 6 s, none failed |
 | 200 readers of one output at 20 Mbit/s: airtime; a small job alone and beside them | 25.4 MB; 1.6 and 3.8 s | 3.8 MB; 1.3 and 1.3 s |
+| 50 ingests of 100 kB at 1 Mbit/s | The cluster did not start in 120 s | 34 s, none failed |
 | An interface is made anew | No multicast after 45 s | Multicast within 5 s |
 | A box loses 30% each way | Not named in 40 s | Named by `status` and `doctor` in 14 s |
 | A tunnel of 1,400 bytes | No result in 40 s | The right result, and `doctor` gives the MTU |
