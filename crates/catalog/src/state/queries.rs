@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 
@@ -77,7 +78,11 @@ impl State {
         }
         let mut within: BTreeSet<_> = data.windows.range(range.clone()).map(|(&window, _)| window).collect();
         within.extend(owed(data, &range, open, window_s).take(RANGE_WINDOWS_MAX + 1));
-        let expired = data.tombstones.runs().rev().flat_map(|(first, last)| starts(first, last, &range, window_s));
+        // A pushed window may start at any second, and is then the end of its run.
+        let run = |(first, last)| {
+            starts(first, last, &range, window_s).chain([last, first].into_iter().filter(|it| range.contains(it)))
+        };
+        let expired = data.tombstones.runs().rev().flat_map(run).unique();
         within.extend(expired.filter(|&window| data.tombstones.has(window)).take(EXPIRED_WINDOWS_NAMED_MAX));
         let unknown = data.windows.iter().filter(|(_, files)| files.may_spill_anywhere).map(|(&window, _)| window);
         let known = data.spills.iter().filter(|(_, spills)| spills.reach(&range)).map(|(&window, _)| window);

@@ -46,3 +46,13 @@ fn a_change_is_for_one_table_and_shuts_out_files_that_were_read_before_it() {
     assert_eq!(state.apply(change(TableChange::Drop)), Ok(Applied::Unchanged));
     assert!(state.table(TABLE).is_some());
 }
+
+#[test]
+fn an_expired_window_is_needed_wherever_it_starts() {
+    let at = |offset_s: i64| Window { start_unix_s: WINDOW.start_unix_s + offset_s };
+    let state = after([push(at(0), file(0, 1)), push(at(4_000), file(0, 2)), expire(0), expire(1_000_000)]);
+    assert!(state.windows(TABLE, None, 10).is_empty());
+    let needed = |from, to| state.windows_needed(TABLE, at(from)..at(to), at(90_000), 900).unwrap().within;
+    assert_eq!(needed(0, 9_000), [at(0), at(4_000)].into());
+    assert_eq!(needed(900, 3_600), [].into());
+}

@@ -120,11 +120,11 @@ async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>)
         return Err(bad_input(format!("the number of {} has been used: give it {next_id} or more", back.name)));
     }
     let is_regrouped = |id, medium| new.network.segment(id).is_ok_and(|segment| segment.medium != medium);
-    if (new.api.port, new.api.postgres_port) != (old.api.port, old.api.postgres_port)
+    if new.api.port != old.api.port
         || new.policy.faults_max > old.policy.faults_max
         || old.network.segments.iter().any(|segment| is_regrouped(segment.id, segment.medium.clone()))
     {
-        return Err(bad_input("the ports and a segment's group cannot change, and faults_max cannot rise"));
+        return Err(bad_input("the API's port and a segment's group cannot change, and faults_max cannot rise"));
     }
     new.validate()?;
     authority.check_is_current().await?;
