@@ -58,6 +58,7 @@ impl Node {
             return self.load_lookup(who, table, deliveries).await;
         }
         let window = window.ok_or_else(|| Error::invalid(format!("files of table {:?} need a window", table.name)))?;
+        crate::receipt::check_start(window, table.window_s)?;
         let outcomes = stream::iter(deliveries).map(|delivery| self.add_file(table, window, delivery));
         // A bad file holds back no other. A box that is cut off says so once, not after a wait for each file.
         let verdicts = outcomes.buffered(FILES_AT_ONCE_MAX).map(|outcome| match outcome {

@@ -62,12 +62,22 @@ pub(crate) fn plausible_windows(now_unix_s: i64, window_s: u32) -> RangeInclusiv
     Window::containing(now_unix_s - PAST_S_MAX, window_s)..=Window::containing(now_unix_s + FUTURE_S_MAX, window_s)
 }
 
+/// Rows under any other start would be missing from the window that they fall in.
+pub(crate) fn check_start(window: Window, window_s: u32) -> Result<Window> {
+    match Window::containing(window.start_unix_s, window_s) {
+        start if start == window => Ok(window),
+        start => {
+            Err(Error::invalid(format!("no window starts at {window}: they start every {window_s} s, as at {start}")))
+        }
+    }
+}
+
 impl Node {
     /// For the files that were pushed to this box.
     pub async fn push_receipt(&self, request: api::SendReceipt) -> Result<()> {
         let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
         let table = self.table_info(self.table(&request.table).await?.definition).await?;
-        self.send_receipt(&table, Source::INGEST, window, receipt).await
+        self.send_receipt(&table, Source::INGEST, check_start(window, table.window_s)?, receipt).await
     }
 
     pub(crate) async fn send_receipt(

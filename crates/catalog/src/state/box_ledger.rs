@@ -28,7 +28,7 @@ pub(super) struct SourceRecord {
     standing: Standing,
     pub receipts: Option<(Window, Window)>,
     has_held_files: bool,
-    /// The files that are its own, withdrawn or not. A push of a file that a spool accounts for does not make the box a second source.
+    /// Its own files, withdrawn or not. A push of a file that a spool accounts for does not make the box a second source.
     files: u64,
     /// An operator has given up its receipts for earlier windows.
     excused_before: Window,
@@ -45,16 +45,29 @@ enum Standing {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Account {
-    /// By a receipt, or by an operator in its place.
-    is_vouched_for: bool,
+    has_receipt: bool,
+    /// An operator has stood in for the receipt.
+    is_excused: bool,
+    has_excused_files: bool,
     /// Each with its name or, if a pusher has named twins, their names.
     awaited: BTreeMap<Digest, Vec<String>>,
     struck_off: BTreeSet<Digest>,
     unnamed_files: u32,
 }
 
+impl Account {
+    fn is_vouched_for(&self) -> bool {
+        self.has_receipt || self.is_excused
+    }
+}
+
 impl SourceRecord {
     pub fn shortfall(&self, window: Window) -> Option<Shortfall> {
+        if !self.counts() {
+            // It owes nothing more. But a file that its receipt left out is probably half written, and counts twice.
+            let unnamed_files = self.accounts.get(&window).filter(|it| it.has_receipt)?.unnamed_files;
+            return (unnamed_files > 0).then(|| Shortfall { unnamed_files, ..Shortfall::default() });
+        }
         let mut shortfall = Shortfall { lacks_receipt: !self.is_vouched_for(window), ..Shortfall::default() };
         if let Some(account) = self.accounts.get(&window) {
             shortfall.awaited_files = account.awaited.len() as u32;
@@ -66,7 +79,7 @@ impl SourceRecord {
     }
 
     fn is_vouched_for(&self, window: Window) -> bool {
-        window < self.excused_before || self.accounts.get(&window).is_some_and(|account| account.is_vouched_for)
+        window < self.excused_before || self.accounts.get(&window).is_some_and(Account::is_vouched_for)
     }
 
     fn is_spool(&self) -> bool {
@@ -84,6 +97,10 @@ impl BoxLedger {
         self.sources.iter().filter(|source| source.counts())
     }
 
+    pub fn shortfalls(&self, window: Window) -> impl Iterator<Item = (&String, Shortfall)> {
+        self.sources.iter().filter_map(move |source| Some((&source.name, source.shortfall(window)?)))
+    }
+
     pub fn has_spool(&self) -> bool {
         self.sources.iter().any(|source| source.is_spool() && source.standing == Standing::Feeding)
     }
@@ -93,7 +110,7 @@ impl BoxLedger {
     }
 
     pub fn has_receipt(&self, window: Window) -> bool {
-        self.sources.iter().any(|source| source.accounts.get(&window).is_some_and(|account| account.is_vouched_for))
+        self.sources.iter().any(|source| source.accounts.get(&window).is_some_and(Account::is_vouched_for))
     }
 
     /// `None` once the box has said whether it has a folder, and until then whether it is counted on.
@@ -168,6 +185,7 @@ impl BoxLedger {
     pub fn stop(&mut self, name: Option<&str>) -> bool {
         let chosen = self.chosen(name);
         for &index in &chosen {
+            self.excuse_files(index, |_| true);
             let source = &mut self.sources[index];
             (source.standing, source.has_held_files, source.files) = (Standing::Stopped, false, 0);
         }
@@ -229,8 +247,14 @@ impl BoxLedger {
         let index = self.hear_from(name);
         let source = &mut self.sources[usize::from(index)];
         source.receipts = Some(source.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
-        source.accounts.entry(window).or_default().is_vouched_for = true;
-        let (is_spool, mut named) = (source.is_spool(), BTreeMap::<_, Vec<_>>::new());
+        let (is_spool, account) = (source.is_spool(), source.accounts.entry(window).or_default());
+        if !std::mem::replace(&mut account.has_receipt, true) && account.has_excused_files {
+            let is_excused = |content: &Content| (content.source, content.excused_through) == (index, Some(window));
+            for (sha256, _) in Vec::from_iter(self.contents().filter(|(_, content)| is_excused(content))) {
+                self.update(sha256, index, |content| content.excused_through = None);
+            }
+        }
+        let mut named = BTreeMap::<_, Vec<_>>::new();
         files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
         for (sha256, mut names) in named {
             names.truncate(if is_spool { 1 } else { names.len() });
@@ -289,15 +313,10 @@ impl BoxLedger {
     pub fn give_up(&mut self, name: Option<&str>, only: Option<Window>, before: Window) -> bool {
         let (chosen, is_meant) = (self.chosen(name), |window: Window| only.map_or(window < before, |it| it == window));
         for &index in &chosen {
-            let own = self.contents().filter(|(_, content)| usize::from(content.source) == index);
-            for (sha256, content) in Vec::from_iter(own.filter(|(_, content)| content.unnamed().any(is_meant))) {
-                for window in content.unnamed().filter(|&window| is_meant(window)) {
-                    self.update(sha256, index as SourceIndex, |it| it.name(window, it.listings_in(window)));
-                }
-            }
+            self.excuse_files(index, is_meant);
             let source = &mut self.sources[index];
             match only {
-                Some(window) => source.accounts.entry(window).or_default().is_vouched_for = true,
+                Some(window) => source.accounts.entry(window).or_default().is_excused = true,
                 None => source.excused_before = source.excused_before.max(before),
             }
             for (_, account) in source.accounts.iter_mut().filter(|(window, _)| is_meant(**window)) {
@@ -305,6 +324,18 @@ impl BoxLedger {
             }
         }
         !chosen.is_empty()
+    }
+
+    /// Only in place of receipts that have not come. A file that one has left out stays unnamed.
+    fn excuse_files(&mut self, index: usize, is_meant: impl Fn(Window) -> bool) {
+        let accounts = &self.sources[index].accounts;
+        let is_open = |window: &Window| is_meant(*window) && accounts.get(window).is_none_or(|it| !it.has_receipt);
+        let own = self.contents().filter(|(_, content)| usize::from(content.source) == index);
+        let excused = own.filter_map(|(sha256, content)| Some((sha256, content.unnamed().filter(is_open).max()?)));
+        for (sha256, window) in Vec::from_iter(excused) {
+            self.sources[index].accounts.entry(window).or_default().has_excused_files = true;
+            self.update(sha256, index as SourceIndex, |content| content.excused_through = Some(window));
+        }
     }
 
     /// Forgets the windows that are not `is_kept`, and the files that only they concern.

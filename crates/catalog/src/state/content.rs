@@ -25,6 +25,8 @@ pub(super) struct Content {
     pub named_through: Option<Window>,
     /// A window for each name beyond the first that a pusher's receipt gives it there.
     named_twins: Vec<Window>,
+    /// An operator has stood in for this window's receipt, which might have named it. That holds until the receipt comes.
+    pub excused_through: Option<Window>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ impl Content {
         file.content.0.starts_with(&self.blake3_start)
     }
 
-    pub fn listings_in(&self, window: Window) -> usize {
+    fn listings_in(&self, window: Window) -> usize {
         count(&self.windows, window)
     }
 
@@ -65,8 +67,9 @@ impl Content {
 
     /// The window of each listing that no receipt accounts for.
     pub fn unnamed(&self) -> impl Iterator<Item = Window> {
-        let is_unnamed =
-            |&(index, &window): &(usize, &Window)| count(&self.windows[..index], window) >= self.named_in(window);
+        let is_unnamed = |&(index, &window): &(usize, &Window)| {
+            Some(window) > self.excused_through && count(&self.windows[..index], window) >= self.named_in(window)
+        };
         self.windows.iter().enumerate().filter(is_unnamed).map(|(_, &window)| window)
     }
 

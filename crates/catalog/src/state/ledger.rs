@@ -109,7 +109,7 @@ impl Ledger {
 
     pub fn shortfalls(&self, window: Window) -> impl Iterator<Item = (Source, Shortfall)> {
         self.boxes.iter().flat_map(move |(&node, ledger)| {
-            ledger.sources().filter_map(move |it| it.shortfall(window).map(|lack| (Source::new(node, &it.name), lack)))
+            ledger.shortfalls(window).map(move |(name, shortfall)| (Source::new(node, name), shortfall))
         })
     }
 

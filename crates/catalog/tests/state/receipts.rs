@@ -216,6 +216,23 @@ fn an_operator_vouches_for_what_has_come_and_not_for_what_comes_later() {
 }
 
 #[test]
+fn an_operator_cannot_excuse_a_file_that_a_receipt_leaves_out_whichever_comes_first() {
+    let by = Stamp::default;
+    let stop = intake(Intake::StopFeeding { node: BOX, source: None, by: by() });
+    let declare = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by: by() });
+    let other_source = receipt_of(Source::new(NodeId(1), Source::INGEST), WINDOW, &[]);
+    for excuse in [stop, declare] {
+        let start = [other_source.clone(), spool(1, &[WINDOW]), spool(2, &[WINDOW])];
+        assert_eq!(lacks_after(&mut after(start.clone()), excuse.clone()), "");
+        for order in [excuse, receipt(WINDOW, &[2])].into_iter().permutations(2) {
+            let mut state = after(start.iter().chain(&order).cloned());
+            assert_eq!(lacks(&state), "n000 has delivered a file that no receipt names", "{order:?}");
+            assert_eq!(lacks_after(&mut state, withdraw("1.csv")), "");
+        }
+    }
+}
+
+#[test]
 fn a_file_that_is_listed_in_parts_is_acknowledged_with_the_last() {
     let whole = Delivery { set_aside_rows: 3, ..spooled(Source::SPOOL, 1, &[WINDOW, NEXT]) };
     let half = Delivery { parts: whole.parts[..1].to_vec(), is_complete: false, ..whole.clone() };

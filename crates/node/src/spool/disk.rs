@@ -22,7 +22,9 @@ const NETWORK_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 pub enum FileKind {
     File,
     Folder,
-    /// Such as a symbolic link.
+    /// A symbolic link that leads to a folder, or to nothing that the box can see.
+    LinkToFolder,
+    /// Such as a link to a file.
     Other,
 }
 
@@ -84,6 +86,9 @@ impl SpoolDisk for RealDisk {
             kind: match metadata.file_type() {
                 kind if kind.is_file() => FileKind::File,
                 kind if kind.is_dir() => FileKind::Folder,
+                kind if kind.is_symlink() && fs::metadata(path).map_or(true, |it| it.is_dir()) => {
+                    FileKind::LinkToFolder
+                }
                 _ => FileKind::Other,
             },
             inode: metadata.ino(),

@@ -59,6 +59,8 @@ struct Feed {
     position: Position,
     /// The sources that the log was last told of.
     told: Option<(Vec<String>, bool)>,
+    /// A source that is a symbolic link.
+    link: Option<String>,
     readiness: Readiness,
     last_receipt: Window,
     queue: Queue,
@@ -72,7 +74,7 @@ impl Feed {
     async fn start(node: &Node, folder: &Folder, name: &str, history_turn: &Arc<Mutex<()>>) -> Result<Self> {
         let position = node.catalog.position(node.deadline()).await?;
         let table = node.table_info(node.table(name).await?.definition).await?;
-        let (told, readiness, queue, takes, failed) = Default::default();
+        let (told, link, readiness, queue, takes, failed) = Default::default();
         let (node, folder, name, last_receipt) = (node.clone(), folder.clone(), name.to_owned(), Window::EARLIEST);
         let history_turn = history_turn.clone();
         Ok(Self {
@@ -82,6 +84,7 @@ impl Feed {
             table,
             position,
             told,
+            link,
             readiness,
             last_receipt,
             queue,
@@ -100,7 +103,7 @@ impl Feed {
             }
             let (now_unix_ms, looked) = (self.node.grid_unix_ms().await?, self.look().await);
             let rest = sleep(REST_PER_FILE * looked.as_ref().map_or(0, |&files| files as u32));
-            let error = looked.err().or_else(|| self.failed.values().next().map(|(_, error)| error.clone()));
+            let error = looked.err().or_else(|| self.trouble());
             self.node.spool_errors.note(&self.name, error.as_ref());
             let mut next_look = pin!(join(rest, timeout(self.poll_delay(now_unix_ms), arrival)));
             loop {
@@ -116,6 +119,15 @@ impl Feed {
         }
     }
 
+    fn trouble(&self) -> Option<Error> {
+        let advice = "Make it a folder, or mount the folder there";
+        let link = self
+            .link
+            .iter()
+            .map(|name| Error::invalid(format!("source {name:?} is a symbolic link, which is not followed. {advice}")));
+        link.chain(self.failed.values().map(|(_, error)| error.clone())).next()
+    }
+
     /// Gives the number of files. The log hears of every source in the folder before any of their receipts.
     async fn look(&mut self) -> Result<usize> {
         let entries = self.scan().await.inspect_err(|_| self.queue.clear())?;
@@ -127,7 +139,7 @@ impl Feed {
 
     async fn scan(&mut self) -> Result<Vec<Entry>> {
         let folder = self.folder.clone();
-        let Scan { entries, folders, holds_files } = match self.node.cpu.brief(move || folder.scan()).await {
+        let Scan { entries, folders, links, holds_files } = match self.node.cpu.brief(move || folder.scan()).await {
             Ok(scan) => scan,
             // A box that cannot use its folder must be missed.
             Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
@@ -137,6 +149,7 @@ impl Feed {
         {
             self.tell(folders, holds_files).await?;
         }
+        self.link = links.into_iter().min();
         Ok(entries)
     }
 

@@ -43,6 +43,9 @@ pub(super) struct Scan {
     pub entries: Vec<Entry>,
     /// The sources inside it.
     pub folders: Vec<String>,
+    /// Those of them that are links. They deliver nothing, since a link could have the box read and delete files that the
+    /// collector may not. But results must wait for whoever writes there.
+    pub links: Vec<String>,
     /// Drafts count.
     pub holds_files: bool,
 }
@@ -70,7 +73,10 @@ impl Folder {
             };
             for name in names.into_iter().filter(|name| !is_reserved(&name.to_string_lossy())) {
                 let Ok(status) = self.disk.status(&folder.join(&name)) else { continue };
-                if status.kind != FileKind::Folder {
+                let is_among_sources = self.source == Source::SPOOL && !is_claimed;
+                if status.kind == FileKind::LinkToFolder && is_among_sources {
+                    scan.links.push(name.to_string_lossy().into_owned());
+                } else if status.kind != FileKind::Folder {
                     scan.holds_files = true;
                     scan.entries.extend((!is_draft(&name)).then(|| Entry {
                         folder: self.clone(),
@@ -78,7 +84,7 @@ impl Folder {
                         is_claimed,
                         status,
                     }));
-                } else if self.source == Source::SPOOL && !is_claimed {
+                } else if is_among_sources {
                     let source = name.to_string_lossy().into_owned();
                     scan.folders.push(source.clone());
                     // It still counts as a source if it cannot be read.
@@ -87,6 +93,7 @@ impl Folder {
                 }
             }
         }
+        scan.folders.extend(scan.links.iter().cloned());
         scan.folders.sort();
         Ok(scan)
     }

@@ -9,7 +9,7 @@ use xorcast_model::Window;
 
 use super::disk::FileKind;
 use super::take::Taker;
-use crate::receipt::{RECEIPT_BYTES_MAX, plausible_windows};
+use crate::receipt::{RECEIPT_BYTES_MAX, check_start, plausible_windows};
 use crate::{Error, Receipt, Result};
 
 const ENDING: &str = ".receipt";
@@ -61,10 +61,7 @@ impl Taker {
 
     fn receipt_window(&self) -> Result<Window> {
         let (name, window_s) = (Label::bare(&self.name()), self.table.window_s);
-        let window: Window = name.trim_end_matches(ENDING).parse().map_err(Error::invalid)?;
-        if window != Window::containing(window.start_unix_s, window_s) {
-            return Err(Error::invalid(format!("no window starts at {window}: they start every {window_s} s")));
-        }
+        let window = check_start(name.trim_end_matches(ENDING).parse().map_err(Error::invalid)?, window_s)?;
         if !plausible_windows(self.now_unix_s, window_s).contains(&window) {
             return Err(Error::invalid(format!("window {window} is over a year ago or over a day ahead")));
         }

@@ -153,8 +153,7 @@ impl Service<'_> {
 
     /// A pusher uses a neighbour's folder only for a file that it has vouched for, so that it stays a source.
     async fn cross_over(&self, index: CollectorIndex, file: FileId) {
-        let is_vouched_for =
-            self.record.borrow().receipts.iter().any(|it| it.acknowledged.is_some() && it.files.contains(&file));
+        let is_vouched_for = self.record.borrow().is_vouched_for(&file, Window::EARLIEST);
         let neighbour = self.plot.collectors.iter().position(|it| it.source.node == file.0 && !it.pushes());
         match neighbour {
             _ if !self.collector(index).pushes() => self.push(file).await,

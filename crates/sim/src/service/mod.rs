@@ -180,7 +180,15 @@ impl Service<'_> {
     /// `None` once the window has a final result of all that was written for it.
     async fn why_not_done(&self, window: Window, dead: &[NodeId]) -> Option<String> {
         let (gaps, input) = (self.present_gaps(window), self.present_input(window).unwrap_or_default());
-        if !gaps.is_empty() {
+        // An expired window for which nothing was left to send stays so.
+        let is_there = self
+            .oracle
+            .borrow()
+            .state
+            .windows(plot::TABLE, None, self.plot.windows.len() + 2)
+            .iter()
+            .any(|it| it.window == window);
+        if !gaps.is_empty() && (is_there || gaps.expired.is_empty()) {
             return Some(format!("window {window} cannot become final: {gaps}"));
         }
         for (id, file) in self.record.borrow().files.iter().filter(|(_, it)| it.content.rows.contains_key(&window)) {

@@ -50,7 +50,7 @@ impl Service<'_> {
             &self.plot.windows[begun.saturating_sub(2)..begun.max(1)]
         });
         let collector = self.world.random(|rng| rng.random_range(0..self.plot.collectors.len()));
-        match self.world.random(|rng| rng.random_range(0..9)) {
+        match self.world.random(|rng| rng.random_range(0..10)) {
             0 | 1 => _ = self.load_lookup().await,
             2 => _ = self.set_schedule(SCHEDULE).await,
             3 => _ = self.submit(window).await,
@@ -60,6 +60,7 @@ impl Service<'_> {
             }
             5 => self.mend(window, &[]).await,
             6 => self.backfill(window).await,
+            7 => self.stop_feeding(&self.plot.collectors[collector].source).await,
             _ => {
                 let files = self.files_of(window, |_, _| true);
                 if !files.is_empty() {
@@ -135,6 +136,16 @@ impl Service<'_> {
         self.request(None, &format!("{request:?}"), declare).await;
     }
 
+    async fn stop_feeding(&self, source: &Source) {
+        if let Some(index) = self.plot.collectors.iter().position(|it| it.source == *source) {
+            self.record.borrow_mut().excused.extend(self.plot.windows.iter().map(|&window| (index, window)));
+        }
+        let (node, source) = (source.node.to_string(), Some(source.name.clone()));
+        let request = api::StopFeeding { table: TABLE.into(), node, source };
+        let stop = async |it: &Node| it.stop_feeding(WHO, request.clone()).await;
+        self.request(None, &format!("{request:?}"), stop).await;
+    }
+
     async fn withdraw(&self, id: FileId, window: Window) {
         let (digest, binds) = {
             let record = &mut *self.record.borrow_mut();
@@ -170,10 +181,20 @@ impl Service<'_> {
         let is_in_the_way = |id: &FileId| input.contains_key(id) || gaps.missing_boxes.contains(&id.0);
         let wrong = self.files_of(window, |id, file| file.is_wrong() && is_in_the_way(id));
         join_all(wrong.into_iter().map(|id| self.withdraw(id, window))).await;
-        for (source, _) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
+        for (source, shortfall) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
             let collector = self.plot.collectors.iter().find(|it| it.source == *source);
             if dead.contains(&source.node) {
-                self.declare_lost(source.node, None, window).await;
+                for &window in self.plot.windows.iter().filter(|&&it| it >= window) {
+                    self.declare_lost(source.node, None, window).await;
+                }
+                if shortfall.unnamed_files > 0 && !shortfall.lacks_receipt {
+                    let unnamed = self.files_of(window, |id, _| {
+                        id.0 == source.node
+                            && input.contains_key(id)
+                            && !self.record.borrow().is_vouched_for(id, window)
+                    });
+                    join_all(unnamed.into_iter().map(|id| self.withdraw(id, window))).await;
+                }
             } else if let Some(collector) = collector {
                 // Its files of a later window may correct this one.
                 for &outage in collector.outages.iter().filter(|&&outage| outage >= window) {
@@ -190,14 +211,11 @@ impl Service<'_> {
         for (source, _) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
             let is_stray_push = |(id, file): (&FileId, &File)| {
                 let has_expired = file.content.rows.keys().any(|it| self.oracle.borrow().expired.contains(it));
-                id.0 == source.node && file.was_ever_pushed && has_expired
+                id.0 == source.node && file.was_ever_pushed && (has_expired || file.is_wrong())
             };
             let has_cause = source.name == Source::INGEST && self.record.borrow().files.iter().any(is_stray_push);
             if has_cause && self.plot.collectors.iter().all(|it| it.source != *source) {
-                let (node, source) = (source.node.to_string(), Some(source.name.clone()));
-                let request = api::StopFeeding { table: TABLE.into(), node, source };
-                let stop = async |it: &Node| it.stop_feeding(WHO, request.clone()).await;
-                self.request(None, &format!("{request:?}"), stop).await;
+                self.stop_feeding(source).await;
             }
         }
         if !gaps.expired.is_empty() {

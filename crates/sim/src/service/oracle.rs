@@ -281,10 +281,12 @@ impl Service<'_> {
         for (id, rows) in input {
             let file = &record.files[id];
             let is_named = record.receipts.iter().any(|it| it.window >= window && it.files.contains(id));
-            let is_excused = record
-                .excused
-                .iter()
-                .any(|&(index, at)| at >= window && self.plot.collectors[index].source.node == id.0);
+            let is_excused = record.excused.iter().any(|&(index, at)| {
+                // An operator stands in only for a receipt that has not come. A pushed file may be another source's.
+                let is_its_receipt = |it: &Receipt| (it.author, it.window) == (index, at) && is_past(it.acknowledged);
+                let stands_in = file.was_ever_pushed || has_expired || !record.receipts.iter().any(is_its_receipt);
+                at >= window && self.plot.collectors[index].source.node == id.0 && stands_in
+            });
             if !is_named && !is_excused {
                 return Err(format!("no receipt names {}", file.name));
             }

@@ -150,6 +150,11 @@ impl Record {
         self.hear_from(self.receipts[index].author, is_by_spool, at);
     }
 
+    /// Whether a receipt that has been acknowledged names the file, for this window or a later one.
+    pub fn is_vouched_for(&self, file: &FileId, window: Window) -> bool {
+        self.receipts.iter().any(|it| it.acknowledged.is_some() && it.window >= window && it.files.contains(file))
+    }
+
     pub fn may_have_taken_back(&self, window: Window) -> bool {
         self.files.values().any(|file| file.content.rows.contains_key(&window) && file.may_have_been_taken_back())
     }
