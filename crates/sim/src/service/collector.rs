@@ -71,7 +71,7 @@ impl Service<'_> {
         let is_split = !self.collector(index).pushes() && !rows.is_empty();
         let corrected = earlier.copied().filter(|_| is_split && world.chance(0.2));
         rows.extend(corrected.map(|earlier| self.rows(earlier, 2)).unwrap_or_default());
-        if is_split && self.dares(0.001) {
+        if is_split && self.dares(0.002) {
             world.history.count("collectors: files of history");
             // Some are too old for the first pass.
             let before = |back: i64| Window {
@@ -122,7 +122,7 @@ impl Service<'_> {
             self.delay().await;
             match () {
                 () if self.dares(0.02) => world.history.count("collectors: files not sent until the end"),
-                () if collector.pushes() => self.push(file).await,
+                () if collector.pushes() || self.dares(0.02) => self.push(file).await,
                 () if self.dares(0.15) => self.write_in_place(index, file, &name).await,
                 () => self.put(index, file, &name),
             }

@@ -36,6 +36,17 @@ impl Service<'_> {
         }
     }
 
+    /// So that it cannot say whether it has a folder.
+    pub(super) async fn keep_a_box_off_at_first(&self) {
+        let world = self.world;
+        if world.scenario.s() > 0 && world.scenario.regime != Regime::Amnesia && world.chance(0.1) {
+            let victim = [world.any_box()];
+            nemesis::inflict(world, Fault::Crash, &victim, false, &Images::new());
+            sleep_until(self.plot.close(self.plot.windows[0]) + world.up_to(self.plot.window_length())).await;
+            nemesis::relieve(world, Fault::Crash, &victim).await;
+        }
+    }
+
     async fn await_a_round(&self) {
         let last_change = || self.oracle.borrow().state.windows(TABLE, None, 1).pop().map(|it| it.changed_at);
         let (mut seen, mut since) = (last_change(), None::<Instant>);

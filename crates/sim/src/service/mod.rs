@@ -109,7 +109,7 @@ impl Service<'_> {
                 join_all(times(8.0).map(meddle)),
             );
         };
-        tokio::join!(biased; clocks, collectors, the_rest);
+        tokio::join!(biased; self.keep_a_box_off_at_first(), clocks, collectors, the_rest);
         if let Some(retention_s) = plot.retention_s {
             sleep(Duration::from_secs(world.random(|rng| rng.random_range(0..retention_s + 8)))).await;
             self.submit(world.pick(&plot.windows)).await;

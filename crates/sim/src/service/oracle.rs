@@ -360,7 +360,16 @@ impl Service<'_> {
             return Err((Promise::Durable, format!("{} left its spool, and rows of it are nowhere", file.name)));
         }
         file.spooled.get_or_insert(at);
-        Ok(())
+        // The audit looks only at the plot's windows.
+        let (oracle, oldest) =
+            (self.oracle.borrow(), file.content.rows.keys().next().filter(|it| **it < self.plot.windows[0]));
+        let is_lacking = |window: &&Window| {
+            !oracle.state.files(TABLE, **window, None, PAGE_ITEMS_MAX).iter().any(|it| it.content == id.1)
+        };
+        match oldest.filter(|_| self.plot.retention_s.is_none() && !file.is_wrong()).filter(is_lacking) {
+            Some(window) => Err((Promise::Durable, format!("{} left its spool, and {window} lacks it", file.name))),
+            None => Ok(()),
+        }
     }
 
     /// Bytes that no collector finished are a fragment.
