@@ -57,7 +57,7 @@ impl Meeting {
             return Ok(notes);
         }
         self.step += 1;
-        let (window, folder) = (Window { start_unix_s: self.step * 60 }, temporary_folder()?);
+        let (window, folder) = (Window { start_unix_s: self.step * 900 }, temporary_folder()?);
         let path = folder.path().join("note.csv");
         for ((segment, node), note) in self.here.iter().zip(notes) {
             let mut file = csv::Writer::from_path(&path)?;

@@ -145,8 +145,7 @@ fn the_hourly_recipe_follows_the_results_that_it_reads() {
         result_becomes(&site, "weekly", NEXT_MONDAY, &hour(NEXT_MONDAY, "2.0,1.0,1800.000,900.000,False"), true);
     assert_eq!(report["incomplete_results"][0]["missing_windows"].as_array().unwrap().len(), 167);
 
-    deliver_quarter(&site, MONDAY, 30, 3_600, false);
-    site.ok(&format!("table declare-lost --cluster c --table readings --node n000 --window {MONDAY}T10:30Z"));
+    deliver_quarter(&site, MONDAY, 30, 3_600, true);
     result_becomes(&site, "hourly", MONDAY, &hour(MONDAY, "2.0,4500.000,5,False"), false);
     result_becomes(&site, "weekly", NEXT_MONDAY, &hour(NEXT_MONDAY, "2.0,2.0,1800.000,4500.000,False"), true);
     deliver_quarter(&site, NEXT_MONDAY, 45, 3_600, false);
