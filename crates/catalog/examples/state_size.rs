@@ -79,7 +79,8 @@ fn file(node: u16, minute: i64) -> File {
     let cell = Cell { members, design: Design::Resolvable { r: 5 } };
     let placement = Placement { cell, first_slot: (noise >> 64) as u16 as u32, k: 10, shards: 25, keepers };
     let bytes = 500_000 + (noise >> 80) as u64 % 500_000;
-    let object = Object { id: ObjectId(noise as u64), digest, chunks: bytes as u32 / 20_000, bytes, placement };
+    let object =
+        Object { id: ObjectId(noise as u64), digest, chunks: bytes as u32 / 20_000, bytes, placement, excerpt: None };
     File {
         node: NodeId(node),
         segment: SegmentId(node / 25),

@@ -12,7 +12,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let object = |id| {
         let cell = Cell { members: vec![node], design: Design::Subsets { r: 1 } };
         let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers: Vec::new() };
-        Object { id: ObjectId(id), digest: Digest([0; 16]), chunks: 1, bytes: 1, placement }
+        Object { id: ObjectId(id), digest: Digest([0; 16]), chunks: 1, bytes: 1, placement, excerpt: None }
     };
     let file = |id| {
         let (segment, content) = (SegmentId(0), Digest([id as u8; 16]));

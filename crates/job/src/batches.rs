@@ -123,9 +123,8 @@ impl Batches {
         self.holders(batch) & 1 << member != 0
     }
 
-    /// The batch of each of an object's chunks.
-    pub fn of_chunks<'a>(&'a self, object: &'a Object) -> impl Iterator<Item = u32> + 'a {
-        let kept = object.placement.kept_mask();
+    /// The batch of each of an object's chunks, if these members hold their part of it.
+    pub fn of_chunks<'a>(&'a self, object: &'a Object, kept: Mask) -> impl Iterator<Item = u32> + 'a {
         (0..object.chunks).map(move |chunk| {
             let of_design = self.layout.batch_of_slot(object.placement.first_slot.wrapping_add(chunk));
             let wanted = (of_design, self.layout.holders(of_design) & kept);
@@ -205,9 +204,16 @@ mod tests {
         };
         let keepers = (0..7).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
         let placement = Placement { cell, first_slot: 0, k: 1, shards: 7, keepers };
-        let object = Object { id: ObjectId(5), digest: outline.manifest, chunks: 7000, bytes: 1 << 30, placement };
+        let object = Object {
+            id: ObjectId(5),
+            digest: outline.manifest,
+            chunks: 7000,
+            bytes: 1 << 30,
+            placement,
+            excerpt: None,
+        };
         let (batches, mut chunks) = (Batches::of(&outline), [0; 7]);
-        for batch in batches.of_chunks(&object) {
+        for batch in batches.of_chunks(&object, 0x7f) {
             assert_eq!(batches.holders(batch), 0x7f);
             chunks[usize::from(batches.server(batch, Servers { usable: 0xff, benched: 0, turn: None }).unwrap())] += 1;
         }

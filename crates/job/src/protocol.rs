@@ -205,6 +205,15 @@ pub struct Entry {
     /// The round in which it came. No call of the map spans two, so each round's map output stays of use.
     pub layer: u32,
     pub object: Object,
+    /// Members that no longer have their copies. They count as if they had been away when the object was placed.
+    pub lacking: Mask,
+}
+
+impl Entry {
+    /// The members that hold their part of the object.
+    pub fn held_mask(&self) -> Mask {
+        self.object.placement.kept_mask() & !self.lacking
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

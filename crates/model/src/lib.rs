@@ -3,6 +3,7 @@
 mod cpu;
 mod digest;
 pub mod engine;
+mod excerpt;
 mod grid;
 mod object;
 mod outcome;
@@ -12,6 +13,7 @@ pub mod wire;
 
 pub use cpu::{Cpu, STACK_BYTES};
 pub use digest::Digest;
+pub use excerpt::Excerpt;
 pub use grid::{Grid, Member, NodeId, SegmentId};
 pub use object::{Cell, Design, Keeper, Object, ObjectId, Placement};
 pub use outcome::{JobError, JobStats, Output, OutputPart, Shuffle, TimelineEvent};

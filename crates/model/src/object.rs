@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, NodeId};
+use crate::{Digest, Excerpt, NodeId};
 
 /// Which sets of a cell's boxes hold a batch. `r` is the number of holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ pub struct Placement {
 }
 
 /// A list of chunks, and where they are.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
     pub id: ObjectId,
     /// Covers every chunk, so that a copy or a rebuilt chunk can be checked.
@@ -52,6 +52,8 @@ pub struct Object {
     pub chunks: u32,
     pub bytes: u64,
     pub placement: Placement,
+    /// If the chunks are part of a larger object.
+    pub excerpt: Option<Excerpt>,
 }
 
 impl Placement {

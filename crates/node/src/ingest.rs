@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source, Spills};
 use xorcast_model::engine::{EngineError, TableInfo};
 use xorcast_model::{Blob, Digest, Object, Scratch, SegmentId, Window};
-use xorcast_vault::{BROADCAST_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, VaultError};
+use xorcast_vault::{BROADCAST_BYTES_MAX, Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, VaultError};
 
 use crate::api::Acknowledged;
 use crate::listing::Digests;
@@ -158,10 +158,7 @@ impl Node {
             let rows = engine.read_noting_windows(&definition, &path, &name, &mut |it| packer.push(it), &mut note)?;
             packer.flush().map(|()| (rows, spills))
         });
-        let objects = filled
-            .map(|(window, chunks)| self.put(&table.name, chunks, window, false))
-            .buffered(PUTS_AT_ONCE_MAX)
-            .try_collect();
+        let objects = filled.map(|filled| self.put(table, filled, |_| false)).buffered(PUTS_AT_ONCE_MAX).try_concat();
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
         let (((rows, spills), digests), objects) = futures::try_join!(read, objects)?;
@@ -169,6 +166,7 @@ impl Node {
             self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }).await?;
         }
         let (node, segment) = (self.link.id(), self.segment()?);
+        let objects = objects.into_iter().map(|(_, object)| object).collect();
         Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests))
     }
 
@@ -188,17 +186,52 @@ impl Node {
         )
     }
 
-    pub(crate) async fn put(&self, table: &str, blobs: Vec<Blob>, window: Window, is_urgent: bool) -> Result<Object> {
+    /// Stores one object. If it is for several windows, each gets an excerpt.
+    pub(crate) async fn put(
+        &self,
+        table: &TableInfo,
+        filled: Filled,
+        is_urgent: impl Fn(Window) -> bool,
+    ) -> Result<Vec<(Window, Object)>> {
+        let &(window, _) = filled.last().expect("a packer sends nothing empty");
+        let blobs = Vec::from_iter(filled.iter().flat_map(|(_, blobs)| blobs.clone()));
         let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
+        let open_ms = window.close_unix_ms(table.window_s).saturating_sub((self.clock)()).max(0);
+        let fresh = Freshness { topic: topic(&table.name, window), open_for: Duration::from_millis(open_ms as u64) };
+        let whole = self
+            .put_chunks(table, chunks, window, Some(fresh).filter(|_| filled.len() == 1), is_urgent(window))
+            .await?;
+        if filled.len() == 1 {
+            return Ok(vec![(window, whole)]);
+        }
+        let mut next_chunk = 0;
+        let excerpt = |(window, blobs): (Window, Vec<Blob>)| {
+            let (first, chunks) = (next_chunk, blobs.len() as u32);
+            next_chunk += chunks;
+            (window, whole.excerpt(first, chunks, blobs.iter().map(|blob| blob.len() as u64).sum()))
+        };
+        Ok(filled.into_iter().map(excerpt).collect())
+    }
+
+    async fn put_chunks(
+        &self,
+        table: &TableInfo,
+        chunks: Vec<Bytes>,
+        window: Window,
+        fresh: Option<Freshness>,
+        is_urgent: bool,
+    ) -> Result<Object> {
         let design = self.design_for(window).await?;
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
         let deadline = self.deadline();
         loop {
-            match self
-                .vault
-                .put_by(Vec::clone(&chunks), Purpose::Input { window }, design, Some(topic(table, window)), is_urgent)
-                .await
-            {
+            let outcome = if table.is_lookup {
+                // It is read for as long as it lasts, so its copies belong on flash.
+                self.vault.put_by(Vec::clone(&chunks), Purpose::Input { window }, design, None, is_urgent).await
+            } else {
+                self.vault.put_input(Vec::clone(&chunks), window, design, fresh, is_urgent).await
+            };
+            match outcome {
                 Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,
                 outcome => return Ok(outcome?),
             }
@@ -206,21 +239,23 @@ impl Node {
     }
 }
 
-/// The chunks of one object.
-pub(crate) type Filled = (Window, Vec<Blob>);
+/// The chunks of one object, by window.
+pub(crate) type Filled = Vec<(Window, Vec<Blob>)>;
 
 /// Gathers chunks until they fill an object.
 pub(crate) struct Packer {
     scratch: Scratch,
-    window: Window,
+    pub window: Window,
     chunks: Vec<Blob>,
     bytes: usize,
+    /// With the chunks that have been sent.
+    pub total_bytes: usize,
     sender: mpsc::UnboundedSender<Filled>,
 }
 
 impl Packer {
     pub fn new(scratch: Scratch, window: Window, sender: mpsc::UnboundedSender<Filled>) -> Self {
-        Self { scratch, window, chunks: Vec::new(), bytes: 0, sender }
+        Self { scratch, window, chunks: Vec::new(), bytes: 0, total_bytes: 0, sender }
     }
 
     pub fn push(&mut self, chunk: Bytes) -> std::result::Result<(), EngineError> {
@@ -228,17 +263,26 @@ impl Packer {
             self.flush()?;
         }
         self.bytes += chunk.len();
+        self.total_bytes += chunk.len();
         self.chunks.push(self.scratch.keep(chunk)?);
         Ok(())
     }
 
     pub fn flush(&mut self) -> std::result::Result<(), EngineError> {
-        if self.chunks.is_empty() {
+        let filled = self.take();
+        self.send(filled)
+    }
+
+    pub fn take(&mut self) -> Filled {
+        self.bytes = 0;
+        Vec::from_iter((!self.chunks.is_empty()).then(|| (self.window, std::mem::take(&mut self.chunks))))
+    }
+
+    pub fn send(&self, filled: Filled) -> std::result::Result<(), EngineError> {
+        if filled.is_empty() {
             return Ok(());
         }
-        self.bytes = 0;
-        let sent = self.sender.unbounded_send((self.window, std::mem::take(&mut self.chunks)));
-        sent.map_err(|_| EngineError::Local("the ingest was abandoned".into()))
+        self.sender.unbounded_send(filled).map_err(|_| EngineError::Local("the ingest was abandoned".into()))
     }
 }
 

@@ -39,3 +39,4 @@ pub use queries::Answer;
 pub use receipt::Receipt;
 pub use spool::{FileKind, FileStatus, SpoolDisk};
 pub use xorcast_catalog::{Config as LogConfig, LogIdentity};
+pub use xorcast_vault::FlashCopies;

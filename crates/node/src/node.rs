@@ -66,7 +66,15 @@ impl Node {
             std::io::ErrorKind::InvalidData => Error::invalid(error),
             _ => error.into(),
         })?;
-        let config = VaultConfig { s: policy.faults_max, r: policy.r, design: policy.fixed_design(), seed: log.seed };
+        let config = VaultConfig {
+            s: policy.faults_max,
+            r: policy.r,
+            design: policy.fixed_design(),
+            seed: log.seed,
+            flash_copies: policy.flash_copies.unwrap_or_default(),
+            // 96 of a box's 512 MiB.
+            memory_bytes_max: resources.scratch.budget().limit_bytes() / 4 * 3,
+        };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);
         let scratch = resources.scratch.clone();

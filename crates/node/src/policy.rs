@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xorcast_coding::{CELL_MEMBERS_MAX, Layout};
 use xorcast_model::{Design, Grid};
+use xorcast_vault::FlashCopies;
 
 use crate::{Error, Result};
 
@@ -26,6 +27,9 @@ pub struct Policy {
     /// segment's share is nearly full. See journal/standing-jobs.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub always_overhears: bool,
+    /// One, unless it is given.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flash_copies: Option<FlashCopies>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,6 +91,11 @@ fn by_keeper(packs: impl IntoIterator<Item = (ObjectId, Keeper)>) -> BTreeMap<No
     for (id, keeper) in packs {
         listed.entry(keeper.node).or_default().push((id.0.to_le_bytes(), keeper.shard));
     }
+    // Excerpts share their packs.
+    for packs in listed.values_mut() {
+        packs.sort_unstable();
+        packs.dedup();
+    }
     listed
 }
 
@@ -189,7 +194,7 @@ impl Vault {
     }
 
     /// `None` if the box is down, goes down, or takes longer than `wait`.
-    async fn while_up<T>(&self, node: NodeId, wait: Duration, call: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn while_up<T>(&self, node: NodeId, wait: Duration, call: impl Future<Output = T>) -> Option<T> {
         let (mut call, started) = (std::pin::pin!(call), Instant::now());
         while self.0.link.is_up(node) && started.elapsed() < wait {
             if let Ok(answer) = timeout(HEALTH_INTERVAL, &mut call).await {

@@ -88,9 +88,12 @@ impl Vault {
 
     /// `fetch`, with its airtime counted under `class`.
     async fn fetch_as(&self, class: Class, object: &Object, indexes: &[u32]) -> Result<Vec<Bytes>, VaultError> {
-        if let Some(&index) = indexes.iter().find(|&&index| index >= object.chunks) {
-            return Err(VaultError::NoSuchChunk { index, chunks: object.chunks });
-        }
+        let whole = object.whole();
+        let in_whole = |&index: &u32| {
+            let number = object.locate(index).map(|(_, number)| number).filter(|&number| number < whole.chunks);
+            number.ok_or(VaultError::NoSuchChunk { index, chunks: object.chunks })
+        };
+        let (indexes, object) = (indexes.iter().map(in_whole).collect::<Result<Vec<_>, _>>()?, &*whole);
         if indexes.is_empty() {
             return Ok(Vec::new());
         }

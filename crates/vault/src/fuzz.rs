@@ -4,7 +4,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_model::{Cell, Design, Keeper, NodeId, Object, ObjectId, Placement, wire};
 
+use crate::VaultConfig;
 use crate::keeper::{KeepChunks, own_pack};
+use crate::lean::{Copies, PackPolicy};
 use crate::pack::{self, Index, Manifest};
 use crate::shard::{Encoder, rebuild};
 
@@ -15,7 +17,12 @@ pub fn run(bytes: &[u8]) {
         let (header, body) = rest.split_at(rest.len().min(header_bytes.into()));
         read_pack(&pack::assemble(header, body));
     }
-    if let Some(kept) = own_pack(bytes, NodeId(1), &Default::default()) {
+    if let Some(kept) = own_pack(
+        bytes,
+        NodeId(1),
+        &Default::default(),
+        &PackPolicy::new(&VaultConfig { memory_bytes_max: 1 << 20, ..Default::default() }),
+    ) {
         read_pack(&kept.pack);
     }
     if let Some((numbers, chunk)) = bytes.split_first_chunk::<17>() {
@@ -50,8 +57,19 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let cell = Cell { members: (0..4).map(NodeId).collect(), design: Design::Subsets { r: 2 } };
     let keepers = (0..4).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
     let placement = Placement { cell, first_slot: 0, k: 2, shards: 4, keepers };
-    let object = Object { id: ObjectId(7), digest: manifest.digest(), chunks: 3, bytes: manifest.bytes(), placement };
-    let pack = pack::build(&object, &manifest, &chunks, NodeId(1), 1).to_vec();
+    let object = Object {
+        id: ObjectId(7),
+        digest: manifest.digest(),
+        chunks: 3,
+        bytes: manifest.bytes(),
+        placement,
+        excerpt: None,
+    };
+    let pack = pack::build(&object, &manifest, &chunks, 1, |chunk| chunk == 1).to_vec();
     let without_prefix = [&pack[4..5], &pack[pack::PREFIX_BYTES..]].concat();
-    vec![pack, without_prefix, wire::encode(&KeepChunks { object, job: None, topic: None, manifest, chunks }).into()]
+    vec![
+        pack,
+        without_prefix,
+        wire::encode(&KeepChunks { object, job: None, topic: None, copies: Copies::Unwanted, manifest, chunks }).into(),
+    ]
 }

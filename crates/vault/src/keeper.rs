@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Cpu, Digest, NodeId, Object, ObjectId, wire};
 use xorcast_net::{CallError, Link, Service};
 
+use crate::lean::{Copies, PackPolicy};
 use crate::listener::Listener;
-use crate::pack::{self, Manifest};
+use crate::pack::Manifest;
 use crate::shelf::Shelf;
 use crate::{KEEP_CHUNKS, KEEP_PACK, READ};
 
@@ -34,6 +35,7 @@ pub struct KeepChunks {
     pub object: Object,
     pub job: Option<Digest>,
     pub topic: Option<Digest>,
+    pub copies: Copies,
     pub manifest: Manifest,
     pub chunks: Vec<Bytes>,
 }
@@ -42,6 +44,7 @@ pub struct KeepChunks {
 #[derive(Serialize, Deserialize)]
 pub struct KeepPack {
     pub job: Option<Digest>,
+    pub is_lean: bool,
     pub pack: Bytes,
 }
 
@@ -100,17 +103,18 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     link.serve(KEEP_CHUNKS, move |_, request| {
         let ((shelf, cpu), listener) = (parts(), listener.clone());
         async move {
-            let kept: Kept = match cpu.brief(move || own_pack(&request, me, &listener)).await {
-                Some(KeepPack { job, pack }) => shelf.keep(pack, job, &cpu).await,
+            let policy = shelf.policy.clone();
+            let kept: Kept = match cpu.brief(move || own_pack(&request, me, &listener, &policy)).await {
+                Some(pack) => shelf.keep(pack, &cpu).await,
                 None => Err(Refusal::Malformed),
             };
             wire::encode(&kept)
         }
     });
     let parts = with_parts();
-    serve_typed(link, KEEP_PACK, move |KeepPack { job, pack }| {
+    serve_typed(link, KEEP_PACK, move |pack: KeepPack| {
         let (shelf, cpu) = parts();
-        async move { shelf.keep(pack, job, &cpu).await }
+        async move { shelf.keep(pack, &cpu).await }
     });
     let parts = with_parts();
     serve_typed(link, READ, move |asks: Vec<Ask>| {
@@ -119,11 +123,11 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu, listener: Listener) {
     });
 }
 
-pub fn own_pack(request: &[u8], me: NodeId, listener: &Listener) -> Option<KeepPack> {
-    let KeepChunks { object, job, topic, manifest, chunks } = wire::decode(request).ok()?;
+pub fn own_pack(request: &[u8], me: NodeId, listener: &Listener, policy: &PackPolicy) -> Option<KeepPack> {
+    let KeepChunks { object, job, topic, copies, manifest, chunks } = wire::decode(request).ok()?;
     listener.tell(topic, object.digest, &chunks);
-    let shard = object.placement.keepers.iter().find(|keeper| keeper.node == me)?.shard;
-    (object.placement.k > 0).then(|| KeepPack { job, pack: pack::build(&object, &manifest, &chunks, me, shard) })
+    let &keeper = object.placement.keepers.iter().find(|keeper| keeper.node == me)?;
+    (object.placement.k > 0).then(|| policy.pack(&object, &manifest, &chunks, keeper, job, copies))
 }
 
 /// It blocks.
@@ -132,6 +136,9 @@ pub fn answer(shelf: &Shelf, ask: &Ask) -> Answer {
     let piece = |item: &Item| {
         let index = index.as_ref()?;
         let &Item::Chunk(chunk) = item else { return Some(Piece::Whole(wire::encode(&index.header.manifest))) };
+        if let Some(copy) = shelf.policy.read(ask.id, index.digest, chunk) {
+            return Some(Piece::Whole(copy));
+        }
         let content = shelf.read_piece(index, chunk)?;
         Some(if index.piece(chunk)?.0.is_whole {
             Piece::Whole(content)

@@ -6,9 +6,12 @@
 mod asker;
 mod confirm;
 mod fetch;
+mod fresh;
 #[doc(hidden)]
 pub mod fuzz;
+mod holders;
 mod keeper;
+mod lean;
 mod listener;
 mod pack;
 mod peers;
@@ -37,6 +40,7 @@ use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
 pub use confirm::{Audit, Generation, Look, packs_of};
+pub use fresh::Freshness;
 pub use listener::Broadcast;
 pub use plan::margin;
 pub use reader::HeldReader;
@@ -55,6 +59,7 @@ const SLOTS: Service = Service(35);
 const AUDIT: Service = Service(36);
 const RESTORE: Service = Service(37);
 const ROLL_CALL: Service = Service(38);
+const LACKING_COPIES: Service = Service(39);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -66,6 +71,23 @@ pub struct VaultConfig {
     pub design: Option<Design>,
     /// For object IDs. It should differ from run to run of a box.
     pub seed: u64,
+    pub flash_copies: FlashCopies,
+    /// For the copies that are not on flash. Those of a window that outgrows it are written after all.
+    pub memory_bytes_max: usize,
+}
+
+/// How many whole copies of a window's input are written to flash, beside the shards that make it safe. With fewer than
+/// all, the r copies stay in memory while the window is fresh. `journal/flash.md` has the figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FlashCopies {
+    /// Writes a quarter less than `One`, but a job over an old window first rebuilds all of it. For very small flash.
+    None,
+    /// A job over an old window runs as if r were 1.
+    #[default]
+    One,
+    /// Old windows are as fast as fresh ones, for twice the writes. For boxes with an SSD, or grids that mostly query the past.
+    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,10 +135,11 @@ struct Inner {
 
 impl Vault {
     pub async fn open(config: VaultConfig, link: Link, disk: Arc<dyn Disk>, cpu: Cpu) -> io::Result<Self> {
-        let shelf = Arc::new(shelf::Shelf::open(disk).await?);
+        let shelf = Arc::new(shelf::Shelf::open(disk, &config).await?);
         let listener = listener::Listener::default();
         keeper::serve(&link, &shelf, &cpu, listener.clone());
         confirm::serve(&link, &shelf, &cpu);
+        holders::serve(&link, &shelf);
         slots::serve(&link);
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
@@ -141,7 +164,13 @@ impl Vault {
 
     /// This box's whole copy of a chunk, unless it is missing or damaged. It blocks for the disk.
     pub fn read_held(&self, object: &Object, chunk: u32) -> Option<Bytes> {
-        self.0.shelf.read_whole(object.id, object.digest, chunk)
+        let (digest, chunk) = object.locate(chunk)?;
+        self.0.shelf.read_whole(object.id, digest, chunk)
+    }
+
+    /// Frees the memory that copies take, for a box that needs it more. That costs later jobs time.
+    pub fn drop_copies_in_memory(&self) {
+        self.0.shelf.policy.memory().clear();
     }
 
     /// Frees this box's packs of the job's intermediate results.

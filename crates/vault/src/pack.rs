@@ -2,10 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId, Object, ObjectId, wire};
+use xorcast_model::{Digest, Object, ObjectId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::plan::Holding;
 use crate::shard::{Encoder, shard_bytes};
 use crate::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX};
 
@@ -64,13 +63,19 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
     (xxh3_64(bytes) as u32).to_le_bytes()
 }
 
-/// The pack that `node` keeps.
-pub fn build(object: &Object, manifest: &Manifest, chunks: &[Bytes], node: NodeId, shard: u8) -> Bytes {
-    let (k, holding) = (object.placement.k, Holding::of(&object.placement));
+/// A pack with some chunks whole, and one shard of each of the rest.
+pub fn build(
+    object: &Object,
+    manifest: &Manifest,
+    chunks: &[Bytes],
+    shard: u8,
+    is_whole: impl Fn(u32) -> bool,
+) -> Bytes {
+    let k = object.placement.k;
     let encoder = Encoder::new(k, shard);
     let (mut body, mut pieces) = (Vec::new(), Vec::with_capacity(chunks.len()));
     for (index, chunk) in (0..).zip(chunks) {
-        let (start, is_whole) = (body.len(), holding.is_whole(index, node));
+        let (start, is_whole) = (body.len(), is_whole(index));
         if is_whole {
             body.extend_from_slice(chunk)
         } else {
@@ -135,7 +140,7 @@ impl Index {
 
 #[cfg(test)]
 mod tests {
-    use xorcast_model::{Cell, Design, Placement};
+    use xorcast_model::{Cell, Design, NodeId, Placement};
 
     use super::*;
 
@@ -145,8 +150,9 @@ mod tests {
         let manifest = Manifest::of(&chunks);
         let cell = Cell { members: (0..3).map(NodeId).collect(), design: Design::Subsets { r: 1 } };
         let placement = Placement { cell, first_slot: 0, k: 2, shards: 3, keepers: Vec::new() };
-        let object = Object { id: ObjectId(7), digest: manifest.digest(), chunks: 4, bytes: 27, placement };
-        let pack = build(&object, &manifest, &chunks, NodeId(2), 2);
+        let object =
+            Object { id: ObjectId(7), digest: manifest.digest(), chunks: 4, bytes: 27, placement, excerpt: None };
+        let pack = build(&object, &manifest, &chunks, 2, |chunk| chunk == 2);
         assert_eq!(Index::verify(&pack).unwrap().digest, object.digest);
         for bit in 0..pack.len() * 8 {
             let mut damaged = pack.to_vec();

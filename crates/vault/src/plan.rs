@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 use serde::Serialize;
 use xorcast_coding::{CELL_MEMBERS_MAX, Layout, Mask};
-use xorcast_model::{Cell, Grid, NodeId, Object, Placement, SegmentId, wire};
+use xorcast_model::{Cell, Design, Grid, NodeId, Object, Placement, SegmentId, wire};
 
 use crate::{Purpose, VaultConfig};
 
@@ -63,6 +63,19 @@ impl<'a> Holding<'a> {
     }
 }
 
+/// Whether keepers may leave copies out of their packs: only where the cell's shards outlast the copies anyway.
+pub fn may_be_lean(Placement { cell, k, .. }: &Placement) -> bool {
+    let (Design::Subsets { r } | Design::Resolvable { r }) = cell.design;
+    *k > 1 && r > 1 && cell.members.len() + 1 >= usize::from(*k) + usize::from(r)
+}
+
+/// Says which member's lean pack has a chunk whole.
+pub fn with_one_holder(placement: &Placement) -> Placement {
+    let mut placement = placement.clone();
+    placement.cell.design = Design::Subsets { r: 1 };
+    placement
+}
+
 /// How many more boxes can be lost, whichever they are, with every chunk still readable. Negative if one is not now.
 pub fn margin(object: &Object, is_lost: impl Fn(NodeId) -> bool) -> i32 {
     let placement = &object.placement;
@@ -71,7 +84,7 @@ pub fn margin(object: &Object, is_lost: impl Fn(NodeId) -> bool) -> i32 {
     let by_shards = keepers().count() as i32 - i32::from(placement.k);
     let holding = Holding::of(placement);
     // No chunk has more than r whole copies, so most objects need no look at their chunks.
-    if holding.layout.is_some_and(|layout| by_shards + 1 >= layout.r().into()) {
+    if may_be_lean(placement) || holding.layout.is_some_and(|layout| by_shards + 1 >= layout.r().into()) {
         return by_shards;
     }
     let place = |node| placement.cell.members.iter().position(|&member| member == node);

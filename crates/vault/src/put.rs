@@ -6,14 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_coding::Layout;
-use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement};
+use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, Window};
 use xorcast_net::Class;
 
 use crate::keeper::Refusal;
+use crate::lean::Copies;
 use crate::pack::Manifest;
 use crate::plan::{Code, Supply, choose_code, spares_wanted};
 use crate::spread::Spread;
-use crate::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError};
+use crate::{Freshness, OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError};
 
 /// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
 const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
@@ -24,6 +25,7 @@ pub struct Content {
     pub manifest: Manifest,
     pub job: Option<Digest>,
     pub topic: Option<Digest>,
+    pub copies: Copies,
     pub is_urgent: bool,
     pub protection: Protection,
     pub class: Class,
@@ -48,6 +50,31 @@ impl Vault {
         topic: Option<Digest>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
+        self.put_with(chunks, purpose, design, topic, Copies::OnFlash, is_urgent).await
+    }
+
+    /// `put_by` for a window's input, whose copies may stay off the flash. Without `fresh`, no job is waiting for them.
+    pub async fn put_input(
+        &self,
+        chunks: Vec<Bytes>,
+        window: Window,
+        design: Option<Design>,
+        fresh: Option<Freshness>,
+        is_urgent: bool,
+    ) -> Result<Object, VaultError> {
+        let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
+        self.put_with(chunks, Purpose::Input { window }, design, topic, copies, is_urgent).await
+    }
+
+    async fn put_with(
+        &self,
+        chunks: Vec<Bytes>,
+        purpose: Purpose,
+        design: Option<Design>,
+        topic: Option<Digest>,
+        copies: Copies,
+        is_urgent: bool,
+    ) -> Result<Object, VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > OBJECT_BYTES_MAX || count > OBJECT_CHUNKS_MAX {
             return Err(VaultError::TooLarge { bytes: bytes as u64, chunks: count as u64 });
@@ -69,7 +96,7 @@ impl Vault {
         let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
         self.0.listener.tell(topic, manifest.digest(), &chunks);
-        let content = Arc::new(Content { chunks, manifest, job, topic, is_urgent, protection, class });
+        let content = Arc::new(Content { chunks, manifest, job, topic, copies, is_urgent, protection, class });
         self.place(&content, &cell, first_slot, Failures::new()).await
     }
 
@@ -100,6 +127,7 @@ impl Vault {
                     shards: cell.members.len() as u8,
                     keepers: Vec::new(),
                 },
+                excerpt: None,
             };
             match Spread::new(self, content, object, failures).run(&targets).await {
                 Ok(object) => return Ok(object),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use xorcast_model::{Object, ObjectId};
+use xorcast_model::{Digest, Object, ObjectId};
 use xorcast_store::Reader;
 
 use crate::Vault;
@@ -23,17 +23,18 @@ impl HeldReader {
 
     /// As [`Vault::read_held`].
     pub fn read(&self, object: &Object, chunk: u32) -> Option<Bytes> {
+        let (digest, number) = object.locate(chunk)?;
+        let in_memory = self.vault.0.shelf.policy.read(object.id, digest, number);
         // The pack may have been replaced since it was opened, so only a fresh read can tell that it is damaged.
-        self.read_open(object, chunk).or_else(|| self.vault.read_held(object, chunk))
+        in_memory.or_else(|| self.read_open(object.id, digest, number)).or_else(|| self.vault.read_held(object, chunk))
     }
 
-    fn read_open(&self, object: &Object, chunk: u32) -> Option<Bytes> {
+    fn read_open(&self, id: ObjectId, digest: Digest, chunk: u32) -> Option<Bytes> {
         let shelf = &self.vault.0.shelf;
-        let index = shelf.index(object.id).filter(|index| index.digest == object.digest)?;
+        let index = shelf.index(id).filter(|index| index.digest == digest)?;
         let (piece, range) = index.piece(chunk).filter(|(piece, _)| piece.is_whole)?;
-        let open = self.packs.lock().get(&object.id).cloned();
-        let read = open
-            .or_else(|| shelf.reader(object.id).inspect(|it| drop(self.packs.lock().insert(object.id, it.clone()))))?;
+        let open = self.packs.lock().get(&id).cloned();
+        let read = open.or_else(|| shelf.reader(id).inspect(|it| drop(self.packs.lock().insert(id, it.clone()))))?;
         read(range.start as u64, range.len()).ok().filter(|content| piece.matches(content))
     }
 }

@@ -11,10 +11,13 @@ use tokio::time::Instant;
 use xorcast_model::{Cpu, Digest, ObjectId};
 use xorcast_store::{Disk, Reader};
 
-use crate::keeper::Refusal;
+use crate::VaultConfig;
+use crate::keeper::{KeepPack, Refusal};
+use crate::lean::PackPolicy;
 use crate::pack::{Index, PREFIX_BYTES};
 
 const FOLDER: &str = "packs";
+const LEAN_SUFFIX: &str = ".lean";
 /// Packs leave this much of the disk to the log.
 const RESERVED_BYTES: u64 = 64 << 20;
 /// At 29 bytes a chunk, the cached indexes take about 12 MB.
@@ -28,19 +31,24 @@ pub struct PackInfo {
     pub id: ObjectId,
     /// The job whose intermediate result this is.
     pub job: Option<Digest>,
+    /// It leaves out the copies that this box is to map.
+    pub is_lean: bool,
     pub bytes: u64,
 }
 
 impl PackInfo {
     fn name(&self) -> String {
-        format!("{FOLDER}/{:016x}{}", self.id.0, self.job.map(|job| format!("-{job}")).unwrap_or_default())
+        let job = self.job.map(|job| format!("-{job}")).unwrap_or_default();
+        format!("{FOLDER}/{:016x}{job}{}", self.id.0, if self.is_lean { LEAN_SUFFIX } else { "" })
     }
 
     fn parse(name: &str, bytes: u64) -> Option<Self> {
-        let mut parts = name.strip_prefix(FOLDER)?.strip_prefix('/')?.split('-');
+        let stem = name.strip_suffix(LEAN_SUFFIX);
+        let mut parts = stem.unwrap_or(name).strip_prefix(FOLDER)?.strip_prefix('/')?.split('-');
         let id = ObjectId(u64::from_str_radix(parts.next()?, 16).ok()?);
         let job = parts.next().map(|job| u128::from_str_radix(job, 16)).transpose().ok()?;
-        Some(Self { id, job: job.map(|job| Digest(job.to_be_bytes())), bytes }).filter(|pack| pack.name() == name)
+        Some(Self { id, job: job.map(|job| Digest(job.to_be_bytes())), is_lean: stem.is_some(), bytes })
+            .filter(|pack| pack.name() == name)
     }
 }
 
@@ -77,18 +85,24 @@ struct State {
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     state: Mutex<State>,
+    pub policy: PackPolicy,
 }
 
 impl Shelf {
-    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub async fn open(disk: Arc<dyn Disk>, config: &VaultConfig) -> io::Result<Self> {
         let files = disk.list(FOLDER).await?;
         let packs = files.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes));
         let entries = packs.map(|info| (info.id, Entry::new(info))).collect();
-        Ok(Self { disk, state: Mutex::new(State { entries, ..State::default() }) })
+        Ok(Self { disk, state: Mutex::new(State { entries, ..State::default() }), policy: PackPolicy::new(config) })
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
         self.state.lock().entries.get(&id).is_some_and(|entry| !entry.is_damaged)
+    }
+
+    /// Whether this box has a pack of the object, but not the copies that it is to map.
+    pub fn lacks_copies(&self, id: ObjectId) -> bool {
+        self.with_entry(id, |entry| entry.info.is_lean) == Some(true) && !self.policy.memory().has(id)
     }
 
     /// The shard in an undamaged pack, if that is known without reading it.
@@ -131,7 +145,8 @@ impl Shelf {
 
     /// Stores a pack durably, and returns its shard's number. An intact pack of the object is never replaced, since
     /// the log may list it: then the number is that pack's.
-    pub async fn keep(self: &Arc<Self>, pack: Bytes, job: Option<Digest>, cpu: &Cpu) -> Result<u8, Refusal> {
+    pub async fn keep(self: &Arc<Self>, request: KeepPack, cpu: &Cpu) -> Result<u8, Refusal> {
+        let KeepPack { job, is_lean, pack } = request;
         let index = Index::parse(&pack).filter(|index| index.pack_bytes() == pack.len() as u64);
         let index = index.ok_or(Refusal::Malformed)?;
         let (id, shard) = (index.header.id, index.header.shard);
@@ -141,7 +156,9 @@ impl Shelf {
                 let is_same = old.digest == index.digest && old.header.k == index.header.k;
                 return if is_same { Ok(old.header.shard) } else { Err(Refusal::Malformed) };
             }
-            let info = PackInfo { id, job, bytes: pack.len() as u64 };
+            // A damaged pack is written over, under its name.
+            let is_lean = shelf.with_entry(id, |entry| entry.info.is_lean).unwrap_or(is_lean);
+            let info = PackInfo { id, job, is_lean, bytes: pack.len() as u64 };
             if shelf.disk.free_bytes().await? < RESERVED_BYTES + info.bytes {
                 return Err(Refusal::DiskFull);
             }
@@ -161,6 +178,7 @@ impl Shelf {
         let shelf = self.clone();
         let remove = async move {
             let Entry { info, .. } = shelf.state.lock().entries.remove(&id)?;
+            shelf.policy.memory().remove(id);
             if let Err(error) = shelf.disk.remove(&info.name()).await {
                 tracing::warn!(pack = info.name(), %error, "cannot remove a pack");
                 shelf.state.lock().entries.insert(id, Entry::new(info));
@@ -257,6 +275,9 @@ impl Shelf {
     }
 
     pub fn read_whole(&self, id: ObjectId, digest: Digest, chunk: u32) -> Option<Bytes> {
+        if let Some(copy) = self.policy.read(id, digest, chunk) {
+            return Some(copy);
+        }
         let index = self.index(id).filter(|index| index.digest == digest)?;
         index.piece(chunk)?.0.is_whole.then(|| self.read_piece(&index, chunk))?
     }

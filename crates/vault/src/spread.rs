@@ -13,9 +13,9 @@ use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
 use xorcast_model::{Keeper, NodeId, Object, wire};
 
-use crate::keeper::{KeepChunks, KeepPack, Kept, Refusal, reply};
+use crate::keeper::{KeepChunks, Kept, Refusal, reply};
 use crate::put::{Content, Failures};
-use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault, pack};
+use crate::{KEEP_CHUNKS, KEEP_PACK, Protection, Vault};
 
 // A busy segment delays all boxes alike, so a box is judged against its peers: each wait counts from the latest
 // answer, and grows with the time that the first answer took.
@@ -325,24 +325,26 @@ impl<'a> Spread<'a> {
             let nodes: Vec<_> = asked.placement.keepers.iter().map(|keeper| keeper.node).collect();
             let (link, cpu, content, asked) = (link.clone(), cpu.clone(), content.clone(), asked.clone());
             let call = async move {
-                let Content { job, topic, class, .. } = *content;
+                let Content { job, topic, copies, class, .. } = *content;
                 let (object, manifest, chunks) = ((*asked).clone(), content.manifest.clone(), content.chunks.clone());
                 let request =
-                    cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, manifest, chunks })).await;
+                    cpu.brief(move || wire::encode(&KeepChunks { object, job, topic, copies, manifest, chunks })).await;
                 link.multicall(&nodes, KEEP_CHUNKS, class, request).map(|(node, kept)| (node, reply(kept).flatten()))
             };
             self.answers.push(call.flatten_stream().boxed());
         }
-        for Keeper { node, shard } in direct {
+        for keeper @ Keeper { node, .. } in direct {
             let (vault, content, asked) = (self.vault.0.clone(), content.clone(), asked.clone());
             let call = async move {
-                let Content { job, class, .. } = *content;
-                let pack =
-                    vault.cpu.brief(move || pack::build(&asked, &content.manifest, &content.chunks, node, shard)).await;
-                if node == vault.link.id() {
-                    return (node, vault.shelf.keep(pack, job, &vault.cpu).await);
+                let Content { job, copies, class, .. } = *content;
+                let (policy, is_own) = (vault.shelf.policy.clone(), node == vault.link.id());
+                let copies = if is_own { copies } else { copies.in_a_pack() };
+                let build = move || policy.pack(&asked, &content.manifest, &content.chunks, keeper, job, copies);
+                let pack = vault.cpu.brief(build).await;
+                if is_own {
+                    return (node, vault.shelf.keep(pack, &vault.cpu).await);
                 }
-                let call = vault.link.call(node, KEEP_PACK, class, wire::encode(&KeepPack { job, pack }));
+                let call = vault.link.call(node, KEEP_PACK, class, wire::encode(&pack));
                 (node, reply(call.await).flatten())
             };
             self.answers.push(stream::once(call).boxed());

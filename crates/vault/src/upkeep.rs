@@ -11,6 +11,7 @@ use xorcast_model::{NodeId, Object, ObjectId, wire};
 use xorcast_net::Class;
 
 use crate::keeper::{Refusal, reply, serve_typed};
+use crate::lean::Copies;
 use crate::pack::Manifest;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
@@ -60,6 +61,20 @@ impl Vault {
         protection: Protection,
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Result<Object, VaultError> {
+        // A pack with less than the whole would pass for a keeper of the other excerpts too.
+        let whole = self.restore_whole(&object.whole(), protection, is_lost).await?;
+        Ok(match object.excerpt {
+            Some(excerpt) => whole.excerpt(excerpt.first_chunk, object.chunks, object.bytes),
+            None => whole,
+        })
+    }
+
+    async fn restore_whole(
+        &self,
+        object: &Object,
+        protection: Protection,
+        is_lost: impl Fn(NodeId) -> bool,
+    ) -> Result<Object, VaultError> {
         let mut left = object.clone();
         left.placement.keepers.retain(|keeper| !is_lost(keeper.node));
         let cell = &object.placement.cell;
@@ -77,6 +92,7 @@ impl Vault {
             manifest,
             job: None,
             topic: None,
+            copies: Copies::Unwanted,
             is_urgent: false,
             protection,
             class: Class::Repair,

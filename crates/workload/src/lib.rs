@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 
 pub use folder::{Progress, Written};
 pub use grid::Shape;
-pub use readings::Meters;
+pub use readings::{Filing, Meters};
 pub use terasort::TeraSort;
 
 pub const SCHEMA_SQL: &str = include_str!("../../../examples/schema.sql");

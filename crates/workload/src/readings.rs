@@ -19,7 +19,7 @@ use crate::meter::Meter;
 use crate::{BARE_SCHEMA_SQL, FEEDER_LOAD_SQL, SCHEMA_SQL, WINDOW_S, WINDOW_START_UNIX_S, random_for, register};
 
 const BOXES_MAX: usize = 65_536;
-const MINUTES: usize = WINDOW_S / 60;
+const DAY_S: usize = 86_400;
 const LOST_SHARE: f64 = 0.01;
 const CORRECTED_SHARE: f64 = 0.005;
 const CORRECTION_DELAY_S: f64 = 120.0;
@@ -37,8 +37,25 @@ pub struct Meters {
     pub seed: u64,
     /// Writes only these boxes' files, which are the same as in the whole.
     pub boxes: Option<Range<usize>>,
-    /// Writes all but the last minute as Parquet, which has the same rows in a seventh of the space.
+    /// Writes all but the last file as Parquet, which has the same rows in a seventh of the space.
     pub is_compact: bool,
+}
+
+/// How a collector writes its readings down.
+#[derive(Clone, Copy, Debug)]
+pub struct Filing {
+    /// Of the 15 minutes that the readings fill.
+    pub start_unix_s: i64,
+    /// Each file has the rows that arrived in this time.
+    pub file_s: usize,
+    /// This share of each file's rows is from some window of the day before.
+    pub late_share: f64,
+}
+
+impl Default for Filing {
+    fn default() -> Self {
+        Self { start_unix_s: WINDOW_START_UNIX_S, file_s: 60, late_share: 0.0 }
+    }
 }
 
 struct Arrival {
@@ -57,16 +74,22 @@ impl Meters {
 
     /// The same readings, in the 15 minutes from this time on.
     pub fn write_from(&self, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
-        self.write_as(false, start_unix_s, dir, progress)
+        self.write_as(Filing { start_unix_s, ..Filing::default() }, dir, progress)
+    }
+
+    pub fn write_as(&self, filing: Filing, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        self.write_all(false, filing, dir, progress)
     }
 
     /// The same readings without their feeders, which the job then takes from the table in `lookup.sql` and
     /// `lookup.csv`. Its answer is the same.
-    pub fn write_with_lookup(&self, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
-        self.write_as(true, start_unix_s, dir, progress)
+    pub fn write_with_lookup(&self, filing: Filing, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        self.write_all(true, filing, dir, progress)
     }
 
-    fn write_as(&self, has_lookup: bool, start_unix_s: i64, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+    fn write_all(&self, has_lookup: bool, filing: Filing, dir: &Path, progress: Progress<'_>) -> io::Result<Written> {
+        require(WINDOW_S.is_multiple_of(filing.file_s), "a file's seconds must divide 900")?;
+        require((0.0..=1.0).contains(&filing.late_share), "the share of late rows must be from 0 to 1")?;
         let box_count = self.segments.saturating_mul(self.nodes_per_segment);
         let boxes = self.boxes.clone().unwrap_or(0..box_count);
         let meter_count = (self.rows / WINDOW_S as u64).max(1);
@@ -80,7 +103,7 @@ impl Meters {
             ),
             false => (SCHEMA_SQL, FEEDER_LOAD_SQL.to_owned()),
         };
-        let folder = Folder::create(dir, definition, &job, boxes.len() * MINUTES, progress)?;
+        let folder = Folder::create(dir, definition, &job, boxes.len() * WINDOW_S / filing.file_s, progress)?;
         let schema = Table::parse(definition).map_err(io::Error::other)?.schema();
         let heard = lay_out(self.segments, self.nodes_per_segment, meter_count as usize, self.shape, self.seed);
         if has_lookup {
@@ -89,13 +112,13 @@ impl Meters {
         boxes
             .into_par_iter()
             .with_max_len(1)
-            .try_for_each(|node| self.write_box(start_unix_s, node, &heard[node], &schema, &folder))?;
+            .try_for_each(|node| self.write_box(filing, node, &heard[node], &schema, &folder))?;
         Ok(folder.finish())
     }
 
     fn write_box(
         &self,
-        start_unix_s: i64,
+        Filing { start_unix_s, file_s, late_share }: Filing,
         node: usize,
         sites: &[Site],
         schema: &SchemaRef,
@@ -105,23 +128,29 @@ impl Meters {
         let mut meters: Vec<_> = sites.iter().map(|site| Meter::new(self.seed, site.meter_number)).collect();
         let names: Vec<_> = sites.iter().map(Site::names).collect();
         let mut arrivals: Vec<Vec<Arrival>> = (0..WINDOW_S).map(|_| Vec::new()).collect();
-        for minute in 0..MINUTES {
+        let mut late_random = random_for(self.seed, "late", node);
+        let mut late_s = || {
+            let is_late = late_share > 0.0 && late_random.random_bool(late_share);
+            if is_late { (late_random.random_range(1..=DAY_S / WINDOW_S) * WINDOW_S) as i64 } else { 0 }
+        };
+        let files = WINDOW_S / file_s;
+        for file in 0..files {
             let mut row_count = 0;
-            let seconds = (minute * 60..(minute + 1) * 60).map(|second| {
+            let seconds = (file * file_s..(file + 1) * file_s).map(|second| {
                 for (site, meter) in meters.iter_mut().enumerate() {
                     send(meter.read(), site, second, random, &mut arrivals);
                 }
                 let mut rows = std::mem::take(&mut arrivals[second]);
                 rows.sort_by_key(|row| row.fraction);
                 row_count += rows.len();
-                batch(start_unix_s, &rows, &names, schema)
+                batch(|| start_unix_s - late_s(), &rows, &names, schema)
             });
-            let (ending, content) = if self.is_compact && minute + 1 < MINUTES {
+            let (ending, content) = if self.is_compact && file + 1 < files {
                 ("parquet", parquet(schema, seconds)?)
             } else {
                 ("csv", csv(schema, seconds)?)
             };
-            folder.write(node, minute, ending, &content, row_count)?;
+            folder.write(node, file, ending, &content, row_count)?;
         }
         Ok(())
     }
@@ -161,8 +190,13 @@ fn send(values: [i32; 3], site: usize, second: usize, random: &mut SmallRng, arr
     }
 }
 
-fn batch(start_unix_s: i64, rows: &[Arrival], names: &[[String; 2]], schema: &SchemaRef) -> RecordBatch {
-    let times = rows.iter().map(|row| (start_unix_s + i64::from(row.second)) * 1_000_000);
+fn batch(
+    mut start_unix_s: impl FnMut() -> i64,
+    rows: &[Arrival],
+    names: &[[String; 2]],
+    schema: &SchemaRef,
+) -> RecordBatch {
+    let times = rows.iter().map(|row| (start_unix_s() + i64::from(row.second)) * 1_000_000);
     let name = |index: usize| StringArray::from_iter_values(rows.iter().map(|row| &names[row.site as usize][index]));
     let mut columns: Vec<ArrayRef> =
         vec![Arc::new(TimestampMicrosecondArray::from_iter_values(times)), Arc::new(name(0))];

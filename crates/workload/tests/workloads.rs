@@ -10,7 +10,7 @@ use arrow::datatypes::TimestampMicrosecondType;
 use tempfile::tempdir;
 use xorcast_model::Window;
 use xorcast_table::Table;
-use xorcast_workload::{Meters, Shape, TeraSort, WINDOW, WINDOW_START_UNIX_S};
+use xorcast_workload::{Meters, Shape, TeraSort, WINDOW};
 
 fn meters(shape: Shape) -> Meters {
     Meters { segments: 4, nodes_per_segment: 2, rows: 900_000, shape, seed: 7, boxes: None, is_compact: false }
@@ -39,7 +39,7 @@ fn rows(files: &BTreeMap<PathBuf, String>) -> impl Iterator<Item = (usize, Vec<&
 #[test]
 fn the_lookup_gives_each_reading_the_feeder_that_it_would_have_carried() {
     let (small, dir) = (Meters { rows: 50_000, ..meters(Shape::Metro) }, tempdir().unwrap());
-    small.write_with_lookup(WINDOW_START_UNIX_S, dir.path(), &|_, _| ()).unwrap();
+    small.write_with_lookup(Default::default(), dir.path(), &|_, _| ()).unwrap();
     let (lookup, bare, whole) =
         (fs::read_to_string(dir.path().join("lookup.csv")).unwrap(), files(dir.path()), made(&small));
     let feeders: BTreeMap<_, _> = lookup.lines().skip(1).flat_map(|line| line.split_once(',')).collect();

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
-use xorcast_workload::{Meters, Shape, TeraSort, WINDOW_START_UNIX_S};
+use xorcast_workload::{Filing, Meters, Shape, TeraSort};
 
 use crate::progress::Step;
 
@@ -33,23 +33,21 @@ pub struct Recipe {
     /// Only these boxes' files are needed.
     pub boxes: Option<Range<usize>>,
     pub is_compact: bool,
-    /// Of the readings, in place of their usual time.
-    pub start_unix_s: Option<i64>,
+    pub filing: Filing,
 }
 
 impl Recipe {
     /// Writes `input/`, `schema.sql` and `job.sql` into `dir`.
     pub async fn write(self, dir: &Path) -> Result<()> {
-        let Self { workload, size, rows, shape, seed, boxes, is_compact, start_unix_s } = self;
+        let Self { workload, size, rows, shape, seed, boxes, is_compact, filing } = self;
         let (segments, nodes_per_segment, dir) = (usize::from(size.0), usize::from(size.1), dir.to_owned());
         let work = tokio::task::spawn_blocking(move || {
             let step = Step::begin("Making the input");
             let progress = |done, total| step.show_share(done, total);
             let meters = Meters { segments, nodes_per_segment, rows, shape, seed, boxes, is_compact };
-            let start_unix_s = start_unix_s.unwrap_or(WINDOW_START_UNIX_S);
             let written = match workload {
-                Workload::Meters => meters.write_from(start_unix_s, &dir, &progress),
-                Workload::Lookup => meters.write_with_lookup(start_unix_s, &dir, &progress),
+                Workload::Meters => meters.write_as(filing, &dir, &progress),
+                Workload::Lookup => meters.write_with_lookup(filing, &dir, &progress),
                 Workload::Terasort => {
                     TeraSort { boxes: segments * nodes_per_segment, rows, seed }.write(&dir, &progress)
                 }

@@ -20,6 +20,7 @@ pub struct Delivery {
     /// A file without rows is remembered for as long as this window is.
     pub arrived_in: Window,
     /// The file's rows, by window. A pushed file has one part.
+    #[serde(with = "super::delivered_parts")]
     pub parts: Vec<(Window, File)>,
     /// With these parts, all of the file is in. Only then is it acknowledged.
     pub is_complete: bool,

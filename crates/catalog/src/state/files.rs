@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId, Object, SegmentId, Window, wire};
+use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
 
 use super::Position;
+use super::late_listings::{Layers, pack, unpack};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
@@ -73,6 +74,18 @@ pub(super) type FileMap = BTreeMap<(NodeId, String), Listed>;
 pub(super) enum Shelf {
     Open(Arc<FileMap>),
     Packed(Bytes),
+    Layered(Arc<Layers>),
+}
+
+impl Shelf {
+    fn files(&self) -> Cow<'_, FileMap> {
+        let keyed = |it: Listed| ((it.file.node, it.file.name.clone()), it);
+        match self {
+            Self::Open(files) => Cow::Borrowed(files),
+            Self::Packed(bytes) => Cow::Owned(unpack(bytes).into_iter().map(keyed).collect()),
+            Self::Layered(layers) => Cow::Owned(layers.listings().map(keyed).collect()),
+        }
+    }
 }
 
 impl Default for Shelf {
@@ -108,7 +121,16 @@ impl WindowFiles {
     pub fn add(&mut self, file: File, now: Position) {
         self.totals.add(&file);
         self.changed_at = now;
-        self.open(now).insert((file.node, file.name.clone()), Listed { added_at: now, file });
+        if file.objects.first().is_none_or(|object| object.excerpt.is_none()) {
+            self.open(now).insert((file.node, file.name.clone()), Listed { added_at: now, file });
+            return;
+        }
+        let mut layers = match std::mem::take(&mut self.shelf) {
+            Shelf::Layered(layers) => layers,
+            other => Layers::of(&other.files()),
+        };
+        Arc::make_mut(&mut layers).add(Listed { added_at: now, file });
+        (self.shelf, self.opened_at) = (Shelf::Layered(layers), now);
     }
 
     pub fn add_with_strays(&mut self, file: File, set_aside_rows: u64, now: Position) {
@@ -162,6 +184,9 @@ impl WindowFiles {
     }
 
     pub fn get(&self, node: NodeId, name: &str) -> Option<File> {
+        if matches!(&self.shelf, Shelf::Layered(layers) if !layers.may_have(node, name)) {
+            return None;
+        }
         self.files().get(&(node, name.to_owned())).map(|listed| listed.file.clone())
     }
 
@@ -175,13 +200,7 @@ impl WindowFiles {
     }
 
     pub fn files(&self) -> Cow<'_, FileMap> {
-        match &self.shelf {
-            Shelf::Open(files) => Cow::Borrowed(files),
-            Shelf::Packed(bytes) => {
-                let files: Vec<Listed> = wire::decode_compressed(bytes).expect("`pack` wrote it");
-                Cow::Owned(files.into_iter().map(|it| ((it.file.node, it.file.name.clone()), it)).collect())
-            }
-        }
+        self.shelf.files()
     }
 
     pub fn open(&mut self, now: Position) -> &mut FileMap {
@@ -191,7 +210,7 @@ impl WindowFiles {
         }
         match &mut self.shelf {
             Shelf::Open(files) => Arc::make_mut(files),
-            Shelf::Packed(_) => unreachable!("it was just opened"),
+            _ => unreachable!("it was just opened"),
         }
     }
 
@@ -200,6 +219,6 @@ impl WindowFiles {
     }
 
     pub fn pack(&mut self) {
-        self.shelf = Shelf::Packed(wire::encode_compressed(&self.files().values().collect::<Vec<_>>()));
+        self.shelf = Shelf::Packed(pack(self.files().values()));
     }
 }

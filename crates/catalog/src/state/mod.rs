@@ -3,6 +3,7 @@
 mod box_ledger;
 mod command;
 mod content;
+mod delivered_parts;
 mod delivery;
 mod digest_map;
 mod files;
@@ -12,6 +13,7 @@ mod job;
 mod job_book;
 mod jobs;
 mod label;
+mod late_listings;
 mod ledger;
 mod objects;
 mod queries;

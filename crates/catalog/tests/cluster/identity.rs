@@ -17,7 +17,14 @@ fn output(content: &str) -> Output {
     let keepers = HOLDERS.map(|node| Keeper { node, shard: 0 }).into();
     let cell = Cell { members: HOLDERS.into(), design: Design::Subsets { r: 2 } };
     let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers };
-    let object = Object { id: ObjectId(1), digest: Digest::of(content.as_bytes()), chunks: 1, bytes: 1, placement };
+    let object = Object {
+        id: ObjectId(1),
+        digest: Digest::of(content.as_bytes()),
+        chunks: 1,
+        bytes: 1,
+        placement,
+        excerpt: None,
+    };
     Output { parts: vec![OutputPart { object, bytes: 1 }] }
 }
 

@@ -10,7 +10,7 @@ pub fn object(id: u64) -> Object {
     let cell = Cell { members: (0..25).map(NodeId).collect(), design: Design::Subsets { r: 3 } };
     let keepers = (0..25).map(|shard| Keeper { node: NodeId(shard.into()), shard }).collect();
     let placement = Placement { cell, first_slot: id as u32, k: 10, shards: 25, keepers };
-    Object { id: ObjectId(id), digest: Digest::of(&id.to_le_bytes()), chunks: 1, bytes: 100, placement }
+    Object { id: ObjectId(id), digest: Digest::of(&id.to_le_bytes()), chunks: 1, bytes: 100, placement, excerpt: None }
 }
 
 /// Box `i` is on segment `i / 10`.

@@ -1,6 +1,7 @@
 //! The state machine's rules, without Raft.
 
 mod commands;
+mod late_rows;
 mod queries;
 mod receipts;
 mod results;

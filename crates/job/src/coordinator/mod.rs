@@ -146,7 +146,12 @@ impl<'a> Run<'a> {
         }
         let mut inputs = Manifest::new();
         for (input, source) in (0..).zip(&info.inputs) {
-            inputs.extend(self.stored(source).await?.into_iter().map(|object| Entry { input, layer: 0, object }));
+            inputs.extend(self.stored(source).await?.into_iter().map(|object| Entry {
+                input,
+                layer: 0,
+                object,
+                lacking: 0,
+            }));
         }
         let sides = self.sides(&info.sides).await?;
         let mut reused = Vec::new();
@@ -161,6 +166,7 @@ impl<'a> Run<'a> {
         let covered: Vec<_> = reused.iter().flat_map(|(ranges, _)| ranges).copied().collect();
         let mut outputs: Vec<_> = reused.into_iter().map(|(_, kept)| kept).collect();
         if !buckets::is_exact_cover(covered.clone()) {
+            let inputs = outline::as_held(self.env, &inputs).await;
             let work = Work { job: self.job.key, query: &self.job.query, info, sides: &sides };
             let outlined = outline::outline(self.env, work, &inputs, None, Dealing::Sliced);
             outputs.extend(self.run_outlined(info, outlined, &covered).await?);

@@ -42,6 +42,12 @@ pub struct Work<'a> {
     pub sides: &'a [Side],
 }
 
+/// The input as the boxes hold it now. Copies in memory go with a restart, and as their window grows old.
+pub async fn as_held(env: &Env, inputs: &Manifest) -> Manifest {
+    let held = env.vault.as_held(inputs.iter().map(|entry| entry.object.clone()).collect()).await;
+    inputs.iter().zip(held).map(|(entry, (object, lacking))| Entry { object, lacking, ..*entry }).collect()
+}
+
 pub fn outline(
     env: &Env,
     work: Work<'_>,
@@ -59,7 +65,7 @@ pub fn outline(
     }
     let manifests: Vec<_> = by_cell.values().map(wire::encode_compressed).collect();
     let outline = |((cell, entries), manifest): ((Cell, Vec<&Entry>), &Bytes)| {
-        let mut kept: Vec<_> = entries.iter().map(|entry| entry.object.placement.kept_mask()).collect();
+        let mut kept: Vec<_> = entries.iter().map(|entry| entry.held_mask()).collect();
         if dealing != Dealing::Overheard {
             kept = BTreeSet::from_iter(kept).into_iter().collect();
         }

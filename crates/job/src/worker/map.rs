@@ -228,7 +228,7 @@ impl CellInput {
     pub fn new(env: &Env, batches: &Batches, dealing: Dealing, objects: Manifest) -> Self {
         let (mut by_batch, is_overheard) =
             (Vec::from_iter(batches.all().map(|_| Vec::<Unit>::new())), dealing == Dealing::Overheard);
-        for (number, &Entry { input, layer, ref object }) in (0..).zip(&objects) {
+        for (number, entry @ &Entry { input, layer, ref object, .. }) in (0..).zip(&objects) {
             if is_overheard {
                 let chunks = vec![(number, 0)];
                 by_batch[number as usize].push(Unit {
@@ -241,7 +241,7 @@ impl CellInput {
                 continue;
             }
             let chunk_bytes = object.bytes.div_ceil(object.chunks.max(1).into());
-            for (chunk, batch) in (0..).zip(batches.of_chunks(object)) {
+            for (chunk, batch) in (0..).zip(batches.of_chunks(object, entry.held_mask())) {
                 let units = &mut by_batch[batch as usize];
                 if units
                     .last()

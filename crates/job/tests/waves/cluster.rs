@@ -79,7 +79,7 @@ pub struct Host {
 impl Host {
     pub async fn start(network: &Network, node: NodeId, setup: &Setup, disk: MemoryDisk) -> Self {
         let (link, cpu) = (network.attach(node), Cpu::simulated_with_threads(setup.threads));
-        let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1 };
+        let config = VaultConfig { s: setup.s, r: Some(3), design: setup.design, seed: 1, ..Default::default() };
         let vault = Vault::open(config, link.clone(), disk.mount(), cpu.clone()).await.unwrap();
         let is_upgraded = setup.upgraded_boxes.contains(&node.0);
         let zone_rules = if is_upgraded { "2027a" } else { "2026f" };

@@ -140,5 +140,5 @@ pub(crate) fn name_of(design: Design) -> String {
 
 fn describe(cost: &Cost) -> String {
     let (design, flash_gb) = (name_of(cost.design), cost.flash_bytes_per_day / 1e9);
-    format!("{design} ({:.1} s a job, {flash_gb:.1} GB of flash a day)", cost.seconds)
+    format!("{design} ({:.1} s a job, at most {flash_gb:.1} GB of flash a day)", cost.seconds)
 }

@@ -17,7 +17,7 @@ use xorcast_model::{Blob, Digest, JobError, Object, Window, wire};
 use xorcast_net::Class;
 use xorcast_vault::Purpose;
 
-use crate::ingest::{PUTS_AT_ONCE_MAX, Packer};
+use crate::ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -175,7 +175,8 @@ impl Node {
             packer.flush()
         };
         if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
-        let put = |(_, blobs): (_, Vec<Blob>)| async move {
+        let put = |filled: Filled| async move {
+            let blobs = Vec::from_iter(filled.into_iter().flat_map(|(_, blobs)| blobs));
             let chunks =
                 self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
             Ok::<_, Error>(self.vault.put(chunks, Purpose::Intermediate { job }).await?)

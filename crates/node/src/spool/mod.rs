@@ -8,6 +8,7 @@ mod disk;
 mod feed;
 mod folder;
 mod history;
+mod late_rows;
 mod queue;
 mod readiness;
 mod renames;

@@ -13,6 +13,7 @@ use xorcast_model::{Blob, Digest, Object, Window};
 use super::disk::FileKind;
 use super::folder::Entry;
 use super::history::{self, Lane};
+use super::late_rows;
 use crate::ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use crate::listing::Digests;
 use crate::receipt::plausible_windows;
@@ -99,10 +100,10 @@ impl Taker {
                 (sender, filled.right_stream())
             }
         };
-        let put = async |(window, chunks)| {
-            Ok::<_, Error>((window, self.node.put(&self.table.name, chunks, window, self.is_awaited(window)).await?))
-        };
-        let objects = filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect::<Vec<_>>();
+        let objects = filled
+            .map(|filled| self.node.put(&self.table, filled, |window| self.is_awaited(window)))
+            .buffered(PUTS_AT_ONCE_MAX)
+            .try_concat();
         let read = async {
             let pass = self.read(lane, wanted, sender).await;
             let result = meanwhile(&pass).await;
@@ -146,6 +147,7 @@ impl Taker {
         let (scratch, path, name) = (self.node.scratch.for_job(), self.entry.path(), Label::bare(&self.name()));
         let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
         let mut gauge = history::Gauge::new(self.now_unix_s, self.table.window_s);
+        let first_live = Window::containing(self.now_unix_s - i64::from(self.table.window_s), self.table.window_s);
         let read = move || {
             let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
             let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
@@ -165,7 +167,9 @@ impl Taker {
                 }
                 if tally.is_history { Err(EngineError::Local("it is history".into())) } else { Ok(()) }
             });
-            let outcome = outcome.and_then(|()| packers.values_mut().try_for_each(Packer::flush));
+            let mut packers = Vec::from_iter(packers.into_values());
+            let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
+            let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
             Pass { wanted, tally, outcome, objects: Vec::new() }
         };
         self.node.cpu.heavy(read).await

@@ -131,7 +131,8 @@ mod tests {
         for (id, &margin) in (0..).zip(margins) {
             let cell = Cell { members: Vec::new(), design: Design::Subsets { r: 1 } };
             let placement = Placement { cell, first_slot: 0, k: 1, shards: 0, keepers: Vec::new() };
-            let object = Object { id: ObjectId(id), digest: Digest::of(b""), chunks: 0, bytes: 0, placement };
+            let object =
+                Object { id: ObjectId(id), digest: Digest::of(b""), chunks: 0, bytes: 0, placement, excerpt: None };
             let owner = Owner::Lookup { table: "t".into(), version: 0 };
             let task = Task { owner, object, lost: BTreeSet::new(), segment: None, airtime: AIRTIME };
             queue.add(Urgency::of_short(margin, Protection::Shards, 12), margin, task, now);

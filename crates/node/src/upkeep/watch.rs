@@ -184,7 +184,7 @@ impl Watcher<'_> {
         let keepers = object.placement.keepers.iter().map(|keeper| &keeper.node);
         let segment = object.placement.cell.members.iter().chain(keepers).find_map(|&node| grid.segment_of(node));
         // A keeper fetches the object, and then sends packs that add up to no more than it.
-        let airtime = self.node.link.airtime(segment, 2 * object.bytes);
+        let airtime = self.node.link.airtime(segment, 2 * object.whole().bytes);
         let task = Task { owner, object, lost, segment, airtime };
         self.repairs.queue.lock().add(urgency, margin, task, Instant::now());
     }

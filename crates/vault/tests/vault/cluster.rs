@@ -13,6 +13,7 @@ use xorcast_store::MemoryDisk;
 use xorcast_vault::{Purpose, Vault, VaultConfig};
 
 pub const INPUT: Purpose = Purpose::Input { window: Window { start_unix_s: 1_799_144_100 } };
+pub const MEMORY_BYTES: usize = 1 << 20;
 /// The link takes less than this to notice that a box has gone or come back.
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 
@@ -35,7 +36,14 @@ impl Cluster {
             disks: (0..segments * boxes).map(|node| MemoryDisk::new(seed + u64::from(node))).collect(),
             cpus: (0..segments * boxes).map(|_| Cpu::simulated()).collect(),
             vaults: Vec::new(),
-            config: VaultConfig { s, r: Some(r), design: None, seed },
+            config: VaultConfig {
+                s,
+                r: Some(r),
+                design: None,
+                seed,
+                memory_bytes_max: MEMORY_BYTES,
+                ..Default::default()
+            },
         };
         for node in 0..usize::from(segments * boxes) {
             cluster.vaults.push(cluster.boot(node).await);

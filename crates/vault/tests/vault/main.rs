@@ -2,6 +2,7 @@
 
 mod cluster;
 mod fetch;
+mod lean;
 mod put;
 mod survival;
 mod upkeep;

@@ -42,12 +42,18 @@ pub struct Args {
     /// Make all but the last minute as Parquet, in a seventh of the space
     #[arg(long)]
     pub compact: bool,
+    /// Make a file for every so many seconds. It must divide 900
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub file_seconds: usize,
+    /// On the ingest clock: spread this share of each file's rows over the day before
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub late_share: f64,
     /// For the input and the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub clock: Clock,
-    /// On the standing clock: between a box's files
+    /// On the standing and ingest clocks: between a box's files
     #[arg(long, value_name = "SECONDS", default_value_t = 3.0, value_parser = seconds)]
     pub file_gap: f64,
     /// On the standing clock: between the last file but one and the close
@@ -84,6 +90,9 @@ pub struct Args {
     /// With --early-faults: the boxes come back in this many groups, each after a result with the group before it
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub returns: u16,
+    /// Kill and restart every box after the untimed ingest. Jobs then find their input as they would an old window
+    #[arg(long)]
+    pub power_cut: bool,
     /// Where to write every figure
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
@@ -112,6 +121,8 @@ pub enum Clock {
     Placed,
     /// From a window's close to its result, through spools and a schedule. Each repeat is a window
     Standing,
+    /// Only the cost of taking files in, through spools and into windows of 15 minutes. Each repeat has a new cluster
+    Ingest,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -152,6 +163,10 @@ pub enum Preset {
     StandingNarrow,
     /// As standing, on 4 x 25 boxes, with another dozen faulty from before each close. Add --segments 16 for the full grid
     OrdinaryDay,
+    /// As standing, on 4 x 25 boxes without faults, with a file every 10 s. Add --file-seconds 60 --file-gap 3 to compare
+    SmallFiles,
+    /// The ingest on 4 x 25 boxes, with 1% of the rows spread over the day before. Add --late-share 0 to compare
+    LateRows,
 }
 
 impl Preset {
@@ -177,6 +192,10 @@ impl Preset {
             Self::StandingScattered => &[FULL_GRID, STANDING, "--repeats 5 --shape scattered"],
             Self::StandingNarrow => &[QUARTER_GRID, STANDING, "--repeats 3 --mbps 20 --file-gap 20 --last-gap 60"],
             Self::OrdinaryDay => &[QUARTER_GRID, STANDING, "--early-faults"],
+            Self::SmallFiles => {
+                &[QUARTER_GRID, "--clock standing --repeats 5 --file-seconds 10 --file-gap 1 --last-gap 10"]
+            }
+            Self::LateRows => &[QUARTER_GRID, "--clock ingest --repeats 1 --late-share 0.01"],
         }
     }
 }

@@ -56,6 +56,14 @@ pub async fn end(cluster: &mut Cluster, strikes: impl IntoIterator<Item = &Strik
     Ok(())
 }
 
+/// For all of this machine's boxes. Returns once the grid is up again.
+pub async fn cut_power(cluster: &mut Cluster, client: &Client) -> Result<()> {
+    let nodes = Vec::from_iter(cluster.state.nodes.iter().map(|node| node.name.clone()));
+    cluster.fault(Fault::Kill, &nodes).await?;
+    cluster.fault(Fault::Restart, &nodes).await?;
+    wait_until_all_are_up(cluster, client).await
+}
+
 /// So that the next run starts as the first did.
 pub async fn wait_until_all_are_up(cluster: &Cluster, client: &Client) -> Result<()> {
     cluster.wait_until_ready().await?;

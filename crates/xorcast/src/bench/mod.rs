@@ -3,6 +3,7 @@
 mod args;
 mod faults;
 mod figures;
+mod ingest;
 mod meeting;
 mod session;
 mod standing;
@@ -13,6 +14,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
+use xorcast_workload::Filing;
 
 pub use self::args::Args;
 use self::args::Clock;
@@ -35,11 +37,23 @@ pub async fn bench(args: Args) -> Result<()> {
     if (args.early_faults || args.strike_leader) && args.clock != Clock::Standing {
         return Err(bad_input("--early-faults and --strike-leader need --clock standing"));
     }
+    if args.power_cut && args.clock != Clock::Placed {
+        return Err(bad_input("--power-cut needs --clock placed"));
+    }
+    if args.late_share != 0.0 && args.clock != Clock::Ingest {
+        return Err(bad_input("--late-share needs --clock ingest"));
+    }
+    if args.clock == Clock::Ingest && (args.cluster.is_some() || args.faults > 0) {
+        return Err(bad_input("--clock ingest runs on one machine, without faults"));
+    }
     let folder = temporary_folder()?;
     let output = folder.path().join("output.csv");
     let (task, expected_sha256) = prepare(&mut args, folder.path(), &output).await?;
     if args.clock == Clock::Standing {
         return standing::run(&args, &task, &expected_sha256, &output).await;
+    }
+    if args.clock == Clock::Ingest {
+        return ingest::run(&args, &task, &expected_sha256, &output).await;
     }
 
     let shuffles: Vec<Shuffle> = args.shuffle.iter().map(|&shuffle| shuffle.into()).collect();
@@ -106,6 +120,12 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             (args.only_segment.iter().map(first_box).min(), args.only_segment.iter().map(first_box).max());
         let rows = args.rows.unwrap_or(ROWS_PER_BOX * boxes as u64);
         let boxes = first.zip(last).map(|(first, last)| first..last + usize::from(size.1));
+        let start_unix_s = match args.clock {
+            // A spool takes only recent rows. But an answer that is known is for their usual time.
+            Clock::Standing if known_sha256.is_none() => (now_unix_ms() / 3_600_000 - 1) * 3600,
+            Clock::Ingest => now_unix_ms() / 900_000 * 900,
+            _ => Filing::default().start_unix_s,
+        };
         Recipe {
             workload: args.workload,
             size,
@@ -114,9 +134,7 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
             seed: args.seed,
             boxes,
             is_compact: args.compact,
-            // A spool takes only recent rows. But an answer that is known is for their usual time.
-            start_unix_s: (args.clock == Clock::Standing && known_sha256.is_none())
-                .then(|| (now_unix_ms() / 3_600_000 - 1) * 3600),
+            filing: Filing { start_unix_s, file_s: args.file_seconds, late_share: args.late_share },
         }
         .write(folder)
         .await?;

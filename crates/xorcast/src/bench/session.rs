@@ -63,7 +63,7 @@ impl<'a> Session<'a> {
         let step = Step::begin("Starting the cluster");
         let up =
             TemporaryCluster::up_like(args.cluster.as_deref(), &args.grid, &args.only_segment, args.logs.as_deref());
-        let cluster = step.during(up).await?;
+        let mut cluster = step.during(up).await?;
         let client = cluster.client()?;
         task.create_tables(&client).await?;
         if cluster.state.emulators[0].segment == cluster.config.network.segments[0].id {
@@ -81,7 +81,7 @@ impl<'a> Session<'a> {
                 files.clear();
             }
             timed_files.push(files.split_off(match args.clock {
-                Clock::Cold | Clock::Standing => 0,
+                Clock::Cold | Clock::Standing | Clock::Ingest => 0,
                 Clock::Warm => files.len().saturating_sub(1),
                 Clock::Placed => files.len(),
             }));
@@ -104,6 +104,12 @@ impl<'a> Session<'a> {
         let inputs = cluster.state.emulators.iter().map(|it| it.segment).zip(&reading.airtime).map(input).collect();
         let inputs = meeting.share(&client, inputs).await?;
         let untimed_written_bytes = reading.boxes.iter().map(|it| it.unwrap_or_default().disk_written_bytes).collect();
+        if args.power_cut {
+            let step = Step::begin("Restarting after a power cut");
+            step.during(faults::cut_power(&mut cluster, &client)).await?;
+            step.end();
+            meeting.share(&client, vec![(); cluster.state.emulators.len()]).await?;
+        }
         Ok(Self { args, task, cluster, client, meeting, timed_files, inputs, untimed_written_bytes, runs: 0 })
     }
 

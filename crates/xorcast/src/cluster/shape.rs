@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, ValueEnum};
 use xorcast_model::Grid;
 use xorcast_net::{Medium, NetworkConfig};
-use xorcast_node::{DesignKind, Policy};
+use xorcast_node::{DesignKind, FlashCopies, Policy};
 
 use crate::config::{Config, DATA_ROOT, NodeConfig, SPOOL_ROOT};
 use crate::exit::bad_input;
@@ -51,6 +51,9 @@ pub struct GridArgs {
     /// What an automatic R may make a box write [default: 12]
     #[arg(long, value_name = "GB")]
     pub flash_gb_per_day: Option<u32>,
+    /// Whole copies of the input on flash: none, one or all. The others stay in memory while their window is fresh [default: one]
+    #[arg(long, value_name = "COPIES", value_parser = flash_copies)]
+    pub flash_copies: Option<FlashCopies>,
     /// The most faulty boxes that a job may ask to survive [default: 12, or as many as the boxes allow]
     #[arg(short, value_name = "S")]
     pub s: Option<u8>,
@@ -60,6 +63,10 @@ pub struct GridArgs {
     /// Each box's threads for parsing, mapping and reducing
     #[arg(long, value_name = "T")]
     pub threads: Option<usize>,
+}
+
+fn flash_copies(word: &str) -> serde_json::Result<FlashCopies> {
+    serde_json::from_value(word.into())
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -140,6 +147,7 @@ impl GridArgs {
             design: self.design.map(Into::into),
             flash_gb_per_day: self.flash_gb_per_day,
             always_overhears: false,
+            flash_copies: self.flash_copies,
         };
         let memory_mib = self.memory_mib.unwrap_or(MEMORY_MIB);
         let node = NodeConfig {
@@ -175,6 +183,7 @@ impl GridArgs {
         if self.r.is_some() {
             (config.policy.r, config.policy.design) = (self.r, self.design.map(Into::into));
         }
+        config.policy.flash_copies = self.flash_copies.or(config.policy.flash_copies);
         config.policy.flash_gb_per_day = self.flash_gb_per_day.or(config.policy.flash_gb_per_day);
         config.node.memory_mib = self.memory_mib.unwrap_or(config.node.memory_mib);
         config.node.threads = self.threads.or(config.node.threads);

@@ -66,7 +66,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
         seed: 1,
         boxes: None,
         is_compact: false,
-        start_unix_s: None,
+        filing: Default::default(),
     }
     .write(folder.path())
     .await?;

@@ -100,7 +100,6 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     heap::suit_to(threads);
-    heap::trim_when_tight(config.node.memory_mib << 20)?;
     let node = Node::start(Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk: Arc::new(RealDisk::open(&data_dir).map_err(unusable(&data_dir))?),
@@ -112,6 +111,8 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
     })
     .await?;
+    let vault = node.vault.clone();
+    heap::trim_when_tight(config.node.memory_mib << 20, move || vault.drop_copies_in_memory())?;
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");

@@ -162,7 +162,8 @@ impl Run<'_> {
             let covered: Vec<_> = standing.shares.all().iter().flat_map(|share| share.ranges.clone()).collect();
             let spec = standing.spec(stage, None, true);
             let dealing = if standing.shares.all().is_empty() { Dealing::Sliced } else { Dealing::Whole };
-            let outlined = outline(self.env, self.work(stage), &so_far, Some(spec), dealing);
+            let held = super::outline::as_held(self.env, &so_far).await;
+            let outlined = outline(self.env, self.work(stage), &held, Some(spec), dealing);
             for kept in self.run_outlined(stage.info, outlined, &covered).await? {
                 let Kept::Founded(founded) = kept else { unreachable!("a round's tasks keep their rows") };
                 standing.shares.add(Share::of(founded, standing.generation));

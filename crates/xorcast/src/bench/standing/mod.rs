@@ -2,10 +2,10 @@
 
 mod check;
 mod clock;
-mod collectors;
+pub(super) mod collectors;
 mod events;
 mod grid;
-mod meter;
+pub(super) mod meter;
 mod outcome;
 mod trial;
 

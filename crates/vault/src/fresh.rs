@@ -1,0 +1,152 @@
+//! The whole copies of fresh input, in memory. They make jobs fast, and never count towards surviving a fault.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use xorcast_model::{Digest, ObjectId};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Input that no job has read yet is about to be, if it came this recently.
+const UNREAD_PATIENCE: Duration = Duration::from_secs(120);
+/// So that one file with a date in the future holds its memory no longer.
+const OPEN_TIME_MAX: Duration = Duration::from_secs(3600);
+/// What a copy and an object take besides their bytes.
+const COPY_OVERHEAD_BYTES: usize = 48;
+const OBJECT_OVERHEAD_BYTES: usize = 512;
+
+/// A table's window, and how much longer it is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Freshness {
+    pub topic: Digest,
+    pub open_for: Duration,
+}
+
+struct Held {
+    topic: Digest,
+    digest: Digest,
+    bytes: usize,
+    /// By chunk, each with its checksum.
+    copies: Vec<(u32, Bytes, u64)>,
+}
+
+struct Topic {
+    /// Oldest first.
+    objects: VecDeque<ObjectId>,
+    written: Instant,
+    read: Option<Instant>,
+    open_until: Instant,
+}
+
+impl Topic {
+    fn is_needed(&self, now: Instant) -> bool {
+        now < self.open_until || (self.read.is_none() && now < self.written + UNREAD_PATIENCE)
+    }
+}
+
+pub struct FreshCopies {
+    bytes_max: usize,
+    bytes: usize,
+    objects: BTreeMap<ObjectId, Held>,
+    topics: BTreeMap<Digest, Topic>,
+}
+
+impl FreshCopies {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, bytes: 0, objects: BTreeMap::new(), topics: BTreeMap::new() }
+    }
+
+    /// Makes room at the cost of the closed windows that were used longest ago. False if there is none to make.
+    pub fn add(
+        &mut self,
+        id: ObjectId,
+        digest: Digest,
+        fresh: Freshness,
+        chunks: &[(u32, Bytes)],
+        now: Instant,
+    ) -> bool {
+        let Freshness { topic, open_for } = fresh;
+        let bytes = chunks.iter().map(|(_, chunk)| chunk.len() + COPY_OVERHEAD_BYTES).sum::<usize>();
+        let bytes = bytes + OBJECT_OVERHEAD_BYTES;
+        self.remove(id);
+        while self.bytes + bytes > self.bytes_max {
+            let spare = self.topics.iter().filter(|(name, it)| **name != topic && !it.is_needed(now));
+            let Some((_, stalest)) = spare.min_by_key(|(_, it)| it.read.max(Some(it.written))) else { return false };
+            self.remove(stalest.objects[0]);
+        }
+        // One block for an object, so that its copies pin nothing else, and are freed together.
+        let mut block = Bytes::from(Vec::from_iter(chunks.iter().map(|(_, chunk)| &chunk[..])).concat());
+        let copies = chunks.iter().map(|(number, chunk)| (*number, block.split_to(chunk.len()), xxh3_64(chunk)));
+        self.objects.insert(id, Held { topic, digest, bytes, copies: copies.collect() });
+        self.bytes += bytes;
+        let new = Topic { objects: VecDeque::new(), written: now, read: None, open_until: now };
+        let topic = self.topics.entry(topic).or_insert(new);
+        (topic.written, topic.open_until) = (now, now + open_for.min(OPEN_TIME_MAX));
+        topic.objects.push_back(id);
+        true
+    }
+
+    pub fn has(&self, id: ObjectId) -> bool {
+        self.objects.contains_key(&id)
+    }
+
+    /// A copy with its checksum, for [`checked`].
+    pub fn read(&mut self, id: ObjectId, digest: Digest, chunk: u32, now: Instant) -> Option<(Bytes, u64)> {
+        let held = self.objects.get(&id).filter(|held| held.digest == digest)?;
+        let (_, copy, checksum) = &held.copies[held.copies.binary_search_by_key(&chunk, |it| it.0).ok()?];
+        self.topics.get_mut(&held.topic)?.read = Some(now);
+        Some((copy.clone(), *checksum))
+    }
+
+    pub fn remove(&mut self, id: ObjectId) {
+        let Some(Held { topic, bytes, .. }) = self.objects.remove(&id) else { return };
+        self.bytes -= bytes;
+        let objects = &mut self.topics.get_mut(&topic).expect("it has this object").objects;
+        objects.remove(objects.iter().position(|&it| it == id).expect("it has this object"));
+        if objects.is_empty() {
+            self.topics.remove(&topic);
+        }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.bytes_max);
+    }
+}
+
+pub fn checked((copy, checksum): (Bytes, u64)) -> Option<Bytes> {
+    (xxh3_64(&copy) == checksum).then_some(copy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+    const DIGEST: Digest = Digest([0; 16]);
+
+    /// Three of these fit.
+    fn add(copies: &mut FreshCopies, id: u64, topic: u8, open_for: Duration, now: Instant) -> bool {
+        let fresh = Freshness { topic: Digest([topic; 16]), open_for };
+        copies.add(ObjectId(id), DIGEST, fresh, &[(4, vec![id as u8; 10_000].into())], now)
+    }
+
+    #[test]
+    fn only_closed_windows_make_room_and_the_one_used_longest_ago_first() {
+        let (copies, start) = (&mut FreshCopies::new(35_000), Instant::now());
+        let held = |copies: &FreshCopies| Vec::from_iter(copies.objects.keys().map(|id| id.0));
+        assert!(add(copies, 1, 1, Duration::ZERO, start) && add(copies, 2, 2, Duration::ZERO, start));
+        assert!(add(copies, 3, 3, 15 * MINUTE, start));
+        assert!(!add(copies, 4, 4, Duration::ZERO, start + MINUTE), "a job is about to read the first two");
+        let copy = copies.read(ObjectId(1), DIGEST, 4, start + MINUTE).and_then(checked);
+        assert_eq!(copy.unwrap(), vec![1; 10_000]);
+        assert!(add(copies, 4, 3, 10 * MINUTE, start + 5 * MINUTE));
+        assert_eq!(held(copies), [1, 3, 4]);
+        assert!(add(copies, 5, 3, 10 * MINUTE, start + 5 * MINUTE));
+        assert!(!add(copies, 6, 3, 5 * MINUTE, start + 10 * MINUTE), "a window never drops its own");
+        assert!(!add(copies, 7, 1, Duration::ZERO, start + 14 * MINUTE), "nor does a backlog drop the open one");
+        assert!(add(copies, 8, 5, 14 * MINUTE, start + 16 * MINUTE));
+        assert_eq!(held(copies), [4, 5, 8]);
+    }
+}

@@ -1,0 +1,93 @@
+# Fewer writes to flash
+
+**Chosen:** shards and one whole copy on flash, the r copies in memory while the window is fresh, and one object for all of a
+file's late rows. [docs/storage.md](../docs/storage.md) has today's rules.
+
+Every figure is from one segment of 25 boxes at 200 Mbit/s with s=12, r=5 and k=10, with the answer checked. The machine's load was
+200 to 600 on 32 cores, so bytes mean something and seconds little. Each is one run unless it gives a range.
+
+## Copies
+
+The busiest box wrote 11.4 GB a day. Its segment has 390 MB a window, which is 1.5 GB a box and day for each time that the input is
+written. The floor is the shards alone. Headers, part-filled blocks and the log come on top of these:
+
+| On flash | Times the input, k=10 | Calculated, GB a day | Measured | Airtime of a job after a power cut: floor | Measured |
+|---|---|---|---|---|---|
+| All five copies | 7.0 | 10.5 | 11.1 | 4.3 s | 6.0 s |
+| **One copy** | 3.4 | 5.1 | 5.7 | 16 s | 24 and 35 s |
+| None | 2.5 | 3.7 | 4.2 | 31 s | 43 and 51 s |
+| Two copies, not built | 4.3 | 6.4 | | | |
+
+A fresh window's job took 4.3 s of airtime with its copies in memory, and the largest box had 361 MiB. It had 391 with three faults a run, and 436 on the standing
+clock, with a backlog. One copy is the most that
+keeps under 6 GB. None saves a quarter more, and makes an old window cross the air twice. All three are the setting `flash_copies`.
+
+The old windows miss their floors. With one holder, every box that lags has its batches rebuilt from shards, and on this machine many
+lagged: 100 and 380 MB of rebuilding in the two runs. A power cut causes no repair, since no pack changes. Its price is that the open
+window's job runs at that speed.
+
+**Why jobs must be told.** Left alone, each of five holders would fetch its lost copies, which is five times the input, or 78 s. So the
+leader asks the cells before a stage. Other ways, none of them built:
+
+| Way | Why not |
+|---|---|
+| Judge by the window's age | A power cut makes a fresh window old |
+| Let a box without copies refuse the stage, as one with a wiped disk does | If all refuse, the job fails, and a fault may only cost time |
+| Take such boxes off the job's list of keepers | Their shards would go too, and with them some of the margin |
+| Multicast k shards to warm all holders, then shuffle coded | 16 + 4 s against 16, and a new protocol. It would pay only for `none`, or for several jobs on one old window |
+
+The copy on flash is where r=1 would put it, not on one of the five holders. So an old window needs no new path in the job: it is
+the same object with another design.
+
+**The margin** used to count whole copies where they outlasted the shards. A copy in memory must not count, and the log does not
+say which packs are lean. So a pack may be lean only where the cell's shards outlast its copies anyway, and there only shards count.
+For an object of 0.3.0 that has lost most of its keepers, this can report a lower margin than is true, never a higher one.
+
+**Which copies go.** Oldest first would let a backlog push out the open window, and a window that outgrows the memory would push out
+its own start. So open windows stay, and what finds no room is written as before. That makes the saving a slope: it is whole up to 100 MB
+of copies a box, and a tenth of that at ten times the data.
+
+## Late rows
+
+With 1% of each file's rows spread over the day before, each file made 97 objects, and took 9 times the airtime and 12 times the flash on
+0.3.0. The floor is the rows themselves. A late row is a run of its own, about 12 bytes against 2.4, which gives 1.04. Each window adds a chunk's
+header and 25 bytes in every pack, which gives about 1.08 for flash.
+
+| 126 million rows | Airtime | Flash, all boxes |
+|---|---|---|
+| No late rows | 334 MB | 1,132 MB |
+| One object, and an excerpt for each window | 358 MB, 1.07 times | 1,226 MB, 1.08 times |
+
+With an object for each window, the same run had not ended after five minutes, where this took 73 s, and was stopped.
+
+The first run with one object gave 1.14 and 1.22, at a load of 590. It sent 16 MB more as ingest than the two later runs, probably for boxes that
+lagged. It also showed the survey asking about the shared object once for each window: 5.8 MB, now 0.2.
+
+- Many small objects in one file would have needed no change to the log's format. But each costs a box an entry in memory, which comes to
+  3.4 million a day.
+- An excerpt's digest is worked out from the whole's and its place, so it is not stored, and jobs know an excerpt by its content like any object.
+- Listed in full, the 96 parts make an entry of about 16 kB, sent to 25 voters: half the file's own bytes. Each part is now its difference
+  from the one before, under 5 bytes.
+- Past 25,000 listings the log packs its windows, and each such file would have unpacked and packed them all. Excerpts are now added in layers.
+- A repair restores the whole object. A pack with one excerpt would be confirmed under the shared ID, and pass for a keeper of the others.
+
+**Not solved:** the log's state still grows with files × windows. If every file of 400 boxes did this all day there would be 55 million
+listings, which no voter can hold, and a rerun would read half a million excerpts. That needs late rows to be merged, by cell and window, after
+they are acknowledged. Reruns are not batched here either.
+
+## Small files
+
+| 126 million rows | Airtime, ingest | Airtime, control | Flash, all boxes |
+|---|---|---|---|
+| A file a minute | 325 MB | 9 MB | 1,132 MB |
+| A file every 10 s | 521 MB | 27 MB | 1,938 MB |
+
+That is 1.64 times the airtime and 1.71 times the flash, and **misses the aim of 1.5**. The guess was that packs and log entries were the cost. They are
+the smaller part: the broadcast alone is 1.60 times as large, because a meter's run has 10 rows in place of 60, and still pays for its head and
+its first values. Storage that cost nothing for a file would leave 1.6.
+
+| Way | Why it was not built |
+|---|---|
+| Append packs to one file | Each fsync writes the last block again, which is what a pack's part-filled block costs now |
+| Hold files until a minute has gathered | It delays their acknowledgement, and one of them could no longer be withdrawn |
+| Code a run against its meter's last file | A chunk would no longer stand alone, and the map copies runs without decoding them |
