@@ -1,4 +1,5 @@
 //! Measures the replicated log on the simulated network: failover, a burst of proposals, and idle airtime.
+//! An argument of `fast`, `flash` or `thin` runs one part.
 
 #[path = "../tests/cluster/harness.rs"]
 #[expect(dead_code)]
@@ -17,7 +18,8 @@ const SEEDS: u64 = 100;
 
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
-    for loss in [0.0, 0.1] {
+    let wants = |part: &str| std::env::args().nth(1).is_none_or(|only| only == part);
+    for loss in [0.0, 0.1].into_iter().filter(|_| wants("fast")) {
         for gone in [1, 12] {
             let mut times = Vec::new();
             for seed in 0..SEEDS {
@@ -30,10 +32,10 @@ async fn main() {
         println!("loss {loss}: a restarted voter counts again after at worst {:?}", rejoining(loss).await);
         full_grid(loss).await;
     }
-    for sync_ms in [(10, 100), (10, 500), (300, 300)] {
+    for sync_ms in [(10, 100), (10, 500), (300, 300)].into_iter().filter(|_| wants("flash")) {
         slow_flash(sync_ms).await;
     }
-    for (mbps, loss) in [(1, 0.0), (2, 0.0), (20, 0.35)] {
+    for (mbps, loss) in [(5, 0.0), (20, 0.35), (2, 0.0), (1, 0.0)].into_iter().filter(|_| wants("thin")) {
         thin_link(mbps, loss).await;
     }
 }

@@ -6,6 +6,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
+use crate::campaign::CAMPAIGN_MAX;
 use crate::cold_start::{Reports, survey_all};
 use crate::context::Context;
 use crate::message::{NoAnswer, Report, Request};
@@ -20,10 +21,10 @@ const RETRY: Duration = Duration::from_millis(100);
 const ELECTION_WAIT: Duration = Duration::from_secs(4);
 
 pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()> {
-    let mut leader = context.leader.subscribe();
+    let (mut leader, mut is_ours) = (context.leader.subscribe(), false);
     loop {
         let (reports, boxes) = (survey_all(context).await, context.boxes().len());
-        let is_ours = reports.values().any(|report| report.founding_key == Some(key));
+        is_ours |= reports.values().any(|report| report.founding_key == Some(key));
         let knows = reports.iter().find(|(_, report)| report.knows_of_a_log()).map(|(&node, _)| node);
         let trouble = match (knows, best(context, &reports)) {
             (Some(node), _) if !is_ours => {
@@ -37,7 +38,7 @@ pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()>
             }
             (_, founder) => {
                 if let (None, Some(founder)) = (knows, founder) {
-                    _ = context.call::<()>(founder, Class::Control, &Request::Found { key }).await;
+                    is_ours |= context.call::<()>(founder, Class::Control, &Request::Found { key }).await.is_ok();
                 }
                 if timeout(context.pace.stretch(ELECTION_WAIT), leader.wait_for(Option::is_some)).await.is_ok() {
                     return Ok(());
@@ -97,14 +98,24 @@ pub async fn force(context: &Context, deadline: Instant) -> Result<()> {
 
 pub fn obey_force(parts: &Parts, after_term: u64) -> Result<(), NoAnswer> {
     let own = parts.report()?;
-    // A repeat of the request must not upset the election that the first one began.
-    let is_repeat = own.term > after_term;
-    if !is_repeat && own.own_leadership(parts.context.link.id()).is_none_or(|info| info.halted_by.is_some()) {
-        stand(parts, term::skip_from(after_term, parts.context.random()));
+    if own.own_leadership(parts.context.link.id()).is_none_or(|info| info.halted_by.is_some()) {
+        stand(parts, term::skip_from(after_term.max(own.term), parts.context.random()));
     }
     Ok(())
 }
 
+/// Requests come through many boxes at once, and none may upset the election that an earlier one began.
 fn stand(parts: &Parts, after_term: u64) {
-    parts.log.order(Order::Stand(Clearance { term: after_term.saturating_add(1), mandate: Mandate::Operator }));
+    let (context, ordered_at) = (&parts.context, &mut *parts.operator_ordered_at.lock());
+    let is_under_way = |at: Instant| {
+        let is_at_work = parts
+            .log
+            .voter()
+            .is_none_or(|voter| voter.is_campaigning() || voter.leads() && parts.leading.lock().is_none());
+        at.elapsed() < context.pace.heartbeat || at.elapsed() < context.pace.stretch(CAMPAIGN_MAX) && is_at_work
+    };
+    if !ordered_at.is_some_and(is_under_way) {
+        *ordered_at = Some(Instant::now());
+        parts.log.order(Order::Stand(Clearance { term: after_term.saturating_add(1), mandate: Mandate::Operator }));
+    }
 }

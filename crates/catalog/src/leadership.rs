@@ -2,12 +2,14 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use openraft::ReadPolicy;
 use openraft::raft::WriteOption;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
 
@@ -32,6 +34,15 @@ pub struct Leadership {
     pub(crate) lost: CancellationToken,
     /// For `holders`, which finds later what does not fit in here.
     changed_results: mpsc::Sender<String>,
+    confirmations: Arc<Confirmations>,
+}
+
+/// The rounds in which a majority confirms the leader, one at a time.
+#[derive(Default)]
+struct Confirmations {
+    begun: AtomicU64,
+    /// The last round that succeeded, and when it began.
+    ended: tokio::sync::Mutex<Option<(u64, Instant)>>,
 }
 
 impl Leadership {
@@ -42,7 +53,15 @@ impl Leadership {
         changed_results: mpsc::Sender<String>,
     ) -> Self {
         let replica = voter.machine.replica.subscribe();
-        Self { context, voter, vote, replica, lost: CancellationToken::new(), changed_results }
+        Self {
+            context,
+            voter,
+            vote,
+            replica,
+            lost: CancellationToken::new(),
+            changed_results,
+            confirmations: Arc::default(),
+        }
     }
 
     /// The same, but it can be lost sooner.
@@ -158,12 +177,25 @@ impl Leadership {
         self.lost.run_until_cancelled(write).await.flatten().ok_or(NoAnswer::NotLeader)
     }
 
-    /// Asks a majority, and trusts no clock, so a leader that wakes from a pause cannot answer from old state.
+    /// Asks a majority, and trusts no clock, so a leader that wakes from a pause cannot answer from old state. Any
+    /// round that begins after the call will do.
     pub(crate) async fn confirm(&self) -> Result<(), NoAnswer> {
         let confirm = async {
-            while self.voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
-                tokio::time::sleep(Duration::from_millis(20)).await;
+            let Confirmations { begun, ended } = &*self.confirmations;
+            let begun_before = begun.load(Ordering::SeqCst);
+            let mut ended = ended.lock().await;
+            match *ended {
+                Some((round, _)) if round > begun_before => return,
+                Some((_, at)) if at.elapsed() < self.context.pace.read_interval => {
+                    sleep_until(at + self.context.pace.read_interval).await
+                }
+                _ => {}
             }
+            let round = (begun.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
+            while self.voter.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+                sleep(Duration::from_millis(20)).await;
+            }
+            *ended = Some(round);
         };
         self.lost.run_until_cancelled(confirm).await.ok_or(NoAnswer::NotLeader)
     }

@@ -9,6 +9,8 @@ const HEARTBEAT_MIN: Duration = Duration::from_millis(100);
 const HEARTBEAT_BYTES: u64 = 250;
 /// Heartbeats take a twentieth of the leader's segment at most.
 const HEARTBEAT_SHARE_DIVISOR: u32 = 20;
+/// And reads a quarter.
+const READ_SHARE_DIVISOR: u32 = 4;
 const SURVEY_BYTES_PER_BOX: u64 = 200;
 /// Several boxes of one segment may survey at once.
 const SURVEY_SLACK: u32 = 8;
@@ -22,6 +24,8 @@ pub struct Pace {
     pub heartbeat: Duration,
     /// A survey goes ahead without the rest once no reply has come for this long.
     pub survey: Duration,
+    /// Reads that come closer together than this share one round of heartbeats.
+    pub read_interval: Duration,
     pub batch_bytes: usize,
 }
 
@@ -35,6 +39,7 @@ impl Pace {
         Self {
             heartbeat: HEARTBEAT_MIN.max(airtime(voters as u64 * HEARTBEAT_BYTES) * HEARTBEAT_SHARE_DIVISOR),
             survey: SURVEY_MIN + airtime(grid.members.len() as u64 * SURVEY_BYTES_PER_BOX) * SURVEY_SLACK,
+            read_interval: airtime(voters as u64 * HEARTBEAT_BYTES) * READ_SHARE_DIVISOR,
             batch_bytes: (fitting as usize).clamp(*BATCH_BYTES.start(), *BATCH_BYTES.end()),
         }
     }

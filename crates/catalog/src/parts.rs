@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::Leadership;
 use crate::context::Context;
@@ -22,12 +23,14 @@ pub struct Parts {
     /// Held while the leader takes in a witness's results, so that each goes into the log once.
     pub restoring: tokio::sync::Mutex<()>,
     pub founding_key: Mutex<Option<u64>>,
+    /// When an operator last had this box stand.
+    pub operator_ordered_at: Mutex<Option<Instant>>,
 }
 
 impl Parts {
     pub fn new(context: Arc<Context>) -> Self {
-        let (log, witness, leading, serving, restoring, founding_key) = Default::default();
-        Self { context, log, witness, leading, serving, restoring, founding_key }
+        let (log, witness, leading, serving, restoring, founding_key, operator_ordered_at) = Default::default();
+        Self { context, log, witness, leading, serving, restoring, founding_key, operator_ordered_at }
     }
 
     /// Fails if the box has not read its disk, so that it never passes for a new one.

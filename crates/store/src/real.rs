@@ -1,6 +1,6 @@
 //! A directory of the file system.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::RangeInclusive;
@@ -22,6 +22,8 @@ use crate::{Disk, FileInfo, Reader, folder_of, reader_by_name};
 const OPERATIONS_PER_FOLDER_MAX: usize = 8;
 /// Readers keep this many files open, or a quarter of what the process may have. Further ones open theirs for each read.
 const OPEN_READERS_MAX: u64 = 4096;
+/// The log and the witness's notes share a folder, and take turns.
+const ENTERED_PER_FOLDER_MAX: usize = 4;
 /// Where `put` prepares files. No caller's name can begin with a dot.
 const STAGING: &str = ".staging";
 
@@ -35,8 +37,8 @@ struct Files {
     root: PathBuf,
     /// Folders known to be durable.
     folders: Mutex<BTreeSet<String>>,
-    /// Files whose directory entry is known to be durable, kept only for the latest file synced in each folder.
-    entered: Mutex<BTreeMap<String, String>>,
+    /// The files synced last in each folder. Their directory entries are known to be durable.
+    entered: Mutex<BTreeMap<String, VecDeque<String>>>,
     staged: AtomicU64,
     _lock: File,
 }
@@ -122,9 +124,12 @@ impl Files {
     fn sync(&self, name: &str) -> io::Result<()> {
         timed_sync(|| File::open(self.root.join(name))?.sync_data())?;
         let folder = folder_of(name)?;
-        if self.entered.lock().get(folder).is_none_or(|latest| latest != name) {
+        if self.entered.lock().get(folder).is_none_or(|latest| !latest.iter().any(|it| it == name)) {
             sync_directory(&self.make_folder(name)?)?;
-            self.entered.lock().insert(folder.to_owned(), name.to_owned());
+            let mut entered = self.entered.lock();
+            let latest = entered.entry(folder.to_owned()).or_default();
+            latest.truncate(ENTERED_PER_FOLDER_MAX - 1);
+            latest.push_front(name.to_owned());
         }
         Ok(())
     }
@@ -240,7 +245,7 @@ impl Disk for RealDisk {
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         self.on_file(name, |files, name| {
-            files.entered.lock().retain(|_, latest| latest != name);
+            files.entered.lock().values_mut().for_each(|latest| latest.retain(|it| it != name));
             unless_missing(fs::remove_file(files.root.join(name))).map(drop)
         })
         .await

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
@@ -121,7 +122,10 @@ impl Peer {
         drop(call);
         wait_until(Tally::is_granted).await?;
         let call = self.peers.join_campaign(vote);
-        if self.call::<Support>(Request::Support).await?.run() == support.run() || support == Support::Blank {
+        // No other voter can stand in for this one, so heavy loss must not end it at the first try.
+        let confirm = || self.call::<Support>(Request::Support);
+        let now = confirm().or_else(|_| confirm()).or_else(|_| confirm()).await?;
+        if now.run() == support.run() || support == Support::Blank {
             tally.send_modify(|tally| tally.confirm(self.node));
         }
         drop(call);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Applied, Command, Config, Error, Role, Stamp};
+use xorcast_catalog::{Applied, Catalog, Command, Config, Error, Role, Stamp};
 use xorcast_model::NodeId;
 use xorcast_net::sim::Conditions;
 
@@ -141,4 +141,34 @@ async fn a_leader_that_can_send_but_not_hear_is_replaced() {
     let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
     cluster.network.deafen(cluster.leader());
     assert_eq!(cluster.client().propose(create_table("second"), within(2)).await, Ok(Applied::Changed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_founded_through_many_boxes_at_once_on_slow_flash_and_under_heavy_loss() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::with_rate(2, 15, Config::new(12, seed), 20_000_000);
+        cluster.network.set_conditions(Conditions { loss: 0.35, ..Conditions::default() });
+        cluster.set_sync_ms(10, 500);
+        cluster.start(&cluster.nodes());
+        let found = async |(turn, catalog): (u32, &Catalog)| {
+            sleep(Duration::from_millis(200) * turn).await;
+            catalog.found(Some(1), within(10)).await
+        };
+        assert!(join_all((0..16).zip(cluster.running.values()).map(found)).await[0].is_ok(), "seed {seed}");
+        cluster.write("first").await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_reads_leave_most_of_a_thin_link_free() {
+    let cluster = Cluster::with_rate(2, 15, Config::new(12, 1), 5_000_000).founded().await;
+    let segment = cluster.network.grid().segment_of(cluster.leader()).unwrap();
+    let before = cluster.network.traffic(segment).bytes;
+    let read = async |turn: u32| {
+        sleep(Duration::from_millis(5) * turn).await;
+        cluster.running[&cluster.leader()].tables(within(1)).await.unwrap();
+    };
+    join_all((0..2_000).map(read)).await;
+    let bytes = cluster.network.traffic(segment).bytes - before;
+    assert!(bytes < 10 * 5_000_000 / 8 / 2, "ten seconds of reads took {bytes} bytes");
 }

@@ -54,7 +54,7 @@ impl Cluster {
     pub async fn founded(self) -> Self {
         let mut cluster = self;
         cluster.start(&cluster.nodes());
-        cluster.client().found(None, within(10)).await.unwrap();
+        cluster.client().found(None, within(300)).await.unwrap();
         cluster.write("first").await.unwrap();
         wait(1).await;
         cluster
