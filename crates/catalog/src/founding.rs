@@ -49,7 +49,7 @@ pub async fn found(context: &Context, key: u64, deadline: Instant) -> Result<()>
         if Instant::now() >= deadline {
             return Err(Error::Unavailable(trouble));
         }
-        sleep(RETRY).await;
+        sleep(context.pace.stretch(RETRY)).await;
     }
 }
 
