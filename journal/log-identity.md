@@ -75,3 +75,4 @@ One seed in seven has old or empty disks far beyond s. 5,000 seeds passed. Of 24
 | A job commits unwitnessed | 6 |
 | Results are not restored | 9 |
 | IDs without a holder are not retired | 7 |
+| Terms are not skipped | 0, and 1 of 700 |

@@ -74,7 +74,9 @@ says so. Replacing absent voters after 20 s keeps that rare wherever there are s
 - **Leaving a restarted voter to the leader's retries.** It counts as a fault until it has caught up, which took up to
   525 ms. Ending the leader's back-off at admission made that 65 ms.
 - **Using Raft's term to order leaders.** Openraft lets two boxes lead in one term, one after the other. A leadership is
-  numbered by a log index of its own.
+  numbered by both.
+
+[log-identity.md](log-identity.md) goes on to more than s old disks, and [elections.md](elections.md) to slow ones.
 
 ## Size
 

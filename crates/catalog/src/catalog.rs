@@ -78,8 +78,13 @@ impl Catalog {
     pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
         let proposal = encode_proposal(&self.context, &command)?;
         let (verdict, entry): (Verdict, _) = self.ask_leader(Request::Propose(proposal), deadline).await?;
-        let applied = verdict?;
-        match self.context.stop.run_until_cancelled(timeout_at(deadline, witness::secure(&self.context, entry))).await {
+        let (applied, is_input) = (verdict?, matches!(command, Command::Intake { .. } | Command::LoadLookup { .. }));
+        match self
+            .context
+            .stop
+            .run_until_cancelled(timeout_at(deadline, witness::secure(&self.context, entry, is_input)))
+            .await
+        {
             Some(Ok(())) => Ok(applied),
             _ => Err(Error::Unavailable("no box could note the change on its disk in time".into())),
         }

@@ -34,7 +34,7 @@ const JOB_IDS_MAX: usize = 1_000;
 const NOTES_WAITING_MAX: usize = 256;
 const RESULTS_PER_CALL_MAX: usize = 32;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const FAULTY_WAIT_MAX: Duration = Duration::from_secs(1);
+const OPTIONAL_WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 
 /// A stored format: add variants at the end.
@@ -201,7 +201,9 @@ impl Witness {
 
 /// Returns once a box that does not vote has noted this committed entry, so that the voters cannot forget it unnoticed.
 /// That is this box if it can be, or else a neighbour. One more is asked whenever one fails or is late.
-pub async fn secure(context: &Context, entry: LogId) {
+///
+/// If none answers, it goes on without one, unless the entry `is_input` and more than s boxes have failed.
+pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
     let (me, s) = (context.link.id(), usize::from(context.config.s));
     loop {
         let (grid, info) = (context.link.grid(), context.last_leader.borrow().clone());
@@ -209,18 +211,17 @@ pub async fn secure(context: &Context, entry: LogId) {
         let entry = info.as_ref().map(|info| info.applied).filter(|it| it.leader_id > entry.leader_id).unwrap_or(entry);
         let mut others =
             Vec::from_iter(grid.nodes().filter(|it| info.as_ref().is_none_or(|info| !info.voters.contains(it))));
-        let may_all_be_faulty = others.len() <= s;
+        let is_optional = !is_input || others.len() <= s;
         others.retain(|&node| context.link.is_up(node));
         others.sort_by_key(|&node| (grid.segment_of(node) != grid.segment_of(me), node < me, node));
         let (request, mut asked) = (Request::Witness { entry, job: None }, FuturesUnordered::new());
-        // Those that may all be faulty are not waited for long, since up to s faults must fail nothing.
-        let limit = context.pace.stretch(if may_all_be_faulty { FAULTY_WAIT_MAX } else { CALL_TIMEOUT });
+        let limit = context.pace.stretch(if is_optional { OPTIONAL_WAIT_MAX } else { CALL_TIMEOUT });
         let mut others = others.into_iter().take(s + 1);
         loop {
             asked.extend(others.next().map(|node| context.call_within::<()>(limit, node, Class::Control, &request)));
             match timeout(context.pace.heartbeat, asked.next()).await {
                 Ok(Some(Ok(()))) => return,
-                Ok(None) if may_all_be_faulty => return,
+                Ok(None) if is_optional => return,
                 Ok(None) => break,
                 Ok(Some(Err(_))) | Err(_) => {}
             }

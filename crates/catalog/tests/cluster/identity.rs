@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use xorcast_catalog::{
-    Applied, Command, Config, Error, LogIdentity, Obstacle, Refusal, Role, Submission, check_data_folder,
+    Applied, Command, Config, Error, LogIdentity, Obstacle, Refusal, Role, Stamp, Submission, check_data_folder,
 };
 use xorcast_model::{Cell, Design, Digest, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
 use xorcast_store::DiskImage;
@@ -194,6 +194,19 @@ async fn what_was_acknowledged_a_moment_before_a_power_cut_is_witnessed() {
         cluster.reimage(&VOTERS, Some(&images));
         assert!(matches!(cluster.obstacle().await, Obstacle::Forgotten { .. }), "through box {origin}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_only_the_voters_left_input_is_not_acknowledged_but_other_changes_are() {
+    let mut cluster = Cluster::of_eight().await;
+    cluster.crash(&cluster.nodes()[3..]);
+    let (table, by) = (|| String::from("lookup"), Stamp::default);
+    let create = Command::CreateTable { name: table(), definition: table(), is_lookup: true, by: by() };
+    cluster.client().propose(create, within(5)).await.unwrap();
+    let load = Command::LoadLookup { table: table(), files: Vec::new(), by: by() };
+    assert!(matches!(cluster.client().propose(load.clone(), within(5)).await, Err(Error::Unavailable(_))));
+    cluster.start(&HOLDERS[..1]);
+    cluster.client().propose(load, within(5)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
