@@ -202,7 +202,8 @@ impl Witness {
 /// Returns once a box that does not vote has noted this committed entry, so that the voters cannot forget it unnoticed.
 /// That is this box if it can be, or else a neighbour. One more is asked whenever one fails or is late.
 ///
-/// If none answers, it goes on without one, unless the entry `is_input` and more than s boxes have failed.
+/// If none answers, it goes on without one, unless the entry `is_input`, and those boxes are more than s and
+/// more than the quarter that a start may leave unheard.
 pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
     let (me, s) = (context.link.id(), usize::from(context.config.s));
     loop {
@@ -211,7 +212,7 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
         let entry = info.as_ref().map(|info| info.applied).filter(|it| it.leader_id > entry.leader_id).unwrap_or(entry);
         let mut others =
             Vec::from_iter(grid.nodes().filter(|it| info.as_ref().is_none_or(|info| !info.voters.contains(it))));
-        let is_optional = !is_input || others.len() <= s;
+        let is_optional = !is_input || others.len() <= s.max(grid.members.len() / 4);
         others.retain(|&node| context.link.is_up(node));
         others.sort_by_key(|&node| (grid.segment_of(node) != grid.segment_of(me), node < me, node));
         let (request, mut asked) = (Request::Witness { entry, job: None }, FuturesUnordered::new());
