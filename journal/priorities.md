@@ -24,8 +24,10 @@ of the 24 windows were more than 0.3 s slower than alone. For two I have timelin
 time went before the submission: in one a single log write took 0.15 s. I put that down to the disk, but have not proved it.
 
 The other showed a fault of the design. Lower jobs were held for a fifteenth of a window at most, 0.67 s here, and resumed while
-the last files were still being stored. The hold now lasts until the window has its job, up to half a window. That change has
-not been measured again on real processes. A first attempt at normal priority said nothing: alone, the same windows took 0.4 to 1.4 s.
+the last files were still being stored. The hold now lasts until the window has its job, up to half a window. After that change I measured again, but
+the load was 490 to 950. Alone, 12 windows took 0.33 s at the median and 3.3 s at worst. Beside the two, they took 1.1 s and 2.2 s. The
+jobs themselves took 0.1 to 0.4 s, and the rest went before the submission. So the bound of 0.3 s is shown for the median of the
+first runs and in simulated time, and the worst window must still be measured on a quiet machine.
 
 The steps below were not measured one by one.
 
