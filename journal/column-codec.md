@@ -151,6 +151,20 @@ Files that fit one sort, or are sorted by meter, are not touched. The price is c
 The spool had the same fault in another place: a file with a few rows of the window before was written out whenever 64 MiB had
 been read. Now only the smaller windows are.
 
+## The CPU of ingest
+
+After a window's close, parsing and coding the last files is the largest use of CPU. A profile showed memory traffic more than
+arithmetic: a row touched about 110 bytes of fresh pages. Other work made timings swing by half, so each pair of programs was run at once on
+one core, on two CSV files of 0.9 million rows together. All gave the same chunks.
+
+| Change | CPU, against the same run without it |
+|---|---|
+| Names become numbers batch by batch; lanes grow fourfold; a head's lane is reused for sorting; groups split without reading earlier rows; seconds are sorted by counting | 17 to 21% less. These were not timed apart |
+| Touching a run's lines before it is gathered; testing for a delimiter first in the scan | None, and left out |
+| A loop of its own for the usual numbers | None, and left out |
+| Compiling the two crates whole, not incrementally | None |
+| glibc's mmap threshold at 32 MiB and its trim threshold at 128 MiB | A further 16% less, as pages are not cleared again for each file. It [costs memory](allocator.md) |
+
 ## Where it loses
 
 - Full-precision floats. OpenSTEF's file took 94.6 bytes a row, and 65.7 once the zeros at the end of widened 32-bit

@@ -80,6 +80,12 @@ but then `arg_max(ts, kw)` and `arg_max(meter_id, kw)` could name different rows
 comes back. Only physics tells a swap: no meter counts 52,000 kWh in a minute. A fixed limit alone would zero a large customer, so the
 limit is the greater of 250 kW and ten times the meter's own median load, and each step that is left out is counted in `resets`.
 
+## A second comparison
+
+226 further expressions of times, dates and text, written without sight of the tests, were compared with DuckDB 2.0.1 on six rows each.
+207 agreed, 12 were refused here, 2 by both, and 1 only by DuckDB. Four differed silently. `time_bucket` of a date from a date gave a
+timestamp, which is mended. The other three read text that DuckDB does not, a leap second or `7:05 PM`, and are in the manual.
+
 ## Refusals
 
 DataFusion's errors are text, with Rust's names for types and dumps of its trees. Checking every form ourselves first would repeat its

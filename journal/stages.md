@@ -50,6 +50,35 @@ map now counts its groups, and sends the batch's stored runs instead when it has
 threshold is high because states shrink again when a box merges its batches. The worst case is now the uncoded rows.
 It is still slow, because the reducer aggregates those rows twice.
 
+## Merging states once
+
+`examples/feeder_totals.sql` sends almost nothing, yet spent 2.4 s in the reduce on 400 boxes. A box merges the states of its
+batches before it sends them, and it planned and ran that merge for each task that asked: 400 times on each of 400 boxes. Now
+the first request merges all tokens, and the others cut their streams from the result. The map also widened each decimal to 128
+bits before it summed them, which was an eighth of the job's CPU in a profile.
+
+| CPU s of the job, on a busy machine | Release 0.3.0 | Now |
+|---|---|---|
+| 2 x 8 boxes, 82 million rows | 7.2, 8.0 | 6.7, 7.5 |
+| 3 x 25 boxes, 41 million rows | 16.8 | 9.7, at worst 10.6 |
+
+The saving of the merge grows with the square of the boxes. The two changes were not timed apart, and the full grid was not run.
+Decoding is about a fifth of what remains. A batch of 130 kB has nearly a group for each run, so much of the rest goes on states
+that are coded only to be merged. Mapping a box's whole share in one call would avoid them.
+
+## Thousands of keys
+
+Each minute of a key is a token. A cell lists only tokens with a 32,768th of its bytes, and the coordinator places only 256 for each
+reducer, so with thousands of keys most had no home segment. Where either limit bites, the light tokens of one block of 32 are now
+counted together, since the minutes of a key share a block. The main job on 2 x 8 boxes, with about 4,000 feeders and 27 million rows:
+
+| Two runs each | Across segments | Airtime |
+|---|---|---|
+| Release 0.3.0 | 32.6 MB | 90, 100 MB |
+| By blocks | 4.3, 4.9 MB | 38, 42 MB |
+
+Past 256 keys for each reducer, the lightest still lose their home.
+
 ## Filters
 
 The first version guessed from the predicate: `IS NOT NULL` and `<>` went to the reducer, and all else ran in the map.
