@@ -39,3 +39,60 @@ and one because a lone voter kept stepping down. [The log's entry](replicated-lo
 "At most s boxes stay down, so the job commits" is false after a power cut: s dead voters leave s+1 of 2s+1, which is
 short of three quarters. The script therefore lets an operator force recovery, but only when boxes really are lost. With
 none lost the cluster must recover alone. About one run in ten forces recovery, and must still lose nothing.
+
+## Simulating a cluster in service
+
+Receipts replaced guesses about when a window is whole, and came with tests of the orders of events that we had thought of. The
+spool already ran on a trait, so it got a simulated file system, and the toy engine got rows with a time.
+
+**How the checks see.** A client that polls misses the pins of windows that expire, and cannot tell whether a receipt was
+acknowledged before a pin or after it. So the checks hold each leader's handle and read every state as it is applied. Simulated
+time stands still until they have looked, which orders pins and acknowledgements without a position in any reply. It also lets
+them ask of any state "would a job be final now?", and not only of the few that a job happens to pin.
+
+**The ending must not cover up.** If collectors sent everything again, that would mend whatever the cluster had lost. They send
+only what was never acknowledged, and the operator touches only files that are wrong and receipts that will never come.
+
+### What it found
+
+137 of the first 200 seeds failed, most on two rules that were known to be unbuilt. The rest, with what was found by reading the
+code to write the checks:
+
+| What was wrong | How it showed | The rule now |
+|---|---|---|
+| After `withdraw`, the old result was served for ever, because it had most rows | 14 of 300 seeds | A later result replaces it unless it could read less |
+| A file with rows of an expired window and a kept one was acknowledged again without the expired rows | 12 of 300 | The ledger remembers which of a file's windows have expired |
+| A file that was pushed whole satisfied a spool's receipt, so a final result had another window's rows | 3 of 300 | A spool's receipt waits for the spool's copy |
+| On three boxes with one down, a box never learnt the time, so nothing was scheduled | 1 of 200 | Two clocks that agree will do there |
+| After a crash, a claimed file and a newer one of its name blocked each other for ever | 1 of 1,200 | The claimed one goes first |
+| A pusher stopped being a source when its only file was withdrawn | By reading | Withdrawn files count for that |
+
+The blocked pair was hidden in most seeds, since the collector sent the same rows again under another name. A run now also fails
+if a spool does not empty, and 3 of 120 seeds catch that bug.
+
+It missed five wrong finals that tests of real processes found: twins among pushed files, bytes pushed for another window, a
+stopped source with a half-written file, a link to a folder, and a window that starts inside another. Its collectors never did
+those things. For the stopped source the checks were also too kind: they let an operator's word excuse any file. They now allow
+that only in place of a receipt that has not come.
+
+Standing jobs passed from the first. 2,395 of 6,615 results were built on rounds, 418 of them with rows that had to be rebuilt.
+
+### Planted bugs
+
+Of 120 seeds each: a receipt not needed 120, a named file not awaited 107, `later_rows` miscounted 94, a share updated twice 80,
+strays not counted 59 or not synced 59, a touched slot not reduced 48, a file removed unlisted 46, today's lookup 42, both routes
+count 40, a withdrawn file stays in shares 26, an unnamed file passes 24, no tombstone 16, the lookup not in the fingerprint 12, a
+lost task followed 9, listed taken for stored 9, an expired part not listed 7, the leader's own clock 1.
+
+Three were caught by none. A box was never down before it had been asked about its folder, and a push seldom came long before the
+spool's copy, so the plot now plays both on purpose. The third, keeping a share that missed an update, was mostly undone by the
+next line, which drops the shares of owners that are down. The planted bug now removes both.
+
+### The first start of 400 spools
+
+We had blamed a roll call that named every box. With that gone, 304 of 400 spools were still full after 60 s at 5 Mbit/s. Counting
+calls showed two other causes. Spools that waited for their table made 1,160 reads of the log a second. And when it came, their
+proposals piled up into appends of 100 kB for each of 24 followers. That is 4 s of air against a timeout of 3 s, so the same appends
+were sent for ever. Retries are now spread over a time that grows with the grid. Spread over 8 s, all spools were empty 12.4 s
+after the table was made, but the waiting still filled four fifths of the leader's segment, since each read costs a round of
+heartbeats. So it is 16 s now.
