@@ -95,4 +95,4 @@ calls showed two other causes. Spools that waited for their table made 1,160 rea
 proposals piled up into appends of 100 kB for each of 24 followers. That is 4 s of air against a timeout of 3 s, so the same appends
 were sent for ever. Retries are now spread over a time that grows with the grid. Spread over 8 s, all spools were empty 12.4 s
 after the table was made, but the waiting still filled four fifths of the leader's segment, since each read costs a round of
-heartbeats. So it is 16 s now.
+heartbeats. So it is 16 s now: the spools are empty after 14.6 s, and the waiting takes under two fifths.

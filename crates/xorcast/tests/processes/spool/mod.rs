@@ -8,6 +8,7 @@ mod expiry;
 mod finality;
 mod grid;
 mod losses;
+mod odd_places;
 mod pushed;
 mod refusals;
 mod sources;
