@@ -71,6 +71,17 @@ fn scan_folder(
     Ok(())
 }
 
+/// A box knows a pushed file by its name, so it would take the second of two for a repeat.
+pub fn check_names_differ(files: &[InputFile]) -> Result<()> {
+    match alike(vec![files.iter().collect()], |file| Ok(file.name.clone()))?.first().map(Vec::as_slice) {
+        Some([first, second, ..]) => Err(bad_file(&second.path)(format!(
+            "it has the same name as {}. Rename one if both should count, or else give only one",
+            first.path.display()
+        ))),
+        _ => Ok(()),
+    }
+}
+
 /// Says on standard error which of a table's files have the same bytes, as when one download was saved twice.
 pub fn note_twins(files: &[InputFile]) -> Result<()> {
     let head = |file: &InputFile| -> Result<_> {

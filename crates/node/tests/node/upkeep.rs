@@ -165,8 +165,13 @@ async fn boxes_that_stay_away_are_made_up_for_but_not_those_that_reboot() {
 async fn rot_is_found_by_the_scrub_and_mended_with_no_other_cause() {
     let cluster = Cluster::start().await;
     let object = cluster.add_file().await;
-    assert!(cluster.disks[3].corrupt(&format!("packs/{:016x}", object.id.0), Some(5000)));
+    let pack = format!("packs/{:016x}", object.id.0);
+    let on_disk = async || cluster.disks[3].mount().read(&pack).await.unwrap();
+    let sound = on_disk().await;
+    assert!(cluster.disks[3].corrupt(&pack, Some(5000)));
+    assert_ne!(on_disk().await, sound);
     sleep(11 * MINUTE).await;
+    assert_eq!(on_disk().await, sound);
     assert!(cluster.nodes[3].vault.scrub(object.id).await);
 }
 

@@ -15,7 +15,7 @@ use xorcast_node::api::{
 use super::ClusterArg;
 use crate::exit::{bad_input, print};
 use crate::files::{name_of, read_text};
-use crate::input::InputFile;
+use crate::input::{InputFile, check_names_differ, note_twins};
 use crate::progress::bytes;
 
 #[derive(Subcommand)]
@@ -219,6 +219,8 @@ pub async fn execute(command: Command) -> Result<()> {
 
 pub async fn ingest(args: IngestArgs) -> Result<()> {
     let files = args.files.iter().map(|path| InputFile::new(None, path, name_of(path))).collect::<Result<Vec<_>>>()?;
+    check_names_differ(&files)?;
+    note_twins(&files)?;
     let (client, receipt) = (args.cluster.client()?, args.receipt.as_deref().map(read_receipt).transpose()?);
     if !files.is_empty() {
         for file in client.ingest(&args.node, &args.table, args.window, &files).await? {

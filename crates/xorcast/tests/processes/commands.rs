@@ -11,6 +11,8 @@ fn a_file_counts_once_and_a_bad_one_not_at_all() {
     assert!(site.ok(&format!("{ingest} a.csv")).contains("before"));
     site.write("other/a.csv", "k,v\nx,100\n");
     site.fails(&format!("{ingest} other/a.csv"), 2, "other content");
+    site.write("copy/a.csv", &site.read("a.csv"));
+    site.fails(&format!("{ingest} a.csv copy/a.csv"), 2, "has the same name as");
     site.write("bad.csv", &format!("k,v\n{}z,many\n", "z,1\n".repeat(100_000)));
     site.write("good.csv", "k,v\nw,7\n");
     site.fails(&format!("{ingest} bad.csv good.csv"), 2, "bad.csv");

@@ -1,19 +1,43 @@
 //! Every query of `tests/sql` gives DuckDB's bytes on a cluster of two segments.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::harness::{SUBMIT, Site, WINDOW, entries};
 
 const BOXES: usize = 8;
 
-fn with_extension(folder: &Path, extension: &str) -> impl Iterator<Item = std::path::PathBuf> {
+pub fn with_extension(folder: &Path, extension: &str) -> impl Iterator<Item = PathBuf> {
     entries(folder).into_iter().filter(move |path| path.extension().is_some_and(|found| found == extension))
+}
+
+pub fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+pub struct Case {
+    pub name: String,
+    pub sql: String,
+    pub expected: String,
+}
+
+pub fn cases() -> Vec<Case> {
+    let paths = BTreeSet::from_iter(with_extension(&in_repository("tests/sql"), "test"));
+    let texts = Vec::from_iter(paths.iter().map(|path| fs::read_to_string(path).unwrap()));
+    let parse = |case: &str| {
+        let (name, rest) = case.split_once('\n').unwrap();
+        let (queries, expected) = rest.split_once("----\n").unwrap();
+        Case { name: name.into(), sql: queries.split("-- duckdb:").next().unwrap().into(), expected: expected.into() }
+    };
+    let cases = Vec::from_iter(texts.iter().flat_map(|text| text.split("-- case: ").skip(1)).map(parse));
+    assert!(cases.len() >= 100);
+    cases
 }
 
 #[test]
 fn a_cluster_agrees_with_duckdb() {
-    let (site, corpus) = (Site::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/sql"));
+    let (site, corpus) = (Site::new(), in_repository("tests/sql"));
     site.ok(&format!("cluster up --cluster c --segments 2 --nodes-per-segment {}", BOXES / 2));
     for path in with_extension(&corpus.join("tables"), "sql") {
         let (table, schema) = (path.file_stem().unwrap().display(), fs::read_to_string(&path).unwrap());
@@ -30,13 +54,8 @@ fn a_cluster_agrees_with_duckdb() {
         }
     }
 
-    let texts: Vec<String> = with_extension(&corpus, "test").map(|path| fs::read_to_string(path).unwrap()).collect();
-    let cases: Vec<&str> = texts.iter().flat_map(|text| text.split("-- case: ").skip(1)).collect();
-    assert!(cases.len() >= 100);
-    for (id, case) in cases.into_iter().enumerate() {
-        let (name, rest) = case.split_once('\n').unwrap();
-        let (queries, expected) = rest.split_once("----\n").unwrap();
-        site.write("job.sql", queries.split("-- duckdb:").next().unwrap());
+    for (id, Case { name, sql, expected }) in cases().into_iter().enumerate() {
+        site.write("job.sql", &sql);
         site.ok(&format!("{SUBMIT} --job-id case-{id} --sql job.sql --output out.csv"));
         assert_eq!(site.read("out.csv").trim_end(), expected.trim_end(), "{name}");
     }

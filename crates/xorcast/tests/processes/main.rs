@@ -21,5 +21,6 @@ mod schedules;
 mod several_machines;
 mod spool;
 mod sql;
+mod standing;
 mod standing_bench;
 mod stored_formats;

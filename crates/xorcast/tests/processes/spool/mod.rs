@@ -36,8 +36,8 @@ const UNNAMED: &str = "has delivered a file that no receipt names";
 
 #[derive(Clone)]
 pub struct File {
-    name: String,
-    bytes: Vec<u8>,
+    pub name: String,
+    pub bytes: Vec<u8>,
 }
 
 impl File {
