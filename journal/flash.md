@@ -47,6 +47,10 @@ For an object of 0.3.0 that has lost most of its keepers, this can report a lowe
 its own start. So open windows stay, and what finds no room is written as before. That makes the saving a slope: it is whole up to 100 MB
 of copies a box, and a tenth of that at ten times the data.
 
+**The memory is not free.** On the standing clock, at the busiest segment's load, the largest box had 402 MiB with all copies on flash, and 440
+to 470 with one. The first rule dropped all copies at 90% of the budget. In one window of three that level was reached, 9 s of airtime went into
+fetching, and the result took 20 s. Closed windows now go first, at 80%, and the rest only at 95%. That has not been measured yet.
+
 ## Late rows
 
 With 1% of each file's rows spread over the day before, each file made 97 objects, and took 9 times the airtime and 12 times the flash on

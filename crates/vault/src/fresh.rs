@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Input that no job has read yet is about to be, if it came this recently.
 const UNREAD_PATIENCE: Duration = Duration::from_secs(120);
+/// A job that has read a window this recently may need it again.
+const IN_USE_TIME: Duration = Duration::from_secs(10);
 /// So that one file with a date in the future holds its memory no longer.
 const OPEN_TIME_MAX: Duration = Duration::from_secs(3600);
 /// What a copy and an object take besides their bytes.
@@ -108,6 +110,16 @@ impl FreshCopies {
         if objects.is_empty() {
             self.topics.remove(&topic);
         }
+    }
+
+    /// Drops closed windows, but for the one that was used last: its job may be running.
+    pub fn drop_stale(&mut self, now: Instant) {
+        let mut closed = Vec::from_iter(self.topics.values().filter(|topic| now >= topic.open_until));
+        closed.sort_by_key(|topic| topic.read.max(Some(topic.written)));
+        let is_any_open = closed.len() < self.topics.len();
+        closed.pop_if(|last| !is_any_open || last.read.is_none_or(|read| now < read + IN_USE_TIME));
+        let stale = Vec::from_iter(closed.into_iter().flat_map(|topic| topic.objects.clone()));
+        stale.into_iter().for_each(|id| self.remove(id));
     }
 
     pub fn clear(&mut self) {

@@ -168,6 +168,11 @@ impl Vault {
         self.0.shelf.read_whole(object.id, digest, chunk)
     }
 
+    /// Frees the memory of copies that no job is likely to want.
+    pub fn drop_stale_copies(&self) {
+        self.0.shelf.policy.memory().drop_stale(tokio::time::Instant::now());
+    }
+
     /// Frees the memory that copies take, for a box that needs it more. That costs later jobs time.
     pub fn drop_copies_in_memory(&self) {
         self.0.shelf.policy.memory().clear();

@@ -9,8 +9,9 @@ const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
 const WATCHED_PERCENT: usize = 55;
 /// Pages that were given back must be cleared when they are used again, so nothing is done below this share of the budget.
 const TIGHT_PERCENT: usize = 70;
-/// From this share on, what only saves time must go.
-const FULL_PERCENT: usize = 90;
+/// From these shares on, what is unlikely to be used must go, and then all that only saves time.
+const CROWDED_PERCENT: usize = 80;
+const FULL_PERCENT: usize = 95;
 /// A trim holds the allocator's lock, so it waits until there may be this share of the budget to gain.
 const GROWTH_PERCENT: usize = 3;
 
@@ -37,8 +38,8 @@ pub fn suit_to(threads: usize) {
 }
 
 /// Gives the heap's free pages back to the system whenever the process nears its budget. If that is not enough, it calls
-/// `drop_caches`.
-pub fn trim_when_tight(budget_bytes: usize, drop_caches: impl Fn() + Send + 'static) -> std::io::Result<()> {
+/// `drop_caches`, with whether all of them must go.
+pub fn trim_when_tight(budget_bytes: usize, drop_caches: impl Fn(bool) + Send + 'static) -> std::io::Result<()> {
     let percent = move || Some(resident_bytes()? / (budget_bytes / 100).max(1));
     let watch = move || {
         let mut trimmed_to = 0;
@@ -47,9 +48,11 @@ pub fn trim_when_tight(budget_bytes: usize, drop_caches: impl Fn() + Send + 'sta
             trimmed_to = trimmed_to.min(now);
             if now >= TIGHT_PERCENT.max(trimmed_to + GROWTH_PERCENT) {
                 trim();
-                if percent().is_some_and(|it| it >= FULL_PERCENT) {
-                    drop_caches();
-                    trim();
+                for (limit, drops_all) in [(CROWDED_PERCENT, false), (FULL_PERCENT, true)] {
+                    if percent().is_some_and(|it| it >= limit) {
+                        drop_caches(drops_all);
+                        trim();
+                    }
                 }
                 trimmed_to = percent().unwrap_or(0);
             }

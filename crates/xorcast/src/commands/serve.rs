@@ -112,7 +112,9 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     })
     .await?;
     let vault = node.vault.clone();
-    heap::trim_when_tight(config.node.memory_mib << 20, move || vault.drop_copies_in_memory())?;
+    heap::trim_when_tight(config.node.memory_mib << 20, move |all| {
+        if all { vault.drop_copies_in_memory() } else { vault.drop_stale_copies() }
+    })?;
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");
