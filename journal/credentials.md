@@ -54,6 +54,13 @@ The test machine allows socket buffers of 4 MiB, twenty times the default, so pa
 requests clamped to 208 KiB by a preloaded library, that job took 2.4 s twice on 2 x 8 boxes, against 2.5 s and 2.7 s
 without, and needed no repairs either way.
 
+## The drill
+
+[The drill](../docs/deployment.md#the-drill) runs 2 x 8 real boxes through restarts, power cuts and a revocation.
+With the packaged program, and socket buffers held to the kernel's default of 208 KiB, all 14 windows were final and right.
+Seven had a provisional result first. From a close to the first result took 1.1 s at the median and 3.1 s at worst, and
+`cluster revoke` 0.1 s. That is one run, as root, at commit e83e444, on 32 virtual cores that other work kept full.
+
 ## Left open
 
 A box that is cut off from all others keeps the old keys, and a thief on its segment can read from it. Keys that expire

@@ -164,3 +164,31 @@ main job (calculated), for a second way to repair a reply. It was not built.
 With all four segments full, 100 boxes and their emulators took 3.7 + 1.3 cores, half of it in system calls and under a
 tenth in the cipher. Tokio registers a socket for writing too, so every read woke the other side. Registering for reading
 alone gave 2.7 + 0.7 in the next run, though later runs have ranged up to 3.5 + 1.2.
+
+## The link of 0.3.0 on real processes
+
+`traffic --megabytes 100` on 4 x 25 boxes at 200 Mbit/s, one run each, on 32 virtual cores that other work kept nearly full. No run had a
+queue drop, a failed call or a false alarm.
+
+| Pattern | Payload, as a share of segment 0 | Control round trip, median / 99% | Cores, boxes + emulators |
+|---|---|---|---|
+| One box sprays | 94.1% | 7 / 20 ms | 0.8 + 0.2 |
+| 25 boxes spray | 93.7% | 5 / 11 ms | 0.8 + 0.2 |
+| 25 boxes multicall 500 kB to all | 91.0% | 16 / 95 ms | 1.9 + 0.4 |
+| One long pull from another segment | 90.8% | 6 / 26 ms | 0.9 + 0.3 |
+| Pulls of 2 kB | 81.9% | 5 / 14 ms | 4.5 + 1.5 |
+| Pulls of 2 kB to 2 MB | 90.4% | 5 / 31 ms | 3.0 + 1.1 |
+| Sprays and pulls on all segments | 89.1% | 7 / 30 ms | 3.5 + 1.2 |
+
+| Idle grid | Airtime | Cores, boxes + emulators |
+|---|---|---|
+| 16 x 25 | 0.1% | 0.4 + 0.2 |
+| 40 x 25 | under 0.25% | 1.4 + 0.8 |
+| 1 x 400 | 0.6% | 0.3 + 0.1 |
+
+With 400 boxes on one segment, every box hears every claim. There 25 sprayers reached 90.6%, with 481 queue drops, on
+2.7 + 0.5 cores.
+
+Real UDP was run on 3 x 10 network namespaces behind `tbf` (`--namespaces`), with no drops. For 50 MB of multicalls the
+kernel counted 52.95 MB, heartbeats included, where the boxes counted 52.90 MB both there and on the emulator. With
+socket buffers held to the kernel's default of 208 kB, sprays, multicalls and long pulls kept 90% or more.

@@ -1,7 +1,7 @@
 # A day on the grid
 
 **Chosen:** one timetable of faults from a seed, collectors that hand each file over exactly once, and a power cut that
-loses unsynced writes. The current figures are in [the manual](../docs/operations.md#the-soak-run).
+loses unsynced writes. [The manual](../docs/operations.md#the-soak-run) says how to run it.
 
 ## The problem
 
@@ -114,6 +114,32 @@ and 40 bytes from 295 to 330. That is under 1% of the main job's CPU (calculated
 
 **The disk's level was too kind.** It left out kept results at their uncompressed size, though they are stored compressed. So it fell
 as results were kept, and could have hidden growth. It now leaves out what their packs really take, and the days since c2037a4 were judged so.
+
+## The day that passed for 0.3.0
+
+The [full grid's day](../docs/operations.md#the-soak-run) ran at commit 7cfdc30, on one machine of 32 AMD EPYC cores, and passed. A window had 0.5 million rows, so the times show
+the fixed costs, and are not those of 120 GB. Twelve boxes were faulty at the median close, through 592 faults of 5 to 15 s. The rolling
+restart took the 382 boxes that were not faulty at their turn. All 346 results were right, and all 96 windows ended final, with every file.
+
+| From a window's close | Median | Worst |
+|---|---|---|
+| To its first result | 2.8 s | 6.0 s |
+| To its final result, which waits for the faulty boxes' files | 16.3 s | 46.7 s |
+
+Two first results came later than the next close, both after a power cut: window 29 after 5.9 s, and 35 after 6.0 s.
+A first result lacked about 9 boxes, and said so. It lacked 252 after the first power cut, and up to 108 in the partition.
+
+| Level | The fullest box's peak, windows 49 to 67 | 77 to 95 | Rise of the median floor: voters, others |
+|---|---|---|---|
+| Resident memory, MB | 153 | 153 | |
+| Of it heap, MB | 49 | 49 | |
+| Allocated memory, MB | 21 | 21 | 0.19, 0.06 |
+| Open files | 25 | 26 | 0, 0 |
+| Log and snapshot, MB | 3.6 | 4.0 | Snapshot 0.18 |
+| Disk without kept results, MB | 1.6 | 1.4 | 0.01, 0.00 |
+
+What rises is [the records of results](#what-grows), and bounded tables that refill after the power cuts. The mean
+box's resident heap, which includes what the allocator keeps for later, went from 12 to 14 MB over the afternoon and had not stopped.
 
 ## Tried and dropped
 

@@ -156,3 +156,6 @@ chunk is a fair sample of the meters.
 It drives the same stages on threads, so it is as fast as the cluster's own code and spills in the same way. It is
 therefore no independent check of the cut. Two others are: DuckDB's answers in `tests/sql`, and random queries that are
 run both in stages and, over the same rows written as constants, with no stage at all.
+
+On 32 busy AMD EPYC cores it did the main job on 505 million rows (30 GB of CSV) in 39 s and 222 CPU-seconds, at commit 2546dfb or
+earlier. Two thirds of those went on reading the files.

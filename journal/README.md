@@ -1,0 +1,86 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry
+describes the program as it was then. The [manual](../README.md#manual) describes it now, and the [glossary](../docs/glossary.md) has the words.
+
+## Coding and the shuffle
+
+| Entry | Finding |
+|---|---|
+| [Placement](placement.md) | Code within one segment, with a resolvable design. Padding streams as the papers do loses 12 to 16% |
+| [Choosing r](choosing-r.md) | No one r suits all grids, so a fitted cost model picks it. Flash wear stops the main job at 5 |
+| [Waves](waves.md) | Small whole shuffles, and pulls for whatever they miss, take the place of a mechanism for each fault |
+| [Latency and load](latency-and-load.md) | Load follows the formula to 3%. Starting at once and waiting for all boxes both lose |
+| [Idle air](idle-air.md) | Pulling during the map and cheap verdicts on stragglers help. Shrinking the last waves does not |
+| [Sorting](sorting.md) | Storing large results during the shuffle starves it, so they wait for its end |
+| [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. CPU then limits, not airtime |
+
+## Files and SQL
+
+| Entry | Finding |
+|---|---|
+| [Reading files](file-reader.md) | Our CSV reader takes under half of Arrow's time. Where a file is ambiguous, it is refused |
+| [The column codec](column-codec.md) | Runs of one series and minute take 2.4 bytes a row, and pass through the map undecoded |
+| [Stages](stages.md) | A second shuffle costs nine times the first, so the planner coarsens keys to avoid one |
+| [Reduce operators](reduce-operators.md) | Reducing on runs takes about a hundredth of the CPU of DataFusion's operators on the main job |
+| [Small answers](small-answers.md) | Drop rows in the map where the answer cannot need them, and then map only once |
+| [Lookup joins](lookup-joins.md) | Adding a lookup's values to the heads of runs makes the join cost no airtime |
+| [Exact sums](exact-sums.md) | Compensated sums pass on ordinary data and still depend on order. Fixed-point limbs do not |
+| [The same bytes](same-bytes.md) | Break ties by the columns that are read, and allow one zero and one NaN |
+| [Times and subqueries](sql-times-and-subqueries.md) | A sweep against DuckDB found silent wrong answers. All times now count microseconds |
+| [Time zones](time-zones.md) | The rules are bundled and are part of a stage's key, so boxes that differ cannot share a job |
+| [Queries](queries.md) | A query is a job that is forgotten. Each window notes where its late rows belong, so `WHERE` can choose windows |
+| [Results as tables](results-tables.md) | Parse the outputs for each job that reads them, and store nothing twice |
+
+## Collectors and schedules
+
+| Entry | Finding |
+|---|---|
+| [Missing readings](missing-readings.md) | Earlier counts estimate a feeder's missing share to half a point, but no share bounds the error in load. Its marks and gaps gave way to receipts |
+| [Receipts](receipts.md) | No rule on timestamps can tell that a window is whole. The collector's list of digests can |
+| [History in a spool](history-files.md) | A file of old rows is read in passes, beside live files and in bounded memory |
+| [Priorities](priorities.md) | Suspending lower jobs is not enough: what they have begun must run on threads that yield |
+| [The ordinary day](ordinary-day.md) | With a dozen boxes always faulty, the worst windows came from a fixed wait before rebuilding batches |
+| [The console](console.md) | Show the newest window, and order short feeders by their fall in load as well as their share |
+
+## Storage and the log
+
+| Entry | Finding |
+|---|---|
+| [Erasure shards](erasure-shards.md) | Every box works out its shard from the one broadcast, so surviving any 12 losses needs no more airtime |
+| [Flash](flash.md) | Keeping the r copies in memory halves the writes, and makes jobs over old windows slower |
+| [Confirmed copies](confirmed-copies.md) | A listed copy is not a copy. Generations make it cheap to ask the boxes |
+| [The replicated log](replicated-log.md) | A box cannot detect an old disk, so every restarted voter catches up before it votes |
+| [The log's identity](log-identity.md) | If only voters know what was committed, old disks can give an ID two outputs. So every box is a witness |
+| [Elections](elections.md) | A candidate that says it is still at work replaces timeouts, on fast flash and slow |
+
+## The link
+
+| Entry | Finding |
+|---|---|
+| [The transfer protocol](transfer-protocol.md) | One datagram protocol with no handshake. XOR parity beat Reed-Solomon once CPU was counted |
+| [Flow control](flow-control.md) | A calendar that every box copies fills a segment, and depends on no one box |
+| [Poor links](poor-links.md) | The link can adapt to thin, long, narrow and lossy paths with nothing to set |
+| [Credentials](credentials.md) | A signed roster, sealed to each box, gets new keys to all but the stolen one |
+
+## One box, and one machine
+
+| Entry | Finding |
+|---|---|
+| [The memory budget](memory-budget.md) | Staying under 512 MiB took small indexes, one parse at a time, and trimming the heap |
+| [The allocator](allocator.md) | mimalloc saves no CPU in all, and holds about twice the memory of glibc |
+| [The local cluster](local-cluster.md) | It needs no daemon and no search for ports. Clients hedge in place of timing out |
+| [Overload](overload.md) | 400 boxes run on one machine if the input is paced, and no timeout answers load with more load |
+
+## Checking and measuring
+
+| Entry | Finding |
+|---|---|
+| [Simulation](simulation.md) | Passing meant little until faults were aimed at a job's phases, and planted bugs measured the checks |
+| [Outside checks](outside-checks.md) | Records of real clients, on separate machines, found broken promises that one machine had not shown |
+| [Fuzzing](fuzzing.md) | It found a request that ran twice, and writes that were lost after a forced recovery |
+| [What we rely on](what-we-rely-on.md) | Reading the code beside its libraries' contracts found faults that no test had |
+| [A day on the grid](soak.md) | Resident memory hides leaks, so the soak run judges what is allocated. Its past runs are here |
+| [The standing clock](standing-clock.md) | A table for each window lets fixed files time a schedule from its close |
+| [The race against Spark](spark-race.md) | On segments that the kernel caps, a cold job was over 20 times as fast as on tuned Spark, at the median |
+| [The first working commit](baseline.md) | The baseline for later speed: 11 s on the quarter grid with 12 faults |
