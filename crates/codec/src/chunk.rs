@@ -219,11 +219,27 @@ pub fn opened_len(schema: &Schema, chunks: &[Bytes]) -> usize {
 
 /// The listed columns of a chunk that was written with this schema.
 pub fn read_chunk(schema: &SchemaRef, chunk: &[u8], projection: &[usize]) -> Result<RecordBatch> {
+    read_chunks(schema, &mut std::iter::once(Ok(Bytes::copy_from_slice(chunk))), projection)
+}
+
+/// Takes chunks until they make a batch that is worth its overhead. A standing job's results are a few rows each.
+pub fn read_chunks(
+    schema: &SchemaRef,
+    chunks: &mut impl Iterator<Item = std::io::Result<Bytes>>,
+    projection: &[usize],
+) -> Result<RecordBatch> {
+    const ROWS_WANTED: usize = 1024;
     project(schema, projection)?;
     let kinds = Kind::all(schema);
-    let mut rows = Rows::new(kinds.len());
+    let (mut rows, mut bytes) = (Rows::new(kinds.len()), 0);
     let wanted = mask(kinds.len(), projection.iter().copied());
-    read_runs(&kinds, &Bytes::copy_from_slice(chunk), &wanted)?.decode_all(&wanted, &mut rows)?;
+    while rows.len < ROWS_WANTED
+        && bytes < ROWS_WANTED * 64
+        && let Some(chunk) = chunks.next().transpose()?
+    {
+        read_runs(&kinds, &chunk, &wanted)?.decode_all(&wanted, &mut rows)?;
+        bytes += chunk.len();
+    }
     rows.to_batch(schema, projection)
 }
 

@@ -36,7 +36,7 @@ mod smooth;
 mod stream;
 mod templates;
 
-pub use chunk::{ChunkWriter, HeadColumns, check_widening, opened_len, read_chunk, retain_runs};
+pub use chunk::{ChunkWriter, HeadColumns, check_widening, opened_len, read_chunk, read_chunks, retain_runs};
 pub use lane::Lane;
 pub use layout::TimeGrain;
 pub use lookup::{Join, JoinKind, Lookup};

@@ -267,6 +267,13 @@ pub struct StageInfo {
     pub writes_output: bool,
 }
 
+impl StageInfo {
+    /// Whether it could run over part of its input, and take in the rest later.
+    pub fn may_stand(&self) -> bool {
+        !self.writes_output && self.inputs.iter().all(|source| matches!(source, Source::Table(_)))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     Run(StageInfo),

@@ -171,10 +171,10 @@ async fn watch(link: Link, node: NodeId) {
     if node == link.id() {
         return std::future::pending().await;
     }
-    let mut strikes = 0;
+    let mut strikes = strikes_after_ping(&link, node, 0).await;
     while link.is_up(node) && strikes < STRIKES_MAX {
-        // Most calls have ended by the first ping.
-        sleep(link.pace_around(node, |pace| pace.strike_time()) * if strikes == 0 { 2 } else { 1 }).await;
+        // The leader watches every box at once.
+        sleep(link.pace_around(node, |pace| pace.strike_time()) * if strikes == 0 { 4 } else { 1 }).await;
         strikes = strikes_after_ping(&link, node, strikes).await;
     }
     link.paces().lock().straggled_at.insert(node, Instant::now());

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_coding::Layout;
-use xorcast_model::engine::{OutputFormat, Step};
+use xorcast_model::engine::{OutputFormat, Plan, Step};
 use xorcast_model::{Cell, SegmentId, Window};
 
 use crate::jobs::parse_windows;
@@ -31,8 +31,10 @@ impl Node {
             lines.extend(cell.and_then(|cell| describe_cell(segment, &cell, by_segment.get(&segment).copied())));
             lines.extend(survey.as_ref().and_then(|survey| self.placement_reasons(&placement, survey, segment)));
         }
+        let first = plan.next_step(&[])?;
+        lines.push(format!("As a schedule: {}", describe_reuse(&*plan, &first)));
         lines.push(
-            match plan.next_step(&[])? {
+            match first {
                 Step::Finish(_) => "Coding will not help: nothing is shuffled.",
                 Step::Run(stage) if stage.combines => "Coding will not help: rows are combined before the shuffle.",
                 Step::Run(_) => {
@@ -63,6 +65,19 @@ impl Node {
             self.visit_files(table, window, add).await?;
         }
         Ok(total)
+    }
+}
+
+fn describe_reuse(plan: &dyn Plan, first: &Step) -> &'static str {
+    let Step::Run(stage) = first else { return "there is no stage to run while the window is open." };
+    match stage.may_stand().then(|| plan.reuse(stage)).flatten().map(|reuse| reuse.has_slots) {
+        Some(true) => {
+            "the first stage runs while the window is open. New files redo only the minutes that they touch, and later stages."
+        }
+        Some(false) => {
+            "the first stage shuffles while the window is open. New files redo its reduce where they have rows, and later stages."
+        }
+        None => "all of it runs after the close, since it reads the time or its first stage writes the output.",
     }
 }
 

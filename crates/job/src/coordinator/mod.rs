@@ -135,9 +135,8 @@ impl<'a> Run<'a> {
 
     /// The tasks' outputs, in token order if they write the output. A round that can go no further gives none.
     async fn run_stage(&mut self, plan: &Arc<dyn Plan>, info: &StageInfo) -> Outcome<Option<Vec<ledger::Kept>>> {
-        let may_stand = !info.writes_output && info.inputs.iter().all(|source| matches!(source, Source::Table(_)));
         let (planner, asked) = (plan.clone(), info.clone());
-        let reuse = match self.job.series.clone().filter(|_| may_stand) {
+        let reuse = match self.job.series.clone().filter(|_| info.may_stand()) {
             Some(series) => self.env.cpu.brief(move || planner.reuse(&asked)).await.map(|reuse| (series, reuse)),
             None => None,
         };

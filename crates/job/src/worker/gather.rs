@@ -39,6 +39,7 @@ const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
 /// Enough for one round trip to ask some twenty cells, so that all stragglers are found at the same time.
 const URGENT_PULLS_MAX: usize = 160;
+const COUNT_INTERVAL: Duration = Duration::from_millis(15);
 const SERVERS_TRIED_MAX: usize = 40;
 /// If so many have not overheard a file, it is quicker to shuffle it.
 const OVERHEARERS_TRIED_MAX: usize = 6;
@@ -188,7 +189,7 @@ impl<'a> Gatherer<'a> {
         let asked_at = Instant::now();
         let mut pulling = pin!(self.pull(server, cell, selection, tried.len() >= SERVERS_TRIED_BEFORE_INSISTING));
         let straggling = match self.wanted.is_urgent {
-            true => self.stage.env.link.straggles(server).left_future(),
+            true => self.until_few_are_left().then(|()| self.stage.env.link.straggles(server)).left_future(),
             false => pending().right_future(),
         };
         let (stalling, straggling) = (pin!(self.stall(asked_at, patience)), pin!(straggling));
@@ -230,11 +231,22 @@ impl<'a> Gatherer<'a> {
         (*moved_at, *pages) = (Instant::now(), *pages + 1);
     }
 
+    /// To watch every server from the start would take more air than the pulls do.
+    async fn until_few_are_left(&self) {
+        sleep(COUNT_INTERVAL).await;
+        while self.under_way() > LAGGING_PULLS_MAX.max(self.progress.lock().1 / 3) {
+            sleep(COUNT_INTERVAL).await;
+        }
+    }
+
+    fn under_way(&self) -> usize {
+        self.permits_max - self.permits.available_permits()
+    }
+
     async fn stall(&self, since: Instant, least_patience: Duration) {
         loop {
             let patience = least_patience.max(self.stage.pulls.usual_time() * USUAL_TIMES_WAITED);
-            let ((moved_at, pages), under_way) =
-                (*self.progress.lock(), self.permits_max - self.permits.available_permits());
+            let ((moved_at, pages), under_way) = (*self.progress.lock(), self.under_way());
             let lagging_max =
                 if self.wanted.is_large() { 0 } else { pages / PAGES_PER_LAGGING_PULL }.max(LAGGING_PULLS_MAX);
             let (is_crowded, quiet_for) = (under_way > lagging_max, since.max(moved_at).elapsed());

@@ -112,12 +112,16 @@ impl Node {
         }
     }
 
-    /// Medians over the recent jobs that matter: those that coded, the scheduled if there are any, and not the small.
+    /// Medians over the recent jobs that matter: those that coded all their input, the scheduled if there are any, and not the small.
     fn pace(&self, jobs: &[Job], plan: &Plan, intakes: &BTreeMap<SegmentId, Intake>) -> Option<Pace> {
         let input_bytes = |job: &Job| job.pin.tables.values().map(|totals| totals.bytes as f64).sum::<f64>();
         let bytes = |stats: &JobStats, name: &str| stats.bytes.get(name).map_or(0.0, |&bytes| bytes as f64);
         let coded = jobs.iter().filter_map(|job| match &job.state {
-            JobState::Committed(it) if bytes(&it.stats, "shuffle_delivered") > 0.0 => Some((job, &it.stats)),
+            JobState::Committed(it)
+                if bytes(&it.stats, "shuffle_delivered") > 0.0 && bytes(&it.stats, "reused") == 0.0 =>
+            {
+                Some((job, &it.stats))
+            }
             _ => None,
         });
         let has_scheduled = coded.clone().any(|(job, _)| job.schedule.is_some());

@@ -9,7 +9,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue, exec_err, internal_datafusion_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use itertools::Itertools;
-use xorcast_codec::{ChunkWriter, read_chunk};
+use xorcast_codec::{ChunkWriter, read_chunks};
 use xorcast_model::engine::{self, Resources, Source};
 use xorcast_model::{Blob, Scratch};
 
@@ -132,6 +132,7 @@ fn stored(leaf: &Leaf, chunks: Arc<[Blob]>, columns: Vec<usize>) -> Feed {
     let schema = leaf.schema.clone();
     Feed::of_stored(chunks.iter().map(Blob::len).sum(), move || {
         let (schema, chunks, columns) = (schema.clone(), chunks.clone(), columns.clone());
-        Box::new((0..chunks.len()).map(move |index| read_chunk(&schema, &chunks[index].read_all()?, &columns)))
+        let mut chunks = (0..chunks.len()).map(move |index| chunks[index].read_all());
+        Box::new(std::iter::from_fn(move || (chunks.len() > 0).then(|| read_chunks(&schema, &mut chunks, &columns))))
     })
 }

@@ -41,12 +41,14 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
     };
     let (caches, key, follows) = (worker.caches.clone(), standing.key, request.follows.clone());
     let mut rows = stage.env.cpu.brief(move || caches.streams.get(key, &follows, wanted)).await;
-    let lacking = slots::each(wanted).filter(|&slot| rows[slot].is_none()).fold(0, |mask, slot| mask | 1 << slot);
+    let lacking: Slots =
+        slots::each(wanted).filter(|&slot| rows[slot].is_none()).fold(0, |mask, slot| mask | 1 << slot);
     if lacking != 0 {
         let key = standing.history.ok_or_else(|| Failure::of_box("the stage has no history"))?;
         let history = worker.stage(StageRef { key, ..request.stage }).await?;
         let mut past_traffic = TaskTraffic::default();
-        let past = collect(&worker, &history, &request, lacking, request.past_bytes, &mut past_traffic).await?;
+        let bytes = request.past_bytes * u64::from(lacking.count_ones()) / u64::from(standing.slots().count_ones());
+        let past = collect(&worker, &history, &request, lacking, bytes, &mut past_traffic).await?;
         traffic.rebuilt = task::bytes_of(&past);
         let (mut past, _) = by_slot(&stage, past).await?;
         slots::each(lacking).for_each(|slot| rows[slot] = Some(Vec::from_iter(past[slot].take())));

@@ -1,0 +1,76 @@
+# Standing jobs: working while the window is open
+
+## The problem
+
+0.3.0 did all of a scheduled job after the close, and took 10.2 to 11.3 s on the full grid. Airtime was 78% of that, so tuning could
+not help. The SQL is known in advance, and fourteen of a window's fifteen files are there long before the close.
+
+## The design, and what lost
+
+**Caches under the one job path.** A round is the ordinary coded stage over the files so far, whose tasks keep their rows. Later rounds
+and the job are *increments*: a stage over only the new files, whose tasks are given to the same boxes. A second engine for streams
+would have had its own exactly-once rules. This one has the old two, and adds one: kept work is used only if every object behind it is
+in the job's pin. A withdrawn file, a new lookup version or new SQL then needs no code of its own. The comparison fails, and the job runs whole.
+
+**Objects are known by content.** Repair gives an object a new ID and place, but the same digest. The history is a multiset of digests, so
+two equal objects count twice.
+
+**Slots, not tokens.** A result for each token would mean 36,000 reduces with a fixed cost each, and results that carry tokens. The low five
+bits of a token are already the minute. So a box reduces each touched minute of its whole share at once. The last files touch 4 of 15 minutes
+for nearly every feeder, since late rows reach three minutes back. Finer results would save under 1% of the rows (595 of 600 groups).
+
+**Reduce again, not patch.** The main job has exact percentiles and a first-row rule, which a partial state cannot patch without keeping
+all rows sorted. Patching was not built. Reducing again costs the busiest segment about 3.5 CPU-seconds, and patching could save three quarters of that.
+
+**Proof of absence.** A slot's result stands only if every batch of the new input was asked, and had no row for it. The census is lossy and is never used for this.
+
+**Rows for the own cell: coded in rounds, overheard at the close.** A coded increment of one minute's files took 1.0 to 1.1 s on the quarter grid. The same
+files, overheard, took 0.63 s. Overhearing costs every box a map of its whole segment's input, about 1 CPU-second for each minute of a segment. Coded rounds
+take 3.2 s of the busiest segment's 22 s of airtime in a window. `always_overhears` would save that. It is tested, but was not timed at full size.
+
+**A late owner gets a stand-in, not a twin.** Two owners from the start would double the reduce, on machines whose processors are already the limit. It was not built.
+
+**Other segments' rows are pulled.** Pushing them, merged for each pair of cells, was not built. Pulls take 0.2 to 0.35 s on the full grid, so it is the next thing to try.
+
+## Following the bottleneck
+
+One machine of 8 cores for each segment, 12 faults, one or two windows for each row. So differences under 0.2 s are noise.
+
+| Change | Grid | Pin | Shares | Output | Close to result |
+|---|---|---|---|---|---|
+| First version, files 2 s apart: the rounds fell five files behind | quarter | 1.85 | 6.47 | 0.16 | 8.7 |
+| Files 3 s apart | quarter | 1.68 | 1.31 | 0.12 | 3.2 |
+| Strikes against neighbours; a put watches its last members | quarter | 1.84 | 1.45 | 0.16 | 3.55 |
+| The same without faults | quarter | 1.49 | 0.63 | 0.15 | 2.44 |
+| An urgent put waits 30 ms for members that it does not need | quarter | 1.80 | 1.37 | 0.14 | 3.4 |
+| The same | full | 1.99 | 2.28 | 0.45 | 4.8 |
+| A stalling box says so; overheard files are kept for stand-ins | full | 1.81 | 1.90 | 0.36 | 4.2 |
+| The same without faults, and with glibc keeping freed pages | full | 1.96 | 0.86 | 0.45 | 3.4 |
+
+**Wrong guess: that airtime would still be the limit.** After the close, the busiest segment's air is busy for 1.9 s. But its 25 boxes and their emulator
+use 18 to 22 CPU-seconds, on 8 cores. That alone is 2.3 to 2.7 s. A profile of a lighter segment gave 8.3 CPU-seconds before the pin: 3.3 to parse,
+sort and encode, 1.7 for each box to decrypt each broadcast, about 1 to map what is overheard, 0.8 for shards and fsync, 0.7 for the emulator and 0.4 for
+two digests. After the pin it gave 4.1, mostly for the reduce. Real boxes have a processor each, and would be bound by the air again.
+
+**Wrong guess: that pings would find a slow box.** A box that runs for 10 ms in every 100 answers each ping within 90 ms. Under load a healthy one may
+take 40. Counting strikes found it only after 0.45 to 0.8 s, and meanwhile every stand-in pulled from it. Now a pinged box takes naps of 15 ms, and says if
+one took four times as long. It is then found in 0.2 to 0.5 s.
+
+**Pings were themselves a load.** With every server of every pull watched from the start, control traffic took 0.6 s of the leader's segment, and all boxes
+waited 0.35 s for that segment's rows. Now a task watches only its last few servers.
+
+**A stand-in took 1.2 to 1.9 s, where its bytes needed 0.15.** Two causes. The caches had a quarter of the memory that I had reckoned with, since scratch space
+is only a share of a box's budget. And a stand-in gave the whole window's size for its pull, though it wanted four minutes. So on the heaviest segments it
+counted as a large task, with six pulls at a time in short pages.
+
+**Waiting for members at a put.** A put waited 0.3 to 1 s for members that it did not need, because each that is left out costs coding gain. Watching them cut that only to
+0.13 to 0.3 s, as each origin had to find the same dead box for itself. The last files are never shuffled with XOR, so their puts now wait 30 ms.
+
+**No gain:** keeping freed pages (`M_TRIM_THRESHOLD`), which had saved 16% of the parser's time in a race on one core.
+
+## What is left
+
+- A new leader does not adopt the shares, so a leader that is lost at the close costs a whole job.
+- A revision stores its whole output again.
+- Schedules with the same map do not share rounds.
+- The stages of a one-off job still have their own timers, and the wave is not yet a state machine.
