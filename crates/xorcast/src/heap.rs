@@ -6,9 +6,9 @@ use std::time::Duration;
 const CALM_INTERVAL: Duration = Duration::from_millis(100);
 const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
 /// From this share of the budget on, it is looked at often.
-const WATCHED_PERCENT: usize = 55;
+const WATCHED_PERCENT: usize = 72;
 /// Pages that were given back must be cleared when they are used again, so nothing is done below this share of the budget.
-const TIGHT_PERCENT: usize = 70;
+const TIGHT_PERCENT: usize = 84;
 /// From these shares on, what is unlikely to be used must go, and then all that only saves time.
 const CROWDED_PERCENT: usize = 80;
 const FULL_PERCENT: usize = 95;

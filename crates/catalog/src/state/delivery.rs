@@ -186,6 +186,7 @@ impl State {
     fn retire(&mut self, table: &str, window: Window, node: NodeId, name: &str) {
         let data = self.tables.get_mut(table).expect("it has the listing");
         data.last_removal = self.position;
+        data.last_withdrawals.insert(window, self.position);
         data.windows.get_mut(&window).expect("it has the listing").withdraw(node, name, self.position);
     }
 }

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use itertools::Itertools;
 use xorcast_model::Window;
 
+use super::tables::TableData;
 use super::{Job, PAGE_ITEMS_MAX, Position, State};
 
 pub(super) const LATEST: Window = Window { start_unix_s: i64::MAX };
@@ -44,10 +45,16 @@ impl State {
         results.into_iter().rfind(|job| !job.is_provisional()).filter(|job| !self.is_taken_back(job, last))
     }
 
-    /// Once the window has expired, only the number of rows shows it.
+    /// Once the window has expired, nothing tells which file was withdrawn, so any counts.
     fn is_taken_back(&self, job: &Job, later: &Job) -> bool {
         let between = job.pin.position..later.pin.position;
+        let is_forgotten = |data: &TableData, window: &Window| {
+            let is_known = |at| data.windows.get(window).is_some_and(|it| it.withdrawn_at.values().any(|it| it == at));
+            data.last_withdrawals.get(window).is_some_and(|at| *at >= between.start && !is_known(at))
+        };
+        let mut tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
         (job.pin.tables.keys().eq(later.pin.tables.keys()) && later.pin.window_rows() < job.pin.window_rows())
+            || tables.any(|data| job.windows.iter().any(|window| is_forgotten(data, window)))
             || self.files_read(job).any(|files| {
                 let mut withdrawn = files.withdrawn_at.iter().filter(|(_, at)| between.contains(at));
                 withdrawn.any(|(key, _)| files.files()[key].added_at < between.start)

@@ -53,6 +53,8 @@ pub(super) struct TableData {
     pub tombstones: Tombstones,
     /// When a window last expired, or a file was withdrawn.
     pub last_removal: Position,
+    /// When a file of each window was last withdrawn. This outlives the window, as its results do.
+    pub last_withdrawals: BTreeMap<Window, Position>,
     /// As its boxes read it from the definition. It is 0 until the first file.
     pub window_s: u32,
     /// These outlive their windows, so that a query learns of rows that expired under another window.
@@ -72,6 +74,7 @@ impl TableData {
             ledger,
             tombstones,
             last_removal: 0,
+            last_withdrawals: BTreeMap::new(),
             window_s: 0,
             replaced_definitions,
             spills,

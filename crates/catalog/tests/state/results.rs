@@ -90,6 +90,17 @@ fn a_result_without_withdrawn_files_replaces_one_with_them() {
 }
 
 #[test]
+fn a_final_result_with_a_withdrawn_file_does_not_come_back_when_its_window_expires() {
+    let mut state = after([add(file(0, 1)), receipt(1)]);
+    assert_eq!(run(&mut state, scheduled("wrong")), ["wrong", "wrong"]);
+    apply(&mut state, [withdraw(1), add(file(0, 2)), add(file(0, 3))]);
+    assert_eq!(run(&mut state, scheduled("more")), ["more", ""]);
+    apply(&mut state, [expire(1 << 42), expire(1 << 43)]);
+    assert!(state.window_change(TABLE, WINDOW).is_none());
+    assert!(state.results("s", None, true, 1).is_empty());
+}
+
+#[test]
 fn schedules_go_by_priority_and_then_by_when_they_were_made() {
     let mut state = after([set("c", None), set("a", None), set("d", Some(-1)), set("b", Some(2))]);
     assert_eq!(order(&state), "bcad");

@@ -17,9 +17,9 @@ pub use self::streams::KeptStreams;
 use super::lookups::Lookups;
 
 /// Shares of the box's memory budget, in sixteenths. The rest is for the tasks that run.
-const MAPS_SIXTEENTHS: usize = 2;
+const MAPS_SIXTEENTHS: usize = 5;
 const STREAMS_SIXTEENTHS: usize = 3;
-const OVERHEARD_SIXTEENTHS: usize = 9;
+const OVERHEARD_SIXTEENTHS: usize = 6;
 
 type Planned = Arc<OnceCell<Arc<dyn Stage>>>;
 
