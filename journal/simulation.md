@@ -86,7 +86,9 @@ lost task followed 9, listed taken for stored 9, an expired part not listed 7, t
 
 Three were caught by none. A box was never down before it had been asked about its folder, and a push seldom came long before the
 spool's copy, so the plot now plays both on purpose. The third, keeping a share that missed an update, was mostly undone by the
-next line, which drops the shares of owners that are down. The planted bug now removes both.
+next line, which drops the shares of owners that are down. The planted bug now removes both. The three are now caught by 1, 2 and 1 of
+100 seeds. `withdrawn-returns` and `receipt-excused` were caught by none of 100, and `history-cut-short` has not been run. The
+catalog's and the processes' tests cover those three rules.
 
 ### The first start of 400 spools
 
