@@ -353,7 +353,17 @@ impl Service<'_> {
         self.learn(id, || bytes);
         let record = &mut *self.record.borrow_mut();
         let file = record.files.get_mut(&id).expect("it was just learnt");
-        if lines_set_aside > 0 && lines_set_aside == file.content.text.lines().count() {
+        // What an earlier try set aside stays there when a later one succeeds.
+        let is_listed = |&window: &Window| {
+            self.oracle
+                .borrow()
+                .state
+                .files(TABLE, window, None, PAGE_ITEMS_MAX)
+                .iter()
+                .any(|it| (it.node, it.content) == id)
+        };
+        let is_all_set_aside = lines_set_aside > 0 && lines_set_aside == file.content.text.lines().count();
+        if is_all_set_aside && (file.content.rows.is_empty() || !file.content.rows.keys().all(is_listed)) {
             return Ok(());
         }
         if lines_set_aside < file.content.strays.len() || !file.content.is_readable {
