@@ -40,7 +40,7 @@ The sort above, run again with these settings, peaked at 432 MiB.
 
 Those spills turned out to come from [the job before](idle-air.md#flash-that-was-written-for-nothing), and map output has
 since shrunk by 9%. A web log's queries then peaked at 516 MiB on boxes with four threads, so **a job keeps 128 MiB**.
-With [standing jobs](standing-jobs.md) that became 192 MiB, which their caches share.
+With [standing jobs](standing-jobs.md) that became 160 MiB, which their caches share. The trimming below now begins at 84%.
 
 ## Large files
 
