@@ -1,4 +1,4 @@
-"""Talks to a local cluster with psql and psycopg. Usage: check.py PATH_TO_XORCAST"""
+"""Talks to a local cluster with psql and psycopg. Usage: clients_check.py PATH_TO_XORCAST"""
 
 import datetime as dt
 import hashlib
