@@ -3,6 +3,7 @@
 mod operations;
 mod placement;
 mod schedules;
+mod site;
 mod upkeep;
 
 use std::sync::Arc;

@@ -1,146 +1,17 @@
 //! Schedules, provisional results and retention. Windows last 900 s.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_catalog::{Command, Intake, Source};
-use xorcast_model::{Cpu, Digest, Grid, NodeId, SegmentId, Window};
-use xorcast_net::sim::Network;
-use xorcast_node::api::{Backfill, Job, JobState, Phase, ResultQuery, SetRetention, SetSchedule, Submit};
-use xorcast_node::{Delivery, ErrorKind, Node, Parts, Receipt};
-use xorcast_toy::Row;
+use tokio::time::sleep;
+use xorcast_catalog::{Command, Intake};
+use xorcast_model::{Grid, NodeId, SegmentId, Window};
+use xorcast_node::api::{Backfill, JobState, Phase, ResultQuery, SetRetention, Submit};
+use xorcast_node::{Delivery, ErrorKind, Node};
 
-use crate::{ingest, output, parts, start_all};
-
-/// The grid starts this long before the close of window 0, so that little time has to be simulated.
-const LEAD_MS: i64 = 20_000;
-const CLOSE_UNIX_MS: i64 = 1_800_000_900_000;
-const YEAR_MS: i64 = 365 * 86_400_000;
-
-struct Site {
-    network: Network,
-    nodes: Vec<Node>,
-    cpus: Vec<Cpu>,
-    started: Instant,
-}
-
-fn window(index: i64) -> Window {
-    Window { start_unix_s: CLOSE_UNIX_MS / 1000 + (index - 1) * 900 }
-}
-
-/// Each box hears a key of its own and half of key 100. With `sort`, a key's values add up to its count.
-fn rows(node: usize) -> Vec<Row> {
-    [(node as u32, 1), (100, 1)].repeat(10)
-}
-
-impl Site {
-    async fn start(grid: Grid, s: u8, clock_error_ms: impl Fn(u16) -> i64) -> Self {
-        let (network, started) = (Network::new(grid.clone(), 0), Instant::now());
-        let cpus: Vec<_> = grid.nodes().map(|_| Cpu::simulated()).collect();
-        let with_clock = |id: NodeId| {
-            let start_unix_ms = CLOSE_UNIX_MS - LEAD_MS + clock_error_ms(id.0);
-            let clock = Arc::new(move || start_unix_ms + started.elapsed().as_millis() as i64);
-            Parts { cpu: cpus[usize::from(id.0)].clone(), clock, ..parts(&network, id, s) }
-        };
-        let nodes = start_all(&network, with_clock).await;
-        let site = Self { network, nodes, cpus, started };
-        // A receipt for a window long past makes every box a source.
-        for node in grid.nodes() {
-            site.send_receipt(node, -100, Vec::new()).await;
-        }
-        site
-    }
-
-    async fn small() -> Self {
-        Self::start(Grid::uniform(1, 5), 2, |_| 0).await
-    }
-
-    async fn schedule(&self, first: i64) {
-        let (key_column, count_column) = (Some("key".into()), Some("value".into()));
-        let from = Some(window(first).to_string());
-        let request = SetSchedule {
-            name: "s".into(),
-            sql: "sort t".into(),
-            from,
-            key_column,
-            count_column,
-            ..Default::default()
-        };
-        self.nodes[0].set_schedule("test", request).await.unwrap();
-    }
-
-    async fn propose(&self, command: Command) {
-        self.nodes[0].catalog.propose(command, Instant::now() + Duration::from_secs(30)).await.unwrap();
-    }
-
-    async fn ingest(&self, node: usize, index: i64, name: &str) {
-        ingest(&self.nodes[node], window(index), name, &rows(node)).await.unwrap();
-    }
-
-    async fn deliver(&self, nodes: std::ops::Range<usize>, index: i64) {
-        for node in nodes {
-            self.ingest(node, index, "a").await;
-            self.vouch(node, index, &rows(node)).await;
-        }
-    }
-
-    async fn vouch(&self, node: usize, index: i64, rows: &[Row]) {
-        let sha256 = ring::digest::digest(&ring::digest::SHA256, xorcast_toy::file(rows).as_bytes());
-        let files = Receipt::parse(&format!("{}  a", hex::encode(sha256))).unwrap().0;
-        self.send_receipt(NodeId(node as u16), index, files).await;
-    }
-
-    async fn send_receipt(&self, node: NodeId, index: i64, files: Vec<(Digest, String)>) {
-        let intake =
-            Intake::Receipt { source: Source::new(node, Source::INGEST), window: window(index), window_s: 900, files };
-        self.propose(Command::Intake { table: "t".into(), intake }).await;
-    }
-
-    async fn set(&self, name: &str, sql: &str, first: i64, priority: Option<i32>) {
-        let (name, sql, from) = (name.into(), sql.into(), Some(window(first).to_string()));
-        self.nodes[0]
-            .set_schedule("test", SetSchedule { name, sql, from, priority, ..Default::default() })
-            .await
-            .unwrap();
-    }
-
-    async fn until_after_close(&self, ms: i64) {
-        sleep_until(self.started + Duration::from_millis((LEAD_MS + ms) as u64)).await;
-    }
-
-    /// The job of this ID once it has ended, which must be within `wait_s` of now.
-    async fn job(&self, index: i64, revision: &str, wait_s: u64) -> Job {
-        self.ended(&format!("s@{}{revision}", window(index)), wait_s).await
-    }
-
-    async fn ended(&self, id: &str, wait_s: u64) -> Job {
-        let deadline = Instant::now() + Duration::from_secs(wait_s);
-        loop {
-            match self.nodes[0].job(id, Duration::ZERO).await {
-                Ok(job) if job.state != JobState::Running => return job,
-                other => assert!(Instant::now() < deadline, "{id}: {other:?}"),
-            }
-            sleep(Duration::from_millis(100)).await;
-        }
-    }
-
-    async fn assert_output(&self, job: &Job, nodes: impl IntoIterator<Item = usize>) {
-        let output = output(&self.nodes[0], &job.job_id, 0).await;
-        assert_eq!(output, xorcast_toy::reference("sort", &Vec::from_iter(nodes.into_iter().flat_map(rows))));
-    }
-
-    async fn shares(&self) -> Vec<(String, Option<f64>)> {
-        let keys = self.nodes[0].result("s", None, true).await.unwrap().missing.keys;
-        keys.into_iter().map(|key| (key.key, key.missing_share)).collect()
-    }
-}
-
-fn started_after_close_ms(job: &Job) -> i64 {
-    job.submitted_unix_ms - CLOSE_UNIX_MS
-}
+use crate::site::*;
+use crate::{ingest, output};
 
 #[tokio::test(start_paused = true)]
 async fn a_window_that_every_box_has_vouched_for_runs_at_its_close_and_once() {
