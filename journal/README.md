@@ -48,7 +48,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | Entry | Finding |
 |---|---|
 | [Erasure shards](erasure-shards.md) | Every box works out its shard from the one broadcast, so surviving any 12 losses needs no more airtime |
-| [Flash](flash.md) | Keeping the r copies in memory halves the writes, and makes jobs over old windows slower |
+| [Flash](flash.md) | Keeping the r copies in memory halves the writes, but one window in eight then took a minute, so it is not the default |
 | [Confirmed copies](confirmed-copies.md) | A listed copy is not a copy. Generations make it cheap to ask the boxes |
 | [The replicated log](replicated-log.md) | A box cannot detect an old disk, so every restarted voter catches up before it votes |
 | [The log's identity](log-identity.md) | If only voters know what was committed, old disks can give an ID two outputs. So every box is a witness |

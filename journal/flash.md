@@ -1,7 +1,7 @@
 # Fewer writes to flash
 
-**Chosen:** shards and one whole copy on flash, the r copies in memory while the window is fresh, and one object for all of a
-file's late rows. [docs/storage.md](../docs/storage.md) has today's rules.
+**Chosen:** one object for all of a file's late rows. Keeping the r copies in memory, with shards and one whole copy on flash, is a setting. It
+was meant to be the default, and [lost that on the full grid](#on-the-full-grid). [docs/storage.md](../docs/storage.md) has today's rules.
 
 Every figure is from one segment of 25 boxes at 200 Mbit/s with s=12, r=5 and k=10, with the answer checked. The machine's load was
 200 to 600 on 32 cores, so bytes mean something and seconds little. Each is one run unless it gives a range.
@@ -25,6 +25,22 @@ keeps under 6 GB. None saves a quarter more, and makes an old window cross the a
 The old windows miss their floors. With one holder, every box that lags has its batches rebuilt from shards, and on this machine many
 lagged: 100 and 380 MB of rebuilding in the two runs. A power cut causes no repair, since no pack changes. Its price is that the open
 window's job runs at that speed.
+
+### On the full grid
+
+The standing clock with 12 faults, on two sets of 16 machines at once, with the same faults:
+
+| `flash_copies` | Close to result, window by window | Largest box | The busiest box's writes |
+|---|---|---|---|
+| `all` | 3.3, 3.15, 3.0, 3.2, 3.0, 3.1, 3.3, 3.5 s | 387 MiB in the first three | 121 MB a window, 11.6 GB a day |
+| `one` | 3.1, 3.0, 3.4, **61.5**, 3.3, 4.3, 3.5, 3.4 s | **621 MiB** | 65 MB, 6.3 GB a day |
+
+The slow window was its cluster's fourth. Its job reused nothing from the rounds, and spent 19 s of airtime on rebuilding. That fits boxes that had dropped their
+copies, but I did not trace it. Copies then had 120 MiB and not the 96 that were meant, since their limit followed the scratch space, which had grown. That is
+mended and not measured again. Three budgets that know nothing of each other are the deeper cause: copies, standing caches and scratch should be one, with one order
+of eviction. Until then, halving the writes is not worth a window that takes a minute.
+
+### How it works
 
 **Why jobs must be told.** Left alone, each of five holders would fetch its lost copies, which is five times the input, or 78 s. So the
 leader asks the cells before a stage. Other ways, none of them built:

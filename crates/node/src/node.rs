@@ -73,7 +73,7 @@ impl Node {
             seed: log.seed,
             flash_copies: policy.flash_copies.unwrap_or_default(),
             // 96 of a box's 512 MiB.
-            memory_bytes_max: resources.scratch.budget().limit_bytes() / 4 * 3,
+            memory_bytes_max: resources.scratch.budget().limit_bytes() / 5 * 3,
         };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);

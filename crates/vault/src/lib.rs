@@ -83,10 +83,10 @@ pub struct VaultConfig {
 pub enum FlashCopies {
     /// Writes a quarter less than `One`, but a job over an old window first rebuilds all of it. For very small flash.
     None,
-    /// A job over an old window runs as if r were 1.
-    #[default]
+    /// Halves the writes, for boxes with small flash and memory to spare. A job over an old window runs as if r were 1.
     One,
-    /// Old windows are as fast as fresh ones, for twice the writes. For boxes with an SSD, or grids that mostly query the past.
+    /// The default, because a box that runs short of memory for its copies makes a window's job many times slower.
+    #[default]
     All,
 }
 

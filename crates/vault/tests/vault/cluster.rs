@@ -42,7 +42,7 @@ impl Cluster {
                 design: None,
                 seed,
                 memory_bytes_max: MEMORY_BYTES,
-                ..Default::default()
+                flash_copies: xorcast_vault::FlashCopies::One,
             },
         };
         for node in 0..usize::from(segments * boxes) {
