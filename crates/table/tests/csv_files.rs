@@ -199,6 +199,12 @@ fn limits_hold_exactly() {
     assert!(error.to_string().contains("limit of 64 GiB"));
 }
 
+#[test]
+fn a_line_end_inside_a_cell_sets_no_row_apart() {
+    let rows = "x,\"\n\"\nwords only,\n";
+    assert_eq!(read("(a VARCHAR, b VARCHAR)", format!("a,b\n{rows}")).as_deref(), Ok(rows));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 

@@ -254,9 +254,10 @@ impl CsvFile {
     }
 
     fn follows_blank_line(&self, first_cell: Span) -> bool {
-        let above = self.text.bytes[..first_cell.start as usize].iter().rev();
-        let blank =
-            above.take_while(|&&byte| byte.is_ascii_whitespace() || byte == b'"' || byte == self.header.delimiter);
-        blank.filter(|&&byte| byte == self.text.line_end).count() > 1
+        let mut lines = self.text.bytes[..first_cell.start as usize].rsplit(|&byte| byte == self.text.line_end);
+        let (Some(above), Some(_)) = (lines.nth(1), lines.next()) else { return false };
+        // A line with an odd number of quotes is the end of a cell that spans lines.
+        above.iter().all(|&byte| byte.is_ascii_whitespace() || byte == b'"' || byte == self.header.delimiter)
+            && above.iter().filter(|&&byte| byte == b'"').count() % 2 == 0
     }
 }
