@@ -84,3 +84,4 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [The standing clock](standing-clock.md) | A table for each window lets fixed files time a schedule from its close |
 | [The race against Spark](spark-race.md) | On segments that the kernel caps, a cold job was over 20 times as fast as on tuned Spark, at the median |
 | [The first working commit](baseline.md) | The baseline for later speed: 11 s on the quarter grid with 12 faults |
+| [The figures of 0.3.0](figures-of-0.3.0.md) | A job that starts at the close took 10.6 s on the full grid, 78% of it airtime |

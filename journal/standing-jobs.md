@@ -46,6 +46,9 @@ One machine of 8 cores for each segment, 12 faults, one or two windows for each 
 | The same | full | 1.99 | 2.28 | 0.45 | 4.8 |
 | A stalling box says so; overheard files are kept for stand-ins | full | 1.81 | 1.90 | 0.36 | 4.2 |
 | The same without faults, and with glibc keeping freed pages | full | 1.96 | 0.86 | 0.45 | 3.4 |
+| Fewer pings; small results read in batches; a faster parser; copies in memory | full | 2.38 | 2.05 | 0.18 | 4.7 |
+| The heap is trimmed from 84% of the budget, not 70%; more room for map output | full | 2.08 | 1.17 | 0.23 | 3.6 |
+| All copies on flash again; the median of 20 windows with other faults | full | 1.92 | 1.01 | 0.18 | **3.2** |
 
 **Wrong guess: that airtime would still be the limit.** After the close, the busiest segment's air is busy for 1.9 s. But its 25 boxes and their emulator
 use 18 to 22 CPU-seconds, on 8 cores. That alone is 2.3 to 2.7 s. A profile of a lighter segment gave 8.3 CPU-seconds before the pin: 3.3 to parse,
@@ -66,11 +69,21 @@ counted as a large task, with six pulls at a time in short pages.
 **Waiting for members at a put.** A put waited 0.3 to 1 s for members that it did not need, because each that is left out costs coding gain. Watching them cut that only to
 0.13 to 0.3 s, as each origin had to find the same dead box for itself. The last files are never shuffled with XOR, so their puts now wait 30 ms.
 
+**Memory that is nearly full costs CPU.** With copies in memory and larger caches, boxes sat above the level at which the heap is trimmed. Pages were given back and
+cleared again all the time, which took about a quarter of the busiest segment's CPU. And 24 MB for map output was less than the heaviest segments' last rounds, so
+every stand-in in the grid waited 1.3 s for those to be mapped again.
+
 **No gain:** keeping freed pages (`M_TRIM_THRESHOLD`), which had saved 16% of the parser's time in a race on one core.
 
 ## What is left
 
 - A new leader does not adopt the shares, so a leader that is lost at the close costs a whole job.
+- With all 12 faults on one segment, one window in three reused nothing and took 34 s, and a box reached 594 MiB. It was not traced. The other two
+  spent 5 s of airtime on gathering rows and rebuilding chunks, uncoded.
+- Faults that fall while the window is open slow a round, and with files only 3 s apart the last round then does not fit before the close. That is both
+  slow windows of the ordinary day, at 5 and 6 s.
+- A job that is first seen at the close took 14.2 s on the full grid, where 0.3.0 took 10.6 s on other machines. In turn on the quarter grid it was no slower. Time the two
+  on the same 16 machines before looking for a cause.
 - A revision stores its whole output again.
 - Schedules with the same map do not share rounds.
 - The stages of a one-off job still have their own timers, and the wave is not yet a state machine.
