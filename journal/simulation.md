@@ -98,3 +98,10 @@ proposals piled up into appends of 100 kB for each of 24 followers. That is 4 s 
 were sent for ever. Retries are now spread over a time that grows with the grid. Spread over 8 s, all spools were empty 12.4 s
 after the table was made, but the waiting still filled four fifths of the leader's segment, since each read costs a round of
 heartbeats. So it is 16 s now: the spools are empty after 14.6 s, and the waiting takes under two fifths.
+
+## Ten thousand seeds of each kind, with standing jobs
+
+At 63415d5, on four machines of 8 cores. All 10,000 seeds of the plain simulation passed, in two minutes. Of the service's seeds 20,000 to 29,999, one failed, in four minutes.
+
+In seed 23050 the operator stops a table's only source. One window then never becomes final, and says that the table has no source. That is a result that is withheld,
+not a wrong one. Whether the rule or the check is at fault has not been settled.
