@@ -22,12 +22,13 @@ pub struct Policy {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flash_gb_per_day: Option<u32>,
     /// Every round of a standing job takes its own cell's rows from the ingest broadcast, as the job at the close does. That
-    /// saves the rounds' coded airtime and nothing after the close, and has every box map all of its segment's input. It is
+    /// saves the rounds' coded airtime, 3.8 s of the main job's 25 s a window, and nothing after the close. It is
     /// off because the coded shuffle is what rebuilds lost state, and so should be in daily use. Turn it on where a
     /// segment's share is nearly full. See journal/standing-jobs.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub always_overhears: bool,
-    /// One, unless it is given.
+    /// All, unless it is given. `One` halves the writes to flash, and is off because a box that then runs short of memory
+    /// makes a window take a minute. Choose it for small flash with memory to spare. See journal/flash.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flash_copies: Option<FlashCopies>,
 }
