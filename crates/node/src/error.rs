@@ -99,3 +99,13 @@ impl From<VaultError> for Error {
         }
     }
 }
+
+impl From<xorcast_ingest::Error> for Error {
+    fn from(error: xorcast_ingest::Error) -> Self {
+        match error {
+            xorcast_ingest::Error::Invalid(message) => Self::invalid(message),
+            xorcast_ingest::Error::Refused(refusal) => refusal.into(),
+            xorcast_ingest::Error::Unavailable(message) => Self::unavailable(message),
+        }
+    }
+}

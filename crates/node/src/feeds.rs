@@ -39,7 +39,7 @@ impl Node {
     /// Results are final without this source from now on. If it is heard from again, it feeds again.
     pub async fn stop_feeding(&self, who: &str, request: api::StopFeeding) -> Result<()> {
         let (table, node) = self.feeder(&request.table, &request.node).await?;
-        self.take_in(&table, Intake::StopFeeding { node, source: request.source, by: self.stamp(who) }).await.map(drop)
+        self.take_in(&table, Intake::StopFeeding { node, source: request.source, by: self.stamp(who) }).await
     }
 
     /// Stands in for receipts. What comes later must be named by one again.
@@ -48,19 +48,23 @@ impl Node {
         let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
         let window_s = self.table_info(self.table(&table).await?.definition).await?.window_s;
         let (before, by) = (Window::containing(self.grid_unix_ms().await? / 1000, window_s), self.stamp(who));
-        self.take_in(&table, Intake::DeclareLost { node, source: request.source, window, before, by }).await.map(drop)
+        self.take_in(&table, Intake::DeclareLost { node, source: request.source, window, before, by }).await
     }
 
     pub async fn withdraw(&self, who: &str, request: api::Withdraw) -> Result<()> {
         let (table, node) = self.feeder(&request.table, &request.node).await?;
         let window = request.window.parse().map_err(Error::invalid)?;
-        self.take_in(&table, Intake::Withdraw { node, window, file: request.file, by: self.stamp(who) }).await.map(drop)
+        self.take_in(&table, Intake::Withdraw { node, window, file: request.file, by: self.stamp(who) }).await
     }
 
     /// The window may be final without its refused files.
     pub async fn dismiss_refusals(&self, who: &str, request: api::DismissRefusals) -> Result<()> {
         let (table, window) = (self.table(&request.table).await?.name, request.window.parse().map_err(Error::invalid)?);
-        self.take_in(&table, Intake::Dismiss { window, by: self.stamp(who) }).await.map(drop)
+        self.take_in(&table, Intake::Dismiss { window, by: self.stamp(who) }).await
+    }
+
+    async fn take_in(&self, table: &str, intake: Intake) -> Result<()> {
+        Ok(self.ingester().take_in(table, intake).await.map(drop)?)
     }
 
     async fn feeder(&self, table: &str, name: &str) -> Result<(String, NodeId)> {

@@ -8,9 +8,9 @@ use tokio::time::Instant;
 use xorcast_catalog::{Applied, Command, Job, JobFilter, JobOptions, JobState, Position, Refusal, Submission};
 use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable};
 use xorcast_model::{JobStats, Window};
+use xorcast_schedule::ResultColumns;
 
 use crate::queries::parse_range;
-use crate::schedule::ResultColumns;
 use crate::{Error, Node, Result, api, runner};
 
 /// A third of a slot, which leaves time to mend something and submit again.

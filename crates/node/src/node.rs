@@ -1,9 +1,7 @@
 //! Puts a box together from its parts.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xorcast_catalog::{Applied, Catalog, Command, Stamp};
@@ -14,10 +12,7 @@ use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::{Vault, VaultConfig};
 
-use crate::{Error, Policy, Result, ingest, placement, runner, schedule, time};
-
-/// Long enough for an election or two. After it, a box says that it cannot reach the log.
-const LOG_WAIT_MAX: Duration = Duration::from_secs(10);
+use crate::{Error, Policy, Result, hosting, placement, runner, schedule, time};
 
 /// Gives Unix milliseconds. They date records and are `now()` in SQL, and no timeout depends on them.
 pub type Clock = Arc<dyn Fn() -> i64 + Send + Sync>;
@@ -49,12 +44,11 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) copies: Arc<crate::upkeep::Reports>,
     pub(crate) recent_parts: Arc<crate::recent_parts::RecentParts>,
-    pub(crate) ingesting: Arc<Semaphore>,
-    pub(crate) parsing: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) ingest_turns: Arc<xorcast_ingest::Turns>,
     pub(crate) grid_time: Arc<time::GridTime>,
     pub(crate) known_plan: Arc<placement::KnownPlan>,
     pub(crate) tallies: Arc<schedule::Tallies>,
-    pub(crate) spool_errors: Arc<crate::spool::SpoolErrors>,
+    pub(crate) spool_status: Arc<xorcast_spool::Status>,
     stop: CancellationToken,
 }
 
@@ -80,8 +74,7 @@ impl Node {
         let scratch = resources.scratch.clone();
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
-        let ingesting = Arc::new(Semaphore::new(ingest::FILES_AT_ONCE_MAX));
-        let (grid_time, known_plan, tallies, spool_errors) = Default::default();
+        let (grid_time, known_plan, tallies, spool_status) = Default::default();
         let node = Self {
             link,
             vault,
@@ -94,12 +87,11 @@ impl Node {
             clock,
             copies: Arc::default(),
             recent_parts: Arc::default(),
-            ingesting,
-            parsing: Arc::default(),
+            ingest_turns: Arc::default(),
             grid_time,
             known_plan,
             tallies,
-            spool_errors,
+            spool_status,
             stop,
         };
         runner::serve_phases(&node);
@@ -108,7 +100,8 @@ impl Node {
         node.spawn(crate::stalls::run(node.clone()));
         node.spawn(crate::queries::forget_old(node.clone()));
         time::serve(&node);
-        node.spawn(schedule::run(node.clone()));
+        schedule::serve(&node);
+        node.spawn(hosting::run_schedules(node.clone()));
         node.spawn(placement::run(node.clone()));
         crate::upkeep::start(&node, disk);
         Ok(node)
@@ -127,7 +120,7 @@ impl Node {
     }
 
     pub(crate) fn deadline(&self) -> Instant {
-        Instant::now() + LOG_WAIT_MAX
+        xorcast_catalog::deadline()
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<Applied> {

@@ -13,9 +13,9 @@ use xorcast_catalog::{
 };
 use xorcast_model::engine::{Column, Outline, OutputFormat, RESULTS_PREFIX, Scan};
 use xorcast_model::{Digest, Window, wire};
+use xorcast_schedule::ResultColumns;
 
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
-use crate::schedule::ResultColumns;
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 /// An output is kept for between one and two of these.

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Leadership};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Leadership};
 
 use crate::{Error, Node, Result, api};
 
-/// A day of the main job takes 8 to 10 GB on the busiest box.
-pub(crate) const DEFAULT_RETENTION_S: u64 = 24 * 3600;
 /// A window must outlive its own close, or it would expire before its job is submitted.
 const RETENTION_WINDOWS_MIN: u64 = 2;
 const INTERVAL: Duration = Duration::from_secs(5);

@@ -11,10 +11,10 @@ use xorcast_catalog::{Job, Leadership};
 use xorcast_job::Phase;
 use xorcast_model::{Digest, wire};
 use xorcast_net::Class;
+use xorcast_schedule::{Queued, queue};
 
 use crate::Node;
 use crate::commit::{key_of, run_job};
-use crate::schedule::{Queued, queue};
 use crate::services::PHASE;
 
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);

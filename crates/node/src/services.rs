@@ -4,7 +4,7 @@ use xorcast_net::Service;
 
 pub const PHASE: Service = Service(64);
 pub const TIME: Service = Service(65);
-pub const HAS_FOLDER: Service = Service(66);
+// 66 is the spool's roll call.
 pub const IS_STALLING: Service = Service(67);
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);

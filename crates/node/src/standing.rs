@@ -1,22 +1,15 @@
-//! Names the work of one schedule and window, so that its rounds, jobs and files find each other.
+//! Turns pinned input into a job that builds on the earlier work of its schedule and window.
 
 use std::collections::BTreeSet;
 
 use tokio::sync::watch;
 use xorcast_catalog::PinnedInput;
+use xorcast_ingest::topic;
 use xorcast_job::{JobSpec, Series};
-use xorcast_model::{Digest, Window, wire};
+use xorcast_model::{Digest, Window};
+use xorcast_schedule::series_name;
 
 use crate::Node;
-
-/// What a file's broadcast is filed under, so that boxes know which of their standing stages reads it.
-pub(crate) fn topic(table: &str, window: Window) -> Digest {
-    Digest::of(&wire::encode(&(table, window)))
-}
-
-pub(crate) fn series_name(schedule: &str, window: Window) -> Digest {
-    Digest::of(&wire::encode(&(schedule, window)))
-}
 
 impl Node {
     /// A job or a round over this input. Those of one schedule and window build on each other.

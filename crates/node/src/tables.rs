@@ -1,20 +1,10 @@
 //! Creating, altering, dropping and listing tables.
 
-use std::time::Duration;
-
-use futures::StreamExt;
 use futures::future::try_join_all;
-use tokio::time::timeout;
-use xorcast_catalog::{Command, Refusal, Table, TableChange, Totals, schedule_behind};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Table, TableChange, Totals, schedule_behind};
 use xorcast_model::engine::{Query, TableInfo};
-use xorcast_model::wire;
-use xorcast_net::Class;
 
-use crate::retention::DEFAULT_RETENTION_S;
-use crate::services::HAS_FOLDER;
 use crate::{Error, ErrorKind, Node, Result, api};
-
-const TELL_WAIT_MAX: Duration = Duration::from_secs(1);
 
 impl Node {
     /// The same definition again changes nothing.
@@ -49,13 +39,7 @@ impl Node {
 
     async fn change_table(&self, who: &str, name: &str, created_at: u64, change: TableChange) -> Result<()> {
         self.propose(Command::ChangeTable { name: name.to_owned(), created_at, change, by: self.stamp(who) }).await?;
-        // A spool that is asked about a table looks it up again. One that misses this learns of it from its next file.
-        let boxes: Vec<_> = self.link.grid().nodes().filter(|&id| self.link.is_up(id)).collect();
-        _ = timeout(
-            TELL_WAIT_MAX,
-            self.link.multicall(&boxes, HAS_FOLDER, Class::Control, wire::encode(&name)).count(),
-        )
-        .await;
+        xorcast_spool::tell_of_change(&self.link, name).await;
         Ok(())
     }
 
@@ -95,8 +79,7 @@ impl Node {
     }
 
     pub(crate) async fn table_info(&self, statement: String) -> Result<TableInfo> {
-        let engine = self.engine.clone();
-        Ok(self.cpu.brief(move || engine.parse_table(&statement)).await?)
+        Ok(self.ingester().table_info(statement).await?)
     }
 
     /// Newest first.
@@ -114,12 +97,7 @@ impl Node {
 
     /// As in SQL, a name may be given in any letter case.
     pub(crate) async fn table(&self, name: &str) -> Result<Table> {
-        for spelling in [name.to_owned(), name.to_lowercase()] {
-            if let Some(table) = self.catalog.table(spelling, self.deadline()).await? {
-                return Ok(table);
-            }
-        }
-        Err(Refusal::NoTable(name.to_owned()).into())
+        Ok(self.ingester().table(name).await?)
     }
 }
 

@@ -50,7 +50,7 @@ impl Node {
             disk_is_failing: log.disk_is_failing,
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: disk.f_bavail * disk.f_frsize,
-            spool_errors: self.spool_errors.all(),
+            spool_errors: self.spool_status.errors(),
         })
     }
 }

@@ -1,39 +1,30 @@
-//! Schedules: a named query that runs after every window, and again when the window's input changes.
+//! The API's side of schedules: setting them, and reading their results. The `schedule` crate runs them.
 
-mod admission;
-mod airtime;
-mod arrivals;
-mod close;
-mod due;
-mod history;
 mod missing;
-mod pace;
 mod result_tables;
 mod results;
-mod rounds;
-mod submitter;
 
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Command, Coverage, JobOptions, RANGE_WINDOWS_MAX, Rank, RankedSchedule, Reach, Schedule, ScheduleChange,
-    schedule_behind, window_after,
+    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, RANGE_WINDOWS_MAX, Rank, RankedSchedule, Reach, Schedule,
+    ScheduleChange, schedule_behind, window_after,
 };
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
-pub(crate) use self::admission::{Queued, queue};
 pub(crate) use self::missing::Tallies;
-pub(crate) use self::result_tables::{ResultColumns, StoredResults};
-pub(crate) use self::submitter::run;
+pub(crate) use self::result_tables::StoredResults;
 use crate::jobs::DEFAULT_DEADLINE;
-use crate::retention::DEFAULT_RETENTION_S;
 use crate::{Error, ErrorKind, Node, Result, api};
 
 const NAME_BYTES_MAX: usize = 100;
 const DEFAULT_GRACE_S: f64 = 3.0;
-/// Those that a forecaster reads, and that late rows mostly belong to.
-const RECENT_WINDOWS: usize = 2;
+
+pub(crate) fn serve(node: &Node) {
+    results::serve(node);
+    result_tables::serve(node);
+}
 
 impl Node {
     /// Replaces a schedule of the same name. Windows that have a result keep their query.

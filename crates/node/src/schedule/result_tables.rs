@@ -11,13 +11,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use xorcast_catalog::{PinnedResult, RankedSchedule, results_definition};
+use xorcast_ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use xorcast_job::JobSpec;
 use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX, ResultFile};
 use xorcast_model::{Blob, Digest, JobError, Object, Window, wire};
 use xorcast_net::Class;
+use xorcast_schedule::ResultColumns;
 use xorcast_vault::Purpose;
 
-use crate::ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -26,9 +27,6 @@ const GROUP_BYTES: u64 = 2 << 20;
 /// What is under way when the job is suspended goes on, so it is kept to about 0.1 s of airtime.
 const GROUPS_PER_SEGMENT: usize = 3;
 const FETCHES_AT_ONCE_MAX: usize = 16;
-
-/// The columns of each table of results, as in a `CREATE TABLE` statement.
-pub(crate) type ResultColumns = BTreeMap<String, Vec<String>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct StoreResults {

@@ -6,18 +6,15 @@ use std::ops::RangeInclusive;
 use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source};
+use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source, deadline};
+use xorcast_ingest::{Digests, Error, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, plausible_windows};
 use xorcast_model::engine::{EngineError, TableInfo, Timed};
 use xorcast_model::{Blob, Digest, Object, Window};
 
-use super::disk::FileKind;
-use super::folder::Entry;
-use super::history::{self, Lane};
-use super::late_rows;
-use crate::ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
-use crate::listing::Digests;
-use crate::receipt::plausible_windows;
-use crate::{Error, Node, Result};
+use crate::disk::FileKind;
+use crate::folder::Entry;
+use crate::history::{self, Lane};
+use crate::late_rows;
 
 /// One meter with a wild clock must not keep every window from being final. A collector with one must.
 const STRAY_SHARE_MAX: f64 = 0.01;
@@ -46,14 +43,14 @@ struct Pass {
     objects: Vec<(Window, Object)>,
 }
 
-pub(super) enum Taken {
+pub(crate) enum Taken {
     Done,
     /// It is still there, and must be taken in the other lane.
     IsHistory,
 }
 
-pub(super) struct Taker {
-    pub node: Node,
+pub(crate) struct Taker {
+    pub ingester: Ingester,
     pub table: TableInfo,
     /// The log had come this far before anything was stored.
     pub position: Position,
@@ -69,7 +66,7 @@ impl Taker {
             self.refuse(None, format!("{}: not a regular file", self.name()), BTreeSet::new()).await?;
             return Ok(Taken::Done);
         }
-        let _turn = OptionFuture::from((lane == Lane::Live).then(|| self.node.ingesting.acquire())).await;
+        let _turn = OptionFuture::from((lane == Lane::Live).then(|| self.ingester.admit())).await;
         let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
         let wanted = history::first_pass(lane, plausible, self.now_unix_s, self.table.window_s);
         // The hashing comes after the parsing, so that it hides behind the broadcast.
@@ -94,14 +91,14 @@ impl Taker {
         meanwhile: impl AsyncFnOnce(&Pass) -> T,
     ) -> Result<(Pass, T)> {
         let (sender, filled) = match lane {
-            Lane::Live => self.node.turn_to_parse().map(|(sender, filled)| (sender, filled.left_stream())).await,
+            Lane::Live => self.ingester.turn_to_parse().map(|(sender, filled)| (sender, filled.left_stream())).await,
             Lane::History => {
                 let (sender, filled) = mpsc::unbounded();
                 (sender, filled.right_stream())
             }
         };
         let objects = filled
-            .map(|filled| self.node.put(&self.table, filled, |window| self.is_awaited(window)))
+            .map(|filled| self.ingester.put(&self.table, filled, |window| self.is_awaited(window)))
             .buffered(PUTS_AT_ONCE_MAX)
             .try_concat();
         let read = async {
@@ -125,7 +122,7 @@ impl Taker {
 
     pub async fn digests(&self) -> std::io::Result<Digests> {
         let (disk, path) = (self.entry.folder.disk.clone(), self.entry.path());
-        self.node.cpu.heavy(move || Digests::of(disk.open(&path)?)).await
+        self.ingester.cpu.heavy(move || Digests::of(disk.open(&path)?)).await
     }
 
     /// A writer may have opened it just before the claim.
@@ -143,8 +140,8 @@ impl Taker {
     }
 
     async fn read(&self, lane: Lane, wanted: RangeInclusive<Window>, sender: mpsc::UnboundedSender<Filled>) -> Pass {
-        let (engine, definition) = (self.node.engine.clone(), self.table.definition.clone());
-        let (scratch, path, name) = (self.node.scratch.for_job(), self.entry.path(), Label::bare(&self.name()));
+        let (engine, definition) = (self.ingester.engine.clone(), self.table.definition.clone());
+        let (scratch, path, name) = (self.ingester.scratch.for_job(), self.entry.path(), Label::bare(&self.name()));
         let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
         let mut gauge = history::Gauge::new(self.now_unix_s, self.table.window_s);
         let first_live = Window::containing(self.now_unix_s - i64::from(self.table.window_s), self.table.window_s);
@@ -172,12 +169,13 @@ impl Taker {
             let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
             Pass { wanted, tally, outcome, objects: Vec::new() }
         };
-        self.node.cpu.heavy(read).await
+        self.ingester.cpu.heavy(read).await
     }
 
     /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
     async fn deliver(&self, Digests { sha256, blake3 }: Digests, first: Pass) -> Result<()> {
-        let (node, segment, label) = (self.node.link.id(), self.node.segment()?, Label::new(&self.name(), sha256));
+        let (node, segment, label) =
+            (self.ingester.link.id(), self.ingester.segment()?, Label::new(&self.name(), sha256));
         let Pass { mut wanted, tally, mut objects, .. } = first;
         let (mut unlisted, set_aside_rows) = (tally.rows.clone(), tally.stray_rows);
         let windows = unlisted.keys().copied().collect();
@@ -214,8 +212,8 @@ impl Taker {
                 stored_after,
                 replaces: BTreeSet::new(),
             };
-            match self.node.list(&self.table.name, delivery).await {
-                Err(error) if error == Refusal::Withdrawn.into() => return self.set_aside(label, error.message).await,
+            match self.ingester.list(&self.table.name, delivery).await {
+                Err(Error::Refused(why @ Refusal::Withdrawn)) => return self.set_aside(label, why.to_string()).await,
                 outcome => outcome?,
             };
         }
@@ -227,8 +225,8 @@ impl Taker {
 
     /// So that what expires while a long file is taken does not void its next pass.
     async fn later_position(&self) -> Result<Position> {
-        let position = self.node.catalog.position(self.node.deadline()).await?;
-        let is_same_table = self.node.table(&self.table.name).await?.created_at <= self.position;
+        let position = self.ingester.catalog.position(deadline()).await?;
+        let is_same_table = self.ingester.table(&self.table.name).await?.created_at <= self.position;
         if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
     }
 
@@ -248,14 +246,14 @@ impl Taker {
         );
         tracing::warn!(table = self.table.name, file = %label, reason, "set rows aside");
         let (folder, why) = (self.entry.folder.clone(), reason.clone());
-        self.node.cpu.brief(move || folder.set_aside(&label, &strays, &why)).await?;
+        self.ingester.cpu.brief(move || folder.set_aside(&label, &strays, &why)).await?;
         Ok(Some(reason).filter(|_| stray_rows as f64 > all_rows as f64 * STRAY_SHARE_MAX))
     }
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
     pub async fn refuse(&self, sha256: Option<Digest>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
         // It may fit the table as it is now.
-        if self.node.table(&self.table.name).await?.created_at > self.position {
+        if self.ingester.table(&self.table.name).await?.created_at > self.position {
             return Err(Refusal::Swept.into());
         }
         let sha256 = sha256.unwrap_or_else(|| self.stand_in_digest());
@@ -272,7 +270,7 @@ impl Taker {
     pub async fn set_aside(&self, label: Label, reason: String) -> Result<()> {
         tracing::warn!(table = self.table.name, file = %label, reason, "set a file aside");
         let entry = self.entry.clone();
-        Ok(self.node.cpu.brief(move || entry.refuse(&label, &reason)).await?)
+        Ok(self.ingester.cpu.brief(move || entry.refuse(&label, &reason)).await?)
     }
 
     async fn reject(&self, sha256: Digest, label: &Label, reason: String, windows: BTreeSet<Window>) -> Result<()> {
@@ -283,10 +281,13 @@ impl Taker {
             windows.insert(Window::containing(self.now_unix_s - i64::from(window_s / 30), window_s));
         }
         let rejection = Rejection { name: label.to_string(), reason, windows };
-        self.node.take_in(&self.table.name, Intake::Reject { source: self.source(), sha256, rejection }).await.map(drop)
+        self.ingester
+            .take_in(&self.table.name, Intake::Reject { source: self.source(), sha256, rejection })
+            .await
+            .map(drop)
     }
 
     fn source(&self) -> Source {
-        Source::new(self.node.link.id(), &self.entry.folder.source)
+        Source::new(self.ingester.link.id(), &self.entry.folder.source)
     }
 }

@@ -1,6 +1,6 @@
 //! A file may have a few rows for each of many old windows. They share an object, so that its cost follows their bytes.
 
-use crate::ingest::{Filled, Packer};
+use xorcast_ingest::{Filled, Packer};
 use xorcast_model::Window;
 use xorcast_model::engine::EngineError;
 
@@ -13,7 +13,7 @@ const SHARED_BYTES_MAX: usize = 512 << 10;
 /// because a sweep takes one that was listed and dropped without asking whether another listing is on its way.
 ///
 /// Windows from `first_live` on keep their own objects, which boxes overhear for their schedules.
-pub(super) fn flush(packers: &mut [Packer], first_live: Window) -> Result<(), EngineError> {
+pub(crate) fn flush(packers: &mut [Packer], first_live: Window) -> Result<(), EngineError> {
     let (mut shared, mut shared_bytes) = (Filled::new(), 0);
     for packer in packers.iter_mut() {
         if packer.window >= first_live || packer.total_bytes > PART_BYTES_MAX {

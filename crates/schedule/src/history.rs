@@ -8,13 +8,13 @@ use xorcast_catalog::{Job, JobState, Position, RankedSchedule, Refusal, State};
 use xorcast_model::engine::OutputFormat;
 use xorcast_model::{JobError, Window};
 
-use super::ResultColumns;
+use crate::ResultColumns;
 
 /// Stands for the schedules in the audit trail.
-pub(super) const SCHEDULER: &str = "(scheduler)";
+pub(crate) const SCHEDULER: &str = "(scheduler)";
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Ending {
+pub(crate) enum Ending {
     Running,
     Committed,
     /// Stopped by the scheduler, or with a schedule that has since been made again.
@@ -25,7 +25,7 @@ pub(super) enum Ending {
     GivenUp,
 }
 
-pub(super) struct Query<'a> {
+pub(crate) struct Query<'a> {
     pub sql: &'a str,
     pub format: OutputFormat,
     pub tables: BTreeSet<String>,
@@ -35,7 +35,7 @@ pub(super) struct Query<'a> {
     pub results: ResultColumns,
 }
 
-pub(super) struct History<'a> {
+pub(crate) struct History<'a> {
     state: &'a State,
     of: &'a RankedSchedule,
     window: Window,

@@ -10,8 +10,8 @@ use std::time::Duration;
 use xorcast_catalog::{Job, RankedSchedule, State};
 use xorcast_model::Window;
 
-use super::RECENT_WINDOWS;
-use super::close::{Nearness, nearness};
+use crate::RECENT_WINDOWS;
+use crate::close::{Nearness, nearness};
 
 /// Jobs share the boxes' memory and the segments' airtime, so more at once would only make each slower. Scheduled jobs
 /// have this many places of their own.
@@ -19,7 +19,7 @@ const JOBS_AT_ONCE_MAX: usize = 2;
 /// Or a window of the schedule that it waits for, if that is shorter.
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
-pub(crate) struct Queued<'a> {
+pub struct Queued<'a> {
     pub job: &'a Job,
     /// Its schedule's place in the order, from 0. Any other job comes after them all.
     pub place: usize,
@@ -39,7 +39,7 @@ impl Queued<'_> {
 }
 
 /// Every unfinished job, oldest first. Without the time, no window counts as closing.
-pub(crate) fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, age: impl Fn(&Job) -> Duration) -> Vec<Queued<'a>> {
+pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, age: impl Fn(&Job) -> Duration) -> Vec<Queued<'a>> {
     let schedules = state.ranked_schedules();
     let queued = |job: &'a Job| {
         let Job { schedule, windows, .. } = job;

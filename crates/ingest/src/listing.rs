@@ -6,13 +6,13 @@ use xorcast_catalog::{Applied, Command, Delivered, Delivery, Intake};
 use xorcast_model::Digest;
 use xorcast_vault::Protection;
 
-use crate::{Error, Node, Result};
+use crate::{Error, Ingester, Result};
 
 const HASH_BUFFER_BYTES: usize = 64 << 10;
 
 /// Receipts name a file by SHA-256, and listings by BLAKE3. Both are cut to 128 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Digests {
+pub struct Digests {
     pub sha256: Digest,
     pub blake3: Digest,
 }
@@ -30,14 +30,14 @@ impl Digests {
     }
 }
 
-impl Node {
-    pub(crate) async fn take_in(&self, table: &str, intake: Intake) -> Result<Applied> {
+impl Ingester {
+    pub async fn take_in(&self, table: &str, intake: Intake) -> Result<Applied> {
         self.propose(Command::Intake { table: table.to_owned(), intake }).await
     }
 
     /// A file that comes again is often one that was lost. So an earlier delivery stands for this one only if its
     /// keepers confirm it, and otherwise these objects take its place.
-    pub(crate) async fn list(&self, table: &str, mut delivery: Delivery) -> Result<Delivered> {
+    pub async fn list(&self, table: &str, mut delivery: Delivery) -> Result<Delivered> {
         let mut is_new = false;
         loop {
             let Applied::Delivered(delivered) = self.take_in(table, Intake::Deliver(delivery.clone())).await? else {

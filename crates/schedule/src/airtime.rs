@@ -6,7 +6,7 @@
 use xorcast_catalog::{Job, JobState, State};
 use xorcast_model::Window;
 
-use super::RECENT_WINDOWS;
+use crate::RECENT_WINDOWS;
 
 const SHARE_DIVISOR: i64 = 10;
 /// The share holds over a window, but over no less than this, and no more than the next.
@@ -15,7 +15,7 @@ const HORIZON_MS_MAX: i64 = 3_600_000;
 const JOBS_COUNTED_MAX: usize = 2_000;
 
 /// What the reruns of all schedules' old windows have lately taken.
-pub(super) struct Airtime {
+pub(crate) struct Airtime {
     now_unix_ms: i64,
     /// When each began and ended.
     spans: Vec<(i64, i64)>,

@@ -13,7 +13,7 @@ const WAIT_MS_MAX: i64 = 30_000;
 const NOTICE_MS_MAX: i64 = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Nearness {
+pub(crate) enum Nearness {
     Far,
     Soon,
     /// From just before a close until the window has its job, or its grace is over and it has no files.
@@ -21,11 +21,11 @@ pub(super) enum Nearness {
 }
 
 /// How long after a close its last files may be waited for, if they are still flowing in.
-pub(super) fn wait_ms_max(schedule: &Schedule) -> i64 {
+pub(crate) fn wait_ms_max(schedule: &Schedule) -> i64 {
     WAIT_MS_MAX.min(i64::from(schedule.window_s) * 1000 / 2)
 }
 
-pub(super) fn nearness(
+pub(crate) fn nearness(
     state: &State,
     RankedSchedule { name, schedule, reach, .. }: &RankedSchedule,
     now_unix_ms: i64,

@@ -16,13 +16,13 @@ const LIVE_OLD_ROWS_MAX: u64 = 5_000_000;
 const WINDOWS_PER_PASS: usize = 900;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Lane {
+pub(crate) enum Lane {
     Live,
     History,
 }
 
 /// Watches a file's rows go by.
-pub(super) struct Gauge {
+pub(crate) struct Gauge {
     last_closed: Window,
     old_rows: u64,
 }
@@ -40,7 +40,7 @@ impl Gauge {
 }
 
 /// It also finds out which earlier windows have rows.
-pub(super) fn first_pass(
+pub(crate) fn first_pass(
     lane: Lane,
     plausible: RangeInclusive<Window>,
     now_unix_s: i64,
@@ -55,7 +55,7 @@ pub(super) fn first_pass(
 }
 
 /// The newest of the windows that are left.
-pub(super) fn next_pass(unlisted: &BTreeMap<Window, u64>) -> RangeInclusive<Window> {
+pub(crate) fn next_pass(unlisted: &BTreeMap<Window, u64>) -> RangeInclusive<Window> {
     let mut newest = unlisted.keys().rev().take(WINDOWS_PER_PASS).copied();
     let last = newest.next().expect("some are left");
     newest.last().unwrap_or(last)..=last

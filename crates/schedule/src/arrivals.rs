@@ -13,7 +13,7 @@ const QUIET_INTERVALS: i64 = 4;
 const QUIET_MS_MIN: i64 = 1_000;
 
 /// What a window that has just closed, and has no job yet, lacks from boxes that are up.
-pub(super) struct Awaited {
+pub(crate) struct Awaited {
     pub schedule: String,
     pub window: Window,
     pub close_unix_ms: i64,
@@ -51,7 +51,7 @@ impl Flow {
 }
 
 #[derive(Default)]
-pub(super) struct Arrivals {
+pub(crate) struct Arrivals {
     flows: BTreeMap<(String, Window), Flow>,
     /// Pings go to a box for as long as its watch is kept.
     watches: BTreeMap<NodeId, AbortOnDropHandle<()>>,

@@ -16,12 +16,12 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::folder::is_draft;
+use crate::folder::is_draft;
 
 /// Further files wait to settle, as if they had been written in place.
 const RENAMED_MAX: usize = 10_000;
 
-pub(super) struct Renames {
+pub(crate) struct Renames {
     shared: Arc<Shared>,
     _listener: AbortOnDropHandle<()>,
 }

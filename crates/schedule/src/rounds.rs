@@ -10,11 +10,10 @@ use xorcast_catalog::{Leadership, RankedSchedule, State};
 use xorcast_job::Worker;
 use xorcast_model::{Digest, Window, wire};
 
-use super::RECENT_WINDOWS;
-use super::close::{Nearness, nearness};
-use super::pace::{Outlook, Pace};
-use crate::Node;
-use crate::standing::series_name;
+use crate::RECENT_WINDOWS;
+use crate::close::{Nearness, nearness};
+use crate::pace::{Outlook, Pace};
+use crate::{Scheduler, series_name};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -28,12 +27,15 @@ impl Drop for Forget<'_> {
 }
 
 /// The first schedule's rounds wait for no other's.
-pub(super) async fn run(node: &Node, lead: &Leadership) {
-    let (_forget, background) = (Forget(&node.worker), node.worker.in_background());
-    tokio::join!(run_in_turn(node, lead, &node.worker, 0..1), run_in_turn(node, lead, &background, 1..usize::MAX));
+pub(crate) async fn run(scheduler: &Scheduler, lead: &Leadership) {
+    let (_forget, background) = (Forget(&scheduler.worker), scheduler.worker.in_background());
+    tokio::join!(
+        run_in_turn(scheduler, lead, &scheduler.worker, 0..1),
+        run_in_turn(scheduler, lead, &background, 1..usize::MAX)
+    );
 }
 
-async fn run_in_turn(node: &Node, lead: &Leadership, worker: &Worker, places: Range<usize>) {
+async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, places: Range<usize>) {
     let mut paces = BTreeMap::<Digest, Pace>::new();
     loop {
         sleep(LOOK_INTERVAL).await;
@@ -42,7 +44,7 @@ async fn run_in_turn(node: &Node, lead: &Leadership, worker: &Worker, places: Ra
             worker.retain_series(|_| false);
         }
         for place in places.start..places.end.min(schedules.len()) {
-            let Ok(now_unix_ms) = node.grid_unix_ms().await else { break };
+            let Some(now_unix_ms) = scheduler.host.grid_unix_ms().await else { break };
             let kept = recent_series(&schedules, now_unix_ms);
             worker.retain_series(|series| kept.contains(series));
             paces.retain(|series, _| kept.contains(series));
@@ -53,7 +55,7 @@ async fn run_in_turn(node: &Node, lead: &Leadership, worker: &Worker, places: Ra
             let outlook = Outlook {
                 changed_at,
                 bytes,
-                boxes: node.link.grid().members.len() as u64,
+                boxes: scheduler.link.grid().members.len() as u64,
                 has_lost_owner: worker.has_lost_owner(series),
                 close_unix_ms: window.close_unix_ms(schedule.window_s),
                 window_ms: i64::from(schedule.window_s) * 1000,
@@ -68,7 +70,8 @@ async fn run_in_turn(node: &Node, lead: &Leadership, worker: &Worker, places: Ra
             let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
             let key = Digest::of(&wire::encode(&(series, lead.term(), changed_at, now_unix_ms)));
             let (_running, is_suspended) = watch::channel(false);
-            let spec = node.job_spec(key, input, Some((name, window)), schedule.options.shuffle, is_suspended);
+            let spec =
+                scheduler.host.job_spec(key, input, Some((name, window)), schedule.options.shuffle, is_suspended);
             let pressed = async {
                 while !must_yield() {
                     sleep(LOOK_INTERVAL).await;

@@ -6,7 +6,7 @@ use xorcast_catalog::{Intake, NAME_BYTES_MAX, RECEIPT_FILES_MAX, Source};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Digest, Window};
 
-use crate::{Error, Node, Result, api};
+use crate::{Error, Ingester, Result};
 
 /// What one request may carry.
 pub const RECEIPT_BYTES_MAX: u64 = 1 << 20;
@@ -43,7 +43,7 @@ impl Receipt {
         }
     }
 
-    pub(crate) fn too_large() -> Error {
+    pub fn too_large() -> Error {
         let advice = "Write fewer, larger files, or use several source folders";
         Error::invalid(format!("a receipt may have {RECEIPT_FILES_MAX} lines and 1 MiB. {advice}"))
     }
@@ -58,12 +58,12 @@ fn parse_line(line: &str) -> Option<(Digest, String)> {
 }
 
 /// The windows that a row's time can plausibly be in.
-pub(crate) fn plausible_windows(now_unix_s: i64, window_s: u32) -> RangeInclusive<Window> {
+pub fn plausible_windows(now_unix_s: i64, window_s: u32) -> RangeInclusive<Window> {
     Window::containing(now_unix_s - PAST_S_MAX, window_s)..=Window::containing(now_unix_s + FUTURE_S_MAX, window_s)
 }
 
 /// Rows under any other start would be missing from the window that they fall in.
-pub(crate) fn check_start(window: Window, window_s: u32) -> Result<Window> {
+pub fn check_start(window: Window, window_s: u32) -> Result<Window> {
     match Window::containing(window.start_unix_s, window_s) {
         start if start == window => Ok(window),
         start => {
@@ -72,21 +72,8 @@ pub(crate) fn check_start(window: Window, window_s: u32) -> Result<Window> {
     }
 }
 
-impl Node {
-    /// For the files that were pushed to this box.
-    pub async fn push_receipt(&self, request: api::SendReceipt) -> Result<()> {
-        let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
-        let table = self.table_info(self.table(&request.table).await?.definition).await?;
-        self.send_receipt(&table, Source::INGEST, check_start(window, table.window_s)?, receipt).await
-    }
-
-    pub(crate) async fn send_receipt(
-        &self,
-        table: &TableInfo,
-        source: &str,
-        window: Window,
-        receipt: Receipt,
-    ) -> Result<()> {
+impl Ingester {
+    pub async fn send_receipt(&self, table: &TableInfo, source: &str, window: Window, receipt: Receipt) -> Result<()> {
         let (source, window_s) = (Source::new(self.link.id(), source), table.window_s);
         self.take_in(&table.name, Intake::Receipt { source, window, window_s, files: receipt.0 }).await.map(drop)
     }
@@ -122,7 +109,7 @@ mod tests {
             (format!("{DIGITS}{DIGITS}  sha512\n"), "line 1"),
             (format!("{DIGITS}  a\n").repeat(RECEIPT_FILES_MAX + 1), "10000 lines"),
         ] {
-            assert!(Receipt::parse(&text).unwrap_err().message.contains(cause), "{cause}");
+            assert!(Receipt::parse(&text).unwrap_err().to_string().contains(cause), "{cause}");
         }
     }
 }

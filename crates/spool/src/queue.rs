@@ -3,15 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use xorcast_ingest::FILES_AT_ONCE_MAX;
 
-use super::folder::Entry;
-use super::history::Lane;
-use super::take_receipt::is_receipt;
-use crate::ingest::FILES_AT_ONCE_MAX;
+use crate::folder::Entry;
+use crate::history::Lane;
+use crate::take_receipt::is_receipt;
 
 /// Each kind has places of its own, so none waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     Receipt,
     File(Lane),
 }
@@ -21,7 +21,7 @@ const PLACES: [(Kind, usize); 3] =
 
 /// A file goes by its claimed path.
 #[derive(Default)]
-pub(super) struct Queue {
+pub(crate) struct Queue {
     /// The newest is last and goes first, so that a backlog does not hold up the live window.
     waiting: BTreeMap<Kind, Vec<Entry>>,
     running: BTreeMap<PathBuf, Kind>,

@@ -5,17 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, File, Gaps, InputChange, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange, Shortfall, Source,
-    Stamp, State, Submission, schedule_behind, window_after,
+    Command, DEFAULT_RETENTION_S, File, Gaps, InputChange, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule,
+    ScheduleChange, Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
 };
 use xorcast_model::{Grid, NodeId, SegmentId, Window};
 
-use super::RECENT_WINDOWS;
-use super::airtime::Airtime;
-use super::arrivals::{Arrivals, Awaited};
-use super::close::{Nearness, nearness, wait_ms_max};
-use super::history::{Ending, History, Query, SCHEDULER};
-use crate::retention::DEFAULT_RETENTION_S;
+use crate::RECENT_WINDOWS;
+use crate::airtime::Airtime;
+use crate::arrivals::{Arrivals, Awaited};
+use crate::close::{Nearness, nearness, wait_ms_max};
+use crate::history::{Ending, History, Query, SCHEDULER};
 
 /// A schedule that is slower than its windows skips some, and catches them up when it can.
 const RUNNING_JOBS_MAX: usize = 4;
@@ -38,7 +37,7 @@ const SUPERSEDED_MS_MIN: i64 = 1_000;
 /// After a failure for want of boxes.
 const RETRY_DELAY_MS: i64 = 5_000;
 
-pub(super) struct Outlook<'a> {
+pub(crate) struct Outlook<'a> {
     pub state: &'a State,
     pub grid: &'a Grid,
     pub down: &'a BTreeSet<NodeId>,

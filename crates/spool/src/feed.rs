@@ -12,19 +12,20 @@ use futures::future::{BoxFuture, OptionFuture, join};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Intake, Position, Refusal};
+use xorcast_catalog::{Intake, Position, Refusal, deadline};
+use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{NodeId, Window};
 
-use super::folder::{Entry, Folder, Scan};
-use super::history::Lane;
-use super::queue::{Kind, Queue};
-use super::readiness::{Readiness, Verdict};
-use super::take::{Taken, Taker};
-use super::take_receipt::is_marker;
-use crate::{Error, ErrorKind, Node, Result};
+use crate::folder::{Entry, Folder, Scan};
+use crate::history::Lane;
+use crate::queue::{Kind, Queue};
+use crate::readiness::{Readiness, Verdict};
+use crate::take::{Taken, Taker};
+use crate::take_receipt::is_marker;
+use crate::{Spool, Status};
 
-pub(super) const IDLE_POLL: Duration = Duration::from_millis(250);
+pub(crate) const IDLE_POLL: Duration = Duration::from_millis(250);
 /// While a window's receipt is due, because the result waits for it. Most file systems tell of arrivals anyway.
 const EAGER_POLL: Duration = Duration::from_millis(20);
 const EAGER_MS_MAX: i64 = 10_000;
@@ -34,25 +35,26 @@ const RESTARTS_PER_S_MAX: u32 = 25;
 /// Between scans, so that a backlog of any length costs about a tenth of a core to watch.
 const REST_PER_FILE: Duration = Duration::from_micros(50);
 
-/// Never returns. All the box's feeds share the `history_turn`.
-pub(super) async fn run(node: Node, folder: Folder, name: String, history_turn: Arc<Mutex<()>>) {
+/// Never returns.
+pub(crate) async fn run(spool: Spool, folder: Folder, name: String) {
     loop {
-        let Err(error) = async { Feed::start(&node, &folder, &name, &history_turn).await?.run().await }.await;
-        node.spool_errors.note(&name, Some(&error));
-        sleep(restart_delay(&node)).await;
+        let Err(error) = async { Feed::start(&spool, &folder, &name).await?.run().await }.await;
+        spool.status.note(&name, Some(&error));
+        sleep(restart_delay(&spool.ingester)).await;
     }
 }
 
 /// Boxes mostly fail together, as when their table has yet to be made. Their retries must not grow with the grid, and
 /// are spread so that they do not all come back at once.
-fn restart_delay(node: &Node) -> Duration {
-    let boxes = node.link.grid().members.len() as u32;
+fn restart_delay(ingester: &Ingester) -> Duration {
+    let boxes = ingester.link.grid().members.len() as u32;
     let longest = RETRY_DELAY.max(Duration::from_secs(1) * boxes / RESTARTS_PER_S_MAX);
-    longest - longest / 2 * (u32::from(node.link.id().0) % boxes.max(1)) / boxes.max(1)
+    longest - longest / 2 * (u32::from(ingester.link.id().0) % boxes.max(1)) / boxes.max(1)
 }
 
 struct Feed {
-    node: Node,
+    ingester: Ingester,
+    status: Arc<Status>,
     folder: Folder,
     name: String,
     table: TableInfo,
@@ -71,14 +73,15 @@ struct Feed {
 }
 
 impl Feed {
-    async fn start(node: &Node, folder: &Folder, name: &str, history_turn: &Arc<Mutex<()>>) -> Result<Self> {
-        let position = node.catalog.position(node.deadline()).await?;
-        let table = node.table_info(node.table(name).await?.definition).await?;
+    async fn start(spool: &Spool, folder: &Folder, name: &str) -> Result<Self> {
+        let Spool { ingester, status, history_turn, .. } = spool.clone();
+        let position = ingester.catalog.position(deadline()).await?;
+        let table = ingester.table_info(ingester.table(name).await?.definition).await?;
         let (told, link, readiness, queue, takes, failed) = Default::default();
-        let (node, folder, name, last_receipt) = (node.clone(), folder.clone(), name.to_owned(), Window::EARLIEST);
-        let history_turn = history_turn.clone();
+        let (folder, name, last_receipt) = (folder.clone(), name.to_owned(), Window::EARLIEST);
         Ok(Self {
-            node,
+            ingester,
+            status,
             folder,
             name,
             table,
@@ -97,14 +100,14 @@ impl Feed {
     async fn run(&mut self) -> Result<Infallible> {
         loop {
             let arrival = self.folder.disk.arrival();
-            if self.node.spool_errors.was_asked_about(&self.name) {
+            if self.status.was_asked_about(&self.name) {
                 self.catch_up().await?;
                 self.told = None;
             }
-            let (now_unix_ms, looked) = (self.node.grid_unix_ms().await?, self.look().await);
+            let (now_unix_ms, looked) = (self.ingester.host.grid_unix_ms().await?, self.look().await);
             let rest = sleep(REST_PER_FILE * looked.as_ref().map_or(0, |&files| files as u32));
             let error = looked.err().or_else(|| self.trouble());
-            self.node.spool_errors.note(&self.name, error.as_ref());
+            self.status.note(&self.name, error.as_ref());
             let mut next_look = pin!(join(rest, timeout(self.poll_delay(now_unix_ms), arrival)));
             loop {
                 self.start_takes(now_unix_ms / 1000);
@@ -139,7 +142,7 @@ impl Feed {
 
     async fn scan(&mut self) -> Result<Vec<Entry>> {
         let folder = self.folder.clone();
-        let Scan { entries, folders, links, holds_files } = match self.node.cpu.brief(move || folder.scan()).await {
+        let Scan { entries, folders, links, holds_files } = match self.ingester.cpu.brief(move || folder.scan()).await {
             Ok(scan) => scan,
             // A box that cannot use its folder must be missed.
             Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
@@ -155,22 +158,22 @@ impl Feed {
 
     async fn tell(&mut self, folders: Vec<String>, holds_files: bool) -> Result<()> {
         let mut grid = Vec::<std::ops::RangeInclusive<NodeId>>::new();
-        for id in BTreeSet::from_iter(self.node.link.grid().nodes()) {
+        for id in BTreeSet::from_iter(self.ingester.link.grid().nodes()) {
             match grid.last_mut() {
                 Some(run) if run.end().0 + 1 == id.0 => *run = *run.start()..=id,
                 _ => grid.push(id..=id),
             }
         }
         let open = Intake::OpenSpool {
-            node: self.node.link.id(),
+            node: self.ingester.link.id(),
             folders: folders.iter().cloned().collect(),
             holds_files,
             grid,
         };
-        self.node.take_in(&self.table.name, open).await?;
+        self.ingester.take_in(&self.table.name, open).await?;
         self.told = Some((folders, holds_files));
         // That has answered any roll call that came meanwhile.
-        self.node.spool_errors.was_asked_about(&self.name);
+        self.status.was_asked_about(&self.name);
         Ok(())
     }
 
@@ -199,8 +202,8 @@ impl Feed {
             Verdict::WholeIfNamed(digests) => Some(digests),
             Verdict::Whole => None,
         };
-        let (node, table, position) = (self.node.clone(), self.table.clone(), self.position);
-        let mut taker = Taker { node, table, position, entry, now_unix_s };
+        let (ingester, table, position) = (self.ingester.clone(), self.table.clone(), self.position);
+        let mut taker = Taker { ingester, table, position, entry, now_unix_s };
         let Kind::File(lane) = kind else { return self.take_receipt(taker) };
         let history_turn = (lane == Lane::History).then(|| self.history_turn.clone().lock_owned());
         let take = async move {
@@ -239,21 +242,21 @@ impl Feed {
         match outcome {
             Ok(Taken::Done) => {}
             Ok(Taken::IsHistory) => self.queue.move_to_history(path),
-            Err(error) if error.kind == ErrorKind::NotFound => return Err(error),
+            Err(error @ Error::Refused(Refusal::NoTable(_))) => return Err(error),
             // Something has been dropped since `position`. The file is stored anew at the next look.
-            Err(error) if error == Refusal::Swept.into() => self.catch_up().await?,
+            Err(Error::Refused(Refusal::Swept)) => self.catch_up().await?,
             Err(error) => _ = self.failed.insert(path, (Instant::now(), error)),
         }
         Ok(())
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let position = self.node.catalog.position(self.node.deadline()).await?;
-        let table = self.node.table(&self.name).await?;
+        let position = self.ingester.catalog.position(deadline()).await?;
+        let table = self.ingester.table(&self.name).await?;
         if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));
         }
-        self.table = self.node.table_info(table.definition).await?;
+        self.table = self.ingester.table_info(table.definition).await?;
         Ok(())
     }
 

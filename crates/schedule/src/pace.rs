@@ -12,7 +12,7 @@ const ROUNDS_PER_WINDOW: i64 = 15;
 const ROUND_BYTES_PER_BOX: u64 = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     /// The input's last change, and since when it has been seen.
     seen: Option<(Position, i64)>,
     /// The change and the bytes that the last round had in full.
@@ -24,7 +24,7 @@ pub(super) struct Pace {
     failures: u32,
 }
 
-pub(super) struct Outlook {
+pub(crate) struct Outlook {
     pub changed_at: Position,
     pub bytes: u64,
     pub boxes: u64,

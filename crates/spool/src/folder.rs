@@ -16,21 +16,21 @@ use std::sync::Arc;
 use xorcast_catalog::{Label, Source};
 use xorcast_model::Blob;
 
-use super::disk::{FileKind, FileStatus, SpoolDisk};
+use crate::disk::{FileKind, FileStatus, SpoolDisk};
 
 const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
 const DRAFT_ENDINGS: [&str; 6] = [".tmp", ".part", ".partial", ".filepart", ".crdownload", "~"];
 
 #[derive(Clone)]
-pub(super) struct Folder {
+pub(crate) struct Folder {
     pub disk: Arc<dyn SpoolDisk>,
     pub path: PathBuf,
     pub source: String,
 }
 
 #[derive(Clone)]
-pub(super) struct Entry {
+pub(crate) struct Entry {
     pub folder: Folder,
     pub name: OsString,
     pub is_claimed: bool,
@@ -39,7 +39,7 @@ pub(super) struct Entry {
 
 /// What a table's folder holds.
 #[derive(Default)]
-pub(super) struct Scan {
+pub(crate) struct Scan {
     pub entries: Vec<Entry>,
     /// The sources inside it.
     pub folders: Vec<String>,
@@ -50,12 +50,12 @@ pub(super) struct Scan {
     pub holds_files: bool,
 }
 
-pub(super) fn is_draft(name: &OsStr) -> bool {
+pub(crate) fn is_draft(name: &OsStr) -> bool {
     let name = name.to_string_lossy();
     name.starts_with('.') || DRAFT_ENDINGS.iter().any(|ending| name.ends_with(ending))
 }
 
-pub(super) fn is_reserved(name: &str) -> bool {
+pub(crate) fn is_reserved(name: &str) -> bool {
     name.starts_with('.') || name == REFUSED || name == "lost+found"
 }
 

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use nix::libc;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::renames::Renames;
+use crate::renames::Renames;
 
 /// NFS, CIFS and SMB2, as `statfs` names them. They refuse a lease whenever the server has delegated none, so their answer
 /// says nothing of writers.
@@ -59,7 +59,7 @@ pub trait SpoolDisk: Send + Sync {
     fn sync_folder(&self, folder: &Path) -> io::Result<()>;
 }
 
-pub(super) struct RealDisk {
+pub struct RealDisk {
     renames: Option<Renames>,
 }
 

@@ -5,24 +5,23 @@ use std::ffi::OsStr;
 use std::io::Read;
 
 use xorcast_catalog::Label;
+use xorcast_ingest::{Error, RECEIPT_BYTES_MAX, Receipt, Result, check_start, plausible_windows};
 use xorcast_model::Window;
 
-use super::disk::FileKind;
-use super::take::Taker;
-use crate::receipt::{RECEIPT_BYTES_MAX, check_start, plausible_windows};
-use crate::{Error, Receipt, Result};
+use crate::disk::FileKind;
+use crate::take::Taker;
 
 const ENDING: &str = ".receipt";
 const MARKER_REASON: &str = "a WINDOW.end file no longer vouches for its window. Have the collector write WINDOW.receipt \
     in its place: the output of `sha256sum` for its files with rows of that window, or the line `none`";
 
 /// One that was refused may be moved back under its label.
-pub(super) fn is_receipt(name: &OsStr) -> bool {
+pub(crate) fn is_receipt(name: &OsStr) -> bool {
     Label::bare(&name.to_string_lossy()).ends_with(ENDING)
 }
 
 /// How collectors ended a window before there were receipts.
-pub(super) fn is_marker(name: &OsStr) -> bool {
+pub(crate) fn is_marker(name: &OsStr) -> bool {
     name.to_string_lossy().strip_suffix(".end").is_some_and(|window| window.parse::<Window>().is_ok())
 }
 
@@ -50,7 +49,7 @@ impl Taker {
         self.check_unchanged()?;
         match read {
             Ok((window, receipt)) => {
-                self.node.send_receipt(&self.table, &self.entry.folder.source, window, receipt).await?;
+                self.ingester.send_receipt(&self.table, &self.entry.folder.source, window, receipt).await?;
                 self.remove()
             }
             Err(error) => {

@@ -4,58 +4,63 @@
 //! would be final without it. So once any box feeds a table, the log counts on every box until that box denies it.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 use xorcast_catalog::{Command, Intake, Leadership};
+use xorcast_ingest::Result;
 use xorcast_model::wire;
-use xorcast_net::Class;
+use xorcast_net::{Class, Link, Service};
 
-use super::{SpoolDisk, table_folders};
-use crate::services::HAS_FOLDER;
-use crate::{Node, Result};
+use crate::Spool;
 
+const HAS_FOLDER: Service = Service(66);
+const TELL_WAIT_MAX: Duration = Duration::from_secs(1);
 const INTERVAL_MIN: Duration = Duration::from_millis(200);
 const INTERVAL_MAX: Duration = Duration::from_millis(3_200);
 
-pub(super) async fn run(node: Node, disk: Arc<dyn SpoolDisk>, root: PathBuf) {
-    let spool = node.spool_errors.clone();
-    node.link.serve(HAS_FOLDER, move |_, request| {
+pub(crate) async fn run(spool: Spool) {
+    let ingester = spool.ingester.clone();
+    ingester.link.serve(HAS_FOLDER, move |_, request| {
         let table = wire::decode::<String>(&request).unwrap_or_default();
-        let has_folder = table_folders(&*disk, &root).map_or(true, |names| {
+        let has_folder = spool.table_folders().map_or(true, |names| {
             // As in SQL, a table's name may be given in any letter case.
             let own: Vec<_> = names.into_iter().filter(|it| *it == table || it.to_lowercase() == table).collect();
-            spool.asked_about.lock().extend(own.iter().cloned());
+            spool.status.asked_about.lock().extend(own.iter().cloned());
             !own.is_empty()
         });
         std::future::ready(wire::encode(&has_folder))
     });
-    node.catalog.while_leading(|lead| keep_calling(&node, lead)).await;
+    ingester.catalog.while_leading(|lead| keep_calling(&ingester.link, lead)).await;
+}
+
+/// Has every spool look a table up again. One that misses this learns of the change from its next file.
+pub async fn tell_of_change(link: &Link, table: &str) {
+    let boxes: Vec<_> = link.grid().nodes().filter(|&id| link.is_up(id)).collect();
+    _ = timeout(TELL_WAIT_MAX, link.multicall(&boxes, HAS_FOLDER, Class::Control, wire::encode(&table)).count()).await;
 }
 
 /// Boxes that have a folder may take long to say so on a thin link, and asking them again would only fill it.
-async fn keep_calling(node: &Node, lead: Leadership) {
+async fn keep_calling(link: &Link, lead: Leadership) {
     let mut interval = INTERVAL_MIN;
     loop {
         sleep(interval).await;
         let mut is_waiting = false;
         for table in lead.state(|state| state.tables()) {
-            is_waiting |= call(node, &lead, table.name, interval * 2).await.unwrap_or(true);
+            is_waiting |= call(link, &lead, table.name, interval * 2).await.unwrap_or(true);
         }
         interval = if is_waiting { INTERVAL_MAX.min(interval * 2) } else { INTERVAL_MIN };
     }
 }
 
 /// Whether some box that is up has still to be heard from.
-async fn call(node: &Node, lead: &Leadership, table: String, patience: Duration) -> Result<bool> {
-    let unheard = lead.state(|state| state.unheard(&table, node.link.grid().nodes()));
+async fn call(link: &Link, lead: &Leadership, table: String, patience: Duration) -> Result<bool> {
+    let unheard = lead.state(|state| state.unheard(&table, link.grid().nodes()));
     let presumed: BTreeSet<_> = unheard.iter().filter(|(_, is_counted)| !is_counted).map(|&(id, _)| id).collect();
-    let asked: Vec<_> = unheard.into_iter().map(|(id, _)| id).filter(|&id| node.link.is_up(id)).collect();
+    let asked: Vec<_> = unheard.into_iter().map(|(id, _)| id).filter(|&id| link.is_up(id)).collect();
     let mut without = BTreeSet::new();
-    let answers = node.link.multicall(&asked, HAS_FOLDER, Class::Control, wire::encode(&table));
+    let answers = link.multicall(&asked, HAS_FOLDER, Class::Control, wire::encode(&table));
     let denials = answers.for_each(|(id, answer)| {
         let has_folder = answer.ok().and_then(|answer| wire::decode::<bool>(&answer).ok());
         without.extend((has_folder == Some(false)).then_some(id));

@@ -7,18 +7,18 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use xorcast_catalog::RECEIPT_FILES_MAX;
+use xorcast_ingest::Receipt;
 use xorcast_model::Digest;
 
-use super::disk::{FileKind, FileStatus};
-use super::folder::Entry;
-use crate::Receipt;
+use crate::disk::{FileKind, FileStatus};
+use crate::folder::Entry;
 
 /// For a file that was written in place, because some programs close a file between writes.
 const QUIET: Duration = Duration::from_secs(1);
 /// The same, where the system will not say whether the file is open. Longer than a collector takes over a file.
 const BLIND_QUIET: Duration = Duration::from_secs(90);
 
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Whole,
     /// It is whole if it has one of these digests, which receipts give for its name.
     WholeIfNamed(Vec<Digest>),
@@ -27,7 +27,7 @@ pub(super) enum Verdict {
 
 /// It goes by how long this box has seen a file unchanged, and by no clock that wrote the file's times.
 #[derive(Default)]
-pub(super) struct Readiness {
+pub(crate) struct Readiness {
     seen: BTreeMap<PathBuf, Sighting>,
     /// From the latest receipts.
     named: VecDeque<(Digest, String)>,

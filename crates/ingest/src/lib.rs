@@ -1,0 +1,96 @@
+//! Takes in files, whether they come through the API or from the spool.
+//!
+//! A file is parsed into chunks, its chunks are stored as objects while the parsing goes on, and then one entry in the
+//! log lists them. Only that entry makes any of it count, so a file that fails at its last line leaves nothing but
+//! orphans for the sweep.
+
+mod error;
+mod listing;
+mod packer;
+mod receipt;
+mod store;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use xorcast_catalog::{Applied, Catalog, Command, Refusal, Table, deadline};
+use xorcast_model::engine::{Engine, TableInfo};
+use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
+use xorcast_net::Link;
+use xorcast_vault::Vault;
+
+pub use error::{Error, Result};
+pub use listing::Digests;
+pub use packer::{Filled, Packer};
+pub use receipt::{RECEIPT_BYTES_MAX, Receipt, check_start, plausible_windows};
+pub use store::{Delivery, PUTS_AT_ONCE_MAX};
+
+/// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
+pub const FILES_AT_ONCE_MAX: usize = 4;
+
+/// What an ingest asks of the box that it runs on.
+#[async_trait]
+pub trait Host: Send + Sync {
+    /// This box's own clock.
+    fn unix_ms(&self) -> i64;
+    /// The time that the grid agrees on.
+    async fn grid_unix_ms(&self) -> Result<i64>;
+    /// How this box's segment places a window. `None` leaves it to the vault.
+    async fn design_for(&self, window: Window) -> Result<Option<Design>>;
+}
+
+/// Bounds the files that one box works on at once. All its ingesters share one.
+pub struct Turns {
+    files: Semaphore,
+    parsing: Arc<Mutex<()>>,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self { files: Semaphore::new(FILES_AT_ONCE_MAX), parsing: Arc::default() }
+    }
+}
+
+#[derive(Clone)]
+pub struct Ingester {
+    pub link: Link,
+    pub vault: Vault,
+    pub catalog: Catalog,
+    pub cpu: Cpu,
+    pub engine: Arc<dyn Engine>,
+    pub scratch: Scratch,
+    pub turns: Arc<Turns>,
+    pub host: Arc<dyn Host>,
+}
+
+impl Ingester {
+    /// Waits until the box has room for another file.
+    pub async fn admit(&self) -> SemaphorePermit<'_> {
+        self.turns.files.acquire().await.expect("it is never closed")
+    }
+
+    /// As in SQL, a name may be given in any letter case.
+    pub async fn table(&self, name: &str) -> Result<Table> {
+        for spelling in [name.to_owned(), name.to_lowercase()] {
+            if let Some(table) = self.catalog.table(spelling, deadline()).await? {
+                return Ok(table);
+            }
+        }
+        Err(Refusal::NoTable(name.to_owned()).into())
+    }
+
+    pub async fn table_info(&self, statement: String) -> Result<TableInfo> {
+        let engine = self.engine.clone();
+        Ok(self.cpu.brief(move || engine.parse_table(&statement)).await?)
+    }
+
+    async fn propose(&self, command: Command) -> Result<Applied> {
+        Ok(self.catalog.propose(command, deadline()).await?)
+    }
+}
+
+/// What a file's broadcast is filed under, so that boxes know which of their standing stages reads it.
+pub fn topic(table: &str, window: Window) -> Digest {
+    Digest::of(&wire::encode(&(table, window)))
+}

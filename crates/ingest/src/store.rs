@@ -1,0 +1,133 @@
+//! Parses a file into chunks, and stores them as objects while the parsing goes on.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::mpsc;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Command, File, Spills, deadline};
+use xorcast_model::engine::TableInfo;
+use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
+use xorcast_vault::{Freshness, Purpose, VaultError};
+
+use crate::{Digests, Error, Filled, Ingester, Packer, Result, topic};
+
+pub const PUTS_AT_ONCE_MAX: usize = 4;
+const PUT_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub name: String,
+    pub path: PathBuf,
+    /// Stands for the digests of a file that is not on a disk.
+    pub content: Option<Digest>,
+}
+
+impl Ingester {
+    pub async fn digests_of(&self, delivery: &Delivery) -> Result<Digests> {
+        let Delivery { name, path, content } = delivery.clone();
+        if let Some(content) = content {
+            return Ok(Digests { sha256: content, blake3: content });
+        }
+        let hash = self.cpu.heavy(move || Digests::of(std::fs::File::open(path)?));
+        hash.await.map_err(|error| Error::invalid(format!("{name}: {error}")))
+    }
+
+    /// Stores a whole file under one window. It counts only once it is listed.
+    pub async fn store(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<(File, Digests)> {
+        let (sender, filled) = self.turn_to_parse().await;
+        let mut packer = Packer::new(self.scratch.for_job(), window, sender);
+        let (engine, definition, Delivery { name, path, .. }) =
+            (self.engine.clone(), table.definition.clone(), delivery.clone());
+        let parse = self.cpu.heavy(move || {
+            let mut spills = Spills::default();
+            let mut note = |own| {
+                if own != window {
+                    spills.add(own)
+                }
+            };
+            let rows = engine.read_noting_windows(&definition, &path, &name, &mut |it| packer.push(it), &mut note)?;
+            packer.flush().map(|()| (rows, spills))
+        });
+        let objects = filled.map(|filled| self.put(table, filled, |_| false)).buffered(PUTS_AT_ONCE_MAX).try_concat();
+        // The hashing comes after the parsing, so that it hides behind the broadcast.
+        let read = async { Ok((parse.await?, self.digests_of(&delivery).await?)) };
+        let (((rows, spills), digests), objects) = futures::try_join!(read, objects)?;
+        if !table.is_lookup && !spills.is_empty() {
+            self.propose(Command::NoteSpills { table: table.name.clone(), window, spills }).await?;
+        }
+        let (node, segment) = (self.link.id(), self.segment()?);
+        let objects = objects.into_iter().map(|(_, object)| object).collect();
+        Ok((File { node, segment, name: delivery.name, content: digests.blake3, rows, objects }, digests))
+    }
+
+    pub fn segment(&self) -> Result<SegmentId> {
+        self.link.grid().segment_of(self.link.id()).ok_or_else(|| Error::unavailable("this box has left the grid"))
+    }
+
+    /// The queue from a file's parser to its puts. The next file waits until it has been emptied: a large file takes over
+    /// 100 MiB to sort, and is parsed faster than a busy segment carries it.
+    pub async fn turn_to_parse(&self) -> (mpsc::UnboundedSender<Filled>, impl Stream<Item = Filled> + use<>) {
+        let turn = self.turns.parsing.clone().lock_owned().await;
+        // The parser must not block, because the simulator runs it on the only thread. Scratch bounds this queue.
+        let (sender, filled) = mpsc::unbounded();
+        (
+            sender,
+            stream::unfold((filled, turn), async |(mut filled, turn)| Some((filled.next().await?, (filled, turn)))),
+        )
+    }
+
+    /// Stores one object. If it is for several windows, each gets an excerpt.
+    pub async fn put(
+        &self,
+        table: &TableInfo,
+        filled: Filled,
+        is_urgent: impl Fn(Window) -> bool,
+    ) -> Result<Vec<(Window, Object)>> {
+        let &(window, _) = filled.last().expect("a packer sends nothing empty");
+        let blobs = Vec::from_iter(filled.iter().flat_map(|(_, blobs)| blobs.clone()));
+        let chunks = self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
+        let open_ms = window.close_unix_ms(table.window_s).saturating_sub(self.host.unix_ms()).max(0);
+        let fresh = Freshness { topic: topic(&table.name, window), open_for: Duration::from_millis(open_ms as u64) };
+        let whole = self
+            .put_chunks(table, chunks, window, Some(fresh).filter(|_| filled.len() == 1), is_urgent(window))
+            .await?;
+        if filled.len() == 1 {
+            return Ok(vec![(window, whole)]);
+        }
+        let mut next_chunk = 0;
+        let excerpt = |(window, blobs): (Window, Vec<Blob>)| {
+            let (first, chunks) = (next_chunk, blobs.len() as u32);
+            next_chunk += chunks;
+            (window, whole.excerpt(first, chunks, blobs.iter().map(|blob| blob.len() as u64).sum()))
+        };
+        Ok(filled.into_iter().map(excerpt).collect())
+    }
+
+    async fn put_chunks(
+        &self,
+        table: &TableInfo,
+        chunks: Vec<Bytes>,
+        window: Window,
+        fresh: Option<Freshness>,
+        is_urgent: bool,
+    ) -> Result<Object> {
+        let design = self.host.design_for(window).await?;
+        // A segment that stalls for a second makes all its boxes look dead, and then they are back.
+        let deadline = deadline();
+        loop {
+            let outcome = if table.is_lookup {
+                // It is read for as long as it lasts, so its copies belong on flash.
+                self.vault.put_by(Vec::clone(&chunks), Purpose::Input { window }, design, None, is_urgent).await
+            } else {
+                self.vault.put_input(Vec::clone(&chunks), window, design, fresh, is_urgent).await
+            };
+            match outcome {
+                Err(VaultError::Unavailable { .. }) if Instant::now() < deadline => sleep(PUT_RETRY_DELAY).await,
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Runs the ingest, the spool and the scheduler on this box. This is all that they see of it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio::sync::watch;
+use xorcast_catalog::{Leadership, PinnedInput};
+use xorcast_ingest::Ingester;
+use xorcast_job::JobSpec;
+use xorcast_model::{Design, Digest, Shuffle, Window};
+use xorcast_schedule::Scheduler;
+use xorcast_spool::{RealDisk, Spool, SpoolDisk};
+
+use crate::{Node, retention};
+
+impl Node {
+    /// Feeds each table that has a folder of its name in `root`, from now on.
+    pub fn watch_spool(&self, root: PathBuf) -> std::io::Result<()> {
+        self.watch_spool_on(Arc::new(RealDisk::open(&root)?), root);
+        Ok(())
+    }
+
+    pub fn watch_spool_on(&self, disk: Arc<dyn SpoolDisk>, root: PathBuf) {
+        self.spawn(Spool::new(self.ingester(), disk, root, self.spool_status.clone()).run());
+    }
+
+    pub(crate) fn ingester(&self) -> Ingester {
+        let Self { link, vault, catalog, cpu, engine, scratch, ingest_turns: turns, .. } = self.clone();
+        Ingester { link, vault, catalog, cpu, engine, scratch, turns, host: Arc::new(self.clone()) }
+    }
+}
+
+/// Runs the schedules and expires old input, whenever this box leads.
+pub(crate) async fn run_schedules(node: Node) {
+    let scheduler = Scheduler {
+        link: node.link.clone(),
+        worker: node.worker.clone(),
+        faults_max: node.policy.faults_max.into(),
+        host: Arc::new(node.clone()),
+    };
+    let duties = async |lead: Leadership| {
+        let is_needed = |now_unix_ms| scheduler.needs_expired_input(&lead, now_unix_ms);
+        tokio::join!(scheduler.run(&lead), retention::keep(&node, lead.clone(), is_needed));
+    };
+    node.catalog.while_leading(duties).await;
+}
+
+#[async_trait]
+impl xorcast_ingest::Host for Node {
+    fn unix_ms(&self) -> i64 {
+        (self.clock)()
+    }
+
+    async fn grid_unix_ms(&self) -> xorcast_ingest::Result<i64> {
+        self.grid_unix_ms().await.map_err(xorcast_ingest::Error::unavailable)
+    }
+
+    async fn design_for(&self, window: Window) -> xorcast_ingest::Result<Option<Design>> {
+        self.design_for(window).await.map_err(xorcast_ingest::Error::unavailable)
+    }
+}
+
+#[async_trait]
+impl xorcast_schedule::Host for Node {
+    async fn grid_unix_ms(&self) -> Option<i64> {
+        self.grid_unix_ms().await.ok()
+    }
+
+    fn job_spec(
+        &self,
+        key: Digest,
+        input: PinnedInput,
+        scheduled: Option<(&str, Window)>,
+        shuffle: Shuffle,
+        is_suspended: watch::Receiver<bool>,
+    ) -> JobSpec {
+        self.job_spec(key, input, scheduled, shuffle, is_suspended)
+    }
+}

@@ -1,0 +1,134 @@
+//! Takes in the files and receipts that clients push through the API.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
+use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
+use xorcast_model::Window;
+use xorcast_model::engine::TableInfo;
+use xorcast_vault::Protection;
+
+use crate::api::{self, Acknowledged};
+use crate::{Error, ErrorKind, Node, Result};
+
+const REFUSALS_NAMED_MAX: usize = 10;
+/// Picks the cell for a lookup table, which has no window of its own.
+const LOOKUP_WINDOW: Window = Window { start_unix_s: 0 };
+
+impl Node {
+    /// Returns once every file would survive the loss of any s boxes. A window's files are taken or refused one by
+    /// one. A lookup table's files become its new version together, or not at all.
+    pub async fn ingest(
+        &self,
+        who: &str,
+        table: &str,
+        window: Option<Window>,
+        deliveries: Vec<Delivery>,
+    ) -> Result<Vec<Acknowledged>> {
+        if let Some(odd) = deliveries.iter().find(|it| !(1..=NAME_BYTES_MAX).contains(&it.name.len())) {
+            return Err(Error::invalid(format!("{:?}: a file's name must have 1 to {NAME_BYTES_MAX} bytes", odd.name)));
+        }
+        let table = &self.table_info(self.table(table).await?.definition).await?;
+        if table.is_lookup {
+            return self.load_lookup(who, table, deliveries).await;
+        }
+        let window = window.ok_or_else(|| Error::invalid(format!("files of table {:?} need a window", table.name)))?;
+        check_start(window, table.window_s)?;
+        let outcomes = stream::iter(deliveries).map(|delivery| self.add_file(table, window, delivery));
+        // A bad file holds back no other. A box that is cut off says so once, not after a wait for each file.
+        let verdicts = outcomes.buffered(FILES_AT_ONCE_MAX).map(|outcome| match outcome {
+            Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
+            verdict => Ok(verdict),
+        });
+        all_or_refusals(verdicts.try_collect().await?)
+    }
+
+    /// For the files that were pushed to this box.
+    pub async fn push_receipt(&self, request: api::SendReceipt) -> Result<()> {
+        let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
+        let table = self.table_info(self.table(&request.table).await?.definition).await?;
+        let window = check_start(window, table.window_s)?;
+        Ok(self.ingester().send_receipt(&table, Source::INGEST, window, receipt).await?)
+    }
+
+    async fn add_file(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<Acknowledged> {
+        let ingest = self.ingester();
+        let _turn = ingest.admit().await;
+        let (node, name, deadline) = (self.link.id(), delivery.name.clone(), self.deadline());
+        let listed = self.catalog.file(table.name.clone(), window, node, name.clone(), deadline);
+        let (stored_after, listed) = tokio::try_join!(self.catalog.position(deadline), listed)?;
+        let (file, digests) = match listed {
+            None => ingest.store(table, window, delivery).await?,
+            Some(file) => match ingest.digests_of(&delivery).await? {
+                digests if digests.blake3 != file.content => {
+                    return Err(Refusal::FileDiffers { node, window, name }.into());
+                }
+                digests if self.vault.is_confirmed(&file.objects, Protection::Shards).await => (file, digests),
+                _ => ingest.store(table, window, delivery).await?,
+            },
+        };
+        let rows = file.rows;
+        let delivery = xorcast_catalog::Delivery {
+            source: Source::new(node, Source::INGEST),
+            sha256: digests.sha256,
+            blake3: digests.blake3,
+            window_s: table.window_s,
+            arrived_in: window,
+            parts: vec![(window, file)],
+            is_complete: true,
+            set_aside_rows: 0,
+            stored_after,
+            replaces: BTreeSet::new(),
+        };
+        let delivered = ingest.list(&table.name, delivery).await?;
+        Ok(Acknowledged { name, rows, is_new: delivered.is_new, same_as: delivered.twin })
+    }
+
+    async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Delivery>) -> Result<Vec<Acknowledged>> {
+        let store = |delivery: Delivery| async move {
+            let ingest = self.ingester();
+            let _turn = ingest.admit().await;
+            ingest.store(table, LOOKUP_WINDOW, delivery).await.map(|(file, _)| file)
+        };
+        let files: Vec<File> = stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
+        let command = Command::LoadLookup { table: table.name.clone(), files: files.clone(), by: self.stamp(who) };
+        let is_new = self.propose(command).await? == Applied::Changed;
+        if !is_new {
+            self.restore_lookup(&table.name, &files).await?;
+        }
+        let acknowledge = |(index, file): (usize, &File)| {
+            let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
+            Acknowledged { name: file.name.clone(), rows: file.rows, is_new, same_as }
+        };
+        Ok(files.iter().enumerate().map(acknowledge).collect())
+    }
+
+    /// The current version has these files' bytes. If its keepers have lost it, their objects take its place.
+    async fn restore_lookup(&self, table: &str, files: &[File]) -> Result<()> {
+        let Some((version, loaded)) = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.pop_last()
+        else {
+            return Ok(());
+        };
+        let old: Vec<_> = loaded.files.into_iter().flat_map(|file| file.objects).collect();
+        if !self.vault.is_confirmed(&old, Protection::Shards).await {
+            for (old, new) in old.into_iter().zip(files.iter().flat_map(|file| file.objects.clone())) {
+                let owner = Owner::Lookup { table: table.to_owned(), version };
+                self.propose(Command::ReplaceObject { owner, old, new }).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One error that names every refused file.
+fn all_or_refusals(outcomes: Vec<Result<Acknowledged>>) -> Result<Vec<Acknowledged>> {
+    let errors: Vec<&Error> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
+    if errors.is_empty() || outcomes.len() == 1 {
+        return outcomes.into_iter().collect();
+    }
+    let lines: Vec<_> = errors.iter().take(REFUSALS_NAMED_MAX).map(|error| error.message.as_str()).collect();
+    let (refused, all) = (errors.len(), outcomes.len());
+    let message = format!("{refused} of {all} files were refused, and the rest acknowledged:\n{}", lines.join("\n"));
+    Err(Error::new(errors[0].kind, message))
+}

@@ -1,0 +1,74 @@
+//! Schedules: a named query that runs after every window, and again when the window's input changes.
+//!
+//! `due` decides which jobs the log should get, `admission` which of them may run now, and `pace` when an open window
+//! gets a round. All three are functions of the log's state and the time. `submitter` and `rounds` are the leader's
+//! loops around them.
+
+mod admission;
+mod airtime;
+mod arrivals;
+mod close;
+mod due;
+mod history;
+mod pace;
+mod rounds;
+mod submitter;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio::sync::watch;
+use xorcast_catalog::{Leadership, PinnedInput};
+use xorcast_job::{JobSpec, Worker};
+use xorcast_model::{Digest, Shuffle, Window, wire};
+use xorcast_net::Link;
+
+pub use admission::{Queued, queue};
+
+/// Those that a forecaster reads, and that late rows mostly belong to.
+const RECENT_WINDOWS: usize = 2;
+
+/// The columns of each table of results, as in a `CREATE TABLE` statement.
+pub type ResultColumns = BTreeMap<String, Vec<String>>;
+
+/// What the scheduler asks of the box that it runs on.
+#[async_trait]
+pub trait Host: Send + Sync {
+    /// The time that the grid agrees on, once enough boxes have answered.
+    async fn grid_unix_ms(&self) -> Option<i64>;
+
+    /// A job or a round over this input. Those of one schedule and window build on each other.
+    fn job_spec(
+        &self,
+        key: Digest,
+        input: PinnedInput,
+        scheduled: Option<(&str, Window)>,
+        shuffle: Shuffle,
+        is_suspended: watch::Receiver<bool>,
+    ) -> JobSpec;
+}
+
+pub struct Scheduler {
+    pub link: Link,
+    pub worker: Worker,
+    pub faults_max: usize,
+    pub host: Arc<dyn Host>,
+}
+
+impl Scheduler {
+    /// Submits jobs and runs rounds. Drop it when the leadership is lost.
+    pub async fn run(&self, lead: &Leadership) {
+        tokio::join!(submitter::run(self, lead.clone()), rounds::run(self, lead));
+    }
+
+    /// Whether a window whose input is past its time still waits for a job.
+    pub fn needs_expired_input(&self, lead: &Leadership, now_unix_ms: i64) -> bool {
+        submitter::look(self, lead, &Default::default(), now_unix_ms, |outlook| outlook.needs_expired_input())
+    }
+}
+
+/// Names the work of one schedule and window, so that its rounds and jobs find each other.
+pub fn series_name(schedule: &str, window: Window) -> Digest {
+    Digest::of(&wire::encode(&(schedule, window)))
+}

@@ -1,0 +1,105 @@
+//! The spool: a folder for each table, whose files and receipts this box takes in.
+//!
+//! A file goes in this order: it is claimed, its rows are stored and listed, and it is removed or set aside. After a
+//! crash at any step it is taken again, and the log counts its content once. The spool keeps no record of its own, so
+//! it may be lost, or restored from any copy: only the collector's receipts say what a window should have.
+
+mod disk;
+mod feed;
+mod folder;
+mod history;
+mod late_rows;
+mod queue;
+mod readiness;
+mod renames;
+mod roll_call;
+mod take;
+mod take_receipt;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+use xorcast_ingest::{Error, Ingester};
+
+pub use crate::disk::{FileKind, FileStatus, RealDisk, SpoolDisk};
+use crate::folder::Folder;
+pub use crate::roll_call::tell_of_change;
+
+/// How each folder is doing.
+#[derive(Default)]
+pub struct Status {
+    /// Why its files cannot be taken now.
+    errors: Mutex<BTreeMap<String, String>>,
+    /// The leader has asked whether these exist, so their feeds must look their tables up and report again.
+    asked_about: Mutex<BTreeSet<String>>,
+}
+
+impl Status {
+    pub fn errors(&self) -> BTreeMap<String, String> {
+        self.errors.lock().clone()
+    }
+
+    fn note(&self, folder: &str, error: Option<&Error>) {
+        match error.map(Error::to_string) {
+            Some(error) if self.errors.lock().insert(folder.to_owned(), error.clone()).as_ref() != Some(&error) => {
+                tracing::warn!(table = folder, error, "the spool will try again");
+            }
+            Some(_) => {}
+            None => _ = self.errors.lock().remove(folder),
+        }
+    }
+
+    fn was_asked_about(&self, folder: &str) -> bool {
+        self.asked_about.lock().remove(folder)
+    }
+}
+
+#[derive(Clone)]
+pub struct Spool {
+    ingester: Ingester,
+    disk: Arc<dyn SpoolDisk>,
+    root: PathBuf,
+    status: Arc<Status>,
+    /// The box takes one file of history at a time, whatever its table.
+    history_turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Spool {
+    pub fn new(ingester: Ingester, disk: Arc<dyn SpoolDisk>, root: PathBuf, status: Arc<Status>) -> Self {
+        Self { ingester, disk, root, status, history_turn: Arc::default() }
+    }
+
+    /// Feeds each table that has a folder of its name in the root. Never returns.
+    pub async fn run(self) {
+        tokio::join!(roll_call::run(self.clone()), self.watch());
+    }
+
+    async fn watch(&self) {
+        let mut feeds = BTreeMap::new();
+        loop {
+            let arrival = self.disk.arrival();
+            let names = self.table_folders().unwrap_or_default();
+            feeds.retain(|name, task: &mut AbortOnDropHandle<()>| names.contains(name) && !task.is_finished());
+            self.status.errors.lock().retain(|name, _| names.contains(name));
+            for name in names {
+                feeds.entry(name).or_insert_with_key(|name| {
+                    let folder = Folder::of_table(self.disk.clone(), self.root.join(name));
+                    AbortOnDropHandle::new(tokio::spawn(feed::run(self.clone(), folder, name.clone())))
+                });
+            }
+            _ = timeout(feed::IDLE_POLL, arrival).await;
+        }
+    }
+
+    /// The names of the folders in the spool, or of links to folders.
+    fn table_folders(&self) -> std::io::Result<BTreeSet<String>> {
+        let names = self.disk.list(&self.root)?.into_iter().filter_map(|name| name.into_string().ok());
+        let is_folder =
+            |name: &String| self.disk.status(&self.root.join(name)).is_ok_and(|it| it.kind != FileKind::File);
+        Ok(names.filter(|name| !name.starts_with('.') && name != "lost+found" && is_folder(name)).collect())
+    }
+}
