@@ -18,4 +18,4 @@ pub use grid::{Grid, Member, NodeId, SegmentId};
 pub use object::{Cell, Design, Keeper, Object, ObjectId, Placement};
 pub use outcome::{JobError, JobStats, Output, OutputPart, Shuffle, TimelineEvent};
 pub use scratch::{Blob, MemoryBudget, Reservation, Scratch};
-pub use window::Window;
+pub use window::{Moment, Window};

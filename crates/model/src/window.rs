@@ -22,6 +22,30 @@ impl Window {
     pub fn close_unix_ms(self, window_s: u32) -> i64 {
         self.start_unix_s.saturating_add(window_s.into()).saturating_mul(1000)
     }
+
+    /// Whether the window's first result is waiting for its last files, or is about to: from a second before the close
+    /// until just after the default grace.
+    pub fn is_closing(self, now_unix_ms: i64, window_s: u32) -> bool {
+        (-1_000..4_000).contains(&now_unix_ms.saturating_sub(self.close_unix_ms(window_s)))
+    }
+}
+
+/// Where a time lies between the last close and the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moment {
+    pub closed: Window,
+    pub open: Window,
+    pub since_close_ms: i64,
+    pub until_close_ms: i64,
+}
+
+impl Moment {
+    pub fn new(unix_ms: i64, window_s: u32) -> Self {
+        let (open, window_ms) = (Window::containing(unix_ms.div_euclid(1000), window_s), i64::from(window_s) * 1000);
+        let (closed, since_close_ms) =
+            (Window::containing(open.start_unix_s - 1, window_s), unix_ms.rem_euclid(window_ms));
+        Self { closed, open, since_close_ms, until_close_ms: window_ms - since_close_ms }
+    }
 }
 
 impl FromStr for Window {
@@ -50,6 +74,14 @@ impl fmt::Display for Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_close_belongs_to_the_window_that_it_opens() {
+        let [first, second, third] = [0, 900, 1_800].map(|start_unix_s| Window { start_unix_s });
+        let before = Moment { closed: first, open: second, since_close_ms: 899_999, until_close_ms: 1 };
+        let at = Moment { closed: second, open: third, since_close_ms: 0, until_close_ms: 900_000 };
+        assert_eq!([1_799_999, 1_800_000].map(|unix_ms| Moment::new(unix_ms, 900)), [before, at]);
+    }
 
     #[test]
     fn spellings_of_one_instant_are_one_window() {

@@ -1,7 +1,7 @@
 //! The time around a window's close, which the grid keeps free for the window's last files and its first job.
 
 use xorcast_catalog::{RankedSchedule, Schedule, State};
-use xorcast_model::Window;
+use xorcast_model::Moment;
 
 /// The lull before a close, and the wait for a window without files, are at most this share of a window.
 const DIVISOR: i64 = 15;
@@ -34,15 +34,13 @@ pub(crate) fn nearness(
     if !reach.results.is_empty() {
         return Nearness::Far;
     }
-    let window_ms = i64::from(schedule.window_s) * 1000;
-    let (side_ms, since_ms) = (window_ms / DIVISOR, now_unix_ms.rem_euclid(window_ms));
-    let open = Window::containing(now_unix_ms.div_euclid(1000), schedule.window_s);
-    let closed = Window::containing(open.start_unix_s - 1, schedule.window_s);
+    let Moment { closed, open, since_close_ms: since_ms, until_close_ms: until_ms } =
+        Moment::new(now_unix_ms, schedule.window_s);
+    let side_ms = i64::from(schedule.window_s) * 1000 / DIVISOR;
     let awaits_job = |window| window >= schedule.from && state.revisions(name, window).next().is_none();
     let has_files = || schedule.tables.iter().any(|it| state.input_change(it, closed..open).is_some());
     let is_expected = since_ms < side_ms.min(schedule.grace_ms.into());
     let is_waiting = since_ms < wait_ms_max(schedule) && awaits_job(closed) && (is_expected || has_files());
-    let until_ms = window_ms - since_ms;
     if is_waiting || (until_ms <= side_ms.min(NOTICE_MS_MAX) && awaits_job(open)) {
         Nearness::Closing
     } else if until_ms < side_ms.min(LULL_MS_MAX) {

@@ -8,7 +8,7 @@ use xorcast_catalog::{
     Command, DEFAULT_RETENTION_S, File, Gaps, InputChange, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule,
     ScheduleChange, Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
 };
-use xorcast_model::{Grid, NodeId, SegmentId, Window};
+use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
 
 use crate::RECENT_WINDOWS;
 use crate::airtime::Airtime;
@@ -47,7 +47,7 @@ pub(crate) struct Outlook<'a> {
 }
 
 /// A closed window of one schedule.
-struct Slot<'a> {
+struct ClosedWindow<'a> {
     of: &'a RankedSchedule,
     window: Window,
     history: History<'a>,
@@ -87,7 +87,7 @@ impl Outlook<'_> {
     pub fn awaited(&self) -> Vec<Awaited> {
         let awaited = |RankedSchedule { name, schedule, .. }| {
             let window_s = i64::from(schedule.window_s);
-            let window = Window::containing(self.now_unix_ms / 1000 - window_s, schedule.window_s);
+            let window = Moment::new(self.now_unix_ms, schedule.window_s).closed;
             let close_unix_ms = window.close_unix_ms(schedule.window_s);
             let grace_end_unix_ms = close_unix_ms + i64::from(schedule.grace_ms);
             let end_unix_ms = grace_end_unix_ms.max(close_unix_ms + wait_ms_max(&schedule));
@@ -113,9 +113,9 @@ impl Outlook<'_> {
         let running = self.state.running_jobs().filter(|job| job.schedule.as_ref() == Some(&of.name)).count();
         let windows = self.closed_windows(of);
         let (recent, older) = windows.split_at(RECENT_WINDOWS.min(windows.len()));
-        let recent: Vec<_> = recent.iter().map(|&window| self.slot(of, window, true)).collect();
-        let has_rested = recent.iter().filter_map(|slot| slot.history.jobs.first()).all(|job| self.has_rested(job));
-        let due = recent.iter().filter_map(|slot| self.submission(slot, cut_off));
+        let recent: Vec<_> = recent.iter().map(|&window| self.closed_window(of, window, true)).collect();
+        let has_rested = recent.iter().filter_map(|closed| closed.history.jobs.first()).all(|job| self.has_rested(job));
+        let due = recent.iter().filter_map(|closed| self.submission(closed, cut_off));
         let due = due.filter(|(reason, _)| has_rested || *reason < Reason::Corrected).map(|(_, submission)| submission);
         let due: Vec<_> = due.take(RUNNING_JOBS_MAX.saturating_sub(running)).collect();
         if !due.is_empty() || running > 0 {
@@ -135,16 +135,17 @@ impl Outlook<'_> {
     ) -> Option<Submission> {
         let pages = windows.chunks((PAGE_WINDOWS / checking_cost(of)).max(1));
         let page = pages.clone().nth((self.now_unix_ms / PAGE_TURN_MS).unsigned_abs() as usize % pages.len().max(1))?;
-        let slots = page.iter().map(|&window| self.slot(of, window, false));
-        let due = slots.filter_map(|slot| self.submission(&slot, cut_off).map(|(reason, it)| (reason, it, slot)));
+        let closed_windows = page.iter().map(|&window| self.closed_window(of, window, false));
+        let due = closed_windows
+            .filter_map(|closed| self.submission(&closed, cut_off).map(|(reason, it)| (reason, it, closed)));
         let (owed, reruns): (Vec<_>, Vec<_>) = due.partition(|(reason, ..)| *reason == Reason::Owed);
         let handicap_ms = REFRESH_HANDICAP_WINDOWS * i64::from(of.schedule.window_s) * 1000;
-        let rerun = reruns.into_iter().min_by_key(|(reason, _, slot)| {
-            let began_unix_ms = slot.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
+        let rerun = reruns.into_iter().min_by_key(|(reason, _, closed)| {
+            let began_unix_ms = closed.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
             began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 }
         });
         let airtime = LazyCell::new(|| Airtime::new(self.state, self.now_unix_ms));
-        let rerun = rerun.filter(|(.., slot)| airtime.has_room(&slot.history.jobs[0], of.schedule.window_s));
+        let rerun = rerun.filter(|(.., closed)| airtime.has_room(&closed.history.jobs[0], of.schedule.window_s));
         match rerun {
             Some((Reason::BecameFinal | Reason::Corrected, submission, _)) => Some(submission),
             _ if is_near_a_close => None,
@@ -159,9 +160,9 @@ impl Outlook<'_> {
         let needs = |of: &RankedSchedule, newer: usize, window: Window| {
             let read = span(window, of.range(window).as_ref());
             let mut overdue = overdue.iter().filter(|(_, window)| read.contains(window)).peekable();
-            let due = overdue
-                .peek()
-                .and_then(|_| self.submission(&self.slot(of, window, newer < RECENT_WINDOWS), &BTreeSet::new()));
+            let due = overdue.peek().and_then(|_| {
+                self.submission(&self.closed_window(of, window, newer < RECENT_WINDOWS), &BTreeSet::new())
+            });
             due.is_some_and(|(_, submission)| overdue.any(|(table, _)| submission.tables.contains(table)))
         };
         schedules
@@ -175,23 +176,23 @@ impl Outlook<'_> {
         self.state.scheduled_windows(of, first_open)
     }
 
-    fn slot<'a>(&'a self, of: &'a RankedSchedule, window: Window, is_recent: bool) -> Slot<'a> {
-        Slot { of, window, history: History::new(self.state, of, window), is_recent }
+    fn closed_window<'a>(&'a self, of: &'a RankedSchedule, window: Window, is_recent: bool) -> ClosedWindow<'a> {
+        ClosedWindow { of, window, history: History::new(self.state, of, window), is_recent }
     }
 
-    fn submission(&self, slot: &Slot, cut_off: &BTreeSet<SegmentId>) -> Option<(Reason, Submission)> {
-        let Slot { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *slot;
+    fn submission(&self, closed: &ClosedWindow, cut_off: &BTreeSet<SegmentId>) -> Option<(Reason, Submission)> {
+        let ClosedWindow { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *closed;
         let (query, windows) = (history.query()?, BTreeSet::from([window]));
         let range = query.range.as_ref();
         // What it looks back on does not make a window's result.
         let own = window..span(window, range).end;
         let input =
             Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.input_change(it, own.clone())?))));
-        if self.is_settled(slot, &query) {
+        if self.is_settled(closed, &query) {
             return None;
         }
         let gaps = self.state.gaps_in(&query.tables, &windows, range, true);
-        let reason = self.reason(slot, &query, &gaps, cut_off).filter(|_| !input.is_empty() || gaps.is_empty())?;
+        let reason = self.reason(closed, &query, &gaps, cut_off).filter(|_| !input.is_empty() || gaps.is_empty())?;
         let files = |table: &str, range: Option<&Range<Window>>| {
             Vec::from_iter(
                 self.state.windows_read(table, &windows, range).into_iter().flat_map(|it| self.files(table, it)),
@@ -238,20 +239,27 @@ impl Outlook<'_> {
     }
 
     /// Saves working out the gaps of a job that reads only results, which change only by a commit.
-    fn is_settled(&self, Slot { history, window, .. }: &Slot, query: &Query) -> bool {
+    fn is_settled(&self, ClosedWindow { history, window, .. }: &ClosedWindow, query: &Query) -> bool {
         query.tables.len() == query.results.len() + query.lookups.len()
             && !history.is_backfill_due()
             && history.jobs.first().is_some_and(|last| last.output().is_some() && !self.has_other_rows(last, *window))
     }
 
-    fn reason(&self, slot: &Slot, query: &Query, gaps: &Gaps, cut_off: &BTreeSet<SegmentId>) -> Option<Reason> {
-        let (schedule, history) = (&slot.of.schedule, &slot.history);
+    fn reason(
+        &self,
+        closed: &ClosedWindow,
+        query: &Query,
+        gaps: &Gaps,
+        cut_off: &BTreeSet<SegmentId>,
+    ) -> Option<Reason> {
+        let (schedule, history) = (&closed.of.schedule, &closed.history);
         let Some(last) = history.jobs.first() else {
-            let grace_end_unix_ms = slot.window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
-            let is_flowing = self.arrivals.is_flowing(&slot.of.name, slot.window);
+            let grace_end_unix_ms = closed.window.close_unix_ms(schedule.window_s) + i64::from(schedule.grace_ms);
+            let is_flowing = self.arrivals.is_flowing(&closed.of.name, closed.window);
             let has_files = (self.now_unix_ms >= grace_end_unix_ms && !is_flowing)
-                || self.owing_boxes(slot.window, gaps).into_keys().all(|node| self.arrivals.is_slow(node));
-            return (has_files && !self.expects_results(slot.window, gaps, grace_end_unix_ms)).then_some(Reason::Owed);
+                || self.owing_boxes(closed.window, gaps).into_keys().all(|node| self.arrivals.is_slow(node));
+            return (has_files && !self.expects_results(closed.window, gaps, grace_end_unix_ms))
+                .then_some(Reason::Owed);
         };
         match history.ending(last) {
             Ending::Running => return None,
@@ -263,7 +271,7 @@ impl Outlook<'_> {
             }
             Ending::GivenUp | Ending::Committed => {}
         }
-        if self.has_lost_rows(last, slot.window) {
+        if self.has_lost_rows(last, closed.window) {
             return Some(Reason::Owed);
         }
         let pinned = &last.pin.gaps;
@@ -272,14 +280,14 @@ impl Outlook<'_> {
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
-        if !(is_back || self.has_other_rows(last, slot.window) || lacks_other_things(pinned, gaps)) {
+        if !(is_back || self.has_other_rows(last, closed.window) || lacks_other_things(pinned, gaps)) {
             return None;
         }
         if is_final_now {
             return Some(Reason::Corrected);
         }
         let share_ms = i64::from(schedule.window_s) * 1000 / RERUN_DELAY_DIVISOR;
-        let delay_ms = match slot.is_recent {
+        let delay_ms = match closed.is_recent {
             true => share_ms.min(GATHERING_MS),
             false => share_ms << RERUN_DOUBLINGS_MAX.min(history.jobs.len() - 1),
         };

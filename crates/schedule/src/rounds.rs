@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Leadership, RankedSchedule, State};
 use xorcast_job::Worker;
-use xorcast_model::{Digest, Window, wire};
+use xorcast_model::{Digest, Moment, Window, wire};
 
 use crate::RECENT_WINDOWS;
 use crate::close::{Nearness, nearness};
@@ -102,7 +102,7 @@ fn recent_series(schedules: &[RankedSchedule], now_unix_ms: i64) -> BTreeSet<Dig
 /// Whether one of these schedules is about to make its newest window's first result, or is at it.
 fn is_pressed(state: &State, schedules: &[RankedSchedule], now_unix_ms: i64) -> bool {
     schedules.iter().any(|it| {
-        let closed = Window::containing(now_unix_ms / 1000 - i64::from(it.schedule.window_s), it.schedule.window_s);
+        let closed = Moment::new(now_unix_ms, it.schedule.window_s).closed;
         let jobs = Vec::from_iter(state.revisions(&it.name, closed));
         let is_at_first = jobs.iter().any(|job| job.is_running()) && jobs.iter().all(|job| job.output().is_none());
         is_at_first || nearness(state, it, now_unix_ms) == Nearness::Closing

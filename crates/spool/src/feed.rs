@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::{Intake, Position, Refusal, deadline};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{Moment, NodeId, Window};
 
 use crate::folder::{Entry, Folder, Scan};
 use crate::history::Lane;
@@ -28,7 +28,6 @@ use crate::{Spool, Status};
 pub(crate) const IDLE_POLL: Duration = Duration::from_millis(250);
 /// While a window's receipt is due, because the result waits for it. Most file systems tell of arrivals anyway.
 const EAGER_POLL: Duration = Duration::from_millis(20);
-const EAGER_MS_MAX: i64 = 10_000;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Of all boxes together, about.
 const RESTARTS_PER_S_MAX: u32 = 25;
@@ -262,11 +261,10 @@ impl Feed {
 
     fn poll_delay(&self, now_unix_ms: i64) -> Duration {
         let window_s = self.table.window_s;
-        let closed = Window::containing(now_unix_ms / 1000 - i64::from(window_s), window_s);
-        let since_close_ms = now_unix_ms - closed.close_unix_ms(window_s);
-        if closed > self.last_receipt && since_close_ms < EAGER_MS_MAX {
+        let Moment { closed, until_close_ms, .. } = Moment::new(now_unix_ms, window_s);
+        if closed > self.last_receipt && closed.is_closing(now_unix_ms, window_s) {
             return EAGER_POLL;
         }
-        IDLE_POLL.min(Duration::from_millis((i64::from(window_s) * 1000 - since_close_ms) as u64))
+        IDLE_POLL.min(Duration::from_millis(until_close_ms as u64))
     }
 }

@@ -28,8 +28,8 @@ pub(crate) struct Gauge {
 }
 
 impl Gauge {
-    pub fn new(now_unix_s: i64, window_s: u32) -> Self {
-        Self { last_closed: Window::containing(now_unix_s - i64::from(window_s), window_s), old_rows: 0 }
+    pub fn new(last_closed: Window) -> Self {
+        Self { last_closed, old_rows: 0 }
     }
 
     /// After some more rows of a window, with which the file has had so many `windows`.

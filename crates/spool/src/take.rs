@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source, deadline};
 use xorcast_ingest::{Digests, Error, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, plausible_windows};
 use xorcast_model::engine::{EngineError, TableInfo, Timed};
-use xorcast_model::{Blob, Digest, Object, Window};
+use xorcast_model::{Blob, Digest, Moment, Object, Window};
 
 use crate::disk::FileKind;
 use crate::folder::Entry;
@@ -22,8 +22,6 @@ const STRAY_SHARE_MAX: f64 = 0.01;
 const PARTS_PER_ENTRY_MAX: usize = 256;
 /// A file that cannot be read is shown in this many windows at most.
 const SUSPECT_WINDOWS_MAX: usize = 96;
-
-const AWAITED_S: i64 = 3;
 
 /// What reading a file gave besides its chunks.
 #[derive(Default)]
@@ -97,8 +95,9 @@ impl Taker {
                 (sender, filled.right_stream())
             }
         };
+        let is_urgent = |window: Window| window.is_closing(self.now_unix_s * 1000, self.table.window_s);
         let objects = filled
-            .map(|filled| self.ingester.put(&self.table, filled, |window| self.is_awaited(window)))
+            .map(|filled| self.ingester.put(&self.table, filled, is_urgent))
             .buffered(PUTS_AT_ONCE_MAX)
             .try_concat();
         let read = async {
@@ -109,11 +108,6 @@ impl Taker {
         let ((pass, result), objects) = futures::try_join!(read, objects)?;
         self.check_unchanged()?;
         Ok((Pass { objects, ..pass }, result))
-    }
-
-    /// Whether the window has only just closed, so that its first result waits for this file.
-    fn is_awaited(&self, window: Window) -> bool {
-        (-1..=AWAITED_S).contains(&(self.now_unix_s - window.close_unix_ms(self.table.window_s) / 1000))
     }
 
     pub fn name(&self) -> String {
@@ -143,8 +137,8 @@ impl Taker {
         let (engine, definition) = (self.ingester.engine.clone(), self.table.definition.clone());
         let (scratch, path, name) = (self.ingester.scratch.for_job(), self.entry.path(), Label::bare(&self.name()));
         let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
-        let mut gauge = history::Gauge::new(self.now_unix_s, self.table.window_s);
-        let first_live = Window::containing(self.now_unix_s - i64::from(self.table.window_s), self.table.window_s);
+        let first_live = Moment::new(self.now_unix_s * 1000, self.table.window_s).closed;
+        let mut gauge = history::Gauge::new(first_live);
         let read = move || {
             let (mut tally, mut packers) = (Tally::default(), BTreeMap::new());
             let outcome = engine.read_by_window(&definition, &path, &name, plausible, wanted.clone(), &mut |piece| {
