@@ -203,7 +203,9 @@ mod tests {
             let holders: BTreeSet<_> =
                 (0..layout.batches()).map(|slot| layout.holders(layout.batch_of_slot(slot + 77))).collect();
             assert_eq!(holders.len(), layout.batches() as usize, "{layout:?}");
-            assert!(holders.iter().all(|mask| mask.count_ones() == layout.r().into() && mask & !layout.holding() == 0));
+            assert!(
+                holders.iter().all(|mask| mask.count_ones() == u32::from(layout.r()) && mask & !layout.holding() == 0)
+            );
         }
     }
 

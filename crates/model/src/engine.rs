@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Digest, Scratch, Window};
@@ -81,7 +82,7 @@ pub type Result<T> = std::result::Result<T, EngineError>;
 /// Receives chunks or pieces of output, in order. It may block.
 pub type Sink<'a> = &'a mut (dyn FnMut(Bytes) -> Result<()> + Send);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum OutputFormat {
     #[default]

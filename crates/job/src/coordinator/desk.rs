@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use xorcast_model::{Digest, NodeId, wire};
@@ -18,7 +19,7 @@ use crate::protocol::*;
 const REPORTS_QUEUED_MAX: usize = 256;
 
 /// Map, shuffle and reduce overlap. The phase is the earliest of them that is not over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Phase {
     Suspended,

@@ -1,8 +1,9 @@
 //! The audit trail, and a job's pinned input.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct AuditEntry {
     /// Give this as `before` to list older entries.
     pub position: u64,
@@ -11,16 +12,16 @@ pub struct AuditEntry {
     pub what: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct JobInput {
     /// The value of `now()` in the job.
     pub now_unix_ms: i64,
-    /// The IANA release that the job followed. `None` for a job from before 0.4.0.
+    /// The IANA release that the job followed. Null for a job from before 0.4.0.
     pub time_zone_rules: Option<String>,
     pub tables: Vec<InputTable>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct InputTable {
     pub name: String,
     pub definition: String,
@@ -31,7 +32,7 @@ pub struct InputTable {
     pub results: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct InputFile {
     pub node: String,
     pub name: String,

@@ -1,9 +1,10 @@
 //! The boxes that feed a table, what they failed to deliver, and how long the rest is kept.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_catalog::Source;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct RefusedFile {
     pub node: String,
     pub window: String,
@@ -11,7 +12,7 @@ pub struct RefusedFile {
     pub reason: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetRetention {
     pub table: String,
@@ -19,7 +20,7 @@ pub struct SetRetention {
 }
 
 /// One source of a table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Feed {
     pub node: String,
     /// A folder inside the table's, `.` for the table's own, or `.ingest` for files that are pushed.
@@ -37,7 +38,7 @@ impl Feed {
 }
 
 /// A source whose receipts and files did not agree when a job was pinned.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct MissingSource {
     pub table: String,
     pub window: String,
@@ -54,7 +55,7 @@ impl MissingSource {
 }
 
 /// A closed window for which a source's receipts and files do not agree.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Gap {
     pub from: String,
     pub to: String,
@@ -63,7 +64,7 @@ pub struct Gap {
     pub reason: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeclareLost {
     pub table: String,
@@ -74,7 +75,7 @@ pub struct DeclareLost {
     pub window: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StopFeeding {
     pub table: String,
@@ -83,7 +84,7 @@ pub struct StopFeeding {
     pub source: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Withdraw {
     pub table: String,
@@ -93,7 +94,7 @@ pub struct Withdraw {
     pub file: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SendReceipt {
     pub table: String,
@@ -102,7 +103,7 @@ pub struct SendReceipt {
     pub text: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DismissRefusals {
     pub table: String,

@@ -6,6 +6,7 @@ mod schedules;
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 pub use xorcast_job::Phase;
 use xorcast_model::Shuffle;
@@ -15,13 +16,14 @@ pub use self::audit::*;
 pub use self::feeds::*;
 pub use self::schedules::*;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateTable {
+    /// One CREATE TABLE statement.
     pub statement: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Table {
     pub name: String,
     pub definition: String,
@@ -32,13 +34,14 @@ pub struct Table {
     pub created_at: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AlterTable {
+    /// One ALTER TABLE ... ADD COLUMN statement.
     pub statement: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DropTable {
     pub table: String,
@@ -46,7 +49,7 @@ pub struct DropTable {
     pub created_at: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct WindowTotals {
     pub window: String,
     pub input: Totals,
@@ -54,7 +57,7 @@ pub struct WindowTotals {
     pub missing_boxes: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Totals {
     pub files: u64,
     pub rows: u64,
@@ -62,7 +65,7 @@ pub struct Totals {
     pub bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Ingest {
     pub table: String,
@@ -71,7 +74,7 @@ pub struct Ingest {
     pub files: Vec<Upload>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Upload {
     pub name: String,
@@ -79,7 +82,7 @@ pub struct Upload {
     pub key: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Acknowledged {
     pub name: String,
     pub rows: u64,
@@ -89,11 +92,12 @@ pub struct Acknowledged {
     pub same_as: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Submit {
     pub job_id: String,
     pub sql: String,
+    /// Their starts, such as `2027-01-05T10:15Z`.
     #[serde(default)]
     pub windows: Vec<String>,
     /// With `to`: also every window that starts in [from, to). These may be empty.
@@ -105,37 +109,42 @@ pub struct Submit {
     pub s: Option<u16>,
     #[serde(default)]
     pub shuffle: Shuffle,
-    /// How long the job may wait for boxes that are away.
+    /// How long the job may wait for boxes that are away. By default 300.
     pub deadline_s: Option<f64>,
+    /// Accept windows that are not complete.
     #[serde(default)]
     pub provisional: bool,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Sql {
+    /// One SELECT, DESCRIBE or SHOW TABLES.
     pub sql: String,
-    /// Without these three, the bounds in WHERE choose the windows.
+    /// Without these, `from` or `to`, the bounds in WHERE choose the windows.
     #[serde(default)]
     pub windows: Vec<String>,
+    /// The first window.
     pub from: Option<String>,
+    /// The first window that is left out.
     pub to: Option<String>,
     #[serde(default)]
     pub format: OutputFormat,
+    /// Accept windows that are not complete.
     #[serde(default)]
     pub provisional: bool,
     /// The same request with the same key is the same query, so it is safe to repeat.
     pub key: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct StartedQuery {
     pub job: Job,
     /// What the reader of the answer should know.
     pub notices: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum JobState {
     Running,
@@ -144,7 +153,7 @@ pub enum JobState {
     Cancelled,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Job {
     pub job_id: String,
     pub state: JobState,
@@ -163,6 +172,7 @@ pub struct Job {
     pub ended_unix_ms: Option<i64>,
     /// By table.
     pub input: BTreeMap<String, Totals>,
+    /// The input is known to be incomplete.
     pub provisional: bool,
     pub missing_boxes: Vec<String>,
     pub refused_files: Vec<RefusedFile>,
@@ -193,7 +203,7 @@ pub struct Job {
     pub position: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     pub at_s: f64,
     pub kind: String,
@@ -201,7 +211,7 @@ pub struct Event {
     pub detail: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Explain {
     pub sql: String,
@@ -209,13 +219,13 @@ pub struct Explain {
     pub windows: Vec<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Explanation {
     pub text: String,
 }
 
 /// The grid as one box sees it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub name: String,
     pub leader: Option<String>,
@@ -227,7 +237,7 @@ pub struct Status {
     pub boxes: Vec<BoxStatus>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct BoxStatus {
     pub name: String,
     pub segment: u16,

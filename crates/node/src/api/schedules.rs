@@ -1,12 +1,13 @@
 //! Schedules and their results.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_catalog::ResultGaps;
 use xorcast_model::engine::OutputFormat;
 
 use super::Job;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetSchedule {
     pub name: String,
@@ -15,7 +16,7 @@ pub struct SetSchedule {
     pub format: OutputFormat,
     /// The first window. By default the current one.
     pub from: Option<String>,
-    /// How long after a window's close to wait for boxes that are up.
+    /// How long after a window's close to wait for boxes that are up. By default 3.
     pub grace_s: Option<f64>,
     /// The output column for whose values a result gives missing shares.
     pub key_column: Option<String>,
@@ -29,7 +30,7 @@ pub struct SetSchedule {
     pub lookback_s: Option<u32>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Backfill {
     pub name: String,
@@ -38,7 +39,7 @@ pub struct Backfill {
     pub to: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Backfilled {
     /// Those that will run.
     pub windows: Vec<String>,
@@ -49,27 +50,29 @@ pub struct Backfilled {
 }
 
 /// Asks for a schedule's newest result, or a window's.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct ResultQuery {
     pub schedule: String,
     pub window: Option<String>,
+    /// Accept a result that lacks readings.
     #[serde(default)]
     pub provisional: bool,
     /// A job's ID. Only a result that is newer than this one will do.
     pub after: Option<String>,
+    /// How long to wait for one, up to 60,000.
     #[serde(default)]
     pub wait_ms: u64,
     /// Whether to estimate the missing shares. By default yes, but for a final result that was waited for.
     pub shares: Option<bool>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RemoveSchedule {
     pub name: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Schedule {
     pub name: String,
     pub sql: String,
@@ -84,7 +87,7 @@ pub struct Schedule {
     pub lookback_s: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ScheduleResult {
     #[serde(flatten)]
     pub job: Job,
@@ -93,7 +96,7 @@ pub struct ScheduleResult {
 }
 
 /// Shares are from 0 to 1, and null where earlier windows give nothing to judge by.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Missing {
     /// Of all input rows, but those of lookup tables.
     pub missing_share: Option<f64>,
@@ -101,14 +104,14 @@ pub struct Missing {
     pub keys: Vec<KeyShare>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct KeyShare {
     pub key: String,
     pub missing_share: Option<f64>,
 }
 
 /// A table of results that made a job provisional.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct IncompleteResults {
     pub table: String,
     pub provisional_windows: Vec<String>,

@@ -1,10 +1,8 @@
-//! The web console and the API's description. They hold no data, so they need no token.
+//! The web console. It holds no data, so it needs no token.
 
+use axum::Router;
 use axum::http::header;
 use axum::routing::get;
-use axum::{Json, Router};
-
-use super::{Api, openapi};
 
 /// Nothing loads from elsewhere, no string can become markup, and no other site can frame the page.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
@@ -27,8 +25,8 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/console/verdict.js", SCRIPT, include_str!("../../console/verdict.js")),
 ];
 
-pub(super) fn routes() -> Router<Api> {
-    let mut router = Router::new().route("/openapi.json", get(async || Json(openapi::document())));
+pub(super) fn router() -> Router {
+    let mut router = Router::new();
     for (path, content_type, text) in FILES {
         let headers = [
             (header::CONTENT_TYPE, content_type),

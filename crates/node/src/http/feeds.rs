@@ -1,27 +1,34 @@
 //! The routes of sources, receipts and retention.
 
 use axum::extract::State;
-use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Json};
+use schemars::JsonSchema;
+use serde::Deserialize;
 
-use super::{Api, Caller, Params, Payload, WindowsParams};
+use super::{Api, Caller, Params, Payload, Role, Routes};
 use crate::{Result, api};
 
-pub(super) fn read_routes() -> Router<Api> {
-    Router::new().route("/v1/feeds", get(feeds))
+pub(super) fn add_to(routes: &mut Routes) {
+    routes.get("/v1/feeds", Role::Read, feeds, "A table's sources, and what each still owes");
+    routes.post("/v1/receipt", Role::Admin, receipt, "Vouches for the files of a window that are pushed to this box");
+    routes.post(
+        "/v1/table/withdraw",
+        Role::Admin,
+        withdraw,
+        "Takes a wrong file out of later jobs, or strikes a lost one off a receipt",
+    );
+    routes.post("/v1/table/retention", Role::Admin, set_retention, "Sets how long a table's input is kept");
+    routes.post("/v1/table/stop-feeding", Role::Admin, stop_feeding, "Lets results be final without a source");
+    routes.post("/v1/table/declare-lost", Role::Admin, declare_lost, "Stands in for a source's receipts");
+    routes.post("/v1/table/dismiss", Role::Admin, dismiss_refusals, "Lets a window be final without its refused files");
 }
 
-pub(super) fn admin_routes() -> Router<Api> {
-    Router::new()
-        .route("/v1/receipt", post(receipt))
-        .route("/v1/table/withdraw", post(withdraw))
-        .route("/v1/table/retention", post(set_retention))
-        .route("/v1/table/stop-feeding", post(stop_feeding))
-        .route("/v1/table/declare-lost", post(declare_lost))
-        .route("/v1/table/dismiss", post(dismiss_refusals))
+#[derive(Deserialize, JsonSchema)]
+struct TableParams {
+    table: String,
 }
 
-async fn feeds(State(api): State<Api>, Params(params): Params<WindowsParams>) -> Result<Json<Vec<api::Feed>>> {
+async fn feeds(State(api): State<Api>, Params(params): Params<TableParams>) -> Result<Json<Vec<api::Feed>>> {
     api.node.feeds(&params.table).await.map(Json)
 }
 

@@ -8,6 +8,7 @@ mod inbox;
 mod monitor;
 mod openapi;
 mod queries;
+mod routes;
 mod schedules;
 
 use std::io;
@@ -18,11 +19,10 @@ use axum::body::{Body, Bytes};
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
-use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::{StreamExt, TryStreamExt, stream};
+use schemars::JsonSchema;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use xorcast_model::engine::OutputFormat;
@@ -31,6 +31,7 @@ use self::auth::Caller;
 pub use self::auth::{Role, TokenDigest, Tokens};
 pub use self::inbox::INBOX_FOLDER;
 use self::inbox::Inbox;
+use self::routes::Routes;
 use crate::{Delivery, Error, ErrorKind, Node, Result, api};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -45,36 +46,47 @@ struct Api {
 
 pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router> {
     let api = Api { node, tokens, inbox: Inbox::open(data_dir)? };
-    let open = console::routes().route("/health", get(async || "up\n")).route("/ready", get(ready));
-    let read = monitor::routes()
-        .route("/v1/status", get(status))
-        .route("/v1/tables", get(tables))
-        .route("/v1/windows", get(windows))
-        .route("/v1/jobs", get(jobs))
-        .route("/v1/job", get(job))
-        .route("/v1/job/output", get(output))
-        .route("/v1/explain", post(explain))
-        .merge(schedules::read_routes())
-        .merge(feeds::read_routes())
-        .merge(audit::read_routes())
-        .route_layer(from_fn_with_state((api.clone(), Role::Read), auth::require));
-    let analyst = queries::routes()
-        .route("/v1/job/cancel", post(cancel))
-        .route_layer(from_fn_with_state((api.clone(), Role::Analyst), auth::require));
-    let admin = Router::new()
-        .route("/v1/tables", post(create_table))
-        .route("/v1/table/alter", post(alter_table))
-        .route("/v1/table/drop", post(drop_table))
-        .route("/v1/upload", put(upload))
-        .route("/v1/ingest", post(ingest))
-        .route("/v1/jobs", post(submit))
-        .route("/v1/found", post(found))
-        .route("/v1/recover", post(recover))
-        .merge(schedules::admin_routes())
-        .merge(feeds::admin_routes())
-        .merge(audit::admin_routes())
-        .route_layer(from_fn_with_state((api.clone(), Role::Admin), auth::require));
-    Ok(open.merge(read).merge(analyst).merge(admin).with_state(api))
+    let mut routes = Routes::new(api);
+    for add_to in [add_to, audit::add_to, feeds::add_to, monitor::add_to, queries::add_to, schedules::add_to] {
+        add_to(&mut routes);
+    }
+    Ok(routes.into_router().merge(console::router()))
+}
+
+fn add_to(routes: &mut Routes) {
+    routes.get("/health", None, health, "Succeeds if the process runs");
+    routes.get("/ready", None, ready, "Succeeds if the box can reach a leader that has a majority, and has caught up");
+    routes.get("/v1/status", Role::Read, status, "The grid as this box sees it");
+    routes.get("/v1/tables", Role::Read, tables, "Lists tables");
+    routes.get("/v1/windows", Role::Read, windows, "A table's windows, newest first");
+    routes.get("/v1/jobs", Role::Read, jobs, "Jobs, newest first");
+    routes.get("/v1/job", Role::Read, job, "A job, once it has ended or the wait is over");
+    routes.get("/v1/job/output", Role::Read, output, "A committed job's CSV or Parquet file");
+    routes.post("/v1/explain", Role::Read, explain, "Shows how a query would run");
+    routes.post("/v1/job/cancel", Role::Analyst, cancel, "Cancels a running job. An analyst may cancel only its own");
+    routes.post("/v1/tables", Role::Admin, create_table, "Creates a table");
+    routes.post("/v1/table/alter", Role::Admin, alter_table, "Adds columns to a table");
+    routes.post("/v1/table/drop", Role::Admin, drop_table, "Drops a table with all its input. Results are kept");
+    routes.put("/v1/upload", Role::Admin, upload, "Stores a file in this box's inbox for an hour");
+    routes.post(
+        "/v1/ingest",
+        Role::Admin,
+        ingest,
+        "Takes files from the inbox, and answers once they are acknowledged",
+    );
+    routes.post("/v1/jobs", Role::Admin, submit, "Submits a job, and returns it at once");
+    routes.post(
+        "/v1/found",
+        Role::Admin,
+        found,
+        "Starts the log of a new cluster, once. A repeat with the same key succeeds too",
+    );
+    routes.post(
+        "/v1/recover",
+        Role::Admin,
+        recover,
+        "Goes on from the newest log in reach and the results that boxes hold. The rest is lost",
+    );
 }
 
 impl IntoResponse for Error {
@@ -114,37 +126,56 @@ impl<T: DeserializeOwned> FromRequestParts<Api> for Params<T> {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct JobParams {
     id: String,
+}
+
+#[derive(Deserialize, JsonSchema)]
+struct WaitParams {
+    id: String,
+    /// 60,000 at most.
     #[serde(default)]
     wait_ms: u64,
+}
+
+#[derive(Deserialize, JsonSchema)]
+struct OutputParams {
+    id: String,
+    /// The first byte to send.
     #[serde(default)]
     offset: u64,
+    /// Needed for a provisional result.
     #[serde(default)]
     provisional: bool,
 }
 
-#[derive(Deserialize)]
-struct JobsParams {
+#[derive(Deserialize, JsonSchema)]
+struct PageParams {
+    /// The position of the last item on the page before.
     before: Option<u64>,
     limit: Option<usize>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct WindowsParams {
     table: String,
     limit: Option<usize>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct UploadParams {
+    /// Up to 64 letters, digits and hyphens.
     key: String,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 struct FoundParams {
     key: Option<u64>,
+}
+
+async fn health() -> &'static str {
+    "up\n"
 }
 
 async fn ready(State(api): State<Api>) -> Result<&'static str> {
@@ -227,11 +258,11 @@ async fn explain(State(api): State<Api>, Payload(request): Payload<api::Explain>
     api.node.explain(request).await.map(Json)
 }
 
-async fn jobs(State(api): State<Api>, Params(params): Params<JobsParams>) -> Result<Json<Vec<api::Job>>> {
+async fn jobs(State(api): State<Api>, Params(params): Params<PageParams>) -> Result<Json<Vec<api::Job>>> {
     api.node.jobs(params.before, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
 }
 
-async fn job(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Job>> {
+async fn job(State(api): State<Api>, Params(params): Params<WaitParams>) -> Result<Json<api::Job>> {
     api.node.job(&params.id, Duration::from_millis(params.wait_ms).min(WAIT_MAX)).await.map(Json)
 }
 
@@ -247,7 +278,7 @@ async fn cancel(
     api.node.cancel(&caller.0, &params.id).await.map(Json)
 }
 
-async fn output(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Response> {
+async fn output(State(api): State<Api>, Params(params): Params<OutputParams>) -> Result<Response> {
     let file = api.node.output(&params.id, params.offset).await?;
     if file.is_provisional && !params.provisional {
         return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));

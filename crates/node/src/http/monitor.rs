@@ -1,24 +1,26 @@
 //! What monitoring systems, the console and `xorcast doctor` read.
 
+use axum::Json;
 use axum::extract::State;
-use axum::http::header;
-use axum::response::IntoResponse;
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::http::{HeaderName, header};
 
-use super::Api;
+use super::{Api, Role, Routes};
 use crate::Result;
 use crate::monitor::{Diagnosis, Redundancy, Slot};
 
-pub(super) fn routes() -> Router<Api> {
-    Router::new()
-        .route("/metrics", get(metrics))
-        .route("/v1/diagnosis", get(diagnosis))
-        .route("/v1/redundancy", get(redundancy))
-        .route("/v1/slots", get(slots))
+pub(super) fn add_to(routes: &mut Routes) {
+    routes.get("/metrics", Role::Read, metrics, "Prometheus metrics");
+    routes.get("/v1/diagnosis", Role::Read, diagnosis, "This box's own condition");
+    routes.get(
+        "/v1/redundancy",
+        Role::Read,
+        redundancy,
+        "Has the boxes confirm their copies, and counts the objects that are short",
+    );
+    routes.get("/v1/slots", Role::Read, slots, "Each schedule's last 24 closed windows, newest first");
 }
 
-async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
+async fn metrics(State(api): State<Api>) -> Result<([(HeaderName, &'static str); 1], String)> {
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], api.node.metrics()?))
 }
 

@@ -1,127 +1,135 @@
-//! Expands the files in `openapi/` into an OpenAPI 3.1 document. Tests hold it against the router and real answers.
-//!
-//! A type is string, integer, number, boolean, null, a name from `[types]`, `[TYPE]` for a list, {TYPE} for a map, a|b for one
-//! of some words, or a media type. TYPE? may be null or, in a request, left out. A description may follow, after ": ".
-//! "..." names types whose fields are included.
+//! Derives the OpenAPI 3.1 document from the handlers' signatures. `schemars` describes the types, with their comments.
 
-use std::collections::BTreeMap;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::Method;
+use axum::response::Response;
+use axum::{Extension, Json};
+use schemars::JsonSchema;
+use schemars::r#gen::{SchemaGenerator, SchemaSettings};
+use serde_json::{Value, json};
 
-use serde::Deserialize;
-use serde_json::{Map, Value, json};
+use super::{Params, Payload, Role};
+use crate::{Error, Result};
 
-use super::Role;
-
-const AREAS: [&str; 5] = [
-    include_str!("openapi/audit.toml"),
-    include_str!("openapi/cluster.toml"),
-    include_str!("openapi/data.toml"),
-    include_str!("openapi/monitor.toml"),
-    include_str!("openapi/schedules.toml"),
-];
-
-type Fields = BTreeMap<String, String>;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Description {
-    requests: BTreeMap<String, Request>,
-    types: BTreeMap<String, Fields>,
+pub(super) struct Document {
+    paths: Value,
+    schemas: SchemaGenerator,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Request {
-    role: Option<Role>,
-    summary: String,
-    #[serde(default)]
-    query: Fields,
-    body: Option<String>,
-    answer: String,
+impl Document {
+    pub fn new() -> Self {
+        let settings = SchemaSettings::draft2019_09().with(|it| it.definitions_path = "#/components/schemas/".into());
+        Self { paths: json!({}), schemas: settings.into_generator() }
+    }
+
+    pub fn add<A, H: Signature<A>>(&mut self, method: &Method, path: &str, role: Option<Role>, summary: &str) {
+        let method = method.as_str().to_lowercase();
+        let mut operation = json!({
+            "operationId": format!("{method}{}", path.trim_start_matches("/v1").replace('/', "_")),
+            "summary": summary,
+            "security": Vec::from_iter(role.map(|role| json!({ "token": [role] }))),
+            "parameters": [],
+            "responses": { "default": { "description": "Refused", "content": Json::<Error>::content(self) } },
+        });
+        H::describe(&mut operation, self);
+        self.paths[path][method] = operation;
+    }
+
+    pub fn finish(self) -> Value {
+        json!({
+            "openapi": "3.1.0",
+            "info": { "title": "xorcast", "version": env!("CARGO_PKG_VERSION") },
+            "paths": self.paths,
+            "components": {
+                "schemas": self.schemas.definitions(),
+                "securitySchemes": { "token": { "type": "http", "scheme": "bearer" } },
+            },
+        })
+    }
 }
 
-pub(super) fn document() -> Value {
-    let (mut requests, mut types) = (BTreeMap::new(), BTreeMap::new());
-    for area in AREAS {
-        let description: Description = toml::from_str(area).expect("a test reads it");
-        requests.extend(description.requests);
-        types.extend(description.types);
-    }
-    let mut paths = json!({});
-    for (line, request) in &requests {
-        let (method, path) = line.split_once(' ').expect("a method and a path");
-        paths[path][method.to_lowercase()] = operation(line, request);
-    }
-    let is_request = |name: &str| requests.values().any(|request| request.body.as_deref() == Some(name));
-    let all_fields = |fields: &Fields| {
-        let mut fields = fields.clone();
-        let included = fields.remove("...").unwrap_or_default();
-        fields.extend(included.split_whitespace().flat_map(|name| types[name].clone()));
-        fields
+/// A handler whose arguments are the tuple `A`.
+pub(super) trait Signature<A> {
+    fn describe(operation: &mut Value, document: &mut Document);
+}
+
+macro_rules! signature {
+    ($($argument:ident),*) => {
+        impl<F: FnOnce($($argument),*) -> R, R: Future<Output: Reply>, $($argument: Argument),*>
+            Signature<($($argument,)*)> for F
+        {
+            fn describe(operation: &mut Value, document: &mut Document) {
+                $($argument::describe(operation, document);)*
+                operation["responses"]["200"] = json!({ "description": "Done", "content": R::Output::content(document) });
+            }
+        }
     };
-    let schemas: Map<_, _> =
-        types.iter().map(|(name, fields)| (name.clone(), object(&all_fields(fields), is_request(name)))).collect();
-    json!({
-        "openapi": "3.1.0",
-        "info": { "title": "xorcast", "version": env!("CARGO_PKG_VERSION") },
-        "paths": paths,
-        "components": { "schemas": schemas, "securitySchemes": { "token": { "type": "http", "scheme": "bearer" } } },
-    })
 }
 
-fn operation(line: &str, request: &Request) -> Value {
-    let parameter = |(name, field): (_, &String)| {
-        let (schema, is_optional) = field_schema(field);
-        json!({ "name": name, "in": "query", "required": !is_optional, "schema": schema })
-    };
-    let mut operation = json!({
-        "operationId": line.to_lowercase().replace(" /v1", "").replace(' ', "").replace(['/', '.'], "_"),
-        "summary": request.summary,
-        "security": Vec::from_iter(request.role.map(|role| json!({ "token": [role] }))),
-        "parameters": Vec::from_iter(request.query.iter().map(parameter)),
-        "responses": {
-            "200": { "description": "Done", "content": content(&request.answer) },
-            "default": { "description": "Refused", "content": content("Error") },
-        },
-    });
-    if let Some(body) = &request.body {
-        operation["requestBody"] = json!({ "required": true, "content": content(body) });
+signature!();
+signature!(A);
+signature!(A, B);
+signature!(A, B, C);
+signature!(A, B, C, D);
+
+/// By default, it takes nothing from the client.
+trait Argument {
+    fn describe(_operation: &mut Value, _document: &mut Document) {}
+}
+
+impl<T> Argument for State<T> {}
+impl<T> Argument for Extension<T> {}
+
+impl<T: JsonSchema> Argument for Params<T> {
+    fn describe(operation: &mut Value, document: &mut Document) {
+        let object = json!(T::json_schema(&mut document.schemas));
+        let parameter = |(name, schema): (&String, &Value)| {
+            let is_required = object["required"].as_array().is_some_and(|names| names.contains(&json!(name)));
+            json!({ "name": name, "in": "query", "required": is_required, "schema": schema })
+        };
+        operation["parameters"] = object["properties"].as_object().into_iter().flatten().map(parameter).collect();
     }
-    operation
 }
 
-fn content(kind: &str) -> Value {
-    if kind.contains('/') { json!({ kind: {} }) } else { json!({ "application/json": { "schema": schema(kind) } }) }
-}
-
-/// A request leaves out what it lacks, and an answer gives it as null.
-fn object(fields: &Fields, is_request: bool) -> Value {
-    let (mut properties, mut required) = (Map::new(), Vec::new());
-    for (name, field) in fields {
-        let (schema, is_optional) = field_schema(field);
-        required.extend((!(is_optional && is_request)).then_some(name));
-        let schema = if is_optional && !is_request { json!({ "anyOf": [schema, { "type": "null" }] }) } else { schema };
-        properties.insert(name.clone(), schema);
+impl<T: JsonSchema> Argument for Payload<T> {
+    fn describe(operation: &mut Value, document: &mut Document) {
+        let schema = document.schemas.subschema_for::<T>();
+        operation["requestBody"] = json!({ "required": true, "content": { "application/json": { "schema": schema } } });
     }
-    json!({ "type": "object", "properties": properties, "required": required })
 }
 
-/// Also says whether the field is optional.
-fn field_schema(field: &str) -> (Value, bool) {
-    let (kind, description) = field.split_once(": ").map_or((field, None), |(kind, text)| (kind, Some(text)));
-    let mut schema = schema(kind.trim_end_matches('?'));
-    if let Some(description) = description {
-        schema["description"] = description.into();
+impl Argument for Body {
+    fn describe(operation: &mut Value, _: &mut Document) {
+        operation["requestBody"] = json!({ "required": true, "content": { "application/octet-stream": {} } });
     }
-    (schema, kind.ends_with('?'))
 }
 
-fn schema(kind: &str) -> Value {
-    let inner = || schema(&kind[1..kind.len() - 1]);
-    match kind.as_bytes()[0] {
-        b'[' => json!({ "type": "array", "items": inner() }),
-        b'{' => json!({ "type": "object", "additionalProperties": inner() }),
-        b'A'..=b'Z' => json!({ "$ref": format!("#/components/schemas/{kind}") }),
-        _ if kind.contains('|') => json!({ "type": "string", "enum": Vec::from_iter(kind.split('|')) }),
-        _ => json!({ "type": kind }),
+/// By default, plain text.
+trait Reply {
+    fn content(_document: &mut Document) -> Value {
+        json!({ "text/plain": {} })
+    }
+}
+
+impl Reply for &str {}
+impl<Headers> Reply for (Headers, String) {}
+
+/// A file.
+impl Reply for Response {
+    fn content(_: &mut Document) -> Value {
+        json!({ "*/*": {} })
+    }
+}
+
+impl<T: JsonSchema> Reply for Json<T> {
+    fn content(document: &mut Document) -> Value {
+        json!({ "application/json": { "schema": document.schemas.subschema_for::<T>() } })
+    }
+}
+
+impl<T: Reply> Reply for Result<T> {
+    fn content(document: &mut Document) -> Value {
+        T::content(document)
     }
 }

@@ -3,18 +3,28 @@
 use axum::extract::State;
 use axum::http::HeaderValue;
 use axum::response::Response;
-use axum::routing::post;
-use axum::{Extension, Json, Router};
+use axum::{Extension, Json};
 
 use super::auth::Caller;
-use super::{Api, Payload, send_file};
+use super::{Api, Payload, Role, Routes, send_file};
 use crate::{Answer, Error, Result, api};
 
 /// Some clients and proxies take no more than 8 KiB of headers.
 const NOTICE_CHARS_MAX: usize = 1_000;
 
-pub(super) fn routes() -> Router<Api> {
-    Router::new().route("/v1/sql", post(answer)).route("/v1/queries", post(start))
+pub(super) fn add_to(routes: &mut Routes) {
+    routes.post(
+        "/v1/sql",
+        Role::Analyst,
+        answer,
+        "Runs a query and gives its CSV or Parquet file. Hanging up cancels it",
+    );
+    routes.post(
+        "/v1/queries",
+        Role::Analyst,
+        start,
+        "Starts a query, and returns its job at once. Both are kept for ten minutes after it ends",
+    );
 }
 
 async fn start(

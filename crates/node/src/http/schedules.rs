@@ -1,26 +1,35 @@
 //! The routes of schedules and their results.
 
 use axum::extract::State;
-use axum::response::IntoResponse;
-use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 
-use super::{Api, Caller, JobParams, Params, Payload, WAIT_MAX};
+use super::{Api, Caller, JobParams, OutputParams, Params, Payload, Role, Routes, WAIT_MAX};
 use crate::{Result, api};
 
-pub(super) fn read_routes() -> Router<Api> {
-    Router::new()
-        .route("/v1/schedules", get(schedules))
-        .route("/v1/result", get(result))
-        .route("/v1/result/output", get(result_output))
-        .route("/v1/job/missing", get(missing))
-}
-
-pub(super) fn admin_routes() -> Router<Api> {
-    Router::new()
-        .route("/v1/schedules", post(set_schedule))
-        .route("/v1/schedule/remove", post(remove_schedule))
-        .route("/v1/schedule/backfill", post(backfill))
+pub(super) fn add_to(routes: &mut Routes) {
+    routes.get("/v1/schedules", Role::Read, schedules, "Lists schedules, in the order in which they go");
+    routes.get("/v1/result", Role::Read, result, "The job that has a schedule's newest result, or a window's");
+    routes.get(
+        "/v1/result/output",
+        Role::Read,
+        result_output,
+        "That result's file. The header Xorcast-Job-Id names its job",
+    );
+    routes.get("/v1/job/missing", Role::Read, missing, "What share of each key a job's result probably lacks");
+    routes.post("/v1/schedules", Role::Admin, set_schedule, "Makes or replaces a schedule");
+    routes.post(
+        "/v1/schedule/remove",
+        Role::Admin,
+        remove_schedule,
+        "Removes a schedule and cancels its running jobs. Its results stay",
+    );
+    routes.post(
+        "/v1/schedule/backfill",
+        Role::Admin,
+        backfill,
+        "Runs past windows again, with the present SQL and lookup tables",
+    );
 }
 
 async fn schedules(State(api): State<Api>) -> Result<Json<Vec<api::Schedule>>> {
@@ -60,7 +69,7 @@ async fn result(
 }
 
 /// The headers say which result it is.
-async fn result_output(api: State<Api>, Params(query): Params<api::ResultQuery>) -> Result<impl IntoResponse> {
+async fn result_output(api: State<Api>, Params(query): Params<api::ResultQuery>) -> Result<Response> {
     let job = result(api.clone(), Params(api::ResultQuery { shares: Some(false), ..query })).await?.0.job;
     let headers = [
         ("xorcast-job-id", job.job_id.clone()),
@@ -68,8 +77,8 @@ async fn result_output(api: State<Api>, Params(query): Params<api::ResultQuery>)
         ("xorcast-provisional", job.provisional.to_string()),
         ("xorcast-later-rows", job.later_rows.to_string()),
     ];
-    let params = JobParams { id: job.job_id, wait_ms: 0, offset: 0, provisional: job.provisional };
-    Ok((headers, super::output(api, Params(params)).await?))
+    let params = OutputParams { id: job.job_id, offset: 0, provisional: job.provisional };
+    Ok((headers, super::output(api, Params(params)).await?).into_response())
 }
 
 async fn missing(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Missing>> {

@@ -1,12 +1,13 @@
 //! Whether what is stored would still survive s more faults, by the packs that boxes confirm.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_catalog::Owner;
 use xorcast_model::Grid;
 
 const NAMES_MAX: usize = 100;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Redundancy {
     pub objects: u64,
     /// Short of copies. A copy counts only if its box confirms it.

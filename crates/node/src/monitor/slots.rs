@@ -2,13 +2,14 @@
 
 use std::cmp::Reverse;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use xorcast_catalog::{Job, JobState, RankedSchedule, Schedule, State};
 use xorcast_model::Window;
 
 const WINDOWS_MAX: usize = 24;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Slot {
     pub schedule: String,
     pub window: String,
@@ -23,7 +24,7 @@ pub struct Slot {
 }
 
 /// One of a window's jobs. Its times are from the close.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Run {
     pub job_id: String,
     pub state: SlotState,
@@ -31,7 +32,7 @@ pub struct Run {
     pub ended_s: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum SlotState {
     Final,
