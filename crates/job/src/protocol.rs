@@ -5,7 +5,7 @@ use futures::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::Mask;
-use xorcast_model::engine::{EngineError, Query, Slots, StageInfo, TokenRange};
+use xorcast_model::engine::{EngineError, Query, Slots, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire};
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
@@ -32,6 +32,9 @@ macro_rules! requests {
 }
 
 requests! {
+    28: Checkpoint => ();
+    29: TakeOver => Vec<CheckpointLabel>;
+    30: FetchCheckpoint => Bytes;
     43: Relay => ();
     44: Relayed => ();
     45: Update => Updated;
@@ -195,6 +198,32 @@ impl StandingSpec {
         if self.has_slots { Slots::MAX } else { 1 }
     }
 }
+
+/// Asks a box to keep what the coordinator knows of a standing stage, in case it is lost.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub label: CheckpointLabel,
+    pub content: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointLabel {
+    /// The series and the stage.
+    pub id: (Digest, StageId),
+    /// As in its [`StandingSpec`].
+    pub key: Digest,
+    pub generation: u32,
+    /// Of the content.
+    pub digest: Digest,
+}
+
+/// The caller now coordinates all standing stages, and asks which checkpoints a box has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOver;
+
+/// By the key of its standing stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchCheckpoint(pub Digest);
 
 /// A cell's part of a stage's input.
 pub type Manifest = Vec<Entry>;

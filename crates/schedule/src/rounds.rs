@@ -17,19 +17,19 @@ use crate::{Scheduler, series_name};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The boxes forget what this box can no longer use.
-struct Forget<'a>(&'a Worker);
+struct StepDown<'a>(&'a Worker);
 
-impl Drop for Forget<'_> {
+impl Drop for StepDown<'_> {
     fn drop(&mut self) {
-        self.0.retain_series(|_| false);
+        self.0.step_down();
     }
 }
 
 /// The first schedule's rounds wait for no other's.
 pub(crate) async fn run(scheduler: &Scheduler, lead: &Leadership) {
-    let (_forget, background) = (Forget(&scheduler.worker), scheduler.worker.in_background());
+    let (_step_down, background) = (StepDown(&scheduler.worker), scheduler.worker.in_background());
     tokio::join!(
+        scheduler.worker.take_over(),
         run_in_turn(scheduler, lead, &scheduler.worker, 0..1),
         run_in_turn(scheduler, lead, &background, 1..usize::MAX)
     );

@@ -55,8 +55,8 @@ struct Run<'a> {
     is_round: bool,
     /// The round could not take all of its input at once.
     has_more: bool,
-    /// Histories that the boxes are told of once the job no longer needs the air.
-    to_announce: Vec<Arc<Outlined>>,
+    /// The boxes are told of these once the job no longer needs the air.
+    to_hand_out: Vec<(Digest, StageId)>,
 }
 
 pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
@@ -66,7 +66,7 @@ pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Outp
         parts = run.all_steps() => parts?,
         never = announcing => match never {},
     };
-    run.to_announce.drain(..).for_each(|history| worker.spawn(prepare::announce(env.link.clone(), history)));
+    run.to_hand_out.drain(..).for_each(|id| worker.spawn(worker.clone().hand_out(id)));
     Ok((Output { parts }, run.timeline.end()))
 }
 
@@ -95,7 +95,7 @@ impl<'a> Run<'a> {
         let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
         let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
         let (timeline, scratch) = (Timeline::begin(&worker.desk, job.key), env.resources.scratch.for_job());
-        Self { worker, env, job, scratch, datasets, timeline, is_round, has_more: false, to_announce: Vec::new() }
+        Self { worker, env, job, scratch, datasets, timeline, is_round, has_more: false, to_hand_out: Vec::new() }
     }
 
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
@@ -155,7 +155,8 @@ impl<'a> Run<'a> {
         let sides = self.sides(&info.sides).await?;
         let mut reused = Vec::new();
         if let Some((series, reuse)) = reuse {
-            let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs };
+            let zone_rules = self.env.engine.zone_rules();
+            let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs, zone_rules };
             if self.is_round {
                 return self.round(&stage).await;
             }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use xorcast_coding::CELL_MEMBERS_MAX;
 use xorcast_model::engine::{Query, STAGE_SEMANTICS, StageInfo};
 use xorcast_model::{Cell, Design, Digest, wire};
@@ -12,7 +13,7 @@ use crate::Env;
 use crate::batches::{CellOutline, Dealing};
 use crate::protocol::{Entry, Manifest, Side, StageSpec, StandingSpec};
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Outlined {
     key: Digest,
     pub standing: Option<StandingSpec>,

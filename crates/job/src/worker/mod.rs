@@ -31,7 +31,7 @@ use xorcast_vault::Broadcast;
 
 use self::stage::{Progress, StageState};
 use self::standing::Caches;
-pub use self::standing::{OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
+pub use self::standing::{CHECKPOINT_BYTES_MAX, OVERHEARD_OBJECTS_MAX, overheard_bytes_max};
 use self::suspension::Suspensions;
 pub(crate) use self::task::CancelOnDrop;
 use self::wave::Waves;
@@ -93,6 +93,11 @@ impl Worker {
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, request| task::store(worker, request));
         shared.serve(|worker, _, request| standing::update::serve(worker, request));
+        shared.serve(async |worker: Arc<Shared>, _, checkpoint| worker.keep_checkpoint(checkpoint));
+        shared.serve(async |worker: Arc<Shared>, from, TakeOver| Ok(worker.follow(from)));
+        shared.serve(async |worker: Arc<Shared>, _, FetchCheckpoint(key)| {
+            worker.caches.checkpoints.content(key).ok_or_else(|| Failure::of_box("the box has no checkpoint"))
+        });
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));
@@ -146,6 +151,16 @@ impl Worker {
 
     pub fn has_lost_owner(&self, series: Digest) -> bool {
         self.0.standings.has_lost_owner(series, |node| self.0.env.link.is_up(node))
+    }
+
+    /// Adopts the series of this box's predecessors as coordinator. A job or round that comes first does so for its own.
+    pub async fn take_over(&self) {
+        self.0.take_over().await;
+    }
+
+    /// Forgets every series, and leaves what the boxes keep to the next coordinator.
+    pub fn step_down(&self) {
+        self.0.standings.clear();
     }
 
     /// Frees what the other series keep, on every box.
@@ -205,6 +220,20 @@ impl Shared {
         let link = &self.env.link;
         let nodes: Vec<_> = link.grid().nodes().filter(|&node| link.is_up(node)).collect();
         timeout(LEASE, multicall(link, &nodes, Class::Control, &release).count()).map(drop)
+    }
+
+    /// Only for as long as this box has the stage, or nothing would free it.
+    fn keep_checkpoint(&self, checkpoint: Checkpoint) -> Outcome<()> {
+        let stages = self.stages.lock();
+        let has_stage = stages.values().any(|stage| stage.spec.job == checkpoint.label.key);
+        has_stage
+            .then(|| self.caches.checkpoints.keep(checkpoint))
+            .ok_or_else(|| Failure::of_box("the stage is unknown"))
+    }
+
+    fn follow(&self, coordinator: NodeId) -> Vec<CheckpointLabel> {
+        self.stages.lock().values().filter(|it| it.is_history()).for_each(|it| it.renew_lease(coordinator));
+        self.caches.checkpoints.labels()
     }
 
     fn overhear(&self, broadcast: &Broadcast<'_>) {

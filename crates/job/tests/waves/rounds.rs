@@ -212,3 +212,20 @@ async fn rounds_that_are_cut_short_or_lose_boxes_and_packets_leave_the_answer_ri
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_coordinator_builds_on_the_rounds_of_one_that_is_lost() {
+    // In the old one's cell and in another, at once and long after the boxes' leases would have ended.
+    for (successor, pause_s) in [(1, 0), (12, 0), (12, 120)] {
+        let mut open = Open::start(SETUP, "group").await;
+        open.fill().await;
+        let (spec, cluster) = (open.spec(), &open.cluster);
+        _ = timeout(Duration::from_millis(5), cluster.boxes[0].worker.coordinate(spec.clone())).await;
+        cluster.kill(0);
+        cluster.boxes[successor].worker.take_over().await;
+        sleep(Duration::from_secs(pause_s)).await;
+        let (stats, round_bytes) = (cluster.check(successor, "group", spec).await, 16 * ROWS_PER_FILE as u64 * 12);
+        assert_eq!(counted(&stats, "reused"), 3 * round_bytes, "{stats:#?}");
+        assert!(counted(&stats, "rebuilt") < round_bytes / 2, "only the lost box's rows: {stats:#?}");
+    }
+}

@@ -13,16 +13,19 @@
 mod attempts;
 mod increment;
 mod shares;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use xorcast_model::engine::{Reuse, Source, StageId, StageInfo, TokenRange};
+use serde::{Deserialize, Serialize};
+use xorcast_model::engine::{Reuse, STAGE_SEMANTICS, Source, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, wire};
 
 use self::increment::Increment;
 use self::shares::{Share, Shares};
+use self::succession::Inheritance;
 use super::ledger::Kept;
 use super::outline::{Outlined, Work, outline};
 use super::{Run, prepare};
@@ -37,11 +40,16 @@ const FRESH_STARTS_MAX: u32 = 4;
 /// What one increment brings each member of a cell. More would not fit in one wave.
 const NEW_BYTES_PER_MEMBER_MAX: u64 = SCHEDULED_TASK_BYTES_MAX * 2 / 3;
 
-/// By series and stage.
-#[derive(Default)]
-pub struct Standings(Mutex<BTreeMap<(Digest, StageId), Standing>>);
+/// A series and a stage.
+type StandingId = (Digest, StageId);
 
-#[derive(Clone)]
+#[derive(Default)]
+pub struct Standings {
+    known: Mutex<BTreeMap<StandingId, Standing>>,
+    inheritance: Mutex<Arc<Inheritance>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Standing {
     /// The boxes file what they keep under this.
     key: Digest,
@@ -54,18 +62,28 @@ struct Standing {
     shares: Shares,
     maps_once: bool,
     /// The input that the shares reflect. It stays published, for boxes that lack some of their rows.
+    #[serde(skip)]
     history: Option<Arc<Outlined>>,
 }
 
 impl Standings {
     /// Returns the keys that the boxes may forget.
     pub fn retain(&self, is_wanted: impl Fn(&Digest) -> bool) -> Vec<Digest> {
-        self.0.lock().extract_if(.., |(series, _), _| !is_wanted(series)).map(|(_, standing)| standing.key).collect()
+        self.known
+            .lock()
+            .extract_if(.., |(series, _), _| !is_wanted(series))
+            .map(|(_, standing)| standing.key)
+            .collect()
+    }
+
+    pub fn clear(&self) {
+        self.known.lock().clear();
+        *self.inheritance.lock() = Arc::default();
     }
 
     /// Whether a round would have work to do even without new files.
     pub fn has_lost_owner(&self, series: Digest, is_up: impl Fn(xorcast_model::NodeId) -> bool) -> bool {
-        let all = self.0.lock();
+        let all = self.known.lock();
         let mut stages = all.range((series, 0)..=(series, StageId::MAX));
         stages.any(|(_, standing)| standing.shares.all().iter().any(|share| !is_up(share.owner)))
     }
@@ -78,23 +96,25 @@ pub(super) struct Candidate<'a> {
     pub info: &'a StageInfo,
     pub sides: &'a [Side],
     pub inputs: &'a Manifest,
+    /// An earlier coordinator may have had others.
+    pub zone_rules: Option<&'a str>,
 }
 
 impl Candidate<'_> {
-    fn id(&self) -> (Digest, StageId) {
+    fn id(&self) -> StandingId {
         (self.series.name, self.info.id)
     }
 
     fn fingerprint(&self) -> Digest {
         let sides = Vec::from_iter(self.sides.iter().map(Side::digest));
-        Digest::of(&wire::encode(&(self.reuse.fingerprint, self.info, sides)))
+        Digest::of(&wire::encode(&(STAGE_SEMANTICS, self.zone_rules, self.reuse.fingerprint, self.info, sides)))
     }
 }
 
 impl Run<'_> {
     /// The results that a job can take from the stage's shares. The ordinary stage must do all other tokens.
     pub(super) async fn reuse(&mut self, stage: &Candidate<'_>) -> Outcome<Vec<(Vec<TokenRange>, Kept)>> {
-        let known = self.worker.standings.0.lock().get(&stage.id()).cloned();
+        let known = self.worker.standing(stage.id()).await;
         let Some(mut standing) = known.filter(|it| it.fingerprint == stage.fingerprint()) else {
             return Ok(Vec::new());
         };
@@ -117,8 +137,8 @@ impl Run<'_> {
         }
         if !new.is_empty() {
             standing.shares.cover(&new);
-            let history = self.remember(stage, standing, [history, new].concat());
-            self.to_announce.push(history);
+            self.remember(stage, standing, [history, new].concat());
+            self.to_hand_out.push(stage.id());
         }
         Ok(results)
     }
@@ -126,7 +146,7 @@ impl Run<'_> {
     /// Brings the stage's shares up to the input so far, or as near as one wave allows. Gives their results, if they have
     /// all of them for all of the input.
     pub(super) async fn round(&mut self, stage: &Candidate<'_>) -> Outcome<Option<Vec<Kept>>> {
-        let known = self.worker.standings.0.lock().get(&stage.id()).cloned();
+        let known = self.worker.standing(stage.id()).await;
         let is_fit = |it: &&Standing| it.fingerprint == stage.fingerprint() && stage.series.origins < 2 * it.origins;
         let fit = known.as_ref().filter(is_fit).and_then(|it| Some((it.clone(), it.shares.split(stage.inputs)?)));
         let (mut standing, (history, all_new)) = match fit {
@@ -175,8 +195,8 @@ impl Run<'_> {
         if let Some(old) = known.filter(|old| old.key != standing.key) {
             self.worker.spawn(self.worker.tell_all(Release::Ended(old.key)));
         }
-        let history = self.remember(stage, standing, so_far);
-        prepare::announce(self.env.link.clone(), history).await;
+        self.remember(stage, standing, so_far);
+        self.worker.clone().hand_out(stage.id()).await;
         let Some(results) = results.filter(|_| !self.has_more) else { return Ok(None) };
         let chunks =
             results.into_iter().flat_map(BTreeMap::into_values).flatten().map(|chunk| self.scratch.keep(chunk));
@@ -237,7 +257,7 @@ impl Run<'_> {
         Work { job: self.job.key, query: &self.job.query, info: stage.info, sides: stage.sides }
     }
 
-    fn remember(&mut self, stage: &Candidate<'_>, mut standing: Standing, so_far: Manifest) -> Arc<Outlined> {
+    fn remember(&mut self, stage: &Candidate<'_>, mut standing: Standing, so_far: Manifest) {
         let topic = |(input, source): (u16, &Source)| match source {
             Source::Table(table) if stage.reuse.is_map_light => Some((input, *stage.series.topics.get(table)?)),
             _ => None,
@@ -247,10 +267,8 @@ impl Run<'_> {
         // A later job may be urgent, whatever this one is.
         let work = Work { job: standing.key, ..self.work(stage) };
         let history = outline(&self.worker.env, work, &so_far, Some(spec), Dealing::Whole);
-        let history = self.worker.desk.publish(Arc::new(history));
-        standing.history = Some(history.clone());
-        self.worker.standings.0.lock().insert(stage.id(), standing);
-        history
+        standing.history = Some(self.worker.desk.publish(Arc::new(history)));
+        self.worker.standings.known.lock().insert(stage.id(), standing);
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{Digest, NodeId};
 
@@ -13,7 +14,7 @@ use crate::protocol::*;
 const RESULT_BYTES_MAX: usize = 16 << 20;
 
 /// Some tokens, whose rows one box keeps.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Share {
     pub ranges: Vec<TokenRange>,
     pub owner: NodeId,
@@ -82,7 +83,7 @@ impl Share {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Shares {
     shares: Vec<Share>,
     /// The layers in which each object of the history came. An object is known by its content, since repair may move it.

@@ -1,5 +1,6 @@
 //! What a box keeps for standing jobs from one round to the next. All of it is a cache: losing any costs only time.
 
+mod checkpoints;
 mod maps;
 mod streams;
 pub mod update;
@@ -12,6 +13,8 @@ use tokio::sync::OnceCell;
 use xorcast_model::engine::Stage;
 use xorcast_model::{Digest, Scratch};
 
+pub use self::checkpoints::CHECKPOINT_BYTES_MAX;
+use self::checkpoints::Checkpoints;
 pub use self::maps::{MapCache, Mapping, OVERHEARD_OBJECTS_MAX, Overheard, UnitKey};
 pub use self::streams::KeptStreams;
 use super::lookups::Lookups;
@@ -28,6 +31,7 @@ pub struct Caches {
     pub maps: MapCache,
     pub overheard: Overheard,
     pub streams: KeptStreams,
+    pub checkpoints: Checkpoints,
     /// These alone outlast their stages.
     pub lookups: Lookups,
     engines: Mutex<BTreeMap<Digest, Planned>>,
@@ -45,6 +49,7 @@ impl Caches {
             maps: MapCache::new(budget_bytes / 16 * MAPS_SIXTEENTHS),
             overheard: Overheard::new(overheard_bytes_max(budget_bytes)),
             streams: KeptStreams::new(budget_bytes / 16 * STREAMS_SIXTEENTHS),
+            checkpoints: Checkpoints::default(),
             engines: Mutex::default(),
         }
     }
@@ -59,5 +64,6 @@ impl Caches {
         self.maps.retain(&is_live);
         self.overheard.retain(|(key, ..)| is_live(key));
         self.streams.retain(&is_live);
+        self.checkpoints.retain(&is_live);
     }
 }

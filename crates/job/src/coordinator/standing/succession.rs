@@ -1,0 +1,100 @@
+//! Hands standing stages from one coordinator to the next.
+//!
+//! After each round or job, the coordinator broadcasts a checkpoint to its cell. A checkpoint has the results together
+//! with the input that they reflect, so an old one is as right as a new one, and only leaves more to do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use tokio::sync::OnceCell;
+use xorcast_model::{Digest, NodeId, wire};
+use xorcast_net::{Class, Link};
+
+use super::{Standing, StandingId};
+use crate::coordinator::outline::Outlined;
+use crate::protocol::*;
+use crate::worker::{CHECKPOINT_BYTES_MAX, Shared};
+
+/// What earlier coordinators have left. It is asked for once in each term.
+pub type Inheritance = OnceCell<BTreeMap<StandingId, Bequest>>;
+
+pub struct Bequest {
+    label: CheckpointLabel,
+    holders: Vec<NodeId>,
+    fetched: OnceCell<()>,
+}
+
+impl Shared {
+    /// Tells the boxes of a stage's new history, and leaves a checkpoint with some of them.
+    pub async fn hand_out(self: Arc<Self>, id: StandingId) {
+        let Some(standing) = self.standings.known.lock().get(&id).cloned() else { return };
+        let Some(history) = standing.history.clone() else { return };
+        let link = &self.env.link;
+        crate::coordinator::prepare::announce(link.clone(), history.clone()).await;
+        let own_cell = history.cells.iter().find(|cell| cell.member(link.id()).is_some());
+        let members = own_cell.or(history.cells.first()).into_iter().flat_map(|it| it.cell.members.iter().copied());
+        let holders = Vec::from_iter(members.filter(|&node| node != link.id() && link.is_up(node)));
+        let (key, generation) = (standing.key, standing.generation);
+        let content = self.env.cpu.brief(move || wire::encode_compressed(&(standing, &*history))).await;
+        if content.len() <= CHECKPOINT_BYTES_MAX {
+            let label = CheckpointLabel { id, key, generation, digest: Digest::of(&content) };
+            self.spawn(multicall(link, &holders, Class::Output, &Checkpoint { label, content }).count());
+        }
+    }
+
+    /// Adopts every stage that has a checkpoint. The boxes would drop it if nobody vouched for it.
+    pub async fn take_over(&self) {
+        let inheritance = self.standings.inheritance.lock().clone();
+        for &id in inheritance.get_or_init(|| ask_for_checkpoints(&self.env.link)).await.keys() {
+            self.standing(id).await;
+        }
+    }
+
+    /// What this box knows of a stage, from its own work or from an earlier coordinator's.
+    pub(super) async fn standing(&self, id: StandingId) -> Option<Standing> {
+        let inheritance = self.standings.inheritance.lock().clone();
+        if let Some(bequest) = inheritance.get_or_init(|| ask_for_checkpoints(&self.env.link)).await.get(&id) {
+            bequest.fetched.get_or_init(|| self.adopt(bequest)).await;
+        }
+        self.standings.known.lock().get(&id).cloned()
+    }
+
+    async fn adopt(&self, Bequest { label, holders, .. }: &Bequest) {
+        let (link, request) = (&self.env.link, FetchCheckpoint(label.key));
+        for &holder in holders.iter().filter(|&&holder| link.keeps_pace(holder)) {
+            let content = tokio::select! { biased;
+                content = call(link, holder, Class::Output, &request) => content.unwrap_or_default(),
+                () = link.straggles(holder) => continue,
+            };
+            let digest = label.digest;
+            let open = move || (Digest::of(&content) == digest).then(|| wire::decode_compressed(&content).ok())?;
+            let opened: Option<(Standing, Outlined)> = self.env.cpu.brief(open).await;
+            if let Some((standing, history)) = opened {
+                let history = Some(self.desk.publish(Arc::new(history)));
+                self.standings.known.lock().entry(label.id).or_insert(Standing { history, ..standing });
+                return;
+            }
+        }
+    }
+}
+
+/// The newest checkpoint of each stage. A whole cell has each, so once any is found, the slowest boxes are not waited for.
+async fn ask_for_checkpoints(link: &Link) -> BTreeMap<StandingId, Bequest> {
+    let nodes = Vec::from_iter(link.grid().nodes().filter(|&node| link.is_up(node)));
+    let (mut answers, mut newest) = (multicall(link, &nodes, Class::Control, &TakeOver).enumerate(), BTreeMap::new());
+    while let Some((index, (node, labels))) = answers.next().await {
+        for label in labels.into_iter().flatten() {
+            let bequest = || Bequest { label, holders: Vec::new(), fetched: OnceCell::new() };
+            let known = newest.entry(label.id).or_insert_with(bequest);
+            if label.generation > known.label.generation {
+                *known = bequest();
+            }
+            known.holders.extend((label == known.label).then_some(node));
+        }
+        if !newest.is_empty() && index * 4 >= nodes.len() * 3 {
+            break;
+        }
+    }
+    newest
+}
