@@ -35,6 +35,7 @@ requests! {
     28: Checkpoint => ();
     29: TakeOver => Vec<CheckpointLabel>;
     30: FetchCheckpoint => Bytes;
+    31: PullOverheard => OverheardRows;
     43: Relay => ();
     44: Relayed => ();
     45: Update => Updated;
@@ -191,6 +192,8 @@ pub struct StandingSpec {
     pub history: Option<Digest>,
     /// In the stage of a history: the inputs whose further files are to be mapped as they are overheard.
     pub topics: Vec<(u16, Digest)>,
+    /// Also there: for each layer, the slots outside which it has no rows.
+    pub layer_slots: Vec<Slots>,
 }
 
 impl StandingSpec {
@@ -423,8 +426,8 @@ pub struct Pull {
     pub ranges: Vec<TokenRange>,
     /// Only a standing stage heeds this.
     pub slots: Slots,
-    /// The caller has all rows of these layers already.
-    pub without_layers: Vec<u32>,
+    /// Of a history, only these are wanted.
+    pub layers: Option<Vec<u32>>,
     /// The answer may be large, so it comes in short pages.
     pub is_large: bool,
     /// Others have refused, so answer even if that means fetching much.
@@ -437,6 +440,24 @@ pub struct Page {
     /// Sealed, under the number of its first unit.
     pub stream: Bytes,
     pub next_unit: Option<u32>,
+}
+
+/// Asks a member for its whole cell's rows of some layers of a history, as far as it has kept what it overheard.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PullOverheard {
+    pub stage: StageRef,
+    pub cell: u16,
+    pub ranges: Vec<TokenRange>,
+    pub slots: Slots,
+    pub layers: Vec<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OverheardRows {
+    /// Sealed.
+    pub stream: Bytes,
+    /// It has no row of these, and every row of the others.
+    pub lacking_layers: Vec<u32>,
 }
 
 /// Asks for pieces of sealed streams. The reply has them end to end.
@@ -478,6 +499,8 @@ pub struct Founded {
     pub id: WaveId,
     pub ranges: Vec<TokenRange>,
     pub bytes: u64,
+    /// It has no rows in the others.
+    pub touched: Slots,
     pub output: ShareOutput,
 }
 
@@ -518,6 +541,8 @@ pub enum Reduce {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Updated {
+    /// The new files have no rows of its tokens in the others.
+    pub touched: Slots,
     pub output: ShareOutput,
     pub traffic: TaskTraffic,
 }

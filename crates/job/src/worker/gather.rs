@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
+use bytes::Bytes;
 use futures::future::{BoxFuture, Either, OptionFuture, pending, select, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -46,6 +48,7 @@ const OVERHEARERS_TRIED_MAX: usize = 6;
 const SERVERS_TRIED_BEFORE_INSISTING: usize = 3;
 
 /// What a task wants of every batch, and whom to ask.
+#[derive(Clone)]
 pub struct Wanted {
     pub stage: StageRef,
     /// For each cell, the members that are up and keeping pace.
@@ -54,8 +57,8 @@ pub struct Wanted {
     pub maps_once: bool,
     pub ranges: Vec<TokenRange>,
     pub slots: Slots,
-    /// Of its own cell, and not to be pulled.
-    pub overheard_layers: Vec<u32>,
+    /// Of a history: for each cell, the only layers that are wanted.
+    pub layers: Option<Vec<Vec<u32>>>,
     /// An estimate.
     pub bytes: u64,
     /// Its pulls are small and a result waits for them, so another box is asked as soon as one straggles.
@@ -73,7 +76,7 @@ impl Wanted {
             maps_once,
             ranges,
             slots: Slots::MAX,
-            overheard_layers: Vec::new(),
+            layers: None,
             bytes: task.bytes,
             is_urgent: false,
         }
@@ -124,8 +127,57 @@ impl<'a> Gatherer<'a> {
         self.pull(self.stage.env.link.id(), cell, Selection::List(batches), true).await
     }
 
+    /// The cell's rows of those wanted layers that one member has kept as it overheard them, and the other layers. One
+    /// pull does what would take a pull from most members, and in this box's own cell it takes no air.
+    pub async fn overheard(&self, cell: u16) -> (Option<Blob>, Vec<u32>) {
+        let (link, outline) = (&self.stage.env.link, self.stage.outline(cell));
+        let Wanted { stage, ref ranges, slots, own_cell, .. } = *self.wanted;
+        let layers = self.layers(cell).cloned().unwrap_or_default();
+        let mut servers = outline.nodes(self.wanted.usable[usize::from(cell)]);
+        let turn = usize::from(link.id().0) % servers.len().max(1);
+        servers.rotate_left(turn);
+        if own_cell == Some(cell) {
+            servers = vec![link.id()];
+        } else if self.wanted.is_large() {
+            servers.clear();
+        }
+        let request = PullOverheard { stage, cell, ranges: ranges.clone(), slots, layers };
+        let ask = async |server| {
+            let rows = call(link, server, Class::Plain, &request).await?;
+            self.note_page();
+            Outcome::Ok((Some(self.keep(cell, 0, rows.stream).await?), rows.lacking_layers))
+        };
+        let mut asked = FuturesUnordered::new();
+        for (tried, server) in servers.into_iter().enumerate().take(OVERHEARERS_TRIED_MAX) {
+            asked.push(ask(server));
+            tokio::select! { biased;
+                Some(answer) = asked.next() => if let Ok(rows) = answer { return rows },
+                () = link.straggles(server) => {}
+                () = self.stall(Instant::now(), PATIENCE * (1 << tried)), if server != link.id() => {}
+            }
+        }
+        (None, request.layers.clone())
+    }
+
+    fn layers(&self, cell: u16) -> Option<&Vec<u32>> {
+        self.wanted.layers.as_ref().map(|layers| &layers[usize::from(cell)])
+    }
+
+    async fn keep(&self, cell: u16, number: u32, sealed: Bytes) -> Outcome<Blob> {
+        let (seal, scratch) =
+            (Seal::new(self.stage.key, cell, &self.wanted.ranges), self.stage.env.resources.scratch.clone());
+        let keep = move || match seal.open(number, &sealed) {
+            Some(stream) => Ok(scratch.keep(sealed.slice_ref(stream))?),
+            None => Err(Failure::of_box("a pulled stream fails its digest")),
+        };
+        self.stage.env.cpu.brief(keep).await
+    }
+
     fn gather(&self, cell: u16, batches: Vec<u32>, tried: Vec<NodeId>) -> BoxFuture<'_, Outcome<Vec<Blob>>> {
         async move {
+            if self.layers(cell).is_some_and(Vec::is_empty) {
+                return Ok(Vec::new());
+            }
             let parts = self.split(cell, batches, &tried)?;
             if parts.iter().any(|(&server, (part, _))| self.is_unforeseen_rebuild(cell, server, part)) {
                 // A box that is cut off, or wakes after the job, finds every holder gone. It must not rebuild them all.
@@ -259,16 +311,14 @@ impl<'a> Gatherer<'a> {
 
     async fn pull(&self, server: NodeId, cell: u16, selection: Selection, insists: bool) -> Outcome<Vec<Blob>> {
         let (ranges, is_large) = (self.wanted.ranges.clone(), self.wanted.is_large());
-        let (seal, slots) = (Seal::new(self.stage.key, cell, &ranges), self.wanted.slots);
-        let without_layers =
-            if Some(cell) == self.wanted.own_cell { self.wanted.overheard_layers.clone() } else { Vec::new() };
+
         let mut request = Pull {
             stage: self.wanted.stage,
             cell,
             selection,
             ranges,
-            slots,
-            without_layers,
+            slots: self.wanted.slots,
+            layers: self.layers(cell).cloned(),
             is_large,
             insists,
             first_unit: 0,
@@ -282,12 +332,7 @@ impl<'a> Gatherer<'a> {
                 self.stage.pulls.note(page.stream.len(), asked_at.elapsed());
             }
             if !page.stream.is_empty() {
-                let scratch = self.stage.env.resources.scratch.clone();
-                let keep = move || match seal.open(request.first_unit, &page.stream) {
-                    Some(stream) => Ok(scratch.keep(page.stream.slice_ref(stream))?),
-                    None => Err(Failure::of_box("a pulled stream fails its digest")),
-                };
-                blobs.push(self.stage.env.cpu.brief(keep).await?);
+                blobs.push(self.keep(cell, request.first_unit, page.stream).await?);
             }
             match page.next_unit {
                 Some(next) => request.first_unit = next,

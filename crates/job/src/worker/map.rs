@@ -110,23 +110,18 @@ impl StageState {
         Ok(batches.iter().map(|&batch| (batch, output_of(batch))).collect())
     }
 
-    /// Those layers of a history of which this box still has every object as it overheard it, and their map output.
-    pub async fn overheard_layers(&self, cell: u16) -> Outcome<(Vec<u32>, MapOutput)> {
+    /// The map output of those of these layers of which this box still has every object as it overheard it, and the other layers.
+    pub async fn overheard_layers(&self, cell: u16, layers: &[u32]) -> Outcome<(MapOutput, Vec<u32>)> {
         let (standing, input, stage) = (self.standing()?, self.input(cell, None).await?, self.engine().await?);
-        let mut by_layer = BTreeMap::<u32, Vec<_>>::new();
-        for Entry { input, layer, object, .. } in input.entries() {
-            let heard = self.caches.overheard.get((standing.key, *input, object.digest));
-            by_layer.entry(*layer).or_default().push(heard.and_then(|heard| heard.mapped()));
+        let (mut units, mut lacking) = (Vec::new(), Vec::new());
+        for &layer in layers {
+            let mapped = |it: &Entry| self.caches.overheard.get((standing.key, it.input, it.object.digest))?.mapped();
+            match input.entries().iter().filter(|it| it.layer == layer).map(mapped).collect::<Option<Vec<_>>>() {
+                Some(mappings) => units.extend(mappings),
+                None => lacking.push(layer),
+            }
         }
-        by_layer.retain(|_, mappings| mappings.iter().all(Option::is_some));
-        let (layers, units) =
-            (by_layer.keys().copied().collect(), by_layer.into_values().flatten().flatten().collect());
-        Ok((layers, MapOutput { stage: stage.clone(), has_slots: Some(standing.has_slots), units }))
-    }
-
-    /// The slots that a unit of a history has rows in, if an earlier map of the same chunks has shown that.
-    pub fn slots_of(&self, input: &CellInput, unit: &Unit) -> Option<Slots> {
-        self.caches.maps.slots(input.key_of(self.spec.standing.as_ref().filter(|_| self.is_history())?, unit))
+        Ok((MapOutput { stage: stage.clone(), has_slots: Some(standing.has_slots), units }, lacking))
     }
 
     /// Whether this box can map the batch without asking another for its chunks.

@@ -90,6 +90,7 @@ impl Worker {
         shared.serve(|worker, _, request| lead::end_wave(worker, request));
         shared.serve(|worker, _, request| serve::prepare(worker, request));
         shared.serve(|worker, _, request| serve::pull(worker, request));
+        shared.serve(|worker, _, request| serve::pull_overheard(worker, request));
         shared.serve(|worker, _, request| serve::repair(worker, request));
         shared.serve(|worker, _, request| task::store(worker, request));
         shared.serve(|worker, _, request| standing::update::serve(worker, request));

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 use xorcast_model::engine::{EngineError, SLOTS, Slots, Token};
 
 use super::Shared;
+use super::map::{CellInput, Unit};
 use super::seal::Seal;
 use super::stage::StageState;
 use crate::batches::Servers;
@@ -31,12 +32,12 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     let input = stage.input(cell, Some(manifest)).await?;
     input.check_fit()?;
     let (member, batches) = (stage.own_member(cell)?, stage.batches(cell));
+    if !request.counts {
+        return learn_history(&stage, input, member);
+    }
     let share = batches.share(member, Servers { usable, benched: 0, turn: None });
     let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
     let held: Vec<_> = batches.all().filter(|&batch| batches.is_held_by(batch, member)).collect();
-    if !request.counts {
-        return learn_history(&stage, cell, member, held).await;
-    }
     if stage.spec.standing.is_none() {
         let needed_bytes = input.units(&held).iter().map(|unit| unit.bytes as usize).sum::<usize>();
         let budget = stage.env.resources.scratch.budget();
@@ -73,19 +74,12 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     })
 }
 
-/// Maps what only came by overhearing, so that the slots of every unit that this box holds are known.
-async fn learn_history(stage: &Arc<StageState>, cell: u16, member: u8, held: Vec<u32>) -> Outcome<Prepared> {
-    let (key, input, stage) = (stage.standing()?.key, stage.input(cell, None).await?, stage.clone());
+/// Plans the stage now, so that files can be mapped as they are overheard.
+fn learn_history(stage: &Arc<StageState>, input: &CellInput, member: u8) -> Outcome<Prepared> {
+    let (key, planner) = (stage.standing()?.key, stage.clone());
     let covered: BTreeSet<_> = input.entries().iter().map(|entry| (key, entry.input, entry.object.digest)).collect();
     stage.caches.overheard.cover(|object| covered.contains(object));
-    stage.clone().spawn(async move {
-        let input = stage.input(cell, None).await?;
-        stage.engine().await?;
-        for unit in input.units(&held).into_iter().filter(|unit| stage.slots_of(input, unit).is_none()) {
-            stage.map(input, vec![unit]).await?;
-        }
-        Outcome::Ok(())
-    });
+    stage.spawn(async move { planner.engine().await.map(drop) });
     Ok(Prepared { ready: 1 << member, ..Default::default() })
 }
 
@@ -115,14 +109,13 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
         Selection::List(batches) => batches,
         Selection::Share(servers) => stage.batches(cell).share(stage.own_member(cell)?, servers),
     };
-    let mut units = input.units(&batches).split_off(first_unit as usize);
+    let is_wanted = |unit: &&Unit| request.layers.as_ref().is_none_or(|layers| layers.contains(&unit.layer));
+    let mut units = Vec::from_iter(input.units(&batches).into_iter().filter(is_wanted).skip(first_unit as usize));
     let mut room = if request.is_large { LARGE_PAGE_INPUT_BYTES_MAX } else { PAGE_INPUT_BYTES_MAX };
     let fitting = units.iter().take_while(|unit| room.checked_sub(unit.bytes).inspect(|&left| room = left).is_some());
     let on_page = fitting.count().max(1);
     let next_unit = (on_page < units.len()).then_some(first_unit + on_page as u32);
     units.truncate(on_page);
-    units.retain(|unit| !request.without_layers.contains(&unit.layer));
-    units.retain(|unit| stage.slots_of(input, unit).is_none_or(|known| known & slots != 0));
 
     let (output, seal) = (stage.map(input, units).await?, Seal::new(stage.key, cell, &ranges));
     let cut = move || {
@@ -130,6 +123,20 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
         output.stream(&ranges, slots, &mut stream)?;
         seal.close(first_unit, &mut stream, 0);
         Ok(Page { stream: stream.into(), next_unit })
+    };
+    stage.env.cpu.brief(cut).await
+}
+
+pub async fn pull_overheard(worker: Arc<Shared>, request: PullOverheard) -> Outcome<OverheardRows> {
+    let PullOverheard { cell, ranges, slots, .. } = request;
+    let stage = worker.stage(request.stage).await?;
+    let (output, lacking_layers) = stage.overheard_layers(cell, &request.layers).await?;
+    let seal = Seal::new(stage.key, cell, &ranges);
+    let cut = move || {
+        let mut stream = Vec::new();
+        output.stream(&ranges, slots, &mut stream)?;
+        seal.close(0, &mut stream, 0);
+        Ok(OverheardRows { stream: stream.into(), lacking_layers })
     };
     stage.env.cpu.brief(cut).await
 }

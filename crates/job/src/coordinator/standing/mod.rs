@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use xorcast_model::engine::{Reuse, STAGE_SEMANTICS, Source, StageId, StageInfo, TokenRange};
+use xorcast_model::engine::{Reuse, STAGE_SEMANTICS, Slots, Source, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, wire};
 
 use self::increment::Increment;
@@ -123,7 +123,7 @@ impl Run<'_> {
             return Ok(Vec::new());
         }
         self.timeline.add_bytes("reused", bytes_of(&history));
-        let mut outputs = self.update(stage, &mut standing, &new).await?;
+        let (mut outputs, touched) = self.update(stage, &mut standing, &new).await?;
         let mut results = Vec::new();
         for share in standing.shares.all() {
             match (outputs.remove(&share.ranges), &share.results) {
@@ -136,7 +136,7 @@ impl Run<'_> {
             }
         }
         if !new.is_empty() {
-            standing.shares.cover(&new);
+            standing.shares.cover(&new, touched);
             self.remember(stage, standing, [history, new].concat());
             self.to_hand_out.push(stage.id());
         }
@@ -174,10 +174,9 @@ impl Run<'_> {
         };
         let new = if history.is_empty() { all_new.clone() } else { fitting(all_new.clone()) };
         self.has_more |= new.len() < all_new.len();
-        self.update(stage, &mut standing, &new).await?;
+        let (_, mut touched) = self.update(stage, &mut standing, &new).await?;
         standing.shares.retain(|share| self.env.link.is_up(share.owner));
-        standing.shares.cover(&new);
-        let so_far = [history, new].concat();
+        let so_far = [&history[..], &new].concat();
         if !standing.shares.is_whole() {
             let covered: Vec<_> = standing.shares.all().iter().flat_map(|share| share.ranges.clone()).collect();
             let spec = standing.spec(stage, None, true);
@@ -186,10 +185,12 @@ impl Run<'_> {
             let outlined = outline(self.env, self.work(stage), &held, Some(spec), dealing);
             for kept in self.run_outlined(stage.info, outlined, &covered).await? {
                 let Kept::Founded(founded) = kept else { unreachable!("a round's tasks keep their rows") };
+                touched |= founded.touched;
                 standing.shares.add(Share::of(founded, standing.generation));
             }
             standing.maps_once |= is_sparse(standing.shares.all().iter().map(|it| it.bytes).sum(), bytes_of(&so_far));
         }
+        standing.shares.cover(&new, touched);
         standing.shares.settle();
         let results: Option<Vec<_>> = standing.shares.all().iter().map(|share| share.results.clone()).collect();
         if let Some(old) = known.filter(|old| old.key != standing.key) {
@@ -203,13 +204,14 @@ impl Run<'_> {
         Ok(Some(vec![Kept::Inline(chunks.collect::<Result<_, _>>()?)]))
     }
 
-    /// Drops the shares that could not be brought up to date. Gives the outputs that are too large to keep.
+    /// Drops the shares that could not be brought up to date. Gives the outputs that are too large to keep, and the slots
+    /// in which the others found new rows.
     async fn update(
         &mut self,
         stage: &Candidate<'_>,
         standing: &mut Standing,
         new: &Manifest,
-    ) -> Outcome<BTreeMap<Vec<TokenRange>, TaskOutput>> {
+    ) -> Outcome<(BTreeMap<Vec<TokenRange>, TaskOutput>, Slots)> {
         let is_round = self.is_round;
         standing.generation += 1;
         let is_current = |share: &Share| new.is_empty() && (is_round || share.results.is_some());
@@ -219,7 +221,7 @@ impl Run<'_> {
         let budget_bytes = self.env.resources.scratch.budget().limit_bytes();
         let may_overhear = (!is_round || stage.series.always_overhears) && stage.reuse.is_map_light;
         let overhears = may_overhear && fits_overheard(new, overheard_bytes_max(budget_bytes));
-        let mut replaced = 0;
+        let (mut replaced, mut touched) = (0, 0);
         for dealing in [Dealing::Overheard, Dealing::Whole].into_iter().skip(usize::from(!overhears)) {
             let Some(history) = standing.history.as_ref().filter(|_| !stale.is_empty()) else { break };
             let spec = standing.spec(stage, Some(history.key()), is_round);
@@ -239,6 +241,7 @@ impl Run<'_> {
                     stale.push(share);
                     continue;
                 };
+                touched |= updated.touched;
                 let was = share.result_count();
                 let (output, reduced) = share.update(owner, id, standing.generation, updated);
                 replaced += was + reduced - share.result_count().min(was + reduced);
@@ -250,7 +253,7 @@ impl Run<'_> {
         let lost = stale.iter().map(Share::result_count).sum::<u64>();
         self.timeline.count("results_reused", before.saturating_sub(replaced + lost));
         current.into_iter().for_each(|share| standing.shares.add(share));
-        Ok(outputs)
+        Ok((outputs, touched))
     }
 
     fn work<'a>(&'a self, stage: &Candidate<'a>) -> Work<'a> {
@@ -263,7 +266,11 @@ impl Run<'_> {
             _ => None,
         };
         let topics = (0..).zip(&stage.info.inputs).filter_map(topic).collect();
-        let spec = StandingSpec { topics, ..standing.spec(stage, None, false) };
+        let spec = StandingSpec {
+            topics,
+            layer_slots: standing.shares.layer_slots.clone(),
+            ..standing.spec(stage, None, false)
+        };
         // A later job may be urgent, whatever this one is.
         let work = Work { job: standing.key, ..self.work(stage) };
         let history = outline(&self.worker.env, work, &so_far, Some(spec), Dealing::Whole);
@@ -275,7 +282,7 @@ impl Run<'_> {
 impl Standing {
     fn spec(&self, stage: &Candidate<'_>, history: Option<Digest>, is_round: bool) -> StandingSpec {
         let (key, generation, has_slots) = (self.key, self.generation, stage.reuse.has_slots);
-        StandingSpec { key, generation, has_slots, is_round, history, topics: Vec::new() }
+        StandingSpec { key, generation, has_slots, is_round, history, topics: Vec::new(), layer_slots: Vec::new() }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xorcast_model::engine::TokenRange;
+use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Digest, NodeId};
 
 use crate::coordinator::buckets::is_exact_cover;
@@ -29,7 +29,7 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn of(Founded { owner, id, ranges, bytes, output }: Founded, generation: u32) -> Self {
+    pub fn of(Founded { owner, id, ranges, bytes, output, .. }: Founded, generation: u32) -> Self {
         let mut share =
             Self { ranges, owner, tasks: vec![id], generation, bytes, results: None, are_results_large: false };
         share.take_output(output);
@@ -88,7 +88,8 @@ pub struct Shares {
     shares: Vec<Share>,
     /// The layers in which each object of the history came. An object is known by its content, since repair may move it.
     history: BTreeMap<(u16, Digest), Vec<u32>>,
-    layers: u32,
+    /// For each layer, the slots outside which it has no rows.
+    pub layer_slots: Vec<Slots>,
     /// Rounds then only shuffle, and the job reduces everything.
     pub are_results_large: bool,
 }
@@ -129,21 +130,21 @@ impl Shares {
 
     /// Parts an input into the history and the rest, each in order of layer. `None` if some of the history is not in it.
     pub fn split(&self, input: &Manifest) -> Option<(Manifest, Manifest)> {
-        let mut unmatched = self.history.clone();
+        let (mut unmatched, layers) = (self.history.clone(), self.layer_slots.len() as u32);
         let with_layer = |entry: &Entry| {
             let layer = unmatched.get_mut(&(entry.input, entry.object.digest)).and_then(Vec::pop);
-            Entry { layer: layer.unwrap_or(self.layers), ..entry.clone() }
+            Entry { layer: layer.unwrap_or(layers), ..entry.clone() }
         };
         let mut history: Manifest = input.iter().map(with_layer).collect();
         history.sort_by_key(|entry| (entry.layer, entry.input, entry.object.digest));
-        let new = history.split_off(history.partition_point(|entry| entry.layer < self.layers));
+        let new = history.split_off(history.partition_point(|entry| entry.layer < layers));
         unmatched.values().all(Vec::is_empty).then_some((history, new))
     }
 
-    /// Every share that is left now reflects these too.
-    pub fn cover(&mut self, new: &Manifest) {
-        new.iter()
-            .for_each(|entry| self.history.entry((entry.input, entry.object.digest)).or_default().push(self.layers));
-        self.layers += 1;
+    /// Every share now reflects these too. The shares that took them in found rows only in the `touched` slots.
+    pub fn cover(&mut self, new: &Manifest, touched: Slots) {
+        let layer = self.layer_slots.len() as u32;
+        new.iter().for_each(|entry| self.history.entry((entry.input, entry.object.digest)).or_default().push(layer));
+        self.layer_slots.push(if self.is_whole() { touched } else { Slots::MAX });
     }
 }

@@ -39,7 +39,7 @@ impl Mapping {
 /// A standing stage's key, and a digest of the chunks that were mapped.
 pub type UnitKey = (Digest, Digest);
 
-/// The oldest output goes first. Its slots are remembered, so it is mapped again only if one of them is asked for.
+/// The oldest output goes first.
 pub struct MapCache {
     bytes_max: usize,
     units: Mutex<Units>,
@@ -47,7 +47,7 @@ pub struct MapCache {
 
 #[derive(Default)]
 struct Units {
-    by_key: BTreeMap<UnitKey, (Option<Slots>, Arc<OnceCell<Mapping>>)>,
+    by_key: BTreeMap<UnitKey, Arc<OnceCell<Mapping>>>,
     order: VecDeque<(UnitKey, usize)>,
     bytes: usize,
 }
@@ -57,23 +57,20 @@ impl MapCache {
         Self { bytes_max, units: Mutex::default() }
     }
 
-    pub fn slots(&self, key: UnitKey) -> Option<Slots> {
-        self.units.lock().by_key.get(&key)?.0
-    }
-
     pub async fn get_or_map<E>(
         &self,
         key: UnitKey,
         map: impl Future<Output = Result<Mapping, E>>,
     ) -> Result<Mapping, E> {
-        let cell = self.units.lock().by_key.entry(key).or_default().1.clone();
+        let cell = self.units.lock().by_key.entry(key).or_default().clone();
         cell.get_or_try_init(async || map.await.inspect(|mapping| self.note(key, mapping))).await.cloned()
     }
 
     fn note(&self, key: UnitKey, mapping: &Mapping) {
         let units = &mut *self.units.lock();
-        let Some((slots, _)) = units.by_key.get_mut(&key) else { return };
-        *slots = Some(mapping.slots);
+        if !units.by_key.contains_key(&key) {
+            return;
+        }
         units.order.push_back((key, mapping.bytes));
         units.bytes += mapping.bytes;
         units.shrink_to(self.bytes_max);
@@ -98,7 +95,7 @@ impl Units {
             && let Some((oldest, bytes)) = self.order.pop_front()
         {
             self.bytes -= bytes;
-            self.by_key.entry(oldest).and_modify(|(_, cell)| *cell = Arc::default());
+            self.by_key.remove(&oldest);
         }
     }
 }

@@ -20,9 +20,9 @@ pub use self::streams::KeptStreams;
 use super::lookups::Lookups;
 
 /// Shares of the box's memory budget, in sixteenths. The rest is for the tasks that run.
-const MAPS_SIXTEENTHS: usize = 5;
+const MAPS_SIXTEENTHS: usize = 2;
 const STREAMS_SIXTEENTHS: usize = 3;
-const OVERHEARD_SIXTEENTHS: usize = 6;
+const OVERHEARD_SIXTEENTHS: usize = 12;
 
 type Planned = Arc<OnceCell<Arc<dyn Stage>>>;
 

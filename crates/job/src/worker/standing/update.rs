@@ -5,8 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{OptionFuture, try_join, try_join_all};
+use futures::future::{join_all, try_join_all};
 use xorcast_model::engine::{SLOTS, Slots};
 use xorcast_model::{Blob, JobError};
 
@@ -31,7 +30,7 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
     }
     let standing = stage.standing()?;
     let (mut traffic, began) = (TaskTraffic::default(), tokio::time::Instant::now());
-    let new = collect(&worker, &stage, &request, Slots::MAX, request.new_bytes, &mut traffic).await?;
+    let new = collect_new(&worker, &stage, &request, &mut traffic).await?;
     let (new, touched) = by_slot(&stage, new).await?;
     let has_new = began.elapsed();
     let wanted = match request.reduce {
@@ -46,9 +45,7 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
     if lacking != 0 {
         let key = standing.history.ok_or_else(|| Failure::of_box("the stage has no history"))?;
         let history = worker.stage(StageRef { key, ..request.stage }).await?;
-        let mut past_traffic = TaskTraffic::default();
-        let bytes = request.past_bytes * u64::from(lacking.count_ones()) / u64::from(standing.slots().count_ones());
-        let past = collect(&worker, &history, &request, lacking, bytes, &mut past_traffic).await?;
+        let past = collect_past(&history, &request, lacking).await?;
         traffic.rebuilt = task::bytes_of(&past);
         let (mut past, _) = by_slot(&stage, past).await?;
         slots::each(lacking).for_each(|slot| rows[slot] = Some(Vec::from_iter(past[slot].take())));
@@ -69,7 +66,7 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
         Reduce::Nothing => ShareOutput::TooLarge,
     };
     tracing::debug!(standing.is_round, ?has_new, ?has_past, took = ?began.elapsed(), traffic.rebuilt, "updated");
-    Ok(Updated { output, traffic })
+    Ok(Updated { touched, output, traffic })
 }
 
 /// Ends a task of a round that has read the whole input. Its tokens become a share of this box.
@@ -85,36 +82,53 @@ pub async fn found(
     let rows: BySlot = new.map(|new| Some(Vec::from_iter(new)));
     worker.caches.streams.put(standing.key, id, 0..=standing.generation, rows.clone(), touched);
     let output = reduce_slots(worker, stage, &task.ranges, &rows, standing.slots()).await?;
-    Ok(Founded { owner: stage.env.link.id(), id, ranges: task.ranges.clone(), bytes, output })
+    Ok(Founded { owner: stage.env.link.id(), id, ranges: task.ranges.clone(), bytes, touched, output })
 }
 
-/// Every batch of every cell, once: what this box holds, what a wave has brought, and the rest by pulls.
-async fn collect(
-    worker: &Shared,
-    stage: &Arc<StageState>,
-    request: &Update,
-    slots: Slots,
-    bytes: u64,
-    traffic: &mut TaskTraffic,
-) -> Outcome<Vec<Blob>> {
+fn wanted_of(stage: &StageState, request: &Update, slots: Slots, bytes: u64) -> Outcome<Wanted> {
     let link = &stage.env.link;
     let is_usable = |node| link.keeps_pace(node) && !request.stragglers.contains(&node);
-    let own_cell = stage.spec.cells.iter().position(|cell| cell.member(link.id()).is_some()).map(|cell| cell as u16);
-    let (overheard_layers, overheard) = match own_cell.filter(|_| stage.is_history()) {
-        Some(cell) => stage.overheard_layers(cell).await.map(|(layers, output)| (layers, Some(output)))?,
-        None => Default::default(),
-    };
-    let wanted = Wanted {
-        overheard_layers,
+    Ok(Wanted {
         stage: StageRef { key: stage.key, ..request.stage },
         usable: stage.spec.cells.iter().map(|cell| cell.members_where(is_usable)).collect(),
-        own_cell,
+        own_cell: stage.spec.cells.iter().position(|cell| cell.member(link.id()).is_some()).map(|cell| cell as u16),
         maps_once: request.maps_once,
         ranges: request.ranges.clone(),
         slots,
+        layers: None,
         bytes,
         is_urgent: !stage.standing()?.is_round,
-    };
+    })
+}
+
+/// Each layer of each cell that has rows in these slots, once: as some member overheard it, or else from its holders.
+async fn collect_past(history: &Arc<StageState>, request: &Update, slots: Slots) -> Outcome<Vec<Blob>> {
+    let (standing, cells) = (history.standing()?, history.spec.cells.len());
+    let bytes = request.past_bytes * u64::from(slots.count_ones()) / u64::from(standing.slots().count_ones());
+    let layers = Vec::from_iter((0..).zip(&standing.layer_slots).filter(|(_, has)| *has & slots != 0).map(|it| it.0));
+    let mut wanted = Wanted { layers: Some(vec![layers; cells]), ..wanted_of(history, request, slots, bytes)? };
+    let mut streams = Vec::new();
+    if !standing.topics.is_empty() {
+        let gatherer = Gatherer::new(history, &wanted);
+        let (overheard, lacking): (Vec<_>, Vec<_>) =
+            join_all((0..cells as u16).map(|cell| gatherer.overheard(cell))).await.into_iter().unzip();
+        tracing::debug!(lacking = lacking.iter().map(Vec::len).sum::<usize>(), "asked for overheard layers");
+        streams.extend(overheard.into_iter().flatten());
+        wanted.layers = Some(lacking);
+    }
+    let (gatherer, no_wave) = (Gatherer::new(history, &wanted), async |lacking, _: &mut _| Ok((Vec::new(), lacking)));
+    streams.extend(task::collect(history, &gatherer, wanted.own_cell, no_wave, &mut TaskTraffic::default()).await?);
+    Ok(streams)
+}
+
+/// Every batch of every cell, once: what this box holds, what a wave has brought, and the rest by pulls.
+async fn collect_new(
+    worker: &Shared,
+    stage: &Arc<StageState>,
+    request: &Update,
+    traffic: &mut TaskTraffic,
+) -> Outcome<Vec<Blob>> {
+    let wanted = wanted_of(stage, request, Slots::MAX, request.new_bytes)?;
     let gatherer = Gatherer::new(stage, &wanted);
     let wave = request.wave.and_then(|wave| stage.deferred.lock().remove(&wave));
     let (cell, wave) = match wave {
@@ -132,17 +146,7 @@ async fn collect(
             None => Ok((Vec::new(), lacking)),
         }
     };
-    let (ranges, scratch) = (request.ranges.clone(), stage.env.resources.scratch.clone());
-    let cut = OptionFuture::from(overheard.map(|output| {
-        stage.env.cpu.brief(move || {
-            let mut stream = Vec::new();
-            output.stream(&ranges, slots, &mut stream)?;
-            Outcome::Ok(scratch.keep(stream)?)
-        })
-    }));
-    let (pulled, cut) =
-        try_join(task::collect(stage, &gatherer, cell, decode, traffic), cut.map(Option::transpose)).await?;
-    Ok(pulled.into_iter().chain(cut).collect())
+    task::collect(stage, &gatherer, cell, decode, traffic).await
 }
 
 async fn by_slot(stage: &StageState, streams: Vec<Blob>) -> Outcome<([Option<Rows>; SLOTS], Slots)> {
