@@ -9,15 +9,19 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float32Type, Float64Type, Int8Type, Int16Type,
     Int32Type, Int64Type, Time64MicrosecondType, TimestampMicrosecondType,
 };
+use fearless_simd::{Level, dispatch};
 use rustc_hash::FxBuildHasher;
 
 use super::advice::{MISSING, NOT_UTF8, explain};
 use super::markers::Markers;
-use super::number::Numbers;
+use super::number::{Numbers, Shape};
 use super::rows::{self, Span};
 use super::time::{Reading, Times};
 use crate::options::Options;
 use crate::{DAY_US, excerpt};
+
+/// Copying so many bytes and cutting back is faster than copying a short cell's own length.
+const SHORT_BYTES: usize = 16;
 
 /// Every `width`th span, from `position` on.
 #[derive(Clone, Copy)]
@@ -43,7 +47,12 @@ impl<'a> Cells<'a> {
     }
 
     #[inline]
-    fn spans(self) -> impl ExactSizeIterator<Item = Span> {
+    pub fn len(self) -> usize {
+        self.spans.len() / self.width
+    }
+
+    #[inline]
+    pub fn spans(self) -> impl ExactSizeIterator<Item = Span> {
         self.spans.chunks_exact(self.width).map(move |row| row[self.position])
     }
 }
@@ -100,17 +109,17 @@ impl<'a> Column<'a> {
         let Self { field, options, numbers, .. } = *self;
         let mut times = Times::new(options);
         let array = match *field.data_type() {
-            DataType::Int8 => self.integers::<Int8Type>(),
-            DataType::Int16 => self.integers::<Int16Type>(),
-            DataType::Int32 => self.integers::<Int32Type>(),
-            DataType::Int64 => self.integers::<Int64Type>(),
+            DataType::Int8 => self.integers::<Int8Type>(i8::MAX.into(), |it| it as i8),
+            DataType::Int16 => self.integers::<Int16Type>(i16::MAX.into(), |it| it as i16),
+            DataType::Int32 => self.integers::<Int32Type>(i32::MAX.into(), |it| it as i32),
+            DataType::Int64 => self.integers::<Int64Type>(i64::MAX, |it| it),
             DataType::Float32 => self.primitive::<Float32Type>(|_| None, |cell| numbers.float(cell)),
             DataType::Float64 => self.primitive::<Float64Type>(|_| None, |cell| numbers.float(cell)),
             DataType::Decimal128(precision, scale) => {
                 let limit = 10u128.pow(precision.into());
-                let (text, shape) = (self.cells.text, numbers.usual_shape(scale as usize));
-                let usual = |span| shape?.read(text, span).map(i128::from).filter(|it| it.unsigned_abs() < limit);
-                self.primitive::<Decimal128Type>(usual, |cell| numbers.decimal(cell, scale as usize, limit))
+                let most = (limit - 1).min(i64::MAX as u128) as i64;
+                let parse = |cell| numbers.decimal(cell, scale as usize, limit);
+                self.numbers::<Decimal128Type>(scale as usize, most, i128::from, parse)
             }
             DataType::Date32 => self.primitive::<Date32Type>(|_| None, remembered(|cell| times.date(cell))),
             DataType::Time64(_) => self.primitive::<Time64MicrosecondType>(|_| None, |cell| times.time(cell)),
@@ -118,8 +127,7 @@ impl<'a> Column<'a> {
                 let (readings, nulls) = self.values(|_| None, remembered(|cell| times.timestamp(cell)))?;
                 return Ok(Converted::timestamps(&readings, nulls, field, options));
             }
-            DataType::Timestamp(..) => self
-                .primitive::<TimestampMicrosecondType>(|_| None, |cell| times.timestamp(cell).map(Reading::instant_us)),
+            DataType::Timestamp(..) => self.instants(times),
             DataType::Boolean => {
                 let (values, nulls) = self.values(|_| None, boolean)?;
                 Ok(Arc::new(BooleanArray::new(values.into(), nulls)) as ArrayRef)
@@ -161,31 +169,77 @@ impl<'a> Column<'a> {
         Ok(Converted::timestamps(&readings, self.nulls(&null_rows)?, field, options))
     }
 
-    fn integers<T: ArrowPrimitiveType<Native: TryFrom<i64> + TryFrom<i128>>>(&self) -> Result<ArrayRef, BadCell> {
-        let (text, shape) = (self.cells.text, self.numbers.usual_shape(0));
-        self.primitive::<T>(|span| shape?.read(text, span)?.try_into().ok(), |cell| self.numbers.integer(cell))
+    /// ISO times in a table without a zone.
+    #[inline(never)]
+    fn instants(&self, mut times: Times<'_>) -> Result<ArrayRef, BadCell> {
+        let mut usual = vec![0; if self.markers.is_empty() { self.cells.len() } else { 0 }];
+        let mut count = 0;
+        for (value, cell) in usual.iter_mut().zip(self.cells.iter()) {
+            let Ok(reading) = times.timestamp(cell) else { break };
+            (*value, count) = (reading.instant_us(), count + 1);
+        }
+        if count == self.cells.len() {
+            return Ok(self.array::<TimestampMicrosecondType>(usual, None));
+        }
+        let parse = |cell| times.timestamp(cell).map(Reading::instant_us);
+        self.primitive::<TimestampMicrosecondType>(|row| usual[..count].get(row).copied(), parse)
+    }
+
+    fn integers<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(
+        &self,
+        most: i64,
+        native: impl Fn(i64) -> T::Native,
+    ) -> Result<ArrayRef, BadCell> {
+        self.numbers::<T>(0, most, native, |cell| self.numbers.integer(cell))
+    }
+
+    /// Cells of the usual shape whose size is at most `most` are spared `parse`.
+    fn numbers<T: ArrowPrimitiveType>(
+        &self,
+        scale: usize,
+        most: i64,
+        native: impl Fn(i64) -> T::Native,
+        parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
+    ) -> Result<ArrayRef, BadCell> {
+        let shape = self.numbers.usual_shape(scale).filter(|_| self.markers.is_empty());
+        let Some(usual) = shape.map(|shape| shape.read_all(self.cells)) else {
+            return self.primitive::<T>(|_| None, parse);
+        };
+        let fits = |value: i64| value.unsigned_abs() <= most as u64;
+        debug_assert!(!fits(Shape::UNUSUAL));
+        let all = dispatch!(Level::new(), _ => {
+            let all_fit = usual.iter().fold(true, |all, &value| all & fits(value));
+            all_fit.then(|| Vec::from_iter(usual.iter().map(|&value| native(value))))
+        });
+        match all {
+            Some(values) => Ok(self.array::<T>(values, None)),
+            None => self.primitive::<T>(|row| fits(usual[row]).then(|| native(usual[row])), parse),
+        }
+    }
+
+    fn array<T: ArrowPrimitiveType>(&self, values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {
+        Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.field.data_type().clone()))
     }
 
     fn primitive<T: ArrowPrimitiveType>(
         &self,
-        usual: impl FnMut(Span) -> Option<T::Native>,
+        usual: impl FnMut(usize) -> Option<T::Native>,
         parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
     ) -> Result<ArrayRef, BadCell> {
         let (values, nulls) = self.values(usual, parse)?;
-        Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(self.field.data_type().clone())))
+        Ok(self.array::<T>(values, nulls))
     }
 
-    /// `usual` is a short cut for cells as programs write them. It gives what `parse` would, or nothing.
+    /// `usual` is a short cut for a row. It gives what `parse` would, or nothing.
     #[inline(never)]
     fn values<T: Default>(
         &self,
-        mut usual: impl FnMut(Span) -> Option<T>,
+        mut usual: impl FnMut(usize) -> Option<T>,
         mut parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
     ) -> Result<(Vec<T>, Option<NullBuffer>), BadCell> {
         let (mut null_rows, mut first_bad) = (Vec::new(), None);
-        let may_be_marker = !self.markers.is_empty();
         let values = self.cells.spans().enumerate().map(|(row, span)| {
-            if !may_be_marker && let Some(value) = usual(span) {
+            if let Some(value) = usual(row) {
                 return value;
             }
             let cell = span.of(self.cells.text);
@@ -213,37 +267,30 @@ impl<'a> Column<'a> {
 
     #[inline(never)]
     fn text(&self) -> Result<ArrayRef, BadCell> {
-        /// Copying a fixed size and cutting back is faster than copying a short cell's own length.
-        const STRIDE: usize = 16;
-        let Cells { text, quoting, .. } = self.cells;
-        let byte_count: u32 = self.cells.spans().map(|span| span.end - span.start).sum();
-        let (mut bytes, mut end) = (vec![0; byte_count as usize + STRIDE], 0);
-        let mut offsets = vec![0; self.cells.spans().len() + 1];
-        let (mut null_rows, mut unquoted) = (Vec::new(), Vec::new());
+        let Cells { text, quoting, width, .. } = self.cells;
+        let (mut bytes, mut offsets) = (vec![0; (self.cells.len() + 1) * SHORT_BYTES], vec![0; self.cells.len() + 1]);
+        let (mut null_rows, mut unquoted, mut row) = (Vec::new(), Vec::new(), 0);
         let is_plain = quoting == Quoting::Csv && self.markers.is_empty();
-        for (row, (span, offset)) in self.cells.spans().zip(&mut offsets[1..]).enumerate() {
-            let length = (span.end - span.start) as usize;
-            match text[span.start as usize..].first_chunk::<STRIDE>() {
-                Some(wide) if is_plain && (1..=STRIDE).contains(&length) && wide[0] > b'"' && wide[0] != b'=' => {
-                    bytes[end..][..STRIDE].copy_from_slice(wide);
-                    end += length;
-                }
-                _ => {
-                    let value = unquote(span.of(text), quoting, &mut unquoted).ok_or_else(|| BadCell {
-                        row,
-                        problem: format!("{} has a stray quote; double those inside quotes", excerpt(span.of(text))),
-                    })?;
-                    if self.is_null(value) {
-                        null_rows.push(row);
-                    } else {
-                        bytes[end..][..value.len()].copy_from_slice(value);
-                        end += value.len();
-                    }
-                }
+        loop {
+            let rest = Cells { spans: &self.cells.spans[row * width..], ..self.cells };
+            let copied = if is_plain { copy_short_texts(rest, &mut bytes, &mut offsets[row..]) } else { 0 };
+            let Some(span) = rest.spans().nth(copied) else { break };
+            row += copied;
+            let value = unquote(span.of(text), quoting, &mut unquoted).ok_or_else(|| BadCell {
+                row,
+                problem: format!("{} has a stray quote; double those inside quotes", excerpt(span.of(text))),
+            })?;
+            let value = if self.is_null(value) { &[] } else { value };
+            null_rows.extend(value.is_empty().then_some(row));
+            let (start, end) = (offsets[row] as usize, offsets[row] as usize + value.len());
+            if bytes.len() < end + SHORT_BYTES {
+                bytes.resize(2 * (end + SHORT_BYTES), 0);
             }
-            *offset = end as i32;
+            bytes[start..end].copy_from_slice(value);
+            row += 1;
+            offsets[row] = end as i32;
         }
-        bytes.truncate(end);
+        bytes.truncate(offsets[offsets.len() - 1] as usize);
         let nulls = self.nulls(&null_rows)?;
         let has_zero = memchr::memchr(0, &bytes).is_some();
         match StringArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls) {
@@ -271,12 +318,31 @@ impl<'a> Column<'a> {
         if let (Some(&row), false) = (null_rows.first(), self.field.is_nullable()) {
             return Err(BadCell { row, problem: MISSING.into() });
         }
-        let row_count = self.cells.iter().len();
+        let row_count = self.cells.len();
         let mut nulls = NullBufferBuilder::new(row_count);
         nulls.append_n_non_nulls(row_count);
         null_rows.iter().for_each(|&row| nulls.set_bit(row, false));
         Ok(nulls.finish())
     }
+}
+
+/// Copies cells for as long as they are short and bare, and there is room. `offsets` begins with where the first goes.
+/// Returns how many it copied.
+#[inline]
+fn copy_short_texts(cells: Cells<'_>, bytes: &mut [u8], offsets: &mut [i32]) -> usize {
+    let (mut end, mut count) = (offsets[0] as usize, 0);
+    for (span, offset) in cells.spans().zip(&mut offsets[1..]) {
+        let length = (span.end - span.start) as usize;
+        let (start, room) = (span.start as usize, bytes.get_mut(end..end + SHORT_BYTES));
+        let Some((wide, room)) = cells.text.get(start..start + SHORT_BYTES).zip(room) else { break };
+        if !(1..=SHORT_BYTES).contains(&length) || wide[0] <= b'"' || wide[0] == b'=' {
+            break;
+        }
+        room.copy_from_slice(wide);
+        end += length;
+        (*offset, count) = (end as i32, count + 1);
+    }
+    count
 }
 
 /// Patterns are slow to apply, but neighbouring rows share a few times, so recent results are kept.

@@ -124,7 +124,11 @@ impl CsvFile {
         let (text, header) = (self.text.ready(), &self.header);
         let mut stop = None;
         self.cells.clear();
-        let used = rows::scan(text, header.delimiter, &mut self.cells, |cells, first| {
+        // The last block may have ended between the two bytes of a line end.
+        let start = usize::from(text.starts_with(b"\n"));
+        let plain = self.sieve.plain_rows(header.delimiter);
+        let start = plain.map_or(start, |plain| plain.scan(text, start, &mut self.cells));
+        let used = rows::scan(text, start, header.delimiter, &mut self.cells, |cells, first| {
             let Err(misfit) = self.sieve.sift(text, header, cells, first) else { return ControlFlow::Continue(()) };
             stop = Some((misfit, cells[first], cells.len() - first));
             cells.truncate(first);

@@ -178,7 +178,7 @@ pub fn line_starts(text: &[u8]) -> impl Iterator<Item = usize> {
 pub fn row_at(text: &[u8], start: usize, delimiter: u8) -> Option<Vec<Span>> {
     let mut cells = Vec::new();
     if !matches!(text[start], b'\n' | b'\r') {
-        rows::scan(&text[start..], delimiter, &mut cells, |_, _| ControlFlow::Break(()));
+        rows::scan(&text[start..], 0, delimiter, &mut cells, |_, _| ControlFlow::Break(()));
     }
     let shift = start as u32;
     let cells = cells.into_iter().map(|cell| Span { start: cell.start + shift, end: cell.end + shift }).collect_vec();

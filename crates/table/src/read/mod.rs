@@ -13,6 +13,7 @@ mod number;
 mod origin;
 mod parquet;
 mod parquet_column;
+mod plain_rows;
 mod rows;
 mod sieve;
 mod time;

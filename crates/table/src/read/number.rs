@@ -1,9 +1,12 @@
 //! Reads numbers exactly. A float is rounded to the nearest one, and a float's noise is taken off a decimal.
 
+use std::hint::select_unpredictable;
 use std::str::FromStr;
 
-use super::column::Misfit;
-use super::rows::{self, Span};
+use fearless_simd::{Level, dispatch};
+
+use super::column::{Cells, Misfit};
+use super::rows;
 use crate::options::Options;
 
 const POWERS_OF_TEN: [i64; 19] = {
@@ -47,7 +50,7 @@ impl Numbers {
                 zeros: every_byte(b'0') & !mark_byte | every_byte(self.decimal_mark) & mark_byte,
                 mark_byte,
                 whole_bytes: (u64::MAX >> (8 * scale)) & !mark_byte,
-                length_min: scale + 1,
+                length_min: scale as u64 + 1,
             },
         })
     }
@@ -159,8 +162,8 @@ impl Numbers {
     }
 }
 
-/// A number of up to eight bytes after its sign, with exactly its column's places. It is read as one word, without
-/// branches on its length or sign, which no processor can predict.
+/// A number of up to eight bytes, with exactly its column's places. Each is read as one word, without branches on its
+/// length or sign, so that a vector unit reads several at once.
 #[derive(Clone, Copy)]
 pub struct Shape {
     /// The number 0 in this shape.
@@ -168,30 +171,48 @@ pub struct Shape {
     mark_byte: u64,
     /// The bytes before the mark, if there is one.
     whole_bytes: u64,
-    length_min: usize,
+    length_min: u64,
 }
 
 impl Shape {
-    /// The value in units of its last place.
+    /// Stands for a cell of any other shape. No column's range has it.
+    pub const UNUSUAL: i64 = i64::MIN;
+
+    /// The cells' values, in units of their last place.
+    pub fn read_all(self, cells: Cells<'_>) -> Vec<i64> {
+        const AT_ONCE: usize = 256;
+        let (mut values, mut words, mut lengths) = (Vec::with_capacity(cells.len()), [0; AT_ONCE], [0; AT_ONCE]);
+        dispatch!(Level::new(), _ => for spans in cells.spans.chunks(AT_ONCE * cells.width) {
+            let spans = Cells { spans, ..cells };
+            for ((word, length), span) in words.iter_mut().zip(&mut lengths).zip(spans.spans()) {
+                let bytes = cells.text.get(..span.end as usize).and_then(<[u8]>::last_chunk);
+                (*word, *length) = bytes.map_or((0, 0), |it| (u64::from_le_bytes(*it), span.end - span.start));
+            }
+            let start = values.len();
+            values.resize(start + spans.len(), 0);
+            for ((value, &word), &length) in values[start..].iter_mut().zip(&words).zip(&lengths) {
+                *value = self.read(word, length.into());
+            }
+        });
+        values
+    }
+
+    /// The cell is the last `length` bytes of `word`.
     #[inline(always)]
-    pub fn read(self, text: &[u8], cell: Span) -> Option<i64> {
-        let word = u64::from_le_bytes(*text.get(..cell.end as usize)?.last_chunk()?);
-        let is_negative = *text.get(cell.start as usize)? == b'-';
-        let length = ((cell.end - cell.start) as usize).wrapping_sub(usize::from(is_negative));
-        if !(self.length_min..=8).contains(&length) {
-            return None;
-        }
-        let digits = (word ^ self.zeros) & (u64::MAX << (64 - 8 * length));
+    fn read(self, word: u64, length: u64) -> i64 {
+        let shift = |length: u64| length.wrapping_neg().wrapping_mul(8) % 64;
+        let is_negative = (word >> shift(length)) & 0xff == u64::from(b'-');
+        let unsigned_length = length.wrapping_sub(is_negative.into());
+        let digits = (word ^ self.zeros) & (u64::MAX << shift(unsigned_length));
         let is_over_9 = (digits.wrapping_add(every_byte(0x76)) | digits) & every_byte(0x80);
-        if is_over_9 | (digits & self.mark_byte) != 0 {
-            return None;
-        }
+        let fits = (self.length_min <= unsigned_length) & (length.wrapping_sub(1) < 8);
+        let is_usual = fits & (is_over_9 | (digits & self.mark_byte) == 0);
         let digits = (digits & self.whole_bytes) << 8 | digits & !self.whole_bytes;
         // Neighbours join: digits into pairs, pairs into fours, and fours into the whole.
-        let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
-        let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
-        let units = (fours.wrapping_mul(10_000 << 32 | 1) >> 32) as i64;
-        Some(if is_negative { -units } else { units })
+        let pairs = (digits.wrapping_mul(10).wrapping_add(digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+        let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+        let units = ((fours & 0xffff) * 10_000 + (fours >> 32)) as i64;
+        select_unpredictable(is_usual, select_unpredictable(is_negative, -units, units), Self::UNUSUAL)
     }
 }
 

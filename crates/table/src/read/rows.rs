@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 /// A cell's place in the text, with its quotes and padding.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Span {
     pub start: u32,
     pub end: u32,
@@ -16,26 +16,27 @@ impl Span {
     }
 }
 
-/// Appends each row's cells, then calls `end_row` with the index of its first. That may drop cells, or stop the scan.
-/// Returns the bytes that whole rows took. LF, CRLF and CR all end a row; empty lines are left out.
+/// Appends the cells of each row from `start` on, then calls `end_row` with the index of its first. That may drop cells, or stop the scan.
+/// Returns where whole rows end. LF, CRLF and CR all end a row; empty lines are left out.
 #[inline]
 pub fn scan(
     text: &[u8],
+    start: usize,
     delimiter: u8,
     cells: &mut Vec<Span>,
     mut end_row: impl FnMut(&mut Vec<Span>, usize) -> ControlFlow<()>,
 ) -> usize {
-    let (blocks, rest) = text.as_chunks::<64>();
+    let (blocks, rest) = text[start..].as_chunks::<64>();
     let mut last_block = [0; 64];
     last_block[..rest.len()].copy_from_slice(rest);
-    let (mut row_start, mut cell_start, mut first_cell) = (0, 0, cells.len());
+    let (mut row_start, mut cell_start, mut first_cell) = (start, start, cells.len());
     let (mut quoted_cell_start, mut in_quotes) = (usize::MAX, false);
     'text: for (index, block) in blocks.iter().chain([&last_block]).enumerate() {
         let mut marks = special_bytes(block, delimiter);
         while marks != 0 {
             let offset = marks.trailing_zeros() as usize % 64;
             marks &= marks - 1;
-            let (at, byte) = (index * 64 + offset, block[offset]);
+            let (at, byte) = (start + index * 64 + offset, block[offset]);
             if byte == b'"' {
                 // A quote inside a bare cell, as in 5" pipe, is an ordinary character.
                 if quoted_cell_start == cell_start || text[cell_start..at].iter().rev().all(|&byte| byte == b' ') {

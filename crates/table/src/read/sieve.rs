@@ -1,6 +1,7 @@
 //! Tells a CSV file's rows from its other lines: blank ones, repeated headers and titles, comments and the footer.
 
 use super::header::{self, Header};
+use super::plain_rows::PlainRows;
 use super::rows::{self, Span};
 use crate::limits::FOOTER_LINES_MAX;
 use crate::options::Options;
@@ -55,6 +56,11 @@ impl Sieve {
 
     pub fn add_annotation(&mut self, first_cell: &[u8]) {
         self.annotations.push(first_cell.to_vec());
+    }
+
+    /// The lines that need no sifting, unless all do.
+    pub fn plain_rows(&self, delimiter: u8) -> Option<PlainRows<'_>> {
+        (self.plain_width > 0).then_some(PlainRows { delimiter, width: self.plain_width, is_suspect: &self.is_suspect })
     }
 
     /// Leaves the line whose cells start at `first` as a row of the header's width, or drops it.

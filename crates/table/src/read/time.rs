@@ -13,8 +13,8 @@ const INSTANTS_US: std::ops::Range<i64> = -62_135_596_800 * SECOND_US..253_402_3
 
 pub struct Times<'a> {
     options: &'a Options,
-    /// Neighbouring rows mostly share their minute, so the last `YYYY-MM-DDTHH:MM` is kept with its value.
-    last_minute: Option<([u8; 16], i64)>,
+    /// Neighbouring rows mostly share their minute, so some `YYYY-MM-DDTHH:MM` are kept with their values, by their last digit.
+    minutes: [Option<([u8; 16], i64)>; 16],
 }
 
 /// A clock's reading, in microseconds since 1970, and how far that clock is ahead of UTC, if the text says.
@@ -39,32 +39,34 @@ impl Reading {
 
 impl<'a> Times<'a> {
     pub fn new(options: &'a Options) -> Self {
-        Self { options, last_minute: None }
+        Self { options, minutes: [None; _] }
     }
 
     #[inline(always)]
     pub fn timestamp(&mut self, cell: &[u8]) -> Result<Reading, Misfit> {
-        match (&self.options.timestamp_format, self.last_minute, cell.split_first_chunk()) {
-            (None, Some((minute, minute_us)), Some((head, [b':', tens, ones, zone @ ..])))
-                if *head == minute && matches!((tens, ones, zone), (b'0'..=b'5', b'0'..=b'9', [] | b"Z")) =>
-            {
-                let second = i64::from((tens - b'0') * 10 + (ones - b'0'));
-                Ok(Reading { clock_us: minute_us + second * SECOND_US, offset_s: (!zone.is_empty()).then_some(0) })
-            }
-            _ => self.new_minute(cell),
+        if let Some((head, [b':', tens @ b'0'..=b'5', ones @ b'0'..=b'9', zone @ ..])) = cell.split_first_chunk::<16>()
+            && matches!(zone, [] | b"Z")
+            && let Some((minute, minute_us)) = &self.minutes[usize::from(head[15] % 16)]
+            && minute == head
+        {
+            let second = i64::from((tens - b'0') * 10 + (ones - b'0'));
+            return Ok(Reading { clock_us: minute_us + second * SECOND_US, offset_s: (!zone.is_empty()).then_some(0) });
         }
+        self.new_minute(cell)
     }
 
     #[inline(never)]
     fn new_minute(&mut self, cell: &[u8]) -> Result<Reading, Misfit> {
         let reading = self.reading(cell, &self.options.timestamp_format)?.checked()?;
-        if let Some((head, [b':', ..])) = cell.split_first_chunk::<16>()
+        if self.options.timestamp_format.is_none()
+            && let Some((head, [b':', ..])) = cell.split_first_chunk::<16>()
             && matches!(head[10..], [b'T' | b' ', b'0'..=b'2', b'0'..=b'9', b':', _, _])
             && head[11..13] != *b"24"
-            && self.last_minute.is_none_or(|(minute, _)| minute != *head)
+            && let kept = &mut self.minutes[usize::from(head[15] % 16)]
+            && kept.is_none_or(|(minute, _)| minute != *head)
         {
             let minute = iso_timestamp(head, None).and_then(Reading::checked);
-            self.last_minute = minute.ok().map(|minute| (*head, minute.clock_us));
+            *kept = minute.ok().map(|minute| (*head, minute.clock_us));
         }
         Ok(reading)
     }
