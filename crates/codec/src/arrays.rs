@@ -12,6 +12,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{ArrowNativeType, DataType, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
+use fearless_simd::{Level, dispatch};
 use xorcast_model::engine::{EngineError, Result};
 
 use crate::Damaged;
@@ -35,6 +36,17 @@ fn is_binary(data_type: &DataType) -> bool {
 
 fn natives<T: ArrowNativeType>(data: &ArrayData) -> impl Iterator<Item = T> {
     data.buffer::<T>(0)[..data.len()].iter().copied()
+}
+
+/// Returns whether that has cut any of them.
+fn append_low_halves(wide: &[i128], values: &mut Vec<i64>) -> bool {
+    let (start, mut cut) = (values.len(), 0);
+    values.resize(start + wide.len(), 0);
+    dispatch!(Level::new(), _ => for (value, &wide) in values[start..].iter_mut().zip(wide) {
+        *value = wide as i64;
+        cut |= (wide >> 64) as i64 ^ *value >> 63;
+    });
+    cut != 0
 }
 
 impl Lane {
@@ -75,6 +87,7 @@ impl Lane {
     fn append_numbers(&mut self, array: &ArrayRef) -> Result<()> {
         let (start, data) = (self.len(), array.to_data());
         let (data_type, values) = (array.data_type(), &mut self.values);
+        let mut has_high = false;
         let high = |value: i128| (value.wrapping_sub((value as i64).into()) >> 64) as i64;
         match (data_type, data_type.primitive_width()) {
             (DataType::Boolean, _) => values.extend(array.as_boolean().values().iter().map(i64::from)),
@@ -85,14 +98,12 @@ impl Lane {
             (_, Some(2)) => values.extend(natives::<i16>(&data).map(i64::from)),
             (_, Some(4)) => values.extend(natives::<i32>(&data).map(i64::from)),
             (_, Some(8)) => values.extend(natives::<i64>(&data)),
-            _ => values.extend(natives::<i128>(&data).map(|value| value as i64)),
+            _ => has_high = append_low_halves(&data.buffer(0)[..data.len()], values),
         }
         let is_wide = Kind::of(data_type) == Kind::Wide;
         if is_wide {
             self.high.extend(natives(&data).map(high));
-        } else if data_type.primitive_width() == Some(16)
-            && natives(&data).enumerate().any(|(row, value)| high(value) != 0 && array.is_valid(row))
-        {
+        } else if has_high && natives(&data).enumerate().any(|(row, value)| high(value) != 0 && array.is_valid(row)) {
             return Err(EngineError::Query(format!("a value overflows its type, {data_type}")));
         }
         if let Some(valid) = array.nulls() {

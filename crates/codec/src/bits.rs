@@ -60,25 +60,32 @@ impl BitWriter {
         (self.filled, self.pending, self.pending_bits) = (filled, pending, pending_bits);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, value: u64, bits: u32) {
-        if bits > STEP_BITS_MAX {
-            self.put_each([(low_bits(value, 32), 32), (value >> 32, bits - 32)].into_iter());
-        } else {
-            self.put_each([(value, bits)].into_iter());
-        }
+        if bits > STEP_BITS_MAX { self.put_long(value, bits) } else { self.put_each(std::iter::once((value, bits))) }
     }
 
+    #[inline(never)]
+    fn put_long(&mut self, value: u64, bits: u32) {
+        self.put_each([(low_bits(value, 32), 32), (value >> 32, bits - 32)].into_iter());
+    }
+
+    #[inline]
     pub fn flag(&mut self, flag: bool) -> bool {
         self.put(flag.into(), 1);
         flag
     }
 
     /// Elias gamma, for counts that are usually tiny.
+    #[inline(always)]
     pub fn count(&mut self, count: usize) {
         let extra = width(count as u64 + 1) - 1;
+        let below = low_bits(count as u64 + 1, extra);
+        if 2 * extra < STEP_BITS_MAX {
+            return self.put((below << 1 | 1) << extra, 2 * extra + 1);
+        }
         self.put(1 << extra, extra + 1);
-        self.put(low_bits(count as u64 + 1, extra), extra);
+        self.put(below, extra);
     }
 
     /// A width and then the bits below the highest, for numbers of any size.

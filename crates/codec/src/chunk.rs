@@ -57,7 +57,7 @@ impl ChunkWriter {
 
     pub fn push(&mut self, batch: &RecordBatch, chunks: Sink<'_>) -> Result<()> {
         for slice in slices(batch) {
-            self.rows.append(&self.schema, &self.kinds, &slice)?;
+            self.rows.append(&self.schema, &slice)?;
             if self.rows.bytes() >= self.sort_bytes_max {
                 self.sort(false, chunks)?;
             }

@@ -5,11 +5,14 @@ use xorcast_model::engine::Token;
 
 use crate::arrays::Rows;
 use crate::block::BlockWriter;
+use crate::bodies::Bodies;
+use crate::clock::{longest_tick, sort_by_value, split_times};
 use crate::frame::fits_head;
 use crate::groups::Groups;
 use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
 use crate::layout::{Clock, Column, Layout, PERIODS_SECONDS, Role};
+use crate::packed::Packed;
 use crate::runs::{RUN_ROWS_MAX, Runs};
 use crate::series::Sample;
 use crate::templates::Templates;
@@ -20,7 +23,6 @@ const RUN_ROWS_MEAN_MIN: usize = 3;
 const RUN_ROWS_MEAN_AMPLE: usize = 16;
 /// A run ends at the row that takes its text past this.
 const RUN_TEXT_BYTES_MAX: usize = 8 << 10;
-const COUNTED_MAX: usize = 63;
 
 pub struct Cut {
     pub runs: Runs,
@@ -32,12 +34,20 @@ pub struct Cut {
 
 /// Cuts rows, of which there must be some, in the way that suits them. Rows with different tokens never share a run.
 pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
-    cut_with(Cutter::new(rows, Vec::new(), kinds), kinds, tokens)
+    cut_with(Cutter::of_rows(rows, kinds), kinds, tokens)
 }
 
 pub fn cut_intake(rows: Intake, kinds: &[Kind]) -> Cut {
-    let (rows, templates) = rows.into_numbered();
-    cut_with(Cutter::new(rows, templates, kinds), kinds, None)
+    let (mut lanes, mut templates, len) = rows.into_numbered();
+    // The intake gives up on templates when a new one comes late.
+    for ((lane, templates), _) in
+        lanes.iter_mut().zip(&mut templates).zip(kinds).filter(|(_, kind)| **kind == Kind::Bytes)
+    {
+        if templates.is_none() {
+            (*lane, *templates) = numbered(Kind::Bytes, std::mem::replace(lane, Lane::empty()).unpack());
+        }
+    }
+    cut_with(Cutter::new((lanes, templates, len), kinds), kinds, None)
 }
 
 fn cut_with(mut cutter: Cutter, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
@@ -53,7 +63,7 @@ fn cut_with(mut cutter: Cutter, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut
     cutter.split_by_columns(&series);
     if let Some(tokens) = tokens {
         let tokens = Lane { values: tokens.iter().map(|&token| token.into()).collect(), ..Lane::default() };
-        cutter.groups.split_by(Kind::Integer, &tokens);
+        cutter.groups.split_by(Kind::Integer, &Lane::pack(tokens));
     }
     if cutter.groups.len() * RUN_ROWS_MEAN_MIN > cutter.len {
         return cutter.flat();
@@ -67,7 +77,7 @@ fn cut_with(mut cutter: Cutter, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut
 
 /// Cuts rows so that `constant` is in the head, and each run is in one minute of `time`.
 pub fn cut_by(rows: Rows, kinds: &[Kind], constant: &[usize], time: Option<usize>) -> Runs {
-    let mut cutter = Cutter::new(rows, Vec::new(), kinds);
+    let mut cutter = Cutter::of_rows(rows, kinds);
     cutter.split_by_columns(constant);
     if let Some(time) = time {
         cutter.split_by_time(time, &PERIODS_SECONDS[..1]);
@@ -75,35 +85,46 @@ pub fn cut_by(rows: Rows, kinds: &[Kind], constant: &[usize], time: Option<usize
     cutter.into_runs(constant).runs
 }
 
+/// Text as numbers, if templates fit it.
+fn numbered(kind: Kind, lane: Lane) -> (Lane<Packed>, Option<Templates>) {
+    match (kind == Kind::Bytes).then(|| Templates::fit(&lane)).flatten() {
+        Some((templates, numbers)) => (Lane::pack(numbers), Some(templates)),
+        None => (Lane::pack(lane), None),
+    }
+}
+
 struct Cutter {
     columns: Vec<Column>,
     /// Text with templates is numbers here.
-    lanes: Vec<Lane>,
+    lanes: Vec<Lane<Packed>>,
     len: usize,
     groups: Groups,
     /// The time column, with each row's period.
-    periods: Option<(usize, Lane)>,
+    periods: Option<(usize, Lane<Packed>)>,
 }
 
 impl Cutter {
-    /// Lanes that have `templates` are numbers already.
-    fn new(Rows { mut lanes, len }: Rows, mut templates: Vec<Option<Templates>>, kinds: &[Kind]) -> Self {
-        templates.resize(kinds.len(), None);
-        let columns = lanes.iter_mut().zip(kinds).zip(templates).map(|((lane, &kind), templates)| {
-            let templates = templates.or_else(|| {
-                let (templates, numbers) = (kind == Kind::Bytes).then(|| Templates::fit(lane))??;
-                *lane = numbers;
-                Some(templates)
-            });
-            Column { kind, role: Role::Body, templates }
-        });
+    fn of_rows(Rows { lanes, len }: Rows, kinds: &[Kind]) -> Self {
+        let (lanes, templates) = lanes.into_iter().zip(kinds).map(|(lane, &kind)| numbered(kind, lane)).unzip();
+        Self::new((lanes, templates, len), kinds)
+    }
+
+    /// Lanes that have `templates` are numbers.
+    fn new((lanes, templates, len): (Vec<Lane<Packed>>, Vec<Option<Templates>>, usize), kinds: &[Kind]) -> Self {
+        let columns =
+            kinds.iter().zip(templates).map(|(&kind, templates)| Column { kind, role: Role::Body, templates });
         Self { columns: columns.collect(), lanes, len, groups: Groups::whole(len), periods: None }
     }
 
     fn flat(mut self) -> Cut {
         self.columns.iter_mut().for_each(|column| column.role = Role::Head);
         let layout = Layout { columns: self.columns, is_flat: true };
-        let runs = Runs { layout, heads: self.lanes, bodies: Bytes::new(), ends: vec![0; self.len] };
+        let runs = Runs {
+            layout,
+            heads: self.lanes.into_iter().map(Lane::unpack).collect(),
+            bodies: Bytes::new(),
+            ends: vec![0; self.len],
+        };
         Cut { runs, members: (0..self.len as u32).collect(), is_crowded: false }
     }
 
@@ -123,25 +144,20 @@ impl Cutter {
     /// Takes the shortest period that leaves runs long, or hardly more of them than there are series.
     fn split_by_time(&mut self, time: usize, periods_seconds: &[i64]) {
         let Kind::Time { units_per_second } = self.columns[time].kind else { unreachable!("a timestamp column") };
-        let times = &mut self.lanes[time];
-        let runs_max = (self.len / RUN_ROWS_MEAN_AMPLE).max(self.groups.len() * 5 / 2);
-        let tick = turn_to_ticks(&mut times.values, units_per_second);
+        let (times, series) = (&mut self.lanes[time], self.groups.len());
+        let runs_max = (self.len / RUN_ROWS_MEAN_AMPLE).max(series * 5 / 2);
+        let tick = longest_tick(&times.values, units_per_second);
         for &period_seconds in periods_seconds {
             let period = period_seconds * units_per_second;
-            let periods = Lane {
-                values: periods_of(&times.values, period / tick),
-                nulls: times.nulls.clone(),
-                ..Lane::default()
-            };
-            let mut groups = self.groups.clone();
-            groups.split_by(Kind::Integer, &periods);
-            if groups.len() <= runs_max || Some(&period_seconds) == periods_seconds.last() {
-                let starts = periods.values.iter().map(|number| number.wrapping_mul(period / tick));
-                times.values.iter_mut().zip(starts).for_each(|(at, start)| *at = at.wrapping_sub(start));
+            let (numbers, ticks) = split_times(&times.values, period, tick);
+            let periods = Lane { values: numbers, nulls: times.nulls.clone(), ..Lane::empty() };
+            self.groups.split_by(Kind::Integer, &periods);
+            if self.groups.len() <= runs_max || Some(&period_seconds) == periods_seconds.last() {
                 self.columns[time].role = Role::Clock(Clock { period_seconds, period, tick });
-                (self.groups, self.periods) = (groups, Some((time, periods)));
+                (times.values, self.periods) = (ticks, Some((time, periods)));
                 return;
             }
+            self.groups.rejoin(series);
         }
     }
 
@@ -149,13 +165,12 @@ impl Cutter {
     fn into_runs(self, series: &[usize]) -> Cut {
         let Self { columns, mut lanes, groups, mut periods, .. } = self;
         let (layout, time) = (Layout { columns, is_flat: false }, periods.as_ref().map(|&(time, _)| time));
-        // The rows of a head's lane are then no longer needed, and its pages are warm.
-        let (mut of_groups, mut spare) = (Lane::many(lanes.len()), Vec::new());
+        let mut of_groups = Lane::many(lanes.len());
+        let mut take = |index: usize| std::mem::replace(&mut lanes[index], Lane::empty());
         for (index, column) in layout.heads() {
             let source = periods.take_if(|(time, _)| *time == index).map(|(_, lane)| lane);
-            let source = source.unwrap_or_else(|| std::mem::take(&mut lanes[index]));
+            let source = source.unwrap_or_else(|| take(index));
             of_groups[index].gather(column.stored_kind(), &source, groups.firsts.iter().map(|&row| row as usize));
-            spare = source.values;
         }
         let ordered = series.iter().copied().filter(|&column| layout.columns[column].stored_kind() != Kind::Bytes);
         let mut order: Vec<usize> = (0..groups.len()).collect();
@@ -164,13 +179,11 @@ impl Cutter {
         }
         let firsts = groups.firsts.clone();
         let (places, group_ends) = groups.into_places(&order);
-        for (index, column) in layout.bodies() {
-            lanes[index].scatter(column.stored_kind(), &places, &mut spare);
-        }
-        drop((places, spare));
+        let body_columns = Vec::from_iter(layout.bodies().map(|(index, column)| (index, column.stored_kind())));
+        let bodies = Bodies::new(body_columns.iter().map(|&(index, kind)| (kind, take(index))), &places);
+        drop(places);
 
-        let texts = layout.bodies().filter(|(_, column)| column.stored_kind() == Kind::Bytes);
-        let texts: Vec<&Lane> = texts.map(|(index, _)| &lanes[index]).collect();
+        let time = body_columns.iter().position(|&(index, _)| Some(index) == time);
         let (mut writer, mut run) = (BlockWriter::default(), Lane::default());
         let (mut members, mut ends, mut rows, mut start) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for group in order {
@@ -178,16 +191,16 @@ impl Cutter {
             rows.clear();
             rows.extend(span.start as u32..span.end as u32);
             if let Some(time) = time {
-                sort_by_value(&mut rows, &lanes[time].values[span.clone()]);
+                bodies.gather(time, &rows, &mut run);
+                sort_by_value(&mut rows, &run.values);
             }
             let mut rest = rows.as_slice();
             while !rest.is_empty() {
-                let (own, later) = rest.split_at(run_len(rest, &texts));
+                let (own, later) = rest.split_at(run_len(rest, &bodies));
                 writer.out.count(own.len() - 1);
-                for (index, column) in layout.bodies() {
-                    run.clear();
-                    run.gather(column.stored_kind(), &lanes[index], own.iter().map(|&row| row as usize));
-                    writer.write(column.stored_kind(), &run, 0..own.len());
+                for (column, &(_, kind)) in body_columns.iter().enumerate() {
+                    bodies.gather(column, own, &mut run);
+                    writer.write(kind, &run, 0..own.len());
                 }
                 members.push(group as u32);
                 ends.push(writer.out.align());
@@ -205,73 +218,15 @@ impl Cutter {
 }
 
 /// How many of a group's remaining rows the next run takes.
-fn run_len(rows: &[u32], texts: &[&Lane]) -> usize {
+fn run_len(rows: &[u32], bodies: &Bodies) -> usize {
     let len = rows.len().min(RUN_ROWS_MAX);
-    if texts.is_empty() {
+    if !bodies.has_text() {
         return len;
     }
     let mut bytes = 0;
     let overflows = |&row: &u32| {
-        bytes += texts.iter().map(|lane| lane.bytes_at(row as usize).len()).sum::<usize>();
+        bytes += bodies.text_bytes(row);
         bytes > RUN_TEXT_BYTES_MAX
     };
     rows[..len].iter().position(overflows).map_or(len, |last| last + 1)
-}
-
-/// A stable sort of consecutive rows, which have these values.
-fn sort_by_value(rows: &mut [u32], values: &[i64]) {
-    let first = rows[0];
-    // The seconds of a minute are counted, which takes no branch that depends on how late a row came.
-    if values.len() <= u8::MAX.into() && values.iter().fold(0, |bits, value| bits | value) as u64 <= COUNTED_MAX as u64
-    {
-        let mut next = [0_u8; COUNTED_MAX + 1];
-        values.iter().for_each(|&value| next[value as usize & COUNTED_MAX] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        for (row, &value) in (first..).zip(values) {
-            let next = &mut next[value as usize & COUNTED_MAX];
-            rows[usize::from(*next)] = row;
-            *next += 1;
-        }
-        return;
-    }
-    // Rows arrive almost in order of time, which suits an insertion sort, until it has moved too many.
-    let value = |row: u32| values[(row - first) as usize];
-    let mut moves_left = 8 * rows.len();
-    for next in 1..rows.len() {
-        let (row, mut at) = (rows[next], next);
-        while at > 0 && value(rows[at - 1]) > value(row) {
-            rows[at] = rows[at - 1];
-            at -= 1;
-        }
-        rows[at] = row;
-        match moves_left.checked_sub(next - at) {
-            Some(left) => moves_left = left,
-            None => return rows.sort_by_key(|&row| value(row)),
-        }
-    }
-}
-
-/// Turns times into counts of the longest tick that they all are multiples of, and returns that tick.
-fn turn_to_ticks(times: &mut [i64], units_per_second: i64) -> i64 {
-    // Dividing by a constant is several times faster.
-    fn divide<const TICK: i64>(times: &mut [i64], units_per_second: i64) -> Option<i64> {
-        (TICK <= units_per_second && times.iter().all(|time| time % TICK == 0)).then(|| {
-            times.iter_mut().for_each(|time| *time /= TICK);
-            TICK
-        })
-    }
-    let longest_first = [divide::<1_000_000_000>, divide::<1_000_000>, divide::<1_000>];
-    longest_first.iter().find_map(|divide| divide(times, units_per_second)).unwrap_or(1)
-}
-
-fn periods_of(ticks: &[i64], period_ticks: i64) -> Vec<i64> {
-    let (mut period, mut own_ticks) = (0, 0..0);
-    let period_of = |at: &i64| {
-        if !own_ticks.contains(at) {
-            period = at.div_euclid(period_ticks);
-            own_ticks = period.saturating_mul(period_ticks)..period.saturating_add(1).saturating_mul(period_ticks);
-        }
-        period
-    };
-    ticks.iter().map(period_of).collect()
 }

@@ -8,7 +8,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::bits::{BitReader, BitWriter};
 use crate::block::{self, BlockWriter};
-use crate::lane::{Kind, Lane};
+use crate::lane::{Kind, Lane, Numbers};
 use crate::layout::Layout;
 use crate::runs::Runs;
 use crate::{Damaged, Decoded, ensure};
@@ -32,8 +32,8 @@ thread_local! {
 }
 
 /// Whether a lane may be in the head of runs that are not flat.
-pub fn fits_head(kind: Kind, lane: &Lane) -> bool {
-    kind != Kind::Bytes || (0..lane.len()).all(|row| lane.bytes_at(row).len() <= HEAD_TEXT_BYTES_MAX)
+pub fn fits_head(kind: Kind, lane: &Lane<impl Numbers>) -> bool {
+    kind != Kind::Bytes || (0..lane.values.count()).all(|row| lane.bytes_at(row).len() <= HEAD_TEXT_BYTES_MAX)
 }
 
 pub fn compress(bytes: &[u8]) -> Vec<u8> {

@@ -6,14 +6,12 @@ use xorcast_model::engine::Result;
 
 use crate::arrays::Rows;
 use crate::lane::{Kind, Lane};
+use crate::packed::Packed;
 use crate::templates::Templates;
 
-/// A lane that grows is copied, and room that is never written costs no memory.
-const GROWTH: usize = 4;
-const RESERVED_ROWS_MAX: usize = 1 << 20;
-
 pub struct Intake {
-    rows: Rows,
+    lanes: Vec<Lane<Packed>>,
+    len: usize,
     /// For each column, the templates that its lane is numbered by.
     templates: Vec<Option<Templates>>,
     /// What the rows would take as text.
@@ -24,58 +22,59 @@ pub struct Intake {
 impl Intake {
     pub fn new(kinds: &[Kind]) -> Self {
         let templates = kinds.iter().map(|&kind| (kind == Kind::Bytes).then(Templates::default)).collect();
-        Self { rows: Rows::new(kinds.len()), templates, bytes: 0, batch: Rows::new(kinds.len()) }
+        Self {
+            lanes: kinds.iter().map(|_| Lane::empty()).collect(),
+            len: 0,
+            templates,
+            bytes: 0,
+            batch: Rows::new(kinds.len()),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rows.len == 0
+        self.len == 0
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn append(&mut self, schema: &Schema, kinds: &[Kind], batch: &RecordBatch) -> Result<()> {
+    pub fn append(&mut self, schema: &Schema, batch: &RecordBatch) -> Result<()> {
         self.batch.clear();
         self.batch.append(schema, batch)?;
-        let (known, count) = (self.rows.len, self.batch.len);
-        let columns = self.rows.lanes.iter_mut().zip(&mut self.templates);
-        for (((lane, templates), new), &kind) in columns.zip(&self.batch.lanes).zip(kinds) {
-            if lane.values.capacity() < known + count {
-                lane.values.reserve(((GROWTH - 1) * known).min(RESERVED_ROWS_MAX.saturating_sub(known)).max(count));
-            }
+        let columns = self.lanes.iter_mut().zip(&mut self.templates);
+        for ((lane, templates), new) in columns.zip(&mut self.batch.lanes) {
             if let Some(old) = templates.take() {
                 // A further template would change the earlier numbers.
-                *templates =
-                    old.clone().widen(new).filter(|(wider, _)| known == 0 || *wider == old).map(|(wider, numbers)| {
-                        lane.extend(Kind::Integer, &numbers, 0..count);
-                        wider
-                    });
-                if templates.is_some() {
+                let widened = old.clone().widen(new).filter(|(wider, _)| self.len == 0 || *wider == old);
+                if let Some((wider, mut numbers)) = widened {
+                    lane.append_lane(&mut numbers);
+                    *templates = Some(wider);
                     continue;
                 }
-                render(&old, lane);
+                *lane = Lane::pack(rendered(&old, std::mem::replace(lane, Lane::empty()).unpack()));
             }
-            lane.extend(kind, new, 0..count);
+            lane.append_lane(new);
         }
-        self.rows.len += count;
+        self.len += self.batch.len;
         self.bytes += self.batch.memory_bytes();
         Ok(())
     }
 
-    pub fn into_numbered(self) -> (Rows, Vec<Option<Templates>>) {
-        (self.rows, self.templates)
+    /// With the number of rows.
+    pub fn into_numbered(self) -> (Vec<Lane<Packed>>, Vec<Option<Templates>>, usize) {
+        (self.lanes, self.templates, self.len)
     }
 
-    pub fn into_rows(mut self) -> Rows {
-        for (lane, templates) in self.rows.lanes.iter_mut().zip(&self.templates) {
-            templates.iter().for_each(|templates| render(templates, lane));
-        }
-        self.rows
+    pub fn into_rows(self) -> Rows {
+        let lanes = self.lanes.into_iter().zip(&self.templates);
+        let lanes = lanes.map(|(lane, templates)| templates.iter().fold(lane.unpack(), |lane, it| rendered(it, lane)));
+        Rows { lanes: lanes.collect(), len: self.len }
     }
 }
 
-fn render(templates: &Templates, lane: &mut Lane) {
-    let numbers = std::mem::take(lane);
-    templates.render(&numbers, 0..numbers.len(), lane).expect("the templates gave these numbers");
+fn rendered(templates: &Templates, numbers: Lane) -> Lane {
+    let mut names = Lane::default();
+    templates.render(&numbers, 0..numbers.len(), &mut names).expect("the templates gave these numbers");
+    names
 }

@@ -2,6 +2,8 @@
 
 use std::hint::select_unpredictable;
 
+use fearless_simd::{Level, dispatch};
+
 use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, low_bits, unzigzag, width, zigzag};
 use crate::{Decoded, smooth};
 
@@ -48,13 +50,19 @@ impl IntegerWriter {
     }
 
     fn write_unscaled(&mut self, out: &mut BitWriter, values: &[i64]) {
-        self.deltas.clear();
-        self.deltas.extend(values.iter().zip(&values[1..]).map(|(a, b)| b.wrapping_sub(*a)));
+        dispatch!(Level::new(), _ => self.write_cheapest(out, values));
+    }
+
+    #[inline(always)]
+    fn write_cheapest(&mut self, out: &mut BitWriter, values: &[i64]) {
+        self.deltas.resize(values.len() - 1, 0);
+        for (delta, (a, b)) in self.deltas.iter_mut().zip(values.iter().zip(&values[1..])) {
+            *delta = b.wrapping_sub(*a);
+        }
         let deltas = &self.deltas;
         let len = deltas.len();
-        let mut samples = [deltas[0], deltas[len / 2], deltas[len - 1]];
-        samples.sort_unstable();
-        let step = samples[1];
+        let (first, last) = (deltas[0], deltas[len - 1]);
+        let step = deltas[len / 2].max(first.min(last)).min(first.max(last));
         let exceptions = deltas.iter().filter(|&&delta| delta != step).count();
         if exceptions * 16 <= len {
             return self.write_steps(out, values[0], step);
@@ -85,12 +93,22 @@ impl IntegerWriter {
         }
     }
 
+    #[inline(always)]
     fn write_steps(&mut self, out: &mut BitWriter, first: i64, step: i64) {
         out.put(STEPS, 2);
         out.signed(first);
         out.signed(step);
         self.exceptions.clear();
-        self.exceptions.extend((0..self.deltas.len()).filter(|&at| self.deltas[at] != step));
+        for (start, deltas) in (0..).step_by(64).zip(self.deltas.chunks(64)) {
+            let mut marks = 0_u64;
+            for (at, &delta) in deltas.iter().enumerate() {
+                marks |= u64::from(delta != step) << at;
+            }
+            while marks != 0 {
+                self.exceptions.push(start + marks.trailing_zeros() as usize);
+                marks &= marks - 1;
+            }
+        }
         out.positions(self.exceptions.iter().copied(), self.deltas.len());
         for &at in &self.exceptions {
             // This way round, one missing reading costs one bit.
@@ -115,6 +133,7 @@ fn common_exponent(values: &[i64]) -> u32 {
     exponent
 }
 
+#[inline(always)]
 fn steps_bits(deltas: &[i64], step: i64) -> usize {
     let exceptions = deltas.iter().filter(|&&delta| delta != step);
     let (count, widths) = exceptions
@@ -122,6 +141,7 @@ fn steps_bits(deltas: &[i64], step: i64) -> usize {
     (widths + count * (5 + width(deltas.len() as u64) - width(count.into()))) as usize
 }
 
+#[inline(always)]
 fn write_packed(out: &mut BitWriter, values: &[i64], least: i64, bits: u32, repeats: bool) {
     out.put(PACKED, 2);
     out.signed(least);
@@ -170,6 +190,11 @@ pub fn read(bits: &mut BitReader<'_>, values: &mut [i64]) -> Decoded<()> {
 }
 
 fn read_unscaled(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
+    dispatch!(Level::new(), _ => read_by_mode(bits, mode, values))
+}
+
+#[inline(always)]
+fn read_by_mode(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
     let base = bits.signed();
     values[0] = base;
     match mode {
@@ -183,6 +208,7 @@ fn read_unscaled(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Dec
     }
 }
 
+#[inline(always)]
 fn read_packed(source: &mut BitReader<'_>, least: i64, values: &mut [i64]) {
     let mut bits = *source;
     let (span_bits, repeats) = (bits.take(6) as u32 + 1, bits.flag());
@@ -205,6 +231,7 @@ fn read_packed(source: &mut BitReader<'_>, least: i64, values: &mut [i64]) {
     *source = bits;
 }
 
+#[inline(always)]
 fn read_steps(bits: &mut BitReader<'_>, mut value: i64, values: &mut [i64]) -> Decoded<()> {
     let step = bits.signed();
     let (mut exceptions, mut count) = ([0_u8; BLOCK_LEN_MAX], 0);

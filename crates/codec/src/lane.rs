@@ -46,18 +46,41 @@ impl Kind {
     }
 }
 
+/// How a [`Lane`] keeps its numbers.
+pub trait Numbers: Default {
+    fn count(&self) -> usize;
+    fn at(&self, row: usize) -> i64;
+}
+
+impl Numbers for Vec<i64> {
+    fn count(&self) -> usize {
+        self.len()
+    }
+
+    #[inline]
+    fn at(&self, row: usize) -> i64 {
+        self[row]
+    }
+}
+
 /// Some rows of one column.
-#[derive(Clone, Debug, Default)]
-pub struct Lane {
+#[derive(Clone, Debug)]
+pub struct Lane<V = Vec<i64>> {
     /// One for each row: the integer, unscaled decimal or float's bits, and 0 for NULL. For types that are none of
     /// these, use [`Lane::to_array`].
-    pub values: Vec<i64>,
+    pub values: V,
     /// The rows that are NULL, in ascending order.
     pub nulls: Vec<u32>,
     /// For [`Kind::Wide`], a number is its value plus this times 2^64.
-    pub(crate) high: Vec<i64>,
+    pub(crate) high: V,
     /// For [`Kind::Bytes`], where each value says where its row ends in here.
     pub(crate) bytes: Vec<u8>,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self::empty()
+    }
 }
 
 impl Lane {
@@ -96,26 +119,6 @@ impl Lane {
 
     pub(crate) fn memory_bytes(&self) -> usize {
         8 * (self.values.len() + self.high.len()) + 4 * self.nulls.len() + self.bytes.len()
-    }
-
-    #[inline]
-    pub(crate) fn is_null(&self, row: usize) -> bool {
-        !self.nulls.is_empty() && self.nulls.binary_search(&(row as u32)).is_ok()
-    }
-
-    pub(crate) fn nulls_in(&self, rows: &Range<usize>) -> &[u32] {
-        let before = |row: usize| self.nulls.partition_point(|&null| (null as usize) < row);
-        &self.nulls[before(rows.start)..before(rows.end)]
-    }
-
-    #[inline]
-    pub(crate) fn start_of(&self, row: usize) -> usize {
-        row.checked_sub(1).map_or(0, |previous| self.values[previous] as usize)
-    }
-
-    #[inline]
-    pub(crate) fn bytes_at(&self, row: usize) -> &[u8] {
-        &self.bytes[self.start_of(row)..self.values[row] as usize]
     }
 
     #[inline]
@@ -167,14 +170,19 @@ impl Lane {
 
     /// Appends these rows of `source`.
     #[inline]
-    pub(crate) fn gather(&mut self, kind: Kind, source: &Self, rows: impl Iterator<Item = usize> + Clone) {
+    pub(crate) fn gather(
+        &mut self,
+        kind: Kind,
+        source: &Lane<impl Numbers>,
+        rows: impl Iterator<Item = usize> + Clone,
+    ) {
         let start = self.len();
         match kind {
             Kind::Bytes => rows.clone().for_each(|row| self.push_bytes(source.bytes_at(row))),
-            _ => self.values.extend(rows.clone().map(|row| source.values[row])),
+            _ => self.values.extend(rows.clone().map(|row| source.values.at(row))),
         }
         if kind == Kind::Wide {
-            self.high.extend(rows.clone().map(|row| source.high[row]));
+            self.high.extend(rows.clone().map(|row| source.high.at(row)));
         }
         if !source.nulls.is_empty() {
             for (at, row) in (start..).zip(rows) {
@@ -185,22 +193,31 @@ impl Lane {
             }
         }
     }
+}
 
-    /// Moves each row to its place. Series arrive interleaved, so writing far apart stays in the cache where reading
-    /// far apart would not. `spare` is working space.
-    pub(crate) fn scatter(&mut self, kind: Kind, places: &[u32], spare: &mut Vec<i64>) {
-        spare.resize(places.len(), 0);
-        if kind == Kind::Bytes {
-            (0..).zip(places).for_each(|(row, &place)| spare[place as usize] = row);
-            let source = std::mem::take(self);
-            return self.gather(kind, &source, spare.iter().map(|&row| row as usize));
-        }
-        for values in [&mut self.values, &mut self.high].into_iter().filter(|values| !values.is_empty()) {
-            values.iter().zip(places).for_each(|(&value, &place)| spare[place as usize] = value);
-            std::mem::swap(values, spare);
-        }
-        self.nulls.iter_mut().for_each(|row| *row = places[*row as usize]);
-        self.nulls.sort_unstable();
+impl<V: Numbers> Lane<V> {
+    pub(crate) fn empty() -> Self {
+        Self { values: V::default(), nulls: Vec::new(), high: V::default(), bytes: Vec::new() }
+    }
+
+    #[inline]
+    pub(crate) fn is_null(&self, row: usize) -> bool {
+        !self.nulls.is_empty() && self.nulls.binary_search(&(row as u32)).is_ok()
+    }
+
+    pub(crate) fn nulls_in(&self, rows: &Range<usize>) -> &[u32] {
+        let before = |row: usize| self.nulls.partition_point(|&null| (null as usize) < row);
+        &self.nulls[before(rows.start)..before(rows.end)]
+    }
+
+    #[inline]
+    pub(crate) fn start_of(&self, row: usize) -> usize {
+        row.checked_sub(1).map_or(0, |previous| self.values.at(previous) as usize)
+    }
+
+    #[inline]
+    pub(crate) fn bytes_at(&self, row: usize) -> &[u8] {
+        &self.bytes[self.start_of(row)..self.values.at(row) as usize]
     }
 
     /// Whether two rows are the same, bit for bit.
@@ -208,8 +225,8 @@ impl Lane {
     pub(crate) fn same(&self, kind: Kind, a: usize, b: usize) -> bool {
         let same_value = match kind {
             Kind::Bytes => self.bytes_at(a) == self.bytes_at(b),
-            Kind::Wide => self.values[a] == self.values[b] && self.high[a] == self.high[b],
-            _ => self.values[a] == self.values[b],
+            Kind::Wide => self.values.at(a) == self.values.at(b) && self.high.at(a) == self.high.at(b),
+            _ => self.values.at(a) == self.values.at(b),
         };
         same_value && self.is_null(a) == self.is_null(b)
     }
@@ -219,8 +236,8 @@ impl Lane {
     pub(crate) fn fingerprint(&self, kind: Kind, row: usize) -> u64 {
         match kind {
             Kind::Bytes => xxhash_rust::xxh3::xxh3_64(self.bytes_at(row)),
-            Kind::Wide => (self.values[row] ^ self.high[row].rotate_left(32)) as u64,
-            _ => self.values[row] as u64,
+            Kind::Wide => (self.values.at(row) ^ self.high.at(row).rotate_left(32)) as u64,
+            _ => self.values.at(row) as u64,
         }
     }
 }

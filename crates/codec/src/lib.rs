@@ -14,7 +14,9 @@
 mod arrays;
 mod bits;
 mod block;
+mod bodies;
 mod chunk;
+mod clock;
 mod cut;
 mod frame;
 mod groups;
@@ -26,6 +28,7 @@ mod layout;
 mod lookup;
 mod map;
 mod merge;
+mod packed;
 mod pile;
 mod reader;
 mod record;

@@ -6,7 +6,8 @@
 use rustc_hash::FxHashMap;
 
 use crate::bits::{width, zigzag};
-use crate::lane::{Kind, Lane};
+use crate::lane::{Kind, Lane, Numbers};
+use crate::packed::Packed;
 
 /// How many of a column's values are followed through the rows, and how far.
 const PIVOTS: usize = 48;
@@ -26,7 +27,7 @@ const STARTS_MAX: usize = 4;
 type Pair = (usize, usize);
 
 pub struct Sample<'a> {
-    pub lanes: &'a [Lane],
+    pub lanes: &'a [Lane<Packed>],
     pub kinds: &'a [Kind],
     /// The columns that were text before templates made them numbers.
     pub is_name: &'a [bool],
@@ -113,8 +114,16 @@ impl Sample<'_> {
         let mut scope = None;
         loop {
             let column = trial.columns[trial.columns.len() - 1];
-            let keyed = (0..self.scope_len(&scope)).map(|at| self.keyed_row(column, &scope, at));
-            scope = Some(keyed.filter(|&(_, key)| trial.pivots.find(key).is_some()).collect());
+            let mut followed = Vec::new();
+            let mut follow = |(row, key)| followed.extend(trial.pivots.find(key).map(|_| (row, key)));
+            if scope.is_none() && self.kinds[column] == Kind::Integer {
+                self.lanes[column].values.for_each_block(|start, values| {
+                    (start..).zip(values).for_each(|(row, value)| follow((row, with_part(0, *value as u64))));
+                });
+            } else {
+                (0..self.scope_len(&scope)).for_each(|at| follow(self.keyed_row(column, &scope, at)));
+            }
+            scope = Some(followed);
             match self.trials(&trial.columns, &scope).into_iter().next() {
                 Some(finer) if finer.bits() + 16 * SAVING_BITS_MIN <= trial.bits() => trial = finer,
                 _ => return trial,
@@ -133,7 +142,8 @@ impl Sample<'_> {
         let lane = &self.lanes[column];
         let is_number = !self.is_name[column];
         is_number
-            && spread(self.len, PAIRS_MAX).filter(|&row| lane.values[row] != 0).count() * 10 < PAIRS_MAX.min(self.len)
+            && spread(self.len, PAIRS_MAX).filter(|&row| lane.values.at(row) != 0).count() * 10
+                < PAIRS_MAX.min(self.len)
     }
 
     fn scope_len(&self, scope: &Scope) -> usize {
@@ -143,8 +153,7 @@ impl Sample<'_> {
     #[inline]
     fn keyed_row(&self, column: usize, scope: &Scope, at: usize) -> (usize, u64) {
         let (row, key) = scope.as_ref().map_or((at, 0), |scope| scope[at]);
-        let own = self.lanes[column].fingerprint(self.kinds[column], row);
-        (row, (own ^ key.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        (row, with_part(key, self.lanes[column].fingerprint(self.kinds[column], row)))
     }
 
     /// Each way to add one column, best first.
@@ -187,7 +196,7 @@ impl Sample<'_> {
         let times: Vec<i64> = self
             .time
             .iter()
-            .flat_map(|&time| spread(self.len, 64).map(move |row| self.lanes[time].values[row]))
+            .flat_map(|&time| spread(self.len, 64).map(move |row| self.lanes[time].values.at(row)))
             .collect();
         let falls = times.windows(2).filter(|pair| pair[0] > pair[1]).count();
         if 8 * falls.min(times.len().saturating_sub(falls + 1)) <= times.len() / 4 {
@@ -201,8 +210,8 @@ impl Sample<'_> {
     /// Roughly what 16 rows cost, each given the other row of its pair.
     fn bits(&self, pairs: impl ExactSizeIterator<Item = Pair>) -> usize {
         let count = pairs.len().max(1);
-        let column_bits = |lane: &Lane, kind, (a, b): Pair| {
-            let distance = lane.values[a].wrapping_sub(lane.values[b]);
+        let column_bits = |lane: &Lane<Packed>, kind, (a, b): Pair| {
+            let distance = lane.values.at(a).wrapping_sub(lane.values.at(b));
             match kind {
                 Kind::Bytes if lane.bytes_at(a) == lane.bytes_at(b) => 0,
                 Kind::Bytes => 4 * lane.bytes_at(b).len().min(16) as u32,
@@ -217,6 +226,10 @@ impl Sample<'_> {
             |pair| self.lanes.iter().zip(self.kinds).map(|(lane, &kind)| column_bits(lane, kind, pair)).sum::<u32>();
         16 * pairs.map(|pair| row_bits(pair) as usize).sum::<usize>() / count
     }
+}
+
+fn with_part(key: u64, part: u64) -> u64 {
+    (part ^ key.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 /// Rows from all over, at uneven steps so as not to fall in with a cycle in the data.

@@ -67,6 +67,7 @@ impl Average {
 }
 
 /// Writes the `values` that follow `first`. `rough_shift` need only be within a bit or two of the best Rice parameter.
+#[inline(always)]
 pub fn write(out: &mut BitWriter, first: i64, values: &[i64], rough_shift: u32) {
     let jump = u64::from(JUMP_QUOTIENT) << rough_shift;
     let (mut last, mut short, mut long) = (first, Average::new(&MEMORIES[1], first), Average::new(&MEMORIES[2], first));
@@ -99,6 +100,7 @@ pub fn write(out: &mut BitWriter, first: i64, values: &[i64], rough_shift: u32) 
 }
 
 /// Fills the `values` that follow `first`.
+#[inline(always)]
 pub fn read(source: &mut BitReader<'_>, first: i64, values: &mut [i64]) -> Decoded<()> {
     let mut bits = *source;
     let gains = MEMORIES.get(bits.take(2) as usize).ok_or(Damaged)?;

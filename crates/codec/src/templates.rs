@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use fearless_simd::{Level, dispatch};
+
 use crate::bits::{BitReader, BitWriter, low_bits, word_at};
 use crate::lane::Lane;
 use crate::{Damaged, Decoded};
@@ -11,6 +13,7 @@ const TEMPLATES_MAX: usize = 8;
 const PREFIX_BYTES_MAX: usize = 32;
 /// Small enough that the numbers of all templates fit 63 bits together.
 const DIGITS_MAX: usize = 18;
+const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Template {
@@ -65,10 +68,54 @@ impl Template {
 
     /// Goes on from the end of `numbers` for as long as names fit. With one template, the loop has all of it in registers.
     fn parse_each(&self, names: &Lane, numbers: &mut Vec<i64>) {
+        self.parse_blocks(names, numbers);
         let (template, mut start) = (self.clone(), names.start_of(numbers.len()));
         let number =
             |&end: &i64| template.parse(&names.bytes, &(std::mem::replace(&mut start, end as usize)..end as usize));
         numbers.extend(names.values[numbers.len()..].iter().map_while(number));
+    }
+
+    /// The same for names of up to two words, a block at a time, so that a vector unit parses several at once. It leaves a
+    /// block in which some name does not fit.
+    fn parse_blocks(&self, names: &Lane, numbers: &mut Vec<i64>) {
+        const AT_ONCE: usize = 64;
+        let len @ 1..=16 = self.len() else { return };
+        // Sixteen bytes that end with the name of number 0, and the most by which each may differ, taken from 0x7f.
+        let (mut zero, mut slack) = ([b'0'; 16], [0x7f - 9; 16]);
+        zero[16 - len..][..self.prefix_len].copy_from_slice(self.prefix());
+        slack[..16 - self.digits].fill(0x7f);
+        let halves = |bytes: u128| [bytes as u64, (bytes >> 64) as u64];
+        let [zero, slack, mask] =
+            [u128::from_le_bytes(zero), u128::from_le_bytes(slack), u128::MAX << (128 - 8 * len)].map(halves);
+        // The first names have too few bytes before their ends.
+        while numbers.len() < names.len() && names.start_of(numbers.len()) < 16 {
+            let Some(number) =
+                self.parse(&names.bytes, &(names.start_of(numbers.len())..names.values[numbers.len()] as usize))
+            else {
+                return;
+            };
+            numbers.push(number);
+        }
+        dispatch!(Level::new(), _ => while let Some(ends) = names.values[numbers.len()..].first_chunk::<AT_ONCE>() {
+            let start = names.start_of(numbers.len());
+            let Some(bytes) = names.bytes.get(start + len - 16..start + AT_ONCE * len) else { return };
+            let (mut words, mut values, mut misfits) = ([[0; AT_ONCE]; 2], [0; AT_ONCE], 0);
+            for (row, name) in bytes.windows(16).step_by(len).take(AT_ONCE).enumerate() {
+                (words[0][row], words[1][row]) = (word_at(name, 0), word_at(name, 8));
+            }
+            for row in 0..AT_ONCE {
+                misfits |= ends[row] as u64 ^ (start + (row + 1) * len) as u64;
+                for half in 0..2 {
+                    let digits = (words[half][row] ^ zero[half]) & mask[half];
+                    misfits |= (digits | digits.wrapping_add(slack[half])) & (0x80 * EACH_BYTE);
+                    values[row] = values[row] * 100_000_000 + join_digits(digits);
+                }
+            }
+            if misfits != 0 {
+                return;
+            }
+            numbers.extend_from_slice(&values);
+        });
     }
 
     /// The number of the name at `bytes[name]`. Whole words are read, and what lies past the name is ignored.
@@ -104,14 +151,19 @@ fn eight_digits(number: u64) -> u64 {
 /// The number in a word's first `count` bytes, if they are all digits.
 #[inline(always)]
 fn parse_digits(word: u64, count: usize) -> Option<i64> {
-    const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
     let digits = (word ^ (u64::from(b'0') * EACH_BYTE)) << (64 - 8 * count);
     if (digits | digits.wrapping_add(6 * EACH_BYTE)) & (0xf0 * EACH_BYTE) != 0 {
         return None;
     }
-    let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00ff_00ff_00ff_00ff;
-    let fours = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_ffff_0000_ffff;
-    Some((fours.wrapping_mul(10_000 << 32 | 1) >> 32) as i64)
+    Some(join_digits(digits))
+}
+
+/// The number whose eight digits are these bytes, the first in the lowest.
+#[inline(always)]
+fn join_digits(digits: u64) -> i64 {
+    let pairs = digits.wrapping_mul(10).wrapping_add(digits >> 8) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+    ((fours & 0xffff) * 10_000 + (fours >> 32)) as i64
 }
 
 /// Numbers the names of its first template from 0, and those of each other one after the last.
