@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_job::{JobSpec, Series};
@@ -30,9 +31,13 @@ impl Open {
 
     /// A file from each of these boxes, over as many keys.
     async fn deliver(&mut self, origins: impl IntoIterator<Item = usize>, keys: u32) {
+        self.deliver_keys(origins, &Vec::from_iter(0..keys)).await;
+    }
+
+    async fn deliver_keys(&mut self, origins: impl IntoIterator<Item = usize>, keys: &[u32]) {
         for origin in origins {
             let rows: Vec<_> =
-                (0..ROWS_PER_FILE).map(|_| (self.rng.random_range(0..keys), self.rng.random())).collect();
+                (0..ROWS_PER_FILE).map(|_| (*keys.choose(&mut self.rng).unwrap(), self.rng.random())).collect();
             let (chunks, purpose) = (xorcast_toy::chunks(&rows), Purpose::Input { window: Window { start_unix_s: 0 } });
             let put = self.cluster.boxes[origin].vault.put_by(chunks, purpose, None, Some(Digest::of(b"topic")), false);
             self.cluster.objects.push(put.await.unwrap());
@@ -227,5 +232,27 @@ async fn a_new_coordinator_builds_on_the_rounds_of_one_that_is_lost() {
         let (stats, round_bytes) = (cluster.check(successor, "group", spec).await, 16 * ROWS_PER_FILE as u64 * 12);
         assert_eq!(counted(&stats, "reused"), 3 * round_bytes, "{stats:#?}");
         assert!(counted(&stats, "rebuilt") < round_bytes / 2, "only the lost box's rows: {stats:#?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_finds_every_earlier_row_of_the_minutes_that_are_touched() {
+    let slot_of = |key: u32| xxhash_rust::xxh3::xxh3_64(&key.to_le_bytes()) as usize % engine::SLOTS;
+    let minutes = |slots: &[usize]| Vec::from_iter((0..3000).filter(|&key| slots.contains(&slot_of(key))));
+    // With all that was overheard, with some of it, and with none.
+    for budget_bytes in [usize::MAX, 1200 << 10, 0] {
+        let mut open = Open::start(Setup { budget_bytes, rows_per_box: 0, ..SETUP }, "group").await;
+        open.deliver_keys(0..16, &minutes(&[0])).await;
+        for minute in 1..6 {
+            open.round().await;
+            open.deliver_keys(0..16, &minutes(&[minute - 1, minute])).await;
+            if minute == 1 {
+                // A clock that is ahead.
+                open.deliver_keys([9], &minutes(&[5])).await;
+            }
+        }
+        [3, 12].into_iter().for_each(|node| open.cluster.kill(node));
+        let stats = open.job().await;
+        assert!(counted(&stats, "rebuilt") > 0 && counted(&stats, "results_reused") > 0, "{stats:#?}");
     }
 }
