@@ -57,6 +57,19 @@ The job writes Parquet, because our CSV does not tell NULL from an empty text. T
 1,024 rows at a time. Parameters are spliced into the text as literals, so a job's SQL says all that it computes, and bounds
 that are parameters choose windows. The password goes in clear inside TLS, since SCRAM needs more than a token's digest.
 
+### The catalog
+
+psql's `\d TABLE` sends eight queries, and Grafana's builder lists tables and columns with array functions of PostgreSQL's own.
+
+| Option | Verdict |
+|---|---|
+| Know each tool's queries by their text | Breaks with every release of the tool, and answers no query of a user's own |
+| Real catalog tables in the engine | Every box would plan with them, and the engine would need `regclass`, collations and a dozen functions |
+| **Rewrite the query: each relation becomes a list of its rows, and each function plain SQL** | Chosen. The engine is unchanged, and filters, joins and sorts are its own |
+
+Five of the eight read a relation that is always empty here, such as `pg_policy`. They get no rows, without the rest of them being
+understood. These are the only queries that are printed from a tree, so a query of users' tables alone still reaches the engine as written.
+
 psql and psycopg are tested. Grafana is not run: the test sends what we know its macros to expand to.
 
 ## Adding a column

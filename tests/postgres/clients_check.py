@@ -41,6 +41,8 @@ def setUpModule() -> None:
     unittest.addModuleCleanup(xorcast, "cluster down")
     xorcast("cluster up --segments 1 --nodes-per-segment 5")
     xorcast("table create --schema r.sql")
+    (ROOT / "s.sql").write_text('SELECT meter, count(*) AS "It\'s" FROM r GROUP BY 1')
+    xorcast("schedule set --name my-load --sql s.sql")
     xorcast("ingest --node n001 --table r --window 2027-01-05T10:00Z --receipt receipt r.csv")
 
 
@@ -78,9 +80,20 @@ class Psql(unittest.TestCase):
     def test_queries(self) -> None:
         self.assertEqual(psql(f"SELECT meter, sum(kwh) FROM r WHERE {WINDOW} GROUP BY 1"), "a|4.000\nit's|NULL\n")
         self.assertEqual(psql("SELECT '', NULL, 'é;'; /* ; */ SELECT 1 AS a, 2 AS a"), "|NULL|é;\n1|2\n")
-        self.assertEqual(psql("SHOW TABLES"), "r\n")
+        self.assertEqual(psql("SHOW TABLES"), "r\nresults.my-load\n")
         self.assertIn("kwh|DECIMAL(9, 3)|YES\n", psql("DESCRIBE r"))
         self.assertEqual(psql("SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM r"), "SET\n3\n")
+
+    def test_listing_tables_and_columns(self) -> None:
+        for command in [r"\d", r"\dt"]:
+            self.assertEqual(psql(command), "public|r|table|xorcast\nresults|my-load|table|xorcast\n")
+        self.assertRegex(psql(r"\dt+ results.*"), r"^results\|my-load\|table\|xorcast\|permanent\|[^\n]*\n$")
+        self.assertEqual(psql(r"\dn"), "public|xorcast\nresults|xorcast\n")
+        self.assertEqual(psql(r"\d r"), "meter|text|||\nts|timestamp without time zone|||\nkwh|numeric(9,3)|||\n")
+        self.assertRegex(psql(r'\d+ results."my-load"'), r"(?s)^meter\|text.*It's\|bigint.*boolean\|\|not null")
+        self.assertIn("Did not find", psql(r"\d nothing"))
+        self.assertIn("ERROR", psql("SELECT count(*) FROM pg_index"))
+        self.assertRegex(psql("SELECT * FROM pg_catalog.pg_locks"), "^ERROR.*pg_locks")
 
     def test_refusals_leave_the_session_usable(self) -> None:
         for sql, words in [
@@ -213,6 +226,30 @@ class Psycopg(unittest.TestCase):
                     ),
                 ]:
                     self.assertEqual(connection.execute(sql, binary=binary).fetchall(), rows)
+
+    def test_grafanas_query_builder(self) -> None:
+        """The constructs with which it lists tables and columns."""
+        path = "string_to_array(current_setting('search_path'), ',')"
+        is_on_path = f"""quote_ident(table_schema) IN (
+            SELECT CASE WHEN trim(p[n]) = '"$user"' THEN user ELSE trim(p[n]) END
+            FROM generate_series(array_lower({path}, 1), array_upper({path}, 1)) AS n, {path} p)"""
+        tables = f"""SELECT CASE WHEN {is_on_path} THEN '' ELSE quote_ident(table_schema) || '.' END
+                || quote_ident(table_name) AS "table" FROM information_schema.tables
+            WHERE quote_ident(table_schema) NOT IN ('pg_catalog') ORDER BY CASE WHEN {is_on_path} THEN 0 ELSE 1 END, 1"""
+        columns = f"""SELECT quote_ident(column_name) AS "column", data_type AS "type" FROM information_schema.columns
+            WHERE CASE WHEN array_length(parse_ident(%(table)s), 1) = 2
+                THEN quote_ident(table_schema) = (parse_ident(%(table)s))[1]
+                    AND quote_ident(table_name) = (parse_ident(%(table)s))[2]
+                ELSE quote_ident(table_name) = %(table)s AND {is_on_path} END"""
+        with connect() as connection:
+            self.assertEqual(connection.execute("SELECT extversion FROM pg_extension WHERE extname = 'x'").fetchall(), [])
+            self.assertEqual(connection.execute(tables).fetchall(), [("r",), ('results."my-load"',)])
+            self.assertCountEqual(
+                connection.execute(columns, {"table": "r"}).fetchall(),
+                [("meter", "text"), ("ts", "timestamp without time zone"), ("kwh", "numeric")],
+            )
+            of_results = connection.execute(columns, {"table": 'results."my-load"'}).fetchall()
+            self.assertCountEqual([it[0] for it in of_results], ["meter", '"It\'s"', "window_start", "provisional"])
 
 
 if __name__ == "__main__":

@@ -137,6 +137,7 @@ pub struct Column {
     pub name: String,
     /// As `CREATE TABLE` spells it.
     pub sql_type: String,
+    pub is_nullable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

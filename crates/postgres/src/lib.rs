@@ -1,5 +1,6 @@
 //! Answers queries over the PostgreSQL protocol, read-only. Each statement is one query of [`xorcast_node::Node`].
 
+mod catalog;
 mod connection;
 mod handlers;
 mod held;

@@ -29,7 +29,7 @@ type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 type Writer<'a> = Box<dyn Fn(usize, &mut BytesMut) -> Outcome<()> + 'a>;
 
 pub fn text_column(name: &str) -> Column {
-    Column { name: name.to_owned(), sql_type: "VARCHAR".into() }
+    Column { name: name.to_owned(), sql_type: "VARCHAR".into(), is_nullable: false }
 }
 
 pub fn fields(columns: &[Column], format: &Format) -> PgWireResult<Vec<FieldInfo>> {
@@ -49,7 +49,7 @@ pub fn fields(columns: &[Column], format: &Format) -> PgWireResult<Vec<FieldInfo
 }
 
 /// What PostgreSQL lacks, or Parquet does, is sent as text.
-fn type_of(sql_type: &str) -> Type {
+pub fn type_of(sql_type: &str) -> Type {
     match sql_type.split('(').next().unwrap_or_default() {
         "BOOLEAN" => Type::BOOL,
         "TINYINT" | "UTINYINT" | "SMALLINT" => Type::INT2,

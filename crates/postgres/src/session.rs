@@ -17,7 +17,7 @@ use xorcast_node::{Answer, api};
 use crate::held::Held;
 use crate::settings::Settings;
 use crate::statement::{Statement, Text};
-use crate::{SESSIONS_MAX, Server, code, fatal, refusal, rows};
+use crate::{SESSIONS_MAX, Server, catalog, code, fatal, refusal, rows};
 
 pub struct Session {
     server: Arc<Server>,
@@ -75,8 +75,9 @@ impl Session {
         Ok(self.server.tokens.admit(token, Role::Analyst).map_err(refusal)?.name)
     }
 
-    fn sql(&self, text: &Text, values: &[String]) -> PgWireResult<String> {
-        text.fill(values, &self.settings.lock().now)
+    async fn sql(&self, text: &Text, values: &[String]) -> PgWireResult<String> {
+        let sql = text.fill(values, &self.settings.lock().now)?;
+        catalog::resolve(sql, &self.server.node).await
     }
 
     pub async fn describe(
@@ -87,9 +88,10 @@ impl Session {
     ) -> PgWireResult<Vec<FieldInfo>> {
         self.caller()?;
         match statement {
-            Statement::Query(text) => {
-                rows::fields(&self.server.node.columns_of(&self.sql(text, values)?).await.map_err(refusal)?, format)
-            }
+            Statement::Query(text) => rows::fields(
+                &self.server.node.columns_of(&self.sql(text, values).await?).await.map_err(refusal)?,
+                format,
+            ),
             Statement::Show(name) => rows::fields(&[rows::text_column(name)], format),
             _ => Ok(Vec::new()),
         }
@@ -104,7 +106,7 @@ impl Session {
     ) -> PgWireResult<(Response, Vec<String>)> {
         let who = self.caller()?;
         match statement {
-            Statement::Query(text) => self.query(&who, self.sql(text, values)?, format).await,
+            Statement::Query(text) => self.query(&who, self.sql(text, values).await?, format).await,
             Statement::Show(name) => {
                 let value = self.settings.lock().now.get(name)?;
                 Ok((

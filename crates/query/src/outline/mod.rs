@@ -39,11 +39,15 @@ pub fn of(query: &Query, all_tables: &[String]) -> Result<Outline> {
         _ => query.sql.clone(),
     };
     let SqlPlan { query: compiled, output, .. } = plan(&sql)?;
-    let column = |field: &FieldRef| Column { name: field.name().clone(), sql_type: type_name(field.data_type()) };
+    let column = |(field, planned): (&FieldRef, &FieldRef)| Column {
+        name: field.name().clone(),
+        sql_type: type_name(field.data_type()),
+        is_nullable: planned.is_nullable(),
+    };
     let named = query.tables.iter().map(|table| table.name.as_str()).zip(&tables).collect();
     Ok(Outline {
         sql,
-        columns: output.fields().iter().map(column).collect(),
+        columns: output.fields().iter().zip(compiled.plan.schema().fields()).map(column).collect(),
         scans: bounds::scans(&compiled.plan, &named).map_err(invalid)?,
         tables: compiled.tables,
     })
