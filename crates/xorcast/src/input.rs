@@ -121,6 +121,12 @@ pub fn boxes_needed<'a>(files: impl IntoIterator<Item = &'a InputFile>) -> u16 {
     files.into_iter().filter_map(|file| file.owner).map(|owner| owner.0 + 1).max().unwrap_or(0)
 }
 
+/// The text of a receipt that names these files.
+pub fn receipt_for(files: &[InputFile]) -> Result<String> {
+    let line = |file: &InputFile| Ok(format!("{}  {}\n", sha256_of(&file.path)?, file.name));
+    if files.is_empty() { Ok("none\n".to_owned()) } else { files.iter().map(line).collect() }
+}
+
 /// Each box's files. A file without an owner goes to the box that has the fewest bytes so far.
 pub fn deal(files: &[InputFile], boxes: usize) -> Result<Vec<Vec<InputFile>>> {
     let mut dealt = vec![(0, Vec::new()); boxes];

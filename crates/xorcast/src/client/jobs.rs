@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use reqwest::Method;
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{Digest, wire};
-use xorcast_node::api::{Job, JobState, Missing, Status, Submit};
+use xorcast_node::api::{Job, JobState, Missing, ResultQuery, ScheduleResult, Status, Submit};
 use xorcast_node::{Error, ErrorKind};
 
 use super::{Client, PATIENCE, json, send};
@@ -23,6 +23,8 @@ const WAITING_PATIENCE: Duration = Duration::from_secs(120);
 const STALL_MAX: Duration = Duration::from_secs(3);
 /// For a shorter output it is not worth asking which box to read it through.
 const SHARED_OUTPUT_BYTES_MIN: u64 = 64 << 10;
+/// Several hedges fall inside one wait, so several boxes are always watching for the result.
+const ONE_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -50,6 +52,20 @@ impl Client {
         match &job.reason {
             Some(reason) => Err(Error::new(ErrorKind::NotNow, format!("job {:?} failed: {reason}", job.job_id)).into()),
             None => Ok(job),
+        }
+    }
+
+    pub async fn await_result(&self, mut query: ResultQuery, wait: Duration) -> Result<Job> {
+        let began = Instant::now();
+        loop {
+            query.wait_ms = wait.saturating_sub(began.elapsed()).min(ONE_WAIT_MAX).as_millis() as u64;
+            match self.get::<ScheduleResult>("/v1/result", &query).await {
+                Err(error) if error.kind == ErrorKind::NotNow && began.elapsed() < wait => {}
+                Err(error) if error.kind == ErrorKind::Unavailable && began.elapsed() < wait => {
+                    sleep(ONE_WAIT_MAX / 10).await
+                }
+                outcome => return Ok(outcome?.job),
+            }
         }
     }
 

@@ -4,21 +4,31 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::future::{try_join, try_join_all};
 use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 use xorcast_net::Airtime;
-use xorcast_node::api::{Job, JobState, Phase};
+use xorcast_node::api::{
+    CreateTable, DropTable, Job, JobState, Phase, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table,
+};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, Fault, GridArgs, TemporaryCluster};
 use crate::exit::print;
 use crate::files::{sha256_of, temporary_folder};
 use crate::generate::{Recipe, Workload, count};
+use crate::host::now_unix_ms;
+use crate::input;
 use crate::progress::{Step, bytes};
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs, WINDOW};
 
 const PHASE_POLL: Duration = Duration::from_millis(5);
 const LINES_SHOWN: usize = 3;
+const SCHEDULE: &str = "load";
+/// The schedule's window stays open for so many times what the first ingest took, and so many seconds more.
+const OPEN_INGESTS: f64 = 2.0;
+const OPEN_S_MIN: f64 = 4.0;
+const RESULT_WAIT_MAX: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 #[command(after_help = "The demo's grid is small and slow: 2 segments of 12 boxes at 20 Mbit/s, with -r 3 and -s 3.")]
@@ -78,13 +88,14 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     task.create_tables(&client).await?;
     let step = Step::begin(format_args!("Ingesting {} files", task.files().count()));
     let rows = task.ingest(&client, boxes, &step).await?;
-    step.end();
+    let ingest_s = step.end();
     let ingest_bytes = cluster.total_airtime().await?.ingest;
 
     let expected_sha256 = sha256_of(&output)?;
     let mut stage = Stage { cluster: &mut cluster, client, task: &task, output: &output, expected_sha256 };
     let plain = stage.run("plain shuffle", Shuffle::Plain, false).await?;
     let coded = stage.run("coded shuffle", Shuffle::Coded, false).await?;
+    let standing = stage.run_standing(ingest_s).await?;
     let wounded = stage.run("coded shuffle, a box killed", Shuffle::Coded, true).await?;
 
     let csv_bytes = bytes(task.files().map(|file| file.bytes).sum());
@@ -97,7 +108,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
         format!("  {:<36}{:>8}{:>18}{:>14}", "", "seconds", "shuffle airtime", "all airtime"),
     ];
     let shuffled = |airtime: &Airtime| airtime.coded + airtime.plain;
-    for Outcome { label, seconds, airtime } in [&plain, &coded, &wounded] {
+    for Outcome { label, seconds, airtime } in [&plain, &coded, &wounded, &standing] {
         let (shuffle, all) = (bytes(shuffled(airtime)), bytes(airtime.total()));
         lines.push(format!("  {label:<36}{seconds:>8.2}{shuffle:>18}{all:>14}"));
     }
@@ -105,9 +116,13 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     lines.push(format!(
         "\nThe plain shuffle took {gain:.1} times the airtime of the coded one, counting rows that cross segments."
     ));
+    lines.push(
+        "The standing job is a schedule. It worked on 14 minutes of files while its window was open. Its figures count \
+         from\nthe close, and include ingesting the last minute's."
+            .into(),
+    );
     let text = std::fs::read_to_string(&output)?;
-    lines
-        .push(format!("All three results are byte-identical to the reference run's {} lines:\n", text.lines().count()));
+    lines.push(format!("All four results are byte-identical to the reference run's {} lines:\n", text.lines().count()));
     lines.extend(text.lines().take(LINES_SHOWN).map(|line| format!("  {line}")));
     print(lines.join("\n"))
 }
@@ -133,8 +148,49 @@ impl Stage<'_> {
         let job = step.during(self.client.wait(job)).await?;
         let seconds = step.end();
         let airtime = self.cluster.total_airtime().await?.since(&before);
+        self.check(job, Outcome { label, seconds, airtime }).await
+    }
+
+    /// Makes the table anew, with a first window that lasts from 1970 until its early files have been worked on.
+    async fn run_standing(&self, ingest_s: f64) -> Result<Outcome> {
+        let (client, (table, files)) = (&self.client, &self.task.tables[0]);
+        let dealt = input::deal(files, self.cluster.state.nodes.len())?;
+        let receipts = dealt.iter().map(|files| input::receipt_for(files)).collect::<Result<Vec<_>>>()?;
+        let split = |mut files: Vec<_>| (Vec::from_iter(files.pop()), files);
+        let (last, early): (Vec<_>, Vec<_>) = dealt.into_iter().map(split).unzip();
+
+        let step = Step::begin("Ingesting again, into a schedule's open window");
+        let close_unix_s = now_unix_ms() / 1000 + (OPEN_INGESTS * ingest_s + OPEN_S_MIN) as i64;
+        client.post::<()>("/v1/table/drop", &DropTable { table: table.name.clone(), created_at: None }).await?;
+        let statement = format!("{} WITH (window_seconds = {close_unix_s})", table.definition);
+        client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
+        let (sql, from) = (self.task.sql.clone(), Some(WINDOW.to_string()));
+        let schedule = SetSchedule { name: SCHEDULE.into(), sql, from, ..Default::default() };
+        client.post::<Schedule>("/v1/schedules", &schedule).await?;
+        client.ingest_dealt(&table.name, WINDOW, &early, |done, total| step.show_share(done, total)).await?;
+        step.end();
+        let until_close = Duration::from_millis((close_unix_s * 1000 - now_unix_ms()).try_into().unwrap_or(0));
+        let step = Step::begin("Waiting for the close");
+        step.during(tokio::time::sleep(until_close)).await;
+        step.end();
+
+        let before = self.cluster.total_airtime().await?;
+        let step = Step::begin("Ingesting the last files, and finishing the standing job");
+        let boxes = self.cluster.state.nodes.iter().zip(receipts);
+        let vouch = try_join_all(boxes.map(|(node, text)| client.send_receipt(&node.name, &table.name, WINDOW, text)));
+        step.during(try_join(vouch, client.ingest_dealt(&table.name, WINDOW, &last, |_, _| ()))).await?;
+        let query = ResultQuery { schedule: SCHEDULE.into(), ..Default::default() };
+        let job = step.during(client.await_result(query, RESULT_WAIT_MAX)).await?;
+        let seconds = step.end();
+        let airtime = self.cluster.total_airtime().await?.since(&before);
+        client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: SCHEDULE.into() }).await?;
+        self.check(job, Outcome { label: "standing job, from the close".into(), seconds, airtime }).await
+    }
+
+    async fn check(&self, job: Job, outcome: Outcome) -> Result<Outcome> {
+        let label = &outcome.label;
         let report = self.client.fetch(job, self.output).await?;
         ensure!(report.output_sha256 == self.expected_sha256, "the result ({label}) differs from the reference run");
-        Ok(Outcome { label, seconds, airtime })
+        Ok(outcome)
     }
 }

@@ -1,23 +1,16 @@
 //! `xorcast schedule`.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::ErrorKind;
-use xorcast_node::api::{
-    Backfill, Backfilled, Job, RemoveSchedule, ResultQuery, Schedule, ScheduleResult, SetSchedule,
-};
+use xorcast_node::api::{Backfill, Backfilled, RemoveSchedule, ResultQuery, Schedule, SetSchedule};
 
 use super::{ClusterArg, FormatArg, ReportArg};
-use crate::client::Client;
 use crate::exit::{bad_input, print};
 use crate::files::read_text;
-
-/// Several hedges fall inside one wait, so several boxes are always watching for the result.
-const ONE_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -154,7 +147,7 @@ pub async fn execute(command: Command) -> Result<()> {
             report.check_with(&output)?;
             let (client, window) = (cluster.client()?, window.map(|window| window.to_string()));
             let query = ResultQuery { schedule: name, window, provisional, after, wait_ms: 0, shares: Some(false) };
-            let mut fetched = client.fetch(await_result(&client, query, wait).await?, &output).await?;
+            let mut fetched = client.fetch(client.await_result(query, wait).await?, &output).await?;
             // The estimate comes after the output, and does not hold back a caller who only waits for a final one.
             if fetched.missing.is_none() && (wait.is_zero() || report.is_wanted()) {
                 fetched.missing = Some(client.get("/v1/job/missing", &[("id", &fetched.job.job_id)]).await?);
@@ -166,20 +159,6 @@ pub async fn execute(command: Command) -> Result<()> {
 
 fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
-}
-
-async fn await_result(client: &Client, mut query: ResultQuery, wait: Duration) -> Result<Job> {
-    let began = Instant::now();
-    loop {
-        query.wait_ms = wait.saturating_sub(began.elapsed()).min(ONE_WAIT_MAX).as_millis() as u64;
-        match client.get::<ScheduleResult>("/v1/result", &query).await {
-            Err(error) if error.kind == ErrorKind::NotNow && began.elapsed() < wait => {}
-            Err(error) if error.kind == ErrorKind::Unavailable && began.elapsed() < wait => {
-                tokio::time::sleep(ONE_WAIT_MAX / 10).await
-            }
-            outcome => return Ok(outcome?.job),
-        }
-    }
 }
 
 fn announce_backfill(Backfilled { windows, provisional_windows, expired_windows }: Backfilled) -> Result<()> {

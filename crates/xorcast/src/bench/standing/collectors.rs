@@ -18,8 +18,8 @@ use super::clock::Close;
 use super::events::{Event, Events};
 use crate::bench::Args;
 use crate::cluster::Cluster;
-use crate::files::{name_of, sha256_of};
-use crate::input::{InputFile, deal};
+use crate::files::name_of;
+use crate::input::{InputFile, deal, receipt_for};
 
 pub const WINDOW: Window = Window { start_unix_s: 0 };
 
@@ -51,13 +51,8 @@ impl Collector {
         let grid = cluster.config.network.grid();
         let dealt = deal(files, grid.members.len())?.into_iter().zip(grid.members.values());
         let here: Vec<_> = dealt.filter(|(_, member)| cluster.state.position(&member.name).is_ok()).collect();
-        let line = |file: &InputFile| Ok(format!("{}  {}\n", sha256_of(&file.path)?, name_of(&file.path)));
-        let receipt = |files: &[InputFile]| match files {
-            [] => anyhow::Ok("none\n".to_owned()),
-            files => files.iter().map(line).collect(),
-        };
         let collector =
-            |files: Vec<_>, node: &str| Ok(Self { node: node.to_owned(), receipt: receipt(&files)?, files });
+            |files: Vec<_>, node: &str| Ok(Self { node: node.to_owned(), receipt: receipt_for(&files)?, files });
         here.into_par_iter().map(|(files, member)| collector(files, &member.name)).collect()
     }
 }
