@@ -1,21 +1,23 @@
 //! A member's part in one wave: build its streams, send its XORs, decode the others'.
 
+mod state;
+
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{join_all, try_join};
+use futures::future::{AbortHandle, Abortable, join_all, try_join};
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 use xorcast_coding::{Decoder, Gap, Mask, Schedule, SideInformation, encode};
 use xorcast_model::{Digest, NodeId, Shuffle, wire};
 use xorcast_net::{Class, SPRAY_BYTES_MAX};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::state::{Input, State, Step};
 use super::lengths::offer;
 use super::stage::StageState;
 use super::streams::Streams;
@@ -31,7 +33,7 @@ const PACKETS_QUEUED_MAX: usize = 3000;
 /// A stage has two waves under way. Others have lost their coordinator, and only hold memory.
 const OPEN_WAVES_MAX: usize = 3;
 /// How long after its own part a member expects a wave to go on, if nobody says that it is over.
-const UNLED_TIME_MAX: Duration = Duration::from_millis(700);
+const CLOSE_WAIT_MAX: Duration = Duration::from_millis(700);
 const GO_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Tag = [u8; TAG_BYTES];
@@ -47,16 +49,9 @@ pub struct Waves(Mutex<BTreeMap<Tag, Arc<Wave>>>);
 
 struct Wave {
     order: WaveOrder,
-    held_lengths: OnceLock<Vec<u32>>,
-    lengths: Mutex<Option<oneshot::Sender<Lengths>>>,
-    begun: CancellationToken,
-    load: SetOnce<Load>,
+    state: watch::Sender<State>,
     packets: mpsc::Sender<Packet>,
-    on_air: CancellationToken,
-    sent: CancellationToken,
-    closed: CancellationToken,
-    lagging: OnceLock<Mask>,
-    task_cancelled: CancellationToken,
+    task: AbortHandle,
 }
 
 /// What a wave's packets brought for this box's task.
@@ -80,42 +75,42 @@ impl Waves {
     }
 
     pub fn held_lengths(&self, id: WaveId) -> Outcome<Vec<u32>> {
-        self.get(id).and_then(|wave| wave.held_lengths.get().cloned()).ok_or_else(not_open)
+        match &*self.get(id).ok_or_else(not_open)?.state.borrow() {
+            State::Offered(lengths) => Ok(lengths.clone()),
+            _ => Err(not_open()),
+        }
     }
 
     pub async fn go(&self, go: Go) -> Outcome<Load> {
         let wave = self.get(go.wave).ok_or_else(not_open)?;
-        if wave.lengths.lock().take().is_some_and(|waiting| waiting.send(go.lengths).is_ok()) {
-            wave.begun.cancel();
-        }
-        wave.sent.run_until_cancelled(wave.load.wait()).await;
-        wave.load.get().copied().ok_or_else(|| Failure::of_box("the wave was abandoned"))
+        wave.handle(Input::Go(go.lengths));
+        wave.until(State::is_planned).await;
+        wave.step().and_then(Step::load).ok_or_else(|| Failure::of_box("the wave was abandoned"))
     }
 
     pub async fn drain(&self, id: WaveId) -> bool {
         let Some(wave) = self.get(id) else { return false };
         // Calls are not ordered, so `Go` may still be on its way.
-        if timeout(GO_WAIT_MAX, wave.begun.cancelled()).await.is_ok() {
-            wave.sent.cancelled().await;
+        if timeout(GO_WAIT_MAX, wave.until(State::is_decided)).await.is_ok() {
+            wave.until(State::sends_no_more).await;
         }
-        wave.begun.is_cancelled()
+        wave.step().is_some()
     }
 
-    pub fn close(&self, close: Close) -> bool {
-        self.get(close.wave).is_some_and(|wave| {
-            wave.lagging.get_or_init(|| close.lagging);
-            wave.close();
-            wave.begun.is_cancelled()
+    pub fn close(&self, Close { wave, lagging }: Close) -> bool {
+        self.get(wave).is_some_and(|wave| {
+            wave.handle(Input::Close { lagging });
+            wave.step().is_some()
         })
     }
 
-    /// Closes a stage's waves for a new coordinator, in case their leads were lost with the old one.
+    /// Closes a stage's waves for a new coordinator, in case their delegates were lost with the old one.
     pub async fn close_all(&self, stage: Digest) {
         let waves: Vec<_> = self.0.lock().values().filter(|wave| wave.order.stage.key == stage).cloned().collect();
         let see_out = |wave: Arc<Wave>| async move {
-            if wave.begun.is_cancelled() {
-                wave.sent.cancelled().await;
-                drop(timeout(UNLED_TIME_MAX, wave.closed.cancelled()).await);
+            if wave.step().is_some() {
+                wave.until(State::sends_no_more).await;
+                drop(timeout(CLOSE_WAIT_MAX, wave.until(State::is_over)).await);
             }
             wave.close();
         };
@@ -123,7 +118,7 @@ impl Waves {
     }
 
     pub fn cancel_task(&self, id: WaveId) {
-        self.get(id).inspect(|wave| wave.task_cancelled.cancel());
+        self.get(id).inspect(|wave| wave.task.abort());
     }
 
     /// A packet that is late, or finds its wave's queue full, counts as lost.
@@ -142,7 +137,7 @@ impl Waves {
         }
         let is_rival =
             |other: &&Arc<Wave>| other.order.stage.key == wave.order.stage.key && other.order.cell == wave.order.cell;
-        let open: Vec<_> = waves.values().filter(is_rival).filter(|other| !other.closed.is_cancelled()).collect();
+        let open: Vec<_> = waves.values().filter(is_rival).filter(|other| !other.state.borrow().is_over()).collect();
         if open.len() >= OPEN_WAVES_MAX {
             let oldest =
                 open.iter().min_by_key(|other| (other.order.id.attempt == wave.order.id.attempt, other.order.id));
@@ -154,9 +149,28 @@ impl Waves {
 }
 
 impl Wave {
+    fn handle(&self, input: Input) {
+        self.state.send_modify(|state| state.handle(input));
+    }
+
+    fn step(&self) -> Option<Step> {
+        self.state.borrow().step()
+    }
+
+    async fn until(&self, has_come: fn(&State) -> bool) {
+        drop(self.state.subscribe().wait_for(has_come).await);
+    }
+
+    async fn agreed_lengths(&self) -> Result<Arc<Lengths>, LeftOut> {
+        self.until(State::is_decided).await;
+        match &*self.state.borrow() {
+            State::Begun(lengths, _) => Ok(lengths.clone()),
+            _ => Err(LeftOut),
+        }
+    }
+
     fn close(&self) {
-        self.lengths.lock().take();
-        self.closed.cancel();
+        self.handle(Input::Close { lagging: 0 });
     }
 }
 
@@ -165,7 +179,7 @@ struct Listing(Arc<Shared>, Arc<Wave>);
 
 impl Drop for Listing {
     fn drop(&mut self) {
-        self.1.sent.cancel();
+        self.1.close();
         self.0.waves.0.lock().remove(&tag(self.1.order.id));
     }
 }
@@ -175,20 +189,8 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
     let member = stage.own_member(order.cell)?;
     stage.input(order.cell, None).await?.check_fit()?;
 
-    let ((give_lengths, agreed), (packets, queue)) = (oneshot::channel(), mpsc::channel(PACKETS_QUEUED_MAX));
-    let wave = Arc::new(Wave {
-        order,
-        held_lengths: OnceLock::new(),
-        lengths: Mutex::new(Some(give_lengths)),
-        begun: CancellationToken::new(),
-        load: SetOnce::new(),
-        packets,
-        on_air: CancellationToken::new(),
-        sent: CancellationToken::new(),
-        closed: CancellationToken::new(),
-        lagging: OnceLock::new(),
-        task_cancelled: CancellationToken::new(),
-    });
+    let ((packets, queue), (task, abortion)) = (mpsc::channel(PACKETS_QUEUED_MAX), AbortHandle::new_pair());
+    let wave = Arc::new(Wave { order, state: watch::Sender::new(State::Building), packets, task });
     worker.waves.insert(wave.clone())?;
     let listing = Listing(worker.clone(), wave.clone());
     let (mut answer, answered) = oneshot::channel();
@@ -202,7 +204,7 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
             };
             drop(answer.send(built.as_ref().map(|(_, offer)| offer.clone()).map_err(Failure::clone)));
             let (streams, _) = built.map_err(|_| LeftOut)?;
-            let lengths = agreed.await.map_err(|_| LeftOut)?;
+            let lengths = wave.agreed_lengths().await?;
             let brought =
                 Exchange::plan(&stage, &wave, member, streams, lengths).await.run(&worker, &stage, &wave, queue).await;
             if let Some(brought) = brought {
@@ -217,11 +219,11 @@ pub async fn open(worker: Arc<Shared>, order: WaveOrder) -> Outcome<Offer> {
             }
             // Its pulls would otherwise take airtime from the wave before.
             if !wave.order.is_first {
-                wave.on_air.cancelled().await;
+                wave.until(State::has_had_its_turn).await;
             }
             task::run(&worker, &stage, &wave.order, member, received).await;
         };
-        try_join(exchanging, wave.task_cancelled.run_until_cancelled(task).map(Ok)).await
+        try_join(exchanging, Abortable::new(task, abortion).map(Ok)).await
     });
     answered.await.map_err(|_| Failure::of_box("the stage is over"))?
 }
@@ -233,8 +235,10 @@ async fn build_streams(stage: &Arc<StageState>, wave: &Wave, member: u8) -> Outc
     let (streams, order) = (Streams::cut(stage, &wave.order, member).await?, &wave.order);
     let batches = stage.batches(order.cell);
     let length = |(task, batch)| streams.stream(batches.stream_number(task, batch) as u32).len() as u32;
-    let lengths = wave.held_lengths.get_or_init(|| batches.held_streams(&order.tasks, member).map(length).collect());
-    Ok((streams, offer(batches, order, member, lengths)))
+    let lengths: Vec<_> = batches.held_streams(&order.tasks, member).map(length).collect();
+    let offer = offer(batches, order, member, &lengths);
+    wave.handle(Input::Built(lengths));
+    Ok((streams, offer))
 }
 
 struct Exchange {
@@ -247,7 +251,13 @@ struct Exchange {
 }
 
 impl Exchange {
-    async fn plan(stage: &Arc<StageState>, wave: &Arc<Wave>, member: u8, streams: Streams, lengths: Lengths) -> Self {
+    async fn plan(
+        stage: &Arc<StageState>,
+        wave: &Arc<Wave>,
+        member: u8,
+        streams: Streams,
+        lengths: Arc<Lengths>,
+    ) -> Self {
         let (shared, wave) = (stage.clone(), wave.clone());
         let plan = move || {
             let (order, batches) = (&wave.order, shared.batches(wave.order.cell));
@@ -257,7 +267,7 @@ impl Exchange {
                 Shuffle::Plain => Schedule::plain(&wants),
             };
             let (sent_bytes, delivered_bytes) = (schedule.total_bytes() as u64, schedule.delivered_bytes() as u64);
-            _ = wave.load.set(Load { sent_bytes, delivered_bytes });
+            wave.handle(Input::Planned(Load { sent_bytes, delivered_bytes }));
             let (transmission, tag) = (encode(&schedule, member, &streams), tag(order.id));
             let packet = |(number, xor): (usize, &[u8])| {
                 let audience = schedule.audience(member, number * PACKET_BYTES..number * PACKET_BYTES + xor.len());
@@ -289,23 +299,25 @@ impl Exchange {
     ) -> Option<Received> {
         let outline = stage.outline(wave.order.cell);
         let class = if wave.order.shuffle == Shuffle::Coded { Class::Coded } else { Class::Plain };
-        let sending = wave.closed.run_until_cancelled(async {
+        let send = async {
             if self.schedule.total_bytes() > 0 {
                 let _turn = worker.sending.lock().await;
-                wave.on_air.cancel();
+                wave.handle(Input::OnAir);
                 stage.env.link.spray(PACKETS, class, wave.order.id.number, &outline.cell.members, self.packets).await;
             }
-        });
+            wave.handle(Input::AllSent);
+        };
         let sending = async {
-            sending.await;
-            wave.on_air.cancel();
-            wave.sent.cancel();
+            tokio::select! { biased;
+                () = wave.until(State::is_over) => {}
+                () = send => {}
+            }
         };
         let decoding = async {
             loop {
                 let packet = tokio::select! { biased;
                     packet = queue.recv() => packet,
-                    () = wave.closed.cancelled() => queue.try_recv().ok(),
+                    () = wave.until(State::is_over) => queue.try_recv().ok(),
                 };
                 let Some((from, number, mut xor)) = packet else { break };
                 if let Some((received, sender)) = self.received.as_mut().zip(outline.member(from))
@@ -316,7 +328,7 @@ impl Exchange {
             }
         };
         tokio::join!(sending, decoding);
-        let lagging = wave.lagging.get().copied().unwrap_or(0);
+        let lagging = if let Some(Step::Closed { lagging }) = wave.step() { lagging } else { 0 };
         self.received.map(|received| Received { gaps: received.decoder.gaps(&self.schedule), lagging, ..received })
     }
 }
