@@ -13,7 +13,7 @@
 //! ```
 //!
 //! The first wave's tasks pull from other cells while the map still runs. A large result stays on its reducer until the
-//! shuffle is over (`coordinator::copies`), and a job can make way for a more urgent one (`worker::suspension`).
+//! shuffle is over (`coordinator::stage::storing`), and a job can make way for a more urgent one (`worker::suspension`).
 //!
 //! A scheduled job finds most of this done already, by rounds while its window was open (`coordinator::standing`).
 //!

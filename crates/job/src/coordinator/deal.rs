@@ -46,13 +46,13 @@ pub struct Waiting {
     pub number: u32,
     pub first: Token,
     pub bytes: u64,
-    /// The task that was overtaken on it, and may still win.
+    /// The task that was hedged on it, and may still win.
     pub rival: Option<TaskId>,
 }
 
 /// `waiting` is in order of size, largest first. Returns the bucket numbers of at most `reducers` tasks.
 ///
-/// A task that was overtaken can win only if no copy has mixed its buckets with others. So these come last, which gives
+/// A task that was hedged can win only if no copy has mixed its buckets with others. So these come last, which gives
 /// it time, and apart. Calling a healthy box slow then costs at most the airtime of a wave that nothing waits for.
 pub fn deal(waiting: &[Waiting], reducers: usize, quota: u64) -> Vec<Vec<u32>> {
     let mut by_rival = BTreeMap::<_, Vec<_>>::new();
@@ -143,7 +143,7 @@ mod tests {
     }
 
     #[test]
-    fn the_buckets_of_overtaken_tasks_come_last_and_apart() {
+    fn the_buckets_of_hedged_tasks_come_last_and_apart() {
         let mut waiting = waiting([50_000; 7]);
         for (bucket, wave) in waiting.iter_mut().zip([0, 1, 0, 1, 0, 0]) {
             bucket.rival = Some(TaskId { wave, node: xorcast_model::NodeId(3) });

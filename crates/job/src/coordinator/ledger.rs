@@ -1,27 +1,16 @@
 //! Which task owes each bucket, and which results count. It takes every bucket from exactly one task.
+//!
+//! It knows nothing of time or health, and stays right whichever tasks the caller fails or hedges.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use tokio::time::Instant;
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{Blob, NodeId, OutputPart};
 
 use super::buckets::{Bucket, is_exact_cover};
-use super::copies::Part;
 use super::deal::Waiting;
 use crate::protocol::{Founded, Held};
-
-/// A task is late when it has taken so many times as long as its peers for its size, and this much more.
-const LATENESS: (f64, Duration) = (2.0, Duration::from_millis(800));
-/// In an idle cell a second copy costs nothing, so it is made sooner.
-const IDLE_LATENESS: (f64, Duration) = (1.25, Duration::from_millis(250));
-/// With no finished peer to compare with, a task is late after this, beyond its bytes at the slowest speed.
-const LONE_LATENESS: Duration = Duration::from_secs(3);
-const SLOWEST_BYTES_PER_S: f64 = 500e3;
-/// Each move of a bucket multiplies the time allowed, so work that is slow everywhere still ends.
-const BACK_OFF: u32 = 3;
 
 /// A task's output, as the coordinator keeps it.
 pub enum Kept {
@@ -49,33 +38,38 @@ enum Owner {
 struct Entry {
     bucket: Bucket,
     owner: Owner,
-    /// The last task that was overtaken on it.
+    /// The last task from which it was offered to others.
     taken_from: Option<TaskId>,
-    moves: u32,
+    hedges: u32,
     failures: u32,
 }
 
 struct Task {
     buckets: Vec<u32>,
     bytes: u64,
-    /// When its wave ended. Only its own speed counts from then on.
-    closed_at: Option<Instant>,
     /// Its buckets have been offered to others. It may still win.
-    is_overtaken: bool,
+    is_hedged: bool,
 }
 
-/// The time from the end of its wave to its report, and its bytes, for each finished task of a wave.
-#[derive(Default)]
-struct Pace {
-    tasks: usize,
-    finished: Vec<(Duration, u64)>,
+/// A task that is running.
+#[derive(Clone, Copy)]
+pub struct Running {
+    pub id: TaskId,
+    pub cell: u16,
+    pub bytes: u64,
+    pub is_hedged: bool,
+}
+
+/// A result that only its reducer has.
+pub struct Part {
+    pub ranges: Vec<TokenRange>,
+    pub held: Held,
 }
 
 pub struct Ledger {
     entries: Vec<Entry>,
     pools: Vec<BTreeSet<u32>>,
     tasks: BTreeMap<TaskId, Task>,
-    paces: BTreeMap<u32, Pace>,
     buckets_left: usize,
     results: Vec<(Vec<TokenRange>, Kept)>,
 }
@@ -88,9 +82,9 @@ impl Ledger {
         }
         let entries: Vec<_> = buckets
             .into_iter()
-            .map(|bucket| Entry { bucket, owner: Owner::Pool, taken_from: None, moves: 0, failures: 0 })
+            .map(|bucket| Entry { bucket, owner: Owner::Pool, taken_from: None, hedges: 0, failures: 0 })
             .collect();
-        Self { buckets_left: entries.len(), entries, pools, tasks: BTreeMap::new(), paces: BTreeMap::new(), results }
+        Self { buckets_left: entries.len(), entries, pools, tasks: BTreeMap::new(), results }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -126,7 +120,7 @@ impl Ledger {
         for &range in &part.ranges {
             let bucket = Bucket::new(range, part.held.task_bytes / part.ranges.len() as u64, cell);
             self.pools[usize::from(cell)].insert(self.entries.len() as u32);
-            self.entries.push(Entry { bucket, owner: Owner::Pool, taken_from: None, moves: 0, failures: 0 });
+            self.entries.push(Entry { bucket, owner: Owner::Pool, taken_from: None, hedges: 0, failures: 0 });
             self.buckets_left += 1;
         }
     }
@@ -166,53 +160,52 @@ impl Ledger {
         }
         let (ranges, bytes) =
             (self.ranges(&buckets), buckets.iter().map(|&n| self.entries[n as usize].bucket.bytes).sum());
-        self.paces.entry(id.wave).or_default().tasks += 1;
-        self.tasks.insert(id, Task { buckets, bytes, closed_at: None, is_overtaken: false });
+        self.tasks.insert(id, Task { buckets, bytes, is_hedged: false });
         (ranges, bytes)
     }
 
-    pub fn running(&self) -> impl Iterator<Item = TaskId> + '_ {
-        self.tasks.keys().copied()
+    pub fn running(&self) -> impl Iterator<Item = Running> + '_ {
+        self.tasks.iter().map(|(&id, task)| Running {
+            id,
+            cell: self.entries[task.buckets[0] as usize].bucket.cell,
+            bytes: task.bytes,
+            is_hedged: task.is_hedged,
+        })
     }
 
-    /// Each task whose wave is over, and since when.
-    pub fn closed(&self) -> impl Iterator<Item = (TaskId, Instant)> + '_ {
-        self.tasks.iter().filter_map(|(&id, task)| Some((id, task.closed_at?)))
-    }
-
-    pub fn close_wave(&mut self, wave: u32, now: Instant) {
-        self.tasks.iter_mut().filter(|(id, _)| id.wave == wave).for_each(|(_, task)| task.closed_at = Some(now));
+    /// The most times that any of a running task's buckets has been hedged.
+    pub fn hedges(&self, id: TaskId) -> u32 {
+        self.tasks[&id].buckets.iter().map(|&number| self.entries[number as usize].hedges).max().unwrap_or(0)
     }
 
     /// The task will give no result. Returns the most blame that any of its buckets has now gathered.
     pub fn fail(&mut self, id: TaskId, blame: u32) -> u32 {
         let Some(task) = self.tasks.remove(&id) else { return 0 };
-        self.paces.entry(id.wave).or_default().tasks -= 1;
         self.give_back(id, &task.buckets);
         task.buckets.iter().for_each(|&number| self.entries[number as usize].failures += blame);
         task.buckets.iter().map(|&number| self.entries[number as usize].failures).max().unwrap_or(0)
     }
 
     /// Offers the buckets of all of a box's tasks to others, and returns how many tasks that was.
-    pub fn overtake(&mut self, node: NodeId) -> usize {
-        let mut overtaken = Vec::new();
-        for (&id, task) in self.tasks.iter_mut().filter(|(id, task)| id.node == node && !task.is_overtaken) {
-            task.is_overtaken = true;
-            overtaken.push((id, task.buckets.clone()));
+    pub fn hedge(&mut self, node: NodeId) -> usize {
+        let mut hedged = Vec::new();
+        for (&id, task) in self.tasks.iter_mut().filter(|(id, task)| id.node == node && !task.is_hedged) {
+            task.is_hedged = true;
+            hedged.push((id, task.buckets.clone()));
         }
-        for (id, buckets) in &overtaken {
+        for (id, buckets) in &hedged {
             for &number in buckets {
                 let entry = &mut self.entries[number as usize];
-                (entry.moves, entry.taken_from) = (entry.moves + 1, Some(*id));
+                (entry.hedges, entry.taken_from) = (entry.hedges + 1, Some(*id));
             }
             self.give_back(*id, buckets);
         }
-        overtaken.len()
+        hedged.len()
     }
 
     /// Counts a task's result unless a rival has won, or would lose other work by it. Returns the tasks that are no
     /// longer needed, or `None` if the result does not count.
-    pub fn finish(&mut self, id: TaskId, ranges: Vec<TokenRange>, kept: Kept, now: Instant) -> Option<Vec<TaskId>> {
+    pub fn finish(&mut self, id: TaskId, ranges: Vec<TokenRange>, kept: Kept) -> Option<Vec<TaskId>> {
         let task = self.tasks.get(&id)?;
         assert_eq!(ranges, self.ranges(&task.buckets), "a result must be for its task's tokens");
         let own: BTreeSet<_> = task.buckets.iter().copied().collect();
@@ -221,59 +214,24 @@ impl Ledger {
             Owner::Task(owner) => owner == id || self.tasks[&owner].buckets.iter().all(|bucket| own.contains(bucket)),
             Owner::Done => false,
         };
-        let lag = task.closed_at.map_or(Duration::ZERO, |closed_at| now - closed_at);
         if !task.buckets.iter().all(is_free) {
             self.fail(id, 0);
             return None;
         }
         let task = self.tasks.remove(&id).expect("found above");
-        let may_share = task.buckets.iter().any(|&number| self.entries[number as usize].moves > 0);
+        let may_share = task.buckets.iter().any(|&number| self.entries[number as usize].hedges > 0);
         for &number in &task.buckets {
             let entry = &mut self.entries[number as usize];
             self.pools[usize::from(entry.bucket.cell)].remove(&number);
             entry.owner = Owner::Done;
         }
         self.buckets_left -= task.buckets.len();
-        self.paces.entry(id.wave).or_default().finished.push((lag, task.bytes));
         self.results.push((ranges, kept));
 
         let shares = |rival: &Task| may_share && rival.buckets.iter().any(|bucket| own.contains(bucket));
         let losers: Vec<_> = self.tasks.iter().filter(|(_, rival)| shares(rival)).map(|(&loser, _)| loser).collect();
         losers.iter().for_each(|&loser| _ = self.fail(loser, 0));
         Some(losers)
-    }
-
-    /// The boxes with a task that lags its peers.
-    pub fn late(&self, now: Instant, is_idle: impl Fn(u16) -> bool) -> BTreeSet<NodeId> {
-        let is_late = |id: &TaskId, task: &Task| {
-            let lag = task.closed_at.map_or(Duration::ZERO, |closed_at| now - closed_at);
-            let lateness =
-                if is_idle(self.entries[task.buckets[0] as usize].bucket.cell) { IDLE_LATENESS } else { LATENESS };
-            let back_off = || {
-                BACK_OFF.pow(task.buckets.iter().map(|&n| self.entries[n as usize].moves).max().unwrap_or(0).min(12))
-            };
-            !task.is_overtaken
-                && lag > lateness.1
-                && self.allowance(id.wave, task.bytes, lateness).is_some_and(|allowed| lag > allowed * back_off())
-        };
-        self.tasks.iter().filter(|(id, task)| is_late(id, task)).map(|(id, _)| id.node).collect()
-    }
-
-    /// `None` while most of a wave's tasks are unfinished: then the work is slow, not the box.
-    fn allowance(&self, wave: u32, bytes: u64, (factor, grace): (f64, Duration)) -> Option<Duration> {
-        const PEERS_MIN: usize = 3;
-        let pace = &self.paces[&wave];
-        if pace.finished.len() * 2 >= pace.tasks {
-            let lag = median(pace.finished.iter().map(|&(lag, _)| lag))?;
-            let peer_bytes = median(pace.finished.iter().map(|&(_, bytes)| bytes))?;
-            let by_peers = lag.mul_f64(factor * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + grace;
-            // Next to much smaller tasks, whose time is mostly fixed cost, the ratio says little.
-            let allowance = by_peers.min(lag * 2 + lone_allowance(bytes));
-            // Many late tasks are more likely waiting for one faulty source than slow themselves.
-            let unfinished = pace.tasks - pace.finished.len();
-            return Some(if unfinished > 1 && unfinished * 5 > pace.tasks { allowance * 3 } else { allowance });
-        }
-        (pace.tasks < PEERS_MIN).then(|| lone_allowance(bytes))
     }
 
     fn give_back(&mut self, id: TaskId, buckets: &[u32]) {
@@ -291,17 +249,6 @@ impl Ledger {
         TokenRange::tidy(&mut ranges);
         ranges
     }
-}
-
-fn lone_allowance(bytes: u64) -> Duration {
-    LONE_LATENESS + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
-}
-
-fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    let middle = values.len() / 2;
-    values.into_iter().nth(middle)
 }
 
 #[cfg(test)]
@@ -325,33 +272,25 @@ mod tests {
         TaskId { wave, node: NodeId(node) }
     }
 
-    fn finish(ledger: &mut Ledger, id: TaskId, ranges: &[TokenRange], now: Instant) -> Option<Vec<TaskId>> {
-        ledger.finish(id, ranges.to_vec(), Kept::Stored(Vec::new()), now)
+    fn finish(ledger: &mut Ledger, id: TaskId, ranges: &[TokenRange]) -> Option<Vec<TaskId>> {
+        ledger.finish(id, ranges.to_vec(), Kept::Stored(Vec::new()))
     }
 
     #[test]
-    fn a_box_that_lags_its_peers_is_overtaken_and_the_first_copy_wins() {
-        let (mut ledger, start) = (ledger(3), Instant::now());
-        let ranges: Vec<_> = (0..3).map(|i| ledger.start(task(0, i), vec![i.into()]).0).collect();
-        ledger.close_wave(0, start);
-        assert!(ledger.late(start + Duration::from_secs(60), |_| false).is_empty(), "all are equally slow");
-        for i in 0..2 {
-            finish(&mut ledger, task(0, i), &ranges[usize::from(i)], start + Duration::from_secs(1));
-        }
-        assert!(ledger.late(start + Duration::from_secs(2), |_| false).is_empty());
-        assert_eq!(ledger.late(start + Duration::from_secs(3), |_| false), [NodeId(2)].into());
-
-        ledger.overtake(NodeId(2));
-        ledger.start(task(1, 0), vec![2]);
-        assert_eq!(finish(&mut ledger, task(0, 2), &ranges[2], start), Some(vec![task(1, 0)]));
-        assert_eq!(finish(&mut ledger, task(1, 0), &ranges[2], start), None);
-        assert_eq!(ledger.into_results().len(), 3);
+    fn of_a_task_and_its_hedge_only_the_first_to_finish_counts() {
+        let mut ledger = ledger(1);
+        let (ranges, _) = ledger.start(task(0, 2), vec![0]);
+        assert_eq!([ledger.hedge(NodeId(2)), ledger.hedge(NodeId(2))], [1, 0]);
+        ledger.start(task(1, 0), vec![0]);
+        assert_eq!(finish(&mut ledger, task(0, 2), &ranges), Some(vec![task(1, 0)]));
+        assert_eq!(finish(&mut ledger, task(1, 0), &ranges), None);
+        assert_eq!(ledger.into_results().len(), 1);
     }
 
     proptest! {
         #[test]
         fn any_order_of_failures_and_rivals_covers_every_token_once(steps in prop::collection::vec((0..4u8, any::<usize>()), 0..200)) {
-            let (mut ledger, now, mut started) = (ledger(12), Instant::now(), Vec::new());
+            let (mut ledger, mut started) = (ledger(12), Vec::new());
             let finishing = (0..200).map(|i| if i % 2 == 0 { (0, 11) } else { (3, usize::MAX) });
             for (wave, (step, pick)) in (0..).zip(steps.into_iter().chain(finishing)) {
                 let waiting: Vec<_> = ledger.waiting(0).iter().map(|bucket| bucket.number).take(pick % 12 + 1).collect();
@@ -361,9 +300,9 @@ mod tests {
                         started.push((id, ledger.start(id, waiting).0));
                     }
                     (1, Some((id, _))) => _ = ledger.fail(id, 1),
-                    (2, Some((id, _))) => _ = ledger.overtake(id.node),
-                    (3, _) if pick == usize::MAX => started.iter().for_each(|(id, ranges)| _ = finish(&mut ledger, *id, ranges, now)),
-                    (3, Some((id, ranges))) => _ = finish(&mut ledger, id, &ranges, now),
+                    (2, Some((id, _))) => _ = ledger.hedge(id.node),
+                    (3, _) if pick == usize::MAX => started.iter().for_each(|(id, ranges)| _ = finish(&mut ledger, *id, ranges)),
+                    (3, Some((id, ranges))) => _ = finish(&mut ledger, id, &ranges),
                     _ => {}
                 }
             }

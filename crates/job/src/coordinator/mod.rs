@@ -1,8 +1,6 @@
 //! Runs a job's stages one after another, then makes its output durable.
 
-mod bench;
 mod buckets;
-mod copies;
 mod deal;
 mod desk;
 mod ledger;

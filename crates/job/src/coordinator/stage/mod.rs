@@ -1,8 +1,13 @@
-//! Runs a stage until its ledger is complete, and moves work off boxes that fail or lag.
+//! Runs a stage until every token has a result. `machine` makes all the decisions, and this file carries them out.
 
+mod bench;
+mod machine;
+mod pace;
+mod storing;
+#[cfg(test)]
+mod tests;
 mod waves;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,60 +16,25 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use xorcast_model::engine::{StageInfo, TokenRange};
-use xorcast_model::{JobError, NodeId, Scratch, Shuffle};
+use xorcast_model::{NodeId, Scratch};
 use xorcast_net::{Class, Incarnation, Link};
 
-pub(super) use self::waves::end_wave;
-use self::waves::{CellRun, reducers};
-use super::bench::{Bench, Offence};
-use super::copies;
+use self::bench::{Bench, Offence};
+use self::machine::{Action, Event, Finished, Machine, Peers, Settings};
+use self::waves::reducers;
 use super::desk::Phase;
-use super::ledger::{Kept, Ledger, TaskId};
+use super::ledger::{Kept, TaskId};
 use super::outline::Outlined;
 use super::prepare::{Shape, keep, no_reducers, open_ledger, prepare};
 use super::timeline::Timeline;
 use crate::JobSpec;
-use crate::batches::{Batches, CellOutline};
+use crate::batches::Batches;
 use crate::census::is_sparse;
 use crate::protocol::*;
 use crate::worker::Shared;
 
+/// How often the machine looks at the boxes' health and at the tasks' times.
 const TICK: Duration = Duration::from_millis(50);
-/// A task that has not reported for this long is asked whether it still exists.
-const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// The attempt fails when one bucket has gathered this much blame. One box's fault weighs 1.
-const BLAME_MAX: u32 = 40;
-const BLAME_FOR_MISSING_DATA: u32 = 14;
-
-enum Event {
-    WaveBegan { end: EndWave, lead: u8, outcome: Outcome<WaveSummary> },
-    WaveEnded { end: EndWave, drained: Drained },
-    Probed { task: TaskId, exists: bool },
-}
-
-struct StageRun<'a, 'j> {
-    worker: &'a Shared,
-    link: &'a Link,
-    info: &'a StageInfo,
-    maps_once: bool,
-    shuffle: Shuffle,
-    scratch: &'a Scratch,
-    timeline: &'a mut Timeline<'j>,
-    stage: StageRef,
-    attempt: u32,
-    cells: Vec<CellRun>,
-    ledger: Ledger,
-    bench: Bench,
-    waves: u32,
-    /// The map goes on behind the count, until the last cell's first wave has begun.
-    mapped_at: Instant,
-    /// The most blame of each round of storing, added up.
-    storing_blame: u32,
-    probed_at: BTreeMap<TaskId, Instant>,
-    /// Of each task's box, when the task began or was last probed.
-    incarnations: BTreeMap<TaskId, Option<Incarnation>>,
-    events: FuturesUnordered<BoxFuture<'static, Event>>,
-}
 
 /// The outputs for all tokens that are not `covered`, in token order.
 pub async fn run(
@@ -91,8 +61,8 @@ pub async fn run(
     }
     left_out.iter().for_each(|&node| bench.add(node, Offence::Uncounted, Instant::now()));
     let batches: Vec<_> = outlined.cells.iter().map(Batches::of).collect();
-    let reducers: Vec<_> =
-        prepared.iter().zip(&batches).map(|(cell, batches)| reducers(batches, cell.ready).count_ones()).collect();
+    let ready: Vec<_> = prepared.iter().map(|cell| cell.ready).collect();
+    let reducers: Vec<_> = ready.iter().zip(&batches).map(|(&ready, it)| reducers(it, ready).count_ones()).collect();
     if reducers.iter().all(|&count| count == 0) {
         return Err(no_reducers(left_out, prepared.iter().find_map(|cell| cell.excuse.as_ref())));
     }
@@ -108,175 +78,116 @@ pub async fn run(
     if !left_out.is_empty() {
         timeline.note("left_out", left_out, "not ready when the shuffle began".to_owned());
     }
-    let cell_run = |((cell, outline), batches): ((u16, CellOutline), Batches)| {
-        let bytes: u64 = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
-        CellRun::new(outline, batches, bytes / u64::from(reducers[usize::from(cell)].max(1)))
-    };
-    let cells = (0..).zip(outlined.cells.clone()).zip(batches).map(cell_run).collect();
-    let mut run = StageRun {
-        worker,
-        link,
-        info,
-        maps_once,
-        shuffle: job.shuffle,
-        scratch,
-        timeline,
-        stage,
-        attempt: worker.desk.next_attempt(link, stage.key),
-        cells,
-        ledger,
-        bench,
-        waves: 0,
-        mapped_at: began,
-        storing_blame: 0,
-        probed_at: BTreeMap::new(),
-        incarnations: BTreeMap::new(),
-        events: FuturesUnordered::new(),
-    };
 
+    let attempt = worker.desk.next_attempt(link, stage.key);
+    let settings = Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output };
+    let mut machine = Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger);
+    let mut driver =
+        Driver { worker, settings, timeline, bench, calls: Default::default(), stores: Default::default() };
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        while !run.ledger.is_complete() {
-            tokio::select! { biased;
-                Some((node, ended)) = reports.recv() => run.on_report(node, ended)?,
-                Some(event) = run.events.next() => run.on_event(event)?,
-                _ = ticks.tick() => run.on_tick()?,
-            }
+        while let Some(action) = machine.poll(began.elapsed(), &driver)? {
+            driver.carry_out(action);
         }
-        run.store_held().await?;
-        if run.ledger.is_complete() {
-            return Ok(run.ledger.into_results());
+        if machine.is_done() {
+            return Ok(machine.into_results());
         }
+        let event = tokio::select! { biased;
+            Some((node, ended)) = reports.recv() => match ended.wave.attempt == attempt {
+                true => task_ended(node, ended, scratch)?,
+                false => continue,
+            },
+            Some(event) = driver.calls.next() => event,
+            Some(event) = driver.stores.next() => event,
+            _ = ticks.tick() => Event::Tick,
+        };
+        machine.handle(event, began.elapsed(), &driver)?;
     }
 }
 
-impl StageRun<'_, '_> {
-    /// A result that is lost before it is stored goes back to be reduced again.
-    async fn store_held(&mut self) -> Outcome<()> {
-        self.timeline.enter(if self.info.writes_output { Phase::Output } else { Phase::Reduce });
-        let (mut nodes, mut lost, mut worst) = (BTreeSet::new(), 0, None::<(u32, JobError)>);
-        for (part, outcome) in copies::make(self.link, self.stage, self.ledger.take_held(), self.storing_blame).await {
-            let node = part.held.node;
-            match outcome {
-                Ok(stored) => self.ledger.add_stored(part, stored),
-                Err(failure) => {
-                    let blame = blame(&failure)?;
-                    worst = worst.filter(|&(most, _)| most >= blame).or(Some((blame, failure.into_job_error(node))));
-                    let cell = self.cells.iter().position(|cell| cell.outline.member(node).is_some());
-                    self.ledger.reopen(part, cell.unwrap_or(0) as u16);
-                    nodes.insert(node);
-                    lost += 1;
-                }
+fn task_ended(node: NodeId, TaskEnded { wave, outcome, .. }: TaskEnded, scratch: &Scratch) -> Outcome<Event> {
+    let outcome = match outcome {
+        Ok(TaskResult { ranges, output, traffic }) => Ok(Finished { ranges, kept: keep(output, scratch)?, traffic }),
+        Err(failure) => Err(failure),
+    };
+    Ok(Event::TaskEnded(TaskId { wave: wave.number, node }, outcome))
+}
+
+struct Driver<'a, 'j> {
+    worker: &'a Shared,
+    settings: Settings,
+    timeline: &'a mut Timeline<'j>,
+    bench: Bench,
+    calls: FuturesUnordered<BoxFuture<'static, Event>>,
+    stores: FuturesUnordered<BoxFuture<'static, Event>>,
+}
+
+impl Driver<'_, '_> {
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::BeginWave(delegate, order) => {
+                let wave = order.id.number;
+                self.calls.push(self.ask(delegate, BeginWave(order)).map(move |it| Event::WaveBegan(wave, it)).boxed());
             }
-        }
-        let Some((blame, error)) = worst else { return Ok(()) };
-        nodes.iter().for_each(|&node| self.bench.add(node, Offence::Slow, Instant::now()));
-        self.note_moved("result_lost", nodes, lost);
-        self.storing_blame += blame;
-        if self.storing_blame >= BLAME_MAX { Err(Failure::Job(error)) } else { Ok(()) }
-    }
-
-    fn on_tick(&mut self) -> Outcome<()> {
-        let now = Instant::now();
-        let lost: Vec<_> = self.ledger.running().filter(|task| !self.link.is_up(task.node)).collect();
-        self.note_moved("down", lost.iter().map(|task| task.node).collect(), lost.len());
-        for task in lost {
-            self.fail(task, Failure::of_box("boxes keep going down"))?;
-        }
-        let busy: BTreeSet<_> = self.ledger.running().map(|task| task.node).collect();
-        let idle: Vec<_> = self.cells.iter().map(|cell| cell.is_idle(&busy)).collect();
-        let late = self.ledger.late(now, |cell| idle[usize::from(cell)]);
-        late.iter().for_each(|&node| self.bench.add(node, Offence::Slow, now));
-        let overtaken = late.iter().map(|&node| self.ledger.overtake(node)).sum();
-        self.note_moved("straggler", late, overtaken);
-        self.probe(now);
-        self.start_waves()
-    }
-
-    fn note_moved(&mut self, kind: &str, nodes: BTreeSet<NodeId>, tasks: usize) {
-        if tasks > 0 {
-            self.timeline.count("tasks_moved", tasks as u64);
-            self.timeline.note(kind, nodes.into_iter().collect(), format!("{tasks} task(s) regrouped"));
-        }
-    }
-
-    /// Finds tasks that were lost with a restart or whose report was. It also closes a wave that a box still has open.
-    fn probe(&mut self, now: Instant) {
-        for (task, closed_at) in self.ledger.closed() {
-            // A box can be back before anyone has found it down.
-            let incarnation = self.link.incarnation(task.node);
-            let has_restarted = self.incarnations.insert(task, incarnation) != Some(incarnation);
-            if has_restarted || self.probed_at.get(&task).unwrap_or(&closed_at).elapsed() >= PROBE_INTERVAL {
-                self.probed_at.insert(task, now);
-                let (link, close) = (self.link.clone(), Close { wave: self.wave_id(task.wave), lagging: 0 });
-                let probe = async move { call(&link, task.node, Class::Control, &close).await.unwrap_or(false) };
-                self.events.push(probe.map(move |exists| Event::Probed { task, exists }).boxed());
+            Action::EndWave(delegates, end) => {
+                let link = self.worker.env.link.clone();
+                let ending = async move { Event::WaveEnded(end.wave.number, end_wave(&link, delegates, &end).await) };
+                self.calls.push(ending.boxed());
+            }
+            Action::Probe(task) => {
+                let probe = self.ask(task.node, Close { wave: self.settings.wave_id(task.wave), lagging: 0 });
+                self.calls.push(probe.map(move |it| Event::Probed { task, exists: it.unwrap_or(false) }).boxed());
+            }
+            Action::Cancel(task) => self.worker.spawn(self.ask(task.node, Cancel(self.settings.wave_id(task.wave)))),
+            Action::Store { part, node, ranges } => {
+                let store = self.ask(node, Store { stage: self.settings.stage, ranges });
+                self.stores.push(store.map(move |outcome| Event::Stored { part, outcome }).boxed());
+            }
+            Action::AbandonStores => self.stores.clear(),
+            Action::Suspect(node, offence) => self.bench.add(node, offence, Instant::now()),
+            Action::Enter(phase) => self.timeline.enter(phase),
+            Action::Note { kind, nodes, detail } => self.timeline.note(kind, nodes, detail),
+            Action::Count(name, count) => self.timeline.count(name, count),
+            Action::CountTask(traffic) => self.timeline.add_task(&traffic),
+            Action::CountWave(Load { sent_bytes, delivered_bytes }) => {
+                self.timeline.add_bytes("shuffle_sent", sent_bytes);
+                self.timeline.add_bytes("shuffle_delivered", delivered_bytes);
             }
         }
     }
 
-    fn on_event(&mut self, event: Event) -> Outcome<()> {
-        match event {
-            Event::Probed { exists: true, .. } => Ok(()),
-            Event::Probed { task, .. } => self.fail(task, Failure::of_box("boxes keep losing their tasks")),
-            Event::WaveBegan { end, lead, outcome } => {
-                self.on_wave_began(end, lead, outcome)?;
-                self.start_waves()
-            }
-            Event::WaveEnded { end, drained } => {
-                self.on_wave_ended(&end, drained)?;
-                self.start_waves()
-            }
-        }
-    }
-
-    fn on_report(&mut self, node: NodeId, ended: TaskEnded) -> Outcome<()> {
-        if ended.wave.attempt != self.attempt {
-            return Ok(());
-        }
-        let task = TaskId { wave: ended.wave.number, node };
-        let TaskResult { ranges, output, traffic } = match ended.outcome {
-            Ok(result) => result,
-            Err(failure) => {
-                self.timeline.note("task_failed", vec![node], failure.clone().into_job_error(node).to_string());
-                if matches!(failure, Failure::Box(_)) {
-                    self.bench.add(node, Offence::Slow, Instant::now());
-                }
-                return self.fail(task, failure);
-            }
-        };
-        let Some(losers) = self.ledger.finish(task, ranges, keep(output, self.scratch)?, Instant::now()) else {
-            return Ok(());
-        };
-        losers.into_iter().for_each(|loser| self.cancel(loser));
-        self.timeline.add_task(&traffic);
-        Ok(())
-    }
-
-    fn fail(&mut self, task: TaskId, failure: Failure) -> Outcome<()> {
-        if self.ledger.fail(task, blame(&failure)?) >= BLAME_MAX {
-            Err(Failure::Job(failure.into_job_error(task.node)))
-        } else {
-            Ok(())
-        }
-    }
-
-    fn cancel(&self, task: TaskId) {
-        let (link, cancel) = (self.link.clone(), Cancel(self.wave_id(task.wave)));
-        self.worker.spawn(async move { call(&link, task.node, Class::Control, &cancel).await });
-    }
-
-    fn wave_id(&self, number: u32) -> WaveId {
-        WaveId { attempt: self.attempt, number }
+    fn ask<R: Request + Sync>(&self, node: NodeId, request: R) -> impl Future<Output = Outcome<R::Reply>> + use<R> {
+        let link = self.worker.env.link.clone();
+        async move { call(&link, node, Class::Control, &request).await }
     }
 }
 
-/// An error in the query fails the job at once.
-fn blame(failure: &Failure) -> Outcome<u32> {
-    match failure {
-        Failure::Job(JobError::Query(_)) => Err(failure.clone()),
-        Failure::Job(JobError::Unavailable { .. }) => Ok(BLAME_FOR_MISSING_DATA),
-        Failure::Box(_) => Ok(1),
+impl Peers for Driver<'_, '_> {
+    fn is_up(&self, node: NodeId) -> bool {
+        self.worker.env.link.is_up(node)
     }
+
+    fn is_avoided(&self, node: NodeId) -> bool {
+        self.bench.has(node, Instant::now())
+    }
+
+    fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        self.worker.env.link.incarnation(node)
+    }
+
+    fn airtime(&self, node: NodeId, bytes: u64) -> Duration {
+        let link = &self.worker.env.link;
+        link.airtime(link.grid().segment_of(node), bytes)
+    }
+}
+
+/// Asks each of the members in turn, until one has ended the wave.
+pub(super) async fn end_wave(link: &Link, delegates: Vec<NodeId>, end: &EndWave) -> Drained {
+    for delegate in delegates.into_iter().filter(|&node| link.is_up(node)) {
+        if let Ok(drained) = call(link, delegate, Class::Control, end).await {
+            return drained;
+        }
+    }
+    Drained { absent: end.invited, lagging: 0 }
 }

@@ -9,9 +9,8 @@ use xorcast_model::NodeId;
 /// Each spell is longer than the last, so a passing hiccup costs a box a few waves and lasting slowness costs the job little.
 const GROWTH: u32 = 4;
 const SPELL_MAX: Duration = Duration::from_secs(60);
-const LATE_BY_THEMSELVES_MAX: usize = 2;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Offence {
     /// It was late with its count. That costs it only the first wave, as the second has time to wait and see.
     Uncounted,
@@ -37,12 +36,6 @@ impl Bench {
         let is_relapse = *until <= now && !spell.is_zero();
         *spell = (least.max(*spell) * if is_relapse { GROWTH } else { 1 }).min(SPELL_MAX);
         *until = now + *spell;
-    }
-
-    /// The members of one cell that a wave went on without.
-    pub fn add_late(&mut self, nodes: &[NodeId], now: Instant) {
-        let offence = if nodes.len() <= LATE_BY_THEMSELVES_MAX { Offence::Slow } else { Offence::Late };
-        nodes.iter().for_each(|&node| self.add(node, offence, now));
     }
 
     pub fn has(&self, node: NodeId, now: Instant) -> bool {
