@@ -6,6 +6,7 @@ its slot, and in the end a final one with the bytes of `xorcast reference`. Need
 """
 
 import argparse
+import hashlib
 import json
 import random
 import shutil
@@ -46,6 +47,7 @@ class Drill:
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.collecting = set(BOXES)
         self.windows: list[int] = []
+        self.sends_receipts = True
         self.is_over = threading.Event()
 
     def attempt(self, words: str) -> subprocess.CompletedProcess[str]:
@@ -104,10 +106,19 @@ class Drill:
                     for meter in range(first, first + METERS)
                     for at in times
                 )
-                for path in [f"input/{start}/{name}.csv", f"{name}/spool/readings/{start}.csv"]:
-                    (self.work / path).write_text("feeder_id,meter_id,ts,rev,kw,kvar,volts\n" + rows)
+                text = "feeder_id,meter_id,ts,rev,kw,kvar,volts\n" + rows
+                (self.work / f"input/{start}/{name}.csv").write_text(text)
+                self.deliver(name, f"{start}.csv", text)
+                if self.sends_receipts:
+                    receipt = f"{hashlib.sha256(text.encode()).hexdigest()}  {start}.csv\n"
+                    self.deliver(name, f"{stamp(start)}.receipt", receipt)
             self.windows.append(start)
             start += WINDOW_S
+
+    def deliver(self, box: str, name: str, text: str) -> None:
+        draft = self.work / box / "spool/readings/.draft"
+        draft.write_text(text)
+        draft.rename(draft.with_name(name))
 
     def let_pass(self, windows: int) -> None:
         goal = len(self.windows) + windows
@@ -123,16 +134,19 @@ class Drill:
         for name in BOXES:
             self.install(name)
             self.start(name)
+        self.found()
+        self.wait_until_well()
+        self.xorcast("table create --cluster grid --schema schema.sql")
+        self.xorcast("schedule set --cluster grid --name load --sql feeder_load.sql --key feeder_id --count readings")
+        threading.Thread(target=self.collect, args=[(int(time.time()) // WINDOW_S + 1) * WINDOW_S], daemon=True).start()
+
+    def found(self) -> None:
         # The client gives up at once if no box listens yet.
         while "cluster found" not in self.attempt("status --cluster grid").stdout and all(
             process.poll() is None for process in self.running.values()
         ):
             time.sleep(0.3)
         self.xorcast("cluster found --cluster grid")
-        self.wait_until_well()
-        self.xorcast("table create --cluster grid --schema schema.sql")
-        self.xorcast("schedule set --cluster grid --name load --sql feeder_load.sql --key feeder_id --count readings")
-        threading.Thread(target=self.collect, args=[(int(time.time()) // WINDOW_S + 1) * WINDOW_S], daemon=True).start()
 
     def cut_power(self, indexes: list[int]) -> None:
         """Unlike a stopped program, a box without power leaves ARP unanswered, and datagrams for it pile up."""
@@ -168,13 +182,16 @@ class Drill:
         wait("the revoked box stops", lambda: self.running[leader].poll() is not None)
         self.is_over.set()
 
-    def judge(self) -> None:
+    def check_final_results(self) -> None:
         for start in self.windows:
             fetch = f"schedule result --cluster grid --name load --window {stamp(start)} --output result.csv"
             wait(f"{stamp(start)} is final", lambda fetch=fetch: not self.attempt(fetch).returncode)  # type: ignore[misc]
             self.xorcast(f"reference --input input/{start} --schema schema.sql --sql feeder_load.sql --output want.csv")
             if (self.work / "result.csv").read_bytes() != (self.work / "want.csv").read_bytes():
                 sys.exit(f"the final result of {stamp(start)} differs from the reference run")
+
+    def judge(self) -> None:
+        self.check_final_results()
         jobs = json.loads(self.xorcast("job list --cluster grid --limit 500 --json"))
         delays, provisional = [], 0
         for start in self.windows:
