@@ -60,7 +60,7 @@ impl CellOutline {
 pub struct Servers {
     pub usable: Mask,
     /// Up, but not keeping pace.
-    pub benched: Mask,
+    pub avoided: Mask,
     /// With a turn, few holders serve all batches, which makes for few and long flows. Without, all serve equally.
     pub turn: Option<u32>,
 }
@@ -136,10 +136,10 @@ impl Batches {
     }
 
     /// The member to ask for a batch: a holder or, without one, a spare that will rebuild it.
-    pub fn server(&self, batch: u32, Servers { usable, benched, turn }: Servers) -> Option<u8> {
+    pub fn server(&self, batch: u32, Servers { usable, avoided, turn }: Servers) -> Option<u8> {
         let holders = self.holders(batch);
-        // A holder on the bench is still quicker than a rebuild, for the few batches that have no other.
-        let last_resort = if holders.count_ones() > 1 { holders & benched } else { 0 };
+        // A holder that is avoided is still quicker than a rebuild, for the few batches that have no other.
+        let last_resort = if holders.count_ones() > 1 { holders & avoided } else { 0 };
         let holders = if holders & usable != 0 { holders & usable } else { last_resort };
         match turn {
             Some(turn) if holders != 0 => self.layout.first_in_cover(holders, turn),
@@ -215,7 +215,7 @@ mod tests {
         let (batches, mut chunks) = (Batches::of(&outline), [0; 7]);
         for batch in batches.of_chunks(&object, 0x7f) {
             assert_eq!(batches.holders(batch), 0x7f);
-            chunks[usize::from(batches.server(batch, Servers { usable: 0xff, benched: 0, turn: None }).unwrap())] += 1;
+            chunks[usize::from(batches.server(batch, Servers { usable: 0xff, avoided: 0, turn: None }).unwrap())] += 1;
         }
         assert!(chunks.iter().all(|share| (500..1500).contains(share)), "{chunks:?}");
         assert_eq!(Batches::of(&CellOutline { input_bytes: 1 << 20, ..outline }).len(), 2);

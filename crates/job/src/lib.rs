@@ -4,7 +4,7 @@
 //! into buckets, gives each bucket to the cell that has most of it, and deals them out in waves:
 //!
 //! ```text
-//! coordinator      a cell's lead         the cell's members
+//! coordinator      a cell's delegate     the cell's members
 //!   BeginWave --->  WaveOrder --->  build a stream for each (batch, task), and give their lengths
 //!                   Go        --->  all work out one XOR schedule, send their part, and decode
 //!   EndWave   --->  Drain     --->  answer when all is sent

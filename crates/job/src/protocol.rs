@@ -255,7 +255,7 @@ pub struct StageRef {
     pub coordinator: NodeId,
 }
 
-/// Asks a member to lead [`Prepare`] in its cell.
+/// Asks a delegate to run [`Prepare`] in its cell.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PrepareCell(pub Prepare);
 
@@ -303,11 +303,11 @@ pub struct WaveId {
     pub number: u32,
 }
 
-/// Asks a member to lead [`WaveOrder`] and [`Go`] in its cell.
+/// Asks a delegate to run [`WaveOrder`] and [`Go`] in its cell.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginWave(pub WaveOrder);
 
-/// Asks a member to lead [`Drain`] and [`Close`], which can be done any number of times. The member that
+/// Asks a delegate to run [`Drain`] and [`Close`], which can be done any number of times. The member that
 /// began the wave is doing so already, and only reports how it went.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EndWave {

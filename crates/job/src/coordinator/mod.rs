@@ -2,10 +2,10 @@
 
 mod buckets;
 mod deal;
-mod desk;
 mod ledger;
 mod outline;
 mod prepare;
+mod registry;
 mod stage;
 mod standing;
 mod timeline;
@@ -20,8 +20,8 @@ use xorcast_model::engine::{Plan, QueryTable, Source, StageId, StageInfo, Step, 
 use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
-pub use self::desk::{Desk, Phase};
 use self::outline::{Outlined, Work};
+pub use self::registry::{Phase, Registry};
 pub use self::standing::Standings;
 use self::timeline::Timeline;
 use crate::batches::Dealing;
@@ -92,7 +92,7 @@ impl<'a> Run<'a> {
     fn new(worker: &'a Arc<Shared>, env: &'a Env, mut job: JobSpec, is_round: bool) -> Self {
         let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
         let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
-        let (timeline, scratch) = (Timeline::begin(&worker.desk, job.key), env.resources.scratch.for_job());
+        let (timeline, scratch) = (Timeline::begin(&worker.registry, job.key), env.resources.scratch.for_job());
         Self { worker, env, job, scratch, datasets, timeline, is_round, has_more: false, to_hand_out: Vec::new() }
     }
 

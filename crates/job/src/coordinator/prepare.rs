@@ -42,16 +42,16 @@ async fn prepare_cell(
     loop {
         let usable = outline.members_where(|node| link.is_up(node)) & !failed;
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
-        let Some(lead) = members_of(usable).last() else { break };
+        let Some(delegate) = members_of(usable).last() else { break };
         let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
         let request = Prepare { stage, spec, cell: cell as u16, manifest, usable, counts };
-        match call(link, outline.node(lead), request.class(), &PrepareCell(request)).await {
+        match call(link, outline.node(delegate), request.class(), &PrepareCell(request)).await {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
                 break;
             }
             Err(Failure::Box(_)) if !sends_spec => sends_spec = true,
-            Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << lead, Some(reason)),
+            Err(Failure::Box(reason)) => (failed, excuse) = (failed | 1 << delegate, Some(reason)),
             outcome => return outcome,
         }
     }

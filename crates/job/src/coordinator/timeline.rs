@@ -3,7 +3,7 @@
 use tokio::time::Instant;
 use xorcast_model::{Digest, JobStats, NodeId, TimelineEvent};
 
-use super::desk::{Desk, Phase};
+use super::registry::{Phase, Registry};
 use crate::protocol::TaskTraffic;
 
 /// The timeline goes into the log with the commit.
@@ -12,7 +12,7 @@ const EVENTS_MAX: usize = 280;
 const ROUTINE_EVENTS_MAX: usize = 200;
 
 pub struct Timeline<'a> {
-    desk: &'a Desk,
+    registry: &'a Registry,
     job: Digest,
     began: Instant,
     phase: (Phase, Instant),
@@ -20,16 +20,16 @@ pub struct Timeline<'a> {
 }
 
 impl<'a> Timeline<'a> {
-    pub fn begin(desk: &'a Desk, job: Digest) -> Self {
+    pub fn begin(registry: &'a Registry, job: Digest) -> Self {
         let began = Instant::now();
-        desk.set_phase(job, Some(Phase::Plan));
-        Self { desk, job, began, phase: (Phase::Plan, began), stats: JobStats::default() }
+        registry.set_phase(job, Some(Phase::Plan));
+        Self { registry, job, began, phase: (Phase::Plan, began), stats: JobStats::default() }
     }
 
     pub fn enter(&mut self, phase: Phase) {
         if phase != self.phase.0 {
             self.charge_phase(phase);
-            self.desk.set_phase(self.job, Some(phase));
+            self.registry.set_phase(self.job, Some(phase));
             self.note(phase.name(), Vec::new(), String::new());
         }
     }
@@ -75,6 +75,6 @@ impl<'a> Timeline<'a> {
 
 impl Drop for Timeline<'_> {
     fn drop(&mut self) {
-        self.desk.set_phase(self.job, None);
+        self.registry.set_phase(self.job, None);
     }
 }

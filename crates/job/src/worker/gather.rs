@@ -207,7 +207,7 @@ impl<'a> Gatherer<'a> {
         let outsiders: Vec<_> =
             if usable == 0 { link.grid().nodes().filter(|&node| is_candidate(node)).collect() } else { Vec::new() };
 
-        let servers = Servers { usable, benched: candidates & !usable, turn };
+        let servers = Servers { usable, avoided: candidates & !usable, turn };
         let is_share = wanted.len() == batches.len() && usable != 0;
         let tries_max = if outline.dealing == Dealing::Overheard { OVERHEARERS_TRIED_MAX } else { SERVERS_TRIED_MAX };
         let mut parts = BTreeMap::<_, Vec<_>>::new();

@@ -1,7 +1,7 @@
 //! A box's part in jobs: the stages and waves that it knows, and the requests that it serves.
 
+mod delegate;
 mod gather;
-mod lead;
 mod lengths;
 mod lookups;
 mod map;
@@ -35,7 +35,7 @@ pub use self::standing::{CHECKPOINT_BYTES_MAX, OVERHEARD_OBJECTS_MAX, overheard_
 use self::suspension::Suspensions;
 pub(crate) use self::task::CancelOnDrop;
 use self::wave::Waves;
-use crate::coordinator::{self, Desk, Phase, Standings};
+use crate::coordinator::{self, Phase, Registry, Standings};
 use crate::protocol::*;
 use crate::{Env, JobSpec};
 
@@ -51,7 +51,7 @@ pub struct Worker(Arc<Shared>, Cpu);
 
 pub(crate) struct Shared {
     pub env: Env,
-    pub desk: Desk,
+    pub registry: Registry,
     pub standings: Standings,
     caches: Arc<Caches>,
     stages: Mutex<BTreeMap<Digest, Arc<StageState>>>,
@@ -77,7 +77,7 @@ impl Worker {
             caches: Arc::new(Caches::new(&env.resources.scratch)),
             standings: Standings::default(),
             env,
-            desk: Desk::default(),
+            registry: Registry::default(),
             stages: Mutex::default(),
             describing: Default::default(),
             waves: Waves::default(),
@@ -85,9 +85,9 @@ impl Worker {
             reducing: std::array::from_fn(|_| Arc::new(Semaphore::new(reduces_at_once))),
             stop,
         });
-        shared.serve(|worker, _, request| lead::prepare_cell(worker, request));
-        shared.serve(|worker, _, request| lead::begin_wave(worker, request));
-        shared.serve(|worker, _, request| lead::end_wave(worker, request));
+        shared.serve(|worker, _, request| delegate::prepare_cell(worker, request));
+        shared.serve(|worker, _, request| delegate::begin_wave(worker, request));
+        shared.serve(|worker, _, request| delegate::end_wave(worker, request));
         shared.serve(|worker, _, request| serve::prepare(worker, request));
         shared.serve(|worker, _, request| serve::pull(worker, request));
         shared.serve(|worker, _, request| serve::pull_overheard(worker, request));
@@ -110,8 +110,8 @@ impl Worker {
             worker.waves.cancel_task(wave);
             Ok(())
         });
-        shared.serve(async |worker: Arc<Shared>, from, ended: TaskEnded| worker.desk.report(from, ended).await);
-        shared.serve(async |worker: Arc<Shared>, _, request: Describe| worker.desk.describe(&request));
+        shared.serve(async |worker: Arc<Shared>, from, ended: TaskEnded| worker.registry.report(from, ended).await);
+        shared.serve(async |worker: Arc<Shared>, _, request: Describe| worker.registry.describe(&request));
         shared.serve(async |worker: Arc<Shared>, _, release| {
             match release {
                 Release::Ended(job) => worker.forget(job).await,
@@ -171,7 +171,7 @@ impl Worker {
 
     /// How far a job that this box coordinates has come.
     pub fn phase(&self, job: Digest) -> Option<Phase> {
-        self.0.desk.phase(job)
+        self.0.registry.phase(job)
     }
 
     /// Tells every box that a job is over. Those that do not hear it find out when their lease ends.

@@ -35,7 +35,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     if !request.counts {
         return learn_history(&stage, input, member);
     }
-    let share = batches.share(member, Servers { usable, benched: 0, turn: None });
+    let share = batches.share(member, Servers { usable, avoided: 0, turn: None });
     let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
     let held: Vec<_> = batches.all().filter(|&batch| batches.is_held_by(batch, member)).collect();
     if stage.spec.standing.is_none() {
@@ -48,7 +48,7 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     }
     let input_bytes = input.units(&counted).iter().map(|unit| unit.bytes).sum();
 
-    // The lead may stop waiting for this box, which should still be ready for a later wave.
+    // The delegate may stop waiting for this box, which should still be ready for a later wave.
     let (ahead, (tell, told)) = (stage.clone(), oneshot::channel());
     stage.spawn(async move {
         let census = count(&ahead, cell, &counted).await;

@@ -39,7 +39,7 @@ pub struct StageState {
     /// Each task holds this for reading until it has its result.
     pub working: RwLock<()>,
     pub pulls: PullWindow,
-    /// The waves that this box began as their lead, until the coordinator asks how they ended.
+    /// The waves that this box began as their delegate, until the coordinator asks how they ended.
     pub endings: Mutex<BTreeMap<WaveId, oneshot::Receiver<Outcome<Drained>>>>,
     /// What waves have brought for the updates that follow them.
     pub deferred: Mutex<BTreeMap<WaveId, (WaveOrder, oneshot::Receiver<Received>)>>,

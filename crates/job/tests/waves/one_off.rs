@@ -118,7 +118,7 @@ async fn without_multicast_the_job_falls_back_and_says_so() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn all_holders_of_a_batch_and_the_lead_may_die_or_pause_at_any_moment() {
+async fn all_holders_of_a_batch_and_the_delegate_may_die_or_pause_at_any_moment() {
     for (verb, delay_ms) in
         ["group", "rekey", "sort"].into_iter().flat_map(|verb| [0, 3, 10, 30, 90].map(|ms| (verb, ms)))
     {
@@ -307,7 +307,7 @@ async fn after_a_suspension_side_inputs_go_only_to_the_boxes_that_lack_them() {
     let mut sent = Vec::new();
     let interrupt = async {
         until(Phase::Shuffle).await;
-        // Nobody has them; everyone has; one member has lost them; the cell's lead has.
+        // Nobody has them; everyone has; one member has lost them; the cell's delegate has.
         for forgetful in [None, Some(3), Some(7), None] {
             let before = until(Phase::Map).await;
             sent.push(until(Phase::Shuffle).await - before);

@@ -19,8 +19,8 @@ use super::pace::Pace;
 use super::storing::Storing;
 use super::waves::{CellRun, Wave};
 use crate::batches::{Batches, CellOutline};
-use crate::coordinator::desk::Phase;
 use crate::coordinator::ledger::{Kept, Ledger, TaskId};
+use crate::coordinator::registry::Phase;
 use crate::protocol::*;
 
 /// The attempt fails when one bucket has gathered this much blame. One box's fault weighs 1.

@@ -22,10 +22,10 @@ use xorcast_net::{Class, Incarnation, Link};
 use self::bench::{Bench, Offence};
 use self::machine::{Action, Event, Finished, Machine, Peers, Settings};
 use self::waves::reducers;
-use super::desk::Phase;
 use super::ledger::{Kept, TaskId};
 use super::outline::Outlined;
 use super::prepare::{Shape, keep, no_reducers, open_ledger, prepare};
+use super::registry::Phase;
 use super::timeline::Timeline;
 use crate::JobSpec;
 use crate::batches::Batches;
@@ -48,8 +48,8 @@ pub async fn run(
 ) -> Outcome<Vec<Kept>> {
     let link = &worker.env.link;
     let (outlined, stage) =
-        (worker.desk.publish(outlined.clone()), StageRef { key: outlined.key(), coordinator: link.id() });
-    let mut reports = worker.desk.open_inbox(stage.key);
+        (worker.registry.publish(outlined.clone()), StageRef { key: outlined.key(), coordinator: link.id() });
+    let mut reports = worker.registry.open_inbox(stage.key);
     timeline.enter(Phase::Map);
     let began = Instant::now();
     let prepared = prepare(link, stage, &outlined, true).await?;
@@ -79,7 +79,7 @@ pub async fn run(
         timeline.note("left_out", left_out, "not ready when the shuffle began".to_owned());
     }
 
-    let attempt = worker.desk.next_attempt(link, stage.key);
+    let attempt = worker.registry.next_attempt(link, stage.key);
     let settings = Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output };
     let mut machine = Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger);
     let mut driver =

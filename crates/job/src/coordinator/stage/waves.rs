@@ -11,9 +11,9 @@ use super::bench::Offence;
 use super::machine::{Action, Machine, Peers, Settings};
 use crate::batches::{Batches, CellOutline};
 use crate::coordinator::deal;
-use crate::coordinator::desk::Phase;
 use crate::coordinator::ledger::TaskId;
 use crate::coordinator::prepare::no_reducers;
+use crate::coordinator::registry::Phase;
 use crate::protocol::*;
 
 /// While one wave is on the air, the next one builds its streams.

@@ -16,8 +16,8 @@ use xorcast_net::{Class, Link};
 use super::attempts::{Assignment, Attempt, Attempts, Tolerance};
 use super::shares::Share;
 use crate::batches::Dealing;
-use crate::coordinator::desk::Phase;
 use crate::coordinator::outline::Outlined;
+use crate::coordinator::registry::Phase;
 use crate::coordinator::stage::end_wave;
 use crate::coordinator::timeline::Timeline;
 use crate::protocol::*;
@@ -58,9 +58,9 @@ impl Increment<'_> {
         timeline: &mut Timeline<'_>,
     ) -> Outcome<Vec<Option<(NodeId, WaveId, Updated)>>> {
         let (link, began) = (&self.worker.env.link, Instant::now());
-        let _published = self.worker.desk.publish(self.outlined.clone());
+        let _published = self.worker.registry.publish(self.outlined.clone());
         let stage = StageRef { key: self.outlined.key(), coordinator: link.id() };
-        let attempt = self.worker.desk.next_attempt(link, stage.key);
+        let attempt = self.worker.registry.next_attempt(link, stage.key);
         timeline.enter(Phase::Shuffle);
         let waves = self.waves(shares, stage, attempt);
         let tolerance = if self.is_round { ROUND_TOLERANCE } else { JOB_TOLERANCE };
@@ -186,9 +186,9 @@ impl Increment<'_> {
             }
             let (indexes, tasks): (Vec<_>, Vec<_>) = tasks.into_values().unzip();
             let (id, usable) = (WaveId { attempt, number: cell.into() }, usable.clone());
-            let leads = members_of(usable[usize::from(cell)]).map(|member| outline.node(member)).collect();
+            let delegates = members_of(usable[usize::from(cell)]).map(|member| outline.node(member)).collect();
             let order = WaveOrder { stage, id, cell, shuffle, usable, maps_once: false, is_first: true, tasks };
-            let wave = exchange(link.clone(), leads, order).boxed().shared();
+            let wave = exchange(link.clone(), delegates, order).boxed().shared();
             waves.extend(indexes.into_iter().map(|index| (index, (id, wave.clone()))));
         }
         waves
@@ -196,14 +196,14 @@ impl Increment<'_> {
 }
 
 /// If it fails, the owners pull their rows.
-async fn exchange(link: Link, mut leads: Vec<NodeId>, order: WaveOrder) -> Load {
+async fn exchange(link: Link, mut delegates: Vec<NodeId>, order: WaveOrder) -> Load {
     // The first boxes of a segment are the likeliest to be voters, with other work to do.
-    leads.reverse();
+    delegates.reverse();
     let invited = order.usable[usize::from(order.cell)];
     let end = EndWave { stage: order.stage, wave: order.id, cell: order.cell, invited, senders: invited };
-    let Some(&lead) = leads.first() else { return Load::default() };
-    let summary = call(&link, lead, Class::Control, &BeginWave(order)).await;
+    let Some(&delegate) = delegates.first() else { return Load::default() };
+    let summary = call(&link, delegate, Class::Control, &BeginWave(order)).await;
     let senders = summary.as_ref().map_or(invited, |summary| summary.ready);
-    end_wave(&link, leads, &EndWave { senders, ..end }).await;
+    end_wave(&link, delegates, &EndWave { senders, ..end }).await;
     summary.map(|summary| summary.load).unwrap_or_default()
 }

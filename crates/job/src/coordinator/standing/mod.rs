@@ -274,7 +274,7 @@ impl Run<'_> {
         // A later job may be urgent, whatever this one is.
         let work = Work { job: standing.key, ..self.work(stage) };
         let history = outline(&self.worker.env, work, &so_far, Some(spec), Dealing::Whole);
-        standing.history = Some(self.worker.desk.publish(Arc::new(history)));
+        standing.history = Some(self.worker.registry.publish(Arc::new(history)));
         self.worker.standings.known.lock().insert(stage.id(), standing);
     }
 }

@@ -71,7 +71,7 @@ impl Shared {
             let open = move || (Digest::of(&content) == digest).then(|| wire::decode_compressed(&content).ok())?;
             let opened: Option<(Standing, Outlined)> = self.env.cpu.brief(open).await;
             if let Some((standing, history)) = opened {
-                let history = Some(self.desk.publish(Arc::new(history)));
+                let history = Some(self.registry.publish(Arc::new(history)));
                 self.standings.known.lock().entry(label.id).or_insert(Standing { history, ..standing });
                 return;
             }

@@ -37,7 +37,7 @@ impl Phase {
 }
 
 #[derive(Default)]
-pub struct Desk {
+pub struct Registry {
     /// A stage runs for as long as anything holds its outline.
     stages: Mutex<BTreeMap<Digest, Weak<Outlined>>>,
     inboxes: Mutex<BTreeMap<Digest, mpsc::Sender<(NodeId, TaskEnded)>>>,
@@ -45,7 +45,7 @@ pub struct Desk {
     attempts: AtomicU64,
 }
 
-impl Desk {
+impl Registry {
     /// Boxes may ask about the stage until the last clone is dropped.
     pub(super) fn publish(&self, outlined: Arc<Outlined>) -> Arc<Outlined> {
         let mut stages = self.stages.lock();

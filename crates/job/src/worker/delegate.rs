@@ -1,4 +1,4 @@
-//! A member that speaks to its cell for the coordinator. Any member can lead at any time, or take over from another.
+//! A member that speaks to its cell for the coordinator. Any member can be the delegate at any time, or take over from another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
