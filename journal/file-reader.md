@@ -113,16 +113,28 @@ whole file, set when the clock goes back, fails on hourly files: two rows at 02:
 follows each series, and takes the first instant that is later than the series' last. A series that is cut too coarsely runs out
 of instants. One that is cut too finely, say by a status column, never goes back. Both are refused. What it cannot catch is a
 file with one pass, declared as in order, in which every series repeats its last time or goes back just once. Under `'earlier'`
-and `'later'`, a series with the same time twice is refused. That check misses a table whose integer column counts rows, because
-each row is then a series of its own, unless `series` is declared.
+and `'later'`, a series with the same time twice is refused.
+
+That left two holes: passes in separate files, and a column that counts rows, which makes each row a series of its own.
+
+| Option | Verdict |
+|---|---|
+| Compare a file with earlier ones, in the log | Not built. The first file is wrong under `'later'` before the second shows it, and irregular stamps never collide |
+| Refuse `'earlier'` and `'later'` altogether | Breaks the daily export with 96 slots, for which they are right |
+| Ask the file for any row outside the hour | One late row of one meter would let all the others through |
+| **Ask each series for a row on the declared side of the hour** | A file of the other pass cannot have one, and neither can a row counter, so one rule closes both |
+
+A test cuts the night in every way, and finds no file that is taken with a wrong time. The rule also refuses small files of a source
+that really has one pass, which is what `single_pass` declares. `run` and `reference` imply it for a table of one file, since no other file
+can then merge with it. There an integer that occurs only once is not believed to tell two meters apart.
 
 **Stamps that end an interval.** Moving only the window's edge would leave `date_trunc` wrong, so the start is stored. At a
 clock change, meters stamp the same instant 02:00 or 03:00. Looking up the microsecond before the stamp reads the first, and the
 stamp itself the second. An audit export would have been shifted twice when read back, so it now names its table in its footer.
 
 **INT96.** Arrow's nanoseconds wrap outside 1677 to 2262, and its microseconds silently drop digits. Those columns are read twice,
-in milliseconds and in wrapped nanoseconds, and the difference gives the exact rest. They are always taken as UTC, as Spark and
-Hive mean them. Impala's local INT96 cannot be told from those.
+in milliseconds and in wrapped nanoseconds, and the difference gives the exact rest. They are taken as UTC, as Spark and
+Hive mean them. We first thought that Impala's local INT96 could not be told from those, but the footer names its writer.
 
 **Names that begin with `_`.** Spark skips them all, but 0.3.0 read `_a.csv`, and skipping it now would lose rows silently.
 Only three names are skipped. A `_temporary` or `_delta_log` folder is refused, since the files beside it may not be the table.

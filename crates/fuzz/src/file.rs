@@ -12,7 +12,7 @@ const COLUMNS: &str = "n BIGINT NOT NULL, d DECIMAL(9, 3), w DECIMAL(38, 10), f 
 const HEADER: &str = "n,d,w,f,r,b,day,t,ts,s\n";
 const OPTIONS: [&str; 4] = [
     "",
-    "WITH (null = '?', time_zone = 'Europe/Paris', repeated_hour = 'later', thousands_mark = ',')",
+    "WITH (null = '?', time_zone = 'Europe/Paris', repeated_hour = 'later', single_pass = true, thousands_mark = ',')",
     "WITH (decimal_mark = ',', timestamp_format = '%d/%m/%Y %H:%M', date_format = '%d.%m.%y', time_format = '%H%M')",
     "WITH (encoding = 'windows-1252', timestamp_format = 'unix_ms', require_line_end = true)",
 ];

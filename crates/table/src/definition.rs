@@ -60,6 +60,12 @@ impl Table {
         Self { options: Options { optional: self.options.optional.clone(), ..Options::default() }, ..self.clone() }
     }
 
+    /// For a table that will only ever have one file, so that no other can have a repeated hour's other pass.
+    pub fn of_one_file(&self) -> Self {
+        let options = Options { is_single_pass: self.options.maps_one_way(), ..self.options.clone() };
+        Self { definition: canonical(&self.name, self.schema.fields(), &options), options, ..self.clone() }
+    }
+
     pub fn info(&self) -> TableInfo {
         TableInfo {
             name: self.name.clone(),

@@ -28,6 +28,8 @@ pub(crate) struct Options {
     /// The zone of timestamps that have no offset. `None` is UTC.
     pub time_zone: Option<Tz>,
     pub repeated_hour: Option<RepeatedHour>,
+    /// The input has a repeated hour only once, so a file need not show which pass it holds.
+    pub is_single_pass: bool,
     pub skipped_hour: Option<SkippedHour>,
     /// The columns that tell one series of readings from another, as match keys.
     pub series: Vec<String>,
@@ -159,6 +161,9 @@ impl Options {
         if options.thousands_mark == Some(options.decimal_mark.unwrap_or('.')) {
             return Err("thousands_mark is the same as decimal_mark, which is '.' unless declared".into());
         }
+        if options.is_single_pass && !options.maps_one_way() {
+            return Err("single_pass needs repeated_hour = 'earlier' or 'later'".into());
+        }
         if options.requires_line_end && options.trusts_last_line {
             return Err("require_line_end and trust_last_line contradict each other".into());
         }
@@ -166,6 +171,10 @@ impl Options {
             return Err("timestamp_columns takes the date's column and the time's, such as ('Date', 'Time')".into());
         }
         Ok(options)
+    }
+
+    pub fn maps_one_way(&self) -> bool {
+        matches!(self.repeated_hour, Some(RepeatedHour::Earlier | RepeatedHour::Later))
     }
 
     fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
@@ -187,6 +196,7 @@ impl Options {
                 self.time_zone = Some(zone).filter(|_| value != "UTC");
             }
             "repeated_hour" => self.repeated_hour = Choice::parse(value)?,
+            "single_pass" => self.is_single_pass = flag()?,
             "skipped_hour" => self.skipped_hour = Choice::parse(value)?,
             "optional" => self.optional.push(match_key(&words()?)),
             "series" => self.series.push(match_key(&words()?)),
@@ -213,7 +223,7 @@ impl Options {
             "window_seconds" => self.window_s = Some(seconds()?).filter(|&seconds| seconds != DEFAULT_WINDOW_S),
             _ => {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
-                            repeated_hour, skipped_hour, series, sub_microsecond, timestamp_columns, \
+                            repeated_hour, single_pass, skipped_hour, series, sub_microsecond, timestamp_columns, \
                             interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, header, comment, \
                             footer, require_line_end, trust_last_line, optional, lookup, time_column and \
                             window_seconds"
@@ -244,6 +254,7 @@ impl Options {
             ("sub_microsecond", Choice::word(self.sub_microsecond)),
             ("interval_end_seconds", self.interval_end_s.map(|seconds| seconds.to_string())),
             ("header", Choice::word(self.header)),
+            ("single_pass", self.is_single_pass.then(|| "true".into())),
             ("trust_last_line", self.trusts_last_line.then(|| "true".into())),
         ];
         let lists = [

@@ -62,11 +62,51 @@ fn an_order_that_does_not_tell_the_passes_apart_is_refused() {
 
 #[test]
 fn one_pass_is_mapped_as_declared_but_two_are_not_merged() {
-    assert_eq!(times("repeated_hour = 'later'", AUTUMN, "01:30,A 01:00,A 01:00,B"), "06:30 06:00 06:00");
+    assert_eq!(times("repeated_hour = 'later'", AUTUMN, "02:00,B 01:30,A 01:00,B 09:00,A"), "07:00 06:30 06:00 14:00");
+    assert_eq!(times("repeated_hour = 'earlier'", AUTUMN, "00:30 01:00 01:30"), "04:30 05:00 05:30");
     for choice in ["earlier", "later"] {
         let table = new_york(&format!("repeated_hour = '{choice}'"));
         assert_refused(&table, file(AUTUMN, "01:00 01:30 01:00 01:30"), "declare repeated_hour = 'in_order'");
     }
+}
+
+#[test]
+fn a_file_that_may_be_the_other_pass_is_refused() {
+    // The night is cut into two files at each place in turn. What is taken must have its true time.
+    let night = [
+        ("00:30", "04:30"),
+        ("01:00", "05:00"),
+        ("01:30", "05:30"),
+        ("01:00", "06:00"),
+        ("01:30", "06:30"),
+        ("02:00", "07:00"),
+    ];
+    for choice in ["earlier", "later"] {
+        let table = new_york(&format!("repeated_hour = '{choice}'"));
+        for part in (0..night.len()).flat_map(|start| (start..night.len()).map(move |end| start..=end)) {
+            let (clocks, instants): (Vec<_>, Vec<_>) = night[part].iter().copied().unzip();
+            if let Ok(rows) = read(&table, file(AUTUMN, &clocks.join(" "))) {
+                assert_eq!(Vec::from_iter(rows.lines().map(|row| &row[11..16])), instants, "{choice}");
+            }
+        }
+        assert_refused(&table, file(AUTUMN, "00:30,A 01:00,A 02:00,A 01:00,B"), "declare single_pass = true");
+    }
+    assert_eq!(times("repeated_hour = 'later', single_pass = true", AUTUMN, "01:00,A 01:00,B"), "06:00 06:00");
+    assert_eq!(times("repeated_hour = 'later', lookup = true", AUTUMN, "01:00,A 01:00,A"), "06:00 06:00");
+}
+
+#[test]
+fn a_column_that_counts_rows_does_not_hide_the_second_pass() {
+    let table = |options: &str| {
+        format!(
+            "(ts TIMESTAMP, id INT, kw DOUBLE) WITH (time_zone = 'America/New_York', repeated_hour = 'earlier'{options})"
+        )
+    };
+    let counted = file(AUTUMN, "00:30,1 01:00,2 01:30,3 01:00,4 01:30,5 02:00,6");
+    assert_refused(&table(""), &counted, "series = ");
+    assert_refused(&table(", single_pass = true"), &counted, "the file has it twice");
+    assert!(read(&table(", single_pass = true"), file(AUTUMN, "01:00,1 01:00,2 01:30,1 01:30,2")).is_ok());
+    assert!(read(&table(", single_pass = true, series = 'id'"), file(AUTUMN, "01:00,1 01:00,2")).is_ok());
 }
 
 #[test]

@@ -158,6 +158,25 @@ fn int96_is_utc_in_every_year_and_to_the_nanosecond() {
 }
 
 #[test]
+fn int96_is_local_time_if_impala_wrote_it() {
+    use parquet::data_type::{Int96, Int96Type};
+    use parquet::file::{properties::WriterProperties, writer::SerializedFileWriter};
+    for (writer, instant) in
+        [("impala version 4.4.0", "1969-12-31T15:00:00Z\n"), ("parquet-mr", "1970-01-01T00:00:00Z\n")]
+    {
+        let schema = parquet::schema::parser::parse_message_type("message m { required int96 ts; }").unwrap();
+        let properties = WriterProperties::builder().set_created_by(writer.into()).build();
+        let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), properties.into()).unwrap();
+        let mut group = file.next_row_group().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int96Type>().write_batch(&[Int96::from(vec![0, 0, 2_440_588])], None, None).unwrap();
+        column.close().and_then(|()| group.close()).unwrap();
+        let rows = read("(ts TIMESTAMP) WITH (time_zone = 'Asia/Tokyo')", file.into_inner().unwrap());
+        assert_eq!(rows.as_deref(), Ok(instant));
+    }
+}
+
+#[test]
 fn a_date_and_a_time_make_a_timestamp() {
     let columns: [(_, ArrayRef); 2] = [
         ("day", Arc::new(Date32Array::from(vec![Some(0), Some(0), None]))),

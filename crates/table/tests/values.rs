@@ -204,7 +204,11 @@ fn local_times_that_the_clocks_skip_or_repeat_are_refused() {
     check("TIMESTAMP", paris, &[("2020-03-29 02:30", "!never happened"), ("2020-10-25 02:30", "!repeated_hour")]);
     check("TIMESTAMP", paris, &[("2020-10-25 02:30+01:00", "2020-10-25T01:30:00Z")]);
     for (choice, instant) in [("earlier", "2020-10-25T00:30:00Z"), ("later", "2020-10-25T01:30:00Z")] {
-        check("TIMESTAMP", &format!("{paris}, repeated_hour = '{choice}'"), &[("2020-10-25 02:30", instant)]);
+        check(
+            "TIMESTAMP",
+            &format!("{paris}, repeated_hour = '{choice}', single_pass = true"),
+            &[("2020-10-25 02:30", instant)],
+        );
     }
 }
 

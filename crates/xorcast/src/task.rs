@@ -63,7 +63,13 @@ impl Task {
             if tables.iter().any(|(earlier, _)| earlier.name == table.name) {
                 return Err(bad_file(schema)(format!("table {:?} is defined twice", table.name)));
             }
-            tables.push((table, input::scan(input)?));
+            let files = input::scan(input)?;
+            let table = if files.len() == 1 {
+                xorcast_table::Table::parse(&table.definition)?.of_one_file().info()
+            } else {
+                table
+            };
+            tables.push((table, files));
         }
         let task = Self { tables, sql: read_text(&args.sql)?, format, now_unix_ms: now_unix_ms() };
         let tables = task.tables.iter().map(|(table, _)| QueryTable {

@@ -1,6 +1,6 @@
 //! Turns local times into instants, also on the nights when the clocks change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::assemble::BadValue;
 use super::column::{BadCell, Converted};
+use super::one_pass::{Doubt, OnePass, Series};
 use super::time;
 use crate::definition::match_key;
 use crate::limits::REPEATED_HOUR_ENTRIES_MAX;
@@ -31,15 +32,17 @@ pub struct LocalTimes {
     main_column: usize,
     marks_end: bool,
     series_columns: Vec<usize>,
+    /// Those of them that were declared, or are text.
+    certain_series_columns: Vec<usize>,
     reading_columns: Vec<usize>,
     /// A zone's rules are slow to search, but neighbouring rows share a few times.
     recent: [Option<(i64, LocalResult<i64>)>; 64],
     /// The main column's last instant outside a repeated hour.
     previous_us: Option<i64>,
-    /// Each series and local time in a repeated hour, where that is mapped one way.
-    seen: BTreeSet<(u64, i64)>,
+    /// Where a repeated hour is mapped one way, and the rows are readings.
+    one_pass: Option<OnePass>,
     /// By column, night and series, where a repeated hour is read in order.
-    passes: BTreeMap<(usize, i64, u64), Pass>,
+    passes: BTreeMap<(usize, i64, Series), Pass>,
 }
 
 /// How far a series has come through a repeated hour.
@@ -69,6 +72,8 @@ impl LocalTimes {
         });
         let series_columns = series_columns.collect_vec();
         let numeric_columns = fields.iter().positions(|field| field.data_type().is_numeric());
+        let is_certain = |&column: &usize| !options.series.is_empty() || !fields[column].data_type().is_integer();
+        let is_earlier = options.repeated_hour == Some(RepeatedHour::Earlier);
         Some(Self {
             zone: options.time_zone?,
             repeated_hour: options.repeated_hour,
@@ -76,10 +81,12 @@ impl LocalTimes {
             main_column: table.time_column().or(first_timestamp)?,
             marks_end: options.interval_end_s.is_some(),
             reading_columns: numeric_columns.filter(|column| !series_columns.contains(column)).collect(),
+            certain_series_columns: series_columns.iter().copied().filter(is_certain).collect(),
             series_columns,
             recent: [None; 64],
             previous_us: None,
-            seen: BTreeSet::new(),
+            one_pass: (options.maps_one_way() && !options.is_lookup)
+                .then(|| OnePass::new(is_earlier, options.is_single_pass)),
             passes: BTreeMap::new(),
         })
     }
@@ -110,8 +117,23 @@ impl LocalTimes {
         Ok((settled, dropped))
     }
 
-    /// A series that showed only one pass of a repeated hour, so that nothing says which it was.
+    /// A series that does not show which pass of a repeated hour its rows are in.
     pub fn unsettled(&self) -> Option<(usize, String)> {
+        if let Some(one_pass) = &self.one_pass {
+            let side = if one_pass.outward_us < 0 { "before" } else { "after" };
+            let (clock_us, problem) = match one_pass.doubt()? {
+                Doubt::BothPasses(clock_us) => (clock_us, twice()),
+                Doubt::WhichPass(clock_us) => {
+                    let problem = format!(
+                        "its series has no row {side} that hour in this file, so it may be either pass; write UTC \
+                         offsets in the file or, if the source records that hour only once, declare single_pass = \
+                         true. If other columns than the meter's ID vary, name that ID in series = ('meter_id')"
+                    );
+                    (clock_us, problem)
+                }
+            };
+            return Some((self.main_column, format!("\"{}\" {}", clock(clock_us), self.happened_twice(&problem))));
+        }
         let (&(column, ..), pass) = self.passes.iter().find(|(_, pass)| !pass.has_gone_back)?;
         let problem = format!(
             "\"{}\" happened twice in {}, but its series has only one pass of that hour, so order cannot tell which; \
@@ -139,11 +161,25 @@ impl LocalTimes {
         }
         match instants {
             LocalResult::Single(instant_us) => {
-                self.previous_us = if is_main { Some(instant_us) } else { self.previous_us };
+                if is_main {
+                    self.previous_us = Some(instant_us);
+                    self.note_if_anchor(cell, instant_us);
+                }
                 Ok(Some(instant_us))
             }
             LocalResult::Ambiguous(earlier_us, later_us) => self.repeated(cell, earlier_us, later_us).map(Some),
             LocalResult::None => self.skipped(cell),
+        }
+    }
+
+    /// Whether the clocks go back within a day of this row, on the side where it shows the declared pass.
+    fn note_if_anchor(&mut self, cell: &Cell, instant_us: i64) {
+        let across_us = self.one_pass.as_ref().and_then(|it| time::in_range(cell.clock_us - it.outward_us).ok());
+        let Some(across) = across_us.map(|clock_us| self.instants(clock_us)) else { return };
+        let is_long_day =
+            [across.earliest(), across.latest()].iter().flatten().any(|it| (it - instant_us).abs() > DAY_US);
+        if let Some(one_pass) = self.one_pass.as_mut().filter(|_| is_long_day) {
+            one_pass.add_anchor(cell.series(&self.series_columns), cell.clock_us);
         }
     }
 
@@ -179,26 +215,29 @@ impl LocalTimes {
     }
 
     fn repeated(&mut self, cell: &Cell, earlier_us: i64, later_us: i64) -> Result<i64, String> {
+        let entries = self.one_pass.as_ref().map_or(self.passes.len(), OnePass::rows);
+        let is_new = (self.one_pass.as_mut().filter(|_| cell.column == self.main_column)).is_none_or(|it| {
+            it.add_row(cell.series(&self.series_columns), cell.series(&self.certain_series_columns), cell.clock_us)
+        });
         let outcome = match self.repeated_hour {
             None => {
                 Err("write its UTC offset in the file, or declare repeated_hour = 'in_order' if the file has both \
                          passes in order, or 'earlier' or 'later' if it has only that one"
                     .into())
             }
-            Some(_) if self.seen.len() + self.passes.len() >= REPEATED_HOUR_ENTRIES_MAX => Err(format!(
+            Some(_) if entries >= REPEATED_HOUR_ENTRIES_MAX => Err(format!(
                 "the file is over the limit of {REPEATED_HOUR_ENTRIES_MAX} such rows, so split it or write UTC offsets"
             )),
             Some(RepeatedHour::InOrder) => self.in_order(cell, earlier_us, later_us),
-            Some(_) if cell.column == self.main_column && !self.seen.insert((self.series(cell), cell.clock_us)) => {
-                Err(format!(
-                    "the file has it twice, and both passes would get the same time; declare repeated_hour = \
-                     'in_order', {OFFSETS_OR_SERIES}"
-                ))
-            }
+            Some(_) if !is_new => Err(twice()),
             Some(RepeatedHour::Earlier) => Ok(earlier_us),
             Some(RepeatedHour::Later) => Ok(later_us),
         };
-        outcome.map_err(|problem| format!("happened twice in {}, as the clocks went back; {problem}", self.zone))
+        outcome.map_err(|problem| self.happened_twice(&problem))
+    }
+
+    fn happened_twice(&self, problem: &str) -> String {
+        format!("happened twice in {}, as the clocks went back; {problem}", self.zone)
     }
 
     /// Within each pass a series' clock only goes forward, so the one place where it does not is the change.
@@ -206,7 +245,7 @@ impl LocalTimes {
         let disorder = || format!("the rows of its series are not in order of time; {OFFSETS_OR_SERIES}");
         let clock_us = cell.clock_us;
         // Some zones repeat the hour around midnight, and none the one around noon.
-        let key = (cell.column, (clock_us + DAY_US / 2).div_euclid(DAY_US), self.series(cell));
+        let key = (cell.column, (clock_us + DAY_US / 2).div_euclid(DAY_US), cell.series(&self.series_columns));
         let Some(pass) = self.passes.get_mut(&key) else {
             if cell.column == self.main_column && self.previous_us.is_some_and(|previous_us| previous_us > later_us) {
                 return Err(disorder());
@@ -218,19 +257,26 @@ impl LocalTimes {
         *pass = Pass { clock_us, instant_us, has_gone_back: instant_us == later_us };
         Ok(instant_us)
     }
-
-    fn series(&self, cell: &Cell) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        self.series_columns.iter().for_each(|&column| cell.text(column).hash(&mut hasher));
-        hasher.finish()
-    }
 }
 
 impl Cell<'_> {
+    fn series(&self, columns: &[usize]) -> Series {
+        let mut hasher = DefaultHasher::new();
+        columns.iter().for_each(|&column| self.text(column).hash(&mut hasher));
+        hasher.finish()
+    }
+
     /// Another column's value in the same row, which is empty for NULL.
     fn text(&self, column: usize) -> String {
         array_value_to_string(&self.arrays[column], self.row).unwrap_or_default()
     }
+}
+
+fn twice() -> String {
+    format!(
+        "the file has it twice, and both passes would get the same time; declare repeated_hour = 'in_order', \
+         {OFFSETS_OR_SERIES}"
+    )
 }
 
 fn clock(clock_us: i64) -> NaiveDateTime {

@@ -10,6 +10,7 @@ mod header;
 mod local_time;
 mod markers;
 mod number;
+mod one_pass;
 mod origin;
 mod parquet;
 mod parquet_column;

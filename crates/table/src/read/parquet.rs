@@ -37,6 +37,8 @@ pub struct ParquetFile {
     columns: Vec<(usize, Storage)>,
     /// The file is an export of this table's stored rows.
     is_stored: bool,
+    /// Impala writes its local time into INT96, where Spark and Hive write UTC. Their readers go by the writer's name too.
+    is_int96_local: bool,
     rows_read: usize,
     rows_promised: i64,
 }
@@ -58,6 +60,7 @@ impl ParquetFile {
         let is_stored = (metadata.file_metadata().key_value_metadata().into_iter().flatten())
             .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref().is_some_and(|it| table.descends_from(it)));
         let table = if is_stored { table.without_options() } else { table.clone() };
+        let is_int96_local = metadata.file_metadata().created_by().is_some_and(|it| it.starts_with("impala"));
         let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
         let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;
         for (field, origin) in table.schema().fields().iter().zip(&origins) {
@@ -85,7 +88,18 @@ impl ParquetFile {
             false => Some(reader(in_milliseconds(&found, &int96_roots)?, int96_roots)?),
         };
         let (batches, assembler) = (reader(found, roots)?, Assembler::new(&table));
-        Ok(Self { batches, int96_batches, table, assembler, origins, columns, is_stored, rows_read: 0, rows_promised })
+        Ok(Self {
+            batches,
+            int96_batches,
+            table,
+            assembler,
+            origins,
+            columns,
+            is_stored,
+            is_int96_local,
+            rows_read: 0,
+            rows_promised,
+        })
     }
 
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
@@ -114,7 +128,7 @@ impl ParquetFile {
                 (Storage::Uuid, _) => Ok(parquet_column::uuids(array)),
                 (Storage::Int96, Some(int96)) => {
                     let milliseconds = int96.column(before().filter(|it| it.1 == Storage::Int96).count());
-                    parquet_column::int96_instants(milliseconds, array, options)
+                    parquet_column::int96_times(milliseconds, array, self.is_int96_local, options)
                 }
                 _ => Ok(array.clone()),
             }

@@ -224,8 +224,13 @@ pub fn uuids(array: &ArrayRef) -> ArrayRef {
     Arc::new(uuids.iter().map(|bytes| bytes.map(spell)).collect::<StringArray>())
 }
 
-/// Spark's and Hive's timestamps, which are UTC. `nanoseconds` may have wrapped round, but its last digits still hold.
-pub fn int96_instants(milliseconds: &ArrayRef, nanoseconds: &ArrayRef, options: &Options) -> Result<ArrayRef, BadCell> {
+/// `nanoseconds` may have wrapped round, but its last digits still hold.
+pub fn int96_times(
+    milliseconds: &ArrayRef,
+    nanoseconds: &ArrayRef,
+    is_local: bool,
+    options: &Options,
+) -> Result<ArrayRef, BadCell> {
     let (milliseconds, nanoseconds) = (counts(milliseconds), counts(nanoseconds));
     let instants = milliseconds.iter().zip(nanoseconds.values()).enumerate().map(|(row, (whole_ms, wrapped_ns))| {
         let Some(whole_ms) = whole_ms else { return Ok(None) };
@@ -242,7 +247,8 @@ pub fn int96_instants(milliseconds: &ArrayRef, nanoseconds: &ArrayRef, options: 
             }
         }
     });
-    Ok(Arc::new(instants.collect::<Result<TimestampMicrosecondArray, _>>()?.with_timezone_utc()))
+    let times = instants.collect::<Result<TimestampMicrosecondArray, _>>()?;
+    Ok(Arc::new(if is_local { times } else { times.with_timezone_utc() }))
 }
 
 fn has_impossible_date_or_time(array: &ArrayRef) -> bool {

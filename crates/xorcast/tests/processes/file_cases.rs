@@ -73,6 +73,14 @@ fn an_hour_ending_export_is_read_through_both_clock_changes() {
 }
 
 #[test]
+fn the_autumn_hours_passes_do_not_merge_from_separate_files() {
+    let table = "(ts TIMESTAMP, kw INT) WITH (time_zone = 'Europe/Vienna', repeated_hour = 'earlier')";
+    let files: [(_, &[u8]); 2] = [("a.csv", b"ts,kw\n2026-10-25 02:30,1\n"), ("b.csv", b"ts,kw\n2026-10-25 02:30,2\n")];
+    assert_refuses(&site(table, "SELECT * FROM t", &files), "may be either pass");
+    assert_gives(&site(table, "SELECT * FROM t", &files[..1]), "ts,kw\n2026-10-25T00:30:00Z,1\n");
+}
+
+#[test]
 fn a_folder_is_read_as_spark_writes_it() {
     let files: [(_, &[u8]); 5] = [
         ("_SUCCESS", b""),
