@@ -1,13 +1,13 @@
 //! The time that the grid agrees on.
 //!
 //! A box whose clock is years ahead would run windows that have not begun and, as leader, expire all input. So whatever
-//! acts on the time takes the median of several boxes' clocks, and expiry takes a majority of them all.
+//! acts on the time takes the median of several clocks that agree, and expiry takes a majority of them all.
 
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::wire;
 use xorcast_net::Class;
@@ -16,8 +16,9 @@ use crate::services::TIME;
 use crate::{Error, Node, Result};
 
 const PEERS_ASKED_MAX: usize = 8;
-/// With this box's own, five clocks outvote two wild ones.
-const ANSWERS_WANTED: usize = 4;
+/// Clocks that agree, this box's included. Fewer wild ones cannot mislead it, however quickly they answer.
+const QUORUM_MIN: usize = 3;
+const QUORUM_MAX: usize = 5;
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// A clock this close to the median is better than the median, which has the network's delay in it.
@@ -25,24 +26,50 @@ const TRUSTED_ERROR_MS_MAX: i64 = 1_000;
 const AGREEMENT_MS_MAX: i64 = 60_000;
 const AGREEMENT_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// What the grid's time was at an instant. It is carried on by the monotonic clock.
 #[derive(Default)]
-pub(crate) struct GridTime(Mutex<Option<(Instant, i64)>>);
+pub(crate) struct GridTime {
+    /// What the grid's time was at an instant.
+    known: Mutex<Option<(Instant, i64)>>,
+    surveying: tokio::sync::Mutex<()>,
+}
+
+impl GridTime {
+    /// By the monotonic clock.
+    fn carried(&self) -> Option<i64> {
+        self.known.lock().map(|(at, unix_ms)| unix_ms.saturating_add(at.elapsed().as_millis() as i64))
+    }
+}
 
 pub(crate) fn serve(node: &Node) {
     let clock = node.clock.clone();
     node.link.serve(TIME, move |_, _| std::future::ready(wire::encode(&clock())));
+    node.spawn(keep_known(node.clone()));
+}
+
+/// For the stamps of a box that has no spool and does not lead.
+async fn keep_known(node: Node) {
+    loop {
+        sleep(SURVEY_INTERVAL / 6).await;
+        _ = node.grid_unix_ms().await;
+    }
 }
 
 impl Node {
-    /// Fails only until the first time that other boxes answer.
+    /// Fails only until the first time that enough clocks agree.
     pub(crate) async fn grid_unix_ms(&self) -> Result<i64> {
-        let carried = |(at, unix_ms): (Instant, i64)| unix_ms.saturating_add(at.elapsed().as_millis() as i64);
-        let mut known = self.grid_time.0.lock().await;
-        if known.is_none_or(|(at, _)| at.elapsed() > SURVEY_INTERVAL) {
-            *known = self.survey().await.or(known.map(carried)).map(|unix_ms| (Instant::now(), unix_ms));
+        let GridTime { known, surveying } = &*self.grid_time;
+        let _turn = surveying.lock().await;
+        if known.lock().is_none_or(|(at, _)| at.elapsed() > SURVEY_INTERVAL) {
+            let unix_ms = self.survey().await.or_else(|| self.grid_time.carried());
+            *known.lock() = unix_ms.map(|unix_ms| (Instant::now(), unix_ms));
         }
-        known.map(carried).ok_or_else(|| Error::unavailable("too few boxes answer to agree on the time"))
+        self.grid_time.carried().ok_or_else(|| Error::unavailable("too few boxes agree on the time"))
+    }
+
+    /// For stamps, which cannot wait: the grid's time if this box has learnt it, and otherwise its own.
+    pub fn best_unix_ms(&self) -> i64 {
+        let (own, grid) = ((self.clock)(), self.grid_time.carried());
+        grid.filter(|grid| grid.abs_diff(own) > TRUSTED_ERROR_MS_MAX.unsigned_abs()).unwrap_or(own)
     }
 
     /// A time that over half of all the boxes' clocks show, to within a minute. It costs a call to every box, and is
@@ -70,31 +97,40 @@ impl Node {
     async fn survey(&self) -> Option<i64> {
         let (grid, own) = (self.link.grid(), self.link.id());
         let peers: Vec<_> = grid.nodes().filter(|&node| node != own && self.link.is_up(node)).collect();
-        // Spread over the grid, because neighbours may share a time server.
-        let step = peers.len().div_ceil(PEERS_ASKED_MAX).max(1);
-        let ask = async |&peer| {
+        let ask = async |peer| {
             let asked_unix_ms = (self.clock)();
             let reply = timeout(ANSWER_WAIT_MAX, self.link.call(peer, TIME, Class::Control, wire::encode(&()))).await;
             offset_ms(wire::decode(&reply.ok()?.ok()?).ok()?, asked_unix_ms, (self.clock)())
         };
-        let asked: FuturesUnordered<_> = peers.iter().skip(usize::from(own.0) % step).step_by(step).map(ask).collect();
-        let mut offsets: Vec<i64> = asked.filter_map(std::future::ready).take(ANSWERS_WANTED).collect().await;
-        // Of three boxes, one may be down. The other two suffice if they agree.
-        let has_majority =
-            offsets.len() >= grid.members.len() / 2 && offsets.iter().all(|it| it.saturating_abs() <= AGREEMENT_MS_MAX);
-        if offsets.len() < grid.members.len().saturating_sub(1).min(2) && !has_majority {
-            return None;
+        // Spread over the grid, because neighbours may share a time server.
+        let count = peers.len().min(PEERS_ASKED_MAX);
+        let spread = (0..count).map(|index| peers[(usize::from(own.0) + index * peers.len() / count) % peers.len()]);
+        let mut answers: FuturesUnordered<_> = spread.map(ask).collect();
+        let (quorum, mut offsets) = (quorum(grid.members.len(), peers.len() + 1), vec![0]);
+        while (offsets.len() < QUORUM_MAX || agreed(&mut offsets, quorum).is_none())
+            && let Some(answer) = answers.next().await
+        {
+            offsets.extend(answer);
         }
-        offsets.push(0);
-        offsets.sort_unstable();
-        // Of two, the earlier: it runs nothing too soon.
-        let median = offsets[(offsets.len() - 1) / 2];
+        let median = agreed_median(offsets, quorum)?;
         if median.saturating_abs() <= TRUSTED_ERROR_MS_MAX {
             return Some((self.clock)());
         }
         tracing::warn!(behind_ms = median, "this box's clock disagrees with the others', so it goes by theirs");
         Some((self.clock)().saturating_add(median))
     }
+}
+
+/// How many clocks must agree: most of those in reach, and more than two unless two are most of the grid.
+fn quorum(boxes: usize, in_reach: usize) -> usize {
+    (in_reach / 2 + 1).clamp((boxes / 2 + 1).min(QUORUM_MIN), QUORUM_MAX)
+}
+
+/// Of the times that agree. Of two, the earlier, which runs nothing too soon.
+fn agreed_median(mut times: Vec<i64>, quorum: usize) -> Option<i64> {
+    let earliest = agreed(&mut times, quorum)?;
+    times.retain(|time| (0..=AGREEMENT_MS_MAX).contains(&time.saturating_sub(earliest)));
+    Some(times[(times.len() - 1) / 2])
 }
 
 /// The earliest of `quorum` times that lie close together.
@@ -120,6 +156,20 @@ mod tests {
         assert_eq!(agreed(&mut [DAY_MS, 20, -DAY_MS, 10, 30], 3), Some(10));
         assert_eq!(agreed(&mut [DAY_MS, DAY_MS, 10], 3), None);
         assert_eq!(agreed(&mut [10], 2), None);
+    }
+
+    #[test]
+    fn two_slow_clocks_that_answer_first_decide_nothing() {
+        const SLOW: i64 = -600_000;
+        for boxes in [5, 8, 400] {
+            for in_reach in 3..=boxes {
+                assert_eq!(agreed_median(vec![0, SLOW, SLOW], quorum(boxes, in_reach)), None);
+                assert_eq!(agreed_median(vec![0, SLOW, SLOW, 7], quorum(boxes, in_reach)), None);
+                assert_eq!(agreed_median(vec![0, SLOW, SLOW, 7, -3, 1, 9], quorum(boxes, in_reach)), Some(1));
+            }
+        }
+        assert_eq!(agreed_median(vec![0, 5], quorum(3, 2)), Some(0));
+        assert_eq!(agreed_median(vec![0], quorum(1, 1)), Some(0));
     }
 
     #[test]
