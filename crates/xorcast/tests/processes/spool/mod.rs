@@ -12,6 +12,7 @@ mod odd_places;
 mod pushed;
 mod refusals;
 mod sources;
+mod unknowable;
 mod writing;
 
 use std::collections::BTreeSet;

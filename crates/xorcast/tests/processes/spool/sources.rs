@@ -100,3 +100,16 @@ fn a_box_that_is_down_when_feeding_begins_is_missed_until_it_denies_having_a_fol
     eventually("it is excused", || feeds() == delivered);
     spools.site.ok(&spools.submit(0));
 }
+
+#[test]
+fn stopping_a_source_does_not_excuse_a_half_written_file_that_its_receipt_left_out() {
+    let spools = Spools::new(&["n000", "n001"]);
+    spools.deliver("n001", &spools.file("half.csv", "b", 0..4));
+    spools.deliver_whole("n001", 0, &spools.file("b.csv", "b", 0..10));
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    fs::remove_dir_all(spools.folder("n001")).unwrap();
+    spools.operate("stop-feeding --node n001");
+    spools.waits(0, super::UNNAMED);
+    spools.operate(&format!("withdraw --node n001 --window {} --file half.csv", spools.window(0)));
+    spools.ends_final(0, "a,10,10\nb,10,10\n");
+}

@@ -1,0 +1,62 @@
+//! Short deliveries that no box can tell from whole ones. Each must be put right as soon as the truth arrives.
+
+use std::fs;
+
+use super::{File, Spools, UNNAMED, lacks};
+
+impl Spools {
+    /// The last final result is still served, and says that it is short.
+    #[track_caller]
+    fn admits_to_lacking(&self, window: i64, rows: u64) {
+        self.result(window, "", |_, report| report["later_rows"] == rows);
+    }
+}
+
+#[test]
+fn files_that_a_receipt_left_out_count_once_they_come() {
+    let spools = Spools::new(&["n000"]);
+    let (lost, correction) = (spools.file("a.csv", "a", 0..10), spools.file("c.csv", "c", [9]));
+    spools
+        .lose_spool("n000", || [&lost, &spools.receipt(0, &[&lost])].iter().for_each(|it| spools.drop_in("n000", it)));
+    spools.deliver_whole("n000", 0, &correction);
+    spools.ends_final(0, "c,1,1\n");
+
+    spools.deliver("n000", &lost);
+    spools.admits_to_lacking(0, 10);
+    spools.waits(0, UNNAMED);
+    spools.vouch("n000", 0, &[&lost]);
+    spools.ends_final(0, "a,10,10\nc,1,1\n");
+}
+
+#[test]
+fn a_collector_that_was_installed_while_its_box_was_down_counts_once_the_box_is_back() {
+    let spools = Spools::new(&["n000"]);
+    let [first, last] = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "b", it));
+    spools.fault("kill n001");
+    fs::create_dir_all(spools.folder("n001")).unwrap();
+    [&first, &spools.receipt(0, &[&first, &last])].iter().for_each(|it| spools.drop_in("n001", it));
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    spools.ends_final(0, "a,10,10\n");
+
+    spools.fault("restart n001");
+    spools.admits_to_lacking(0, 5);
+    spools.wait_until_taken("n001", &spools.receipt(0, &[]).name);
+    spools.waits(0, &lacks("n001", "5.csv"));
+    spools.deliver("n001", &last);
+    spools.ends_final(0, "a,10,10\nb,10,10\n");
+}
+
+#[test]
+fn a_pushed_file_that_was_cut_in_its_last_cell_is_in_no_final_result_once_the_whole_is_known() {
+    let spools = Spools::new(&[]);
+    let whole = spools.file("a.csv", "a", 0..1).followed_by(&format!("{},a,98765\n", spools.time(1)));
+    let cut = File::new(&whole.name, &whole.bytes[..whole.bytes.len() - 5]);
+    spools.push("n000", 0, &[&cut], None);
+    spools.site.fails(&spools.ingest("n000", 0, &[&whole], None), 2, "a.csv");
+    spools.push("n000", 0, &[], Some(&[&whole]));
+    spools.waits(0, UNNAMED);
+
+    spools.operate(&format!("withdraw --node n000 --window {} --file {}", spools.window(0), &cut.sha256()[..16]));
+    spools.push("n000", 0, &[&whole], None);
+    spools.ends_final(0, "a,2,98766\n");
+}
