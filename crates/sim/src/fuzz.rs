@@ -1,8 +1,10 @@
-//! Two fuzz targets: a small cluster, with a script that meddles in the calls of its jobs or of its log.
+//! Three fuzz targets: a small cluster, with a script that meddles in the calls of a job, of a schedule's rounds, or of its log.
 //!
 //! Calls that are held, lost or repeated, and boxes that fail on getting one, must break no promise. A garbled call stands
 //! for a box of another release, or with a bug. Boxes trust each other, so that may spoil the job or the log that it is
 //! about, and a handler may panic. But it must not hang a box, exhaust its memory, or spoil a later job.
+
+mod rounds;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -24,7 +26,7 @@ use xorcast_node::Policy;
 use crate::clients::{self, Request, TABLE};
 use crate::nemesis::{self, Fault, Images};
 use crate::script::{self, PROGRESS_LIMIT, VERBS};
-use crate::world::World;
+use crate::world::{JOB_SERVICES, World};
 use crate::{Regime, Scenario};
 
 const WINDOW: Window = Window { start_unix_s: 0 };
@@ -36,6 +38,7 @@ const FORGETFUL: NodeId = NodeId(0);
 #[derive(Clone, Copy, PartialEq)]
 pub enum Subject {
     Jobs,
+    Rounds,
     Log,
 }
 
@@ -84,7 +87,7 @@ pub fn run(subject: Subject, input: &[u8]) -> (usize, usize) {
     let steps = parse(script);
     let (count, garbles) = (steps.len(), steps.iter().any(|step| step.deed.garbles()));
     let owes_promises = !(garbles && subject == Subject::Log);
-    let services = if subject == Subject::Log { 16..32 } else { 48..64 };
+    let services = if subject == Subject::Log { 16..32 } else { JOB_SERVICES };
     let (blows, struck) = mpsc::unbounded();
     let (meddler, mut left) = (Arc::new(Meddler { services, steps: Mutex::new(steps), blows }), count);
     let (outcome, panic) = crate::simulate(&scenario(seed), async |world| {
@@ -92,6 +95,7 @@ pub fn run(subject: Subject, input: &[u8]) -> (usize, usize) {
         let meddled = request("meddled", seed);
         let work = async {
             match garbles {
+                _ if subject == Subject::Rounds => rounds::feed_a_schedule(world, seed).await,
                 true => clients::submit_and_wait(world, &meddled).await,
                 false => _ = clients::run_job(world, &meddled, Instant::now() + MEDDLING_TIME_MAX).await,
             }
@@ -108,6 +112,9 @@ pub fn run(subject: Subject, input: &[u8]) -> (usize, usize) {
         tokio::join!(biased; meddle, deal_blows(world, &meddler, struck));
         if owes_promises {
             script::recover_from_outage(world).await;
+            if subject == Subject::Rounds && !garbles {
+                rounds::check_results(world).await;
+            }
             script::must_end_well(world, &if garbles { request("later", 0) } else { meddled }).await;
         }
     });
@@ -260,8 +267,9 @@ impl Splice {
 
 #[test]
 fn every_step_of_the_seeds_meets_a_call() {
-    for (subject, seed) in
-        [Subject::Jobs, Subject::Log].into_iter().flat_map(|it| seeds().into_iter().map(move |seed| (it, seed)))
+    for (subject, seed) in [Subject::Jobs, Subject::Rounds, Subject::Log]
+        .into_iter()
+        .flat_map(|it| seeds().into_iter().map(move |seed| (it, seed)))
     {
         let (taken, left) = run(subject, &seed);
         assert!(taken >= 6 && left == 0, "{taken} of the steps of {seed:?} were taken, and {left} were not");

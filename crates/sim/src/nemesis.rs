@@ -99,6 +99,16 @@ pub async fn strike(world: &World<'_>, images: &Images) {
     }
 }
 
+/// A short blow to one box, if the regime allows any.
+pub async fn jab(world: &World<'_>) -> bool {
+    let fault = world.pick(&[Fault::Crash, Fault::Pause, Fault::Cut, Fault::Deaf, Fault::Mute, Fault::Slow]);
+    let Some(&victim) = choose_victims(world, fault, false).first() else { return false };
+    inflict(world, fault, &[victim], false, &Images::new());
+    sleep(Duration::from_secs(1).mul_f64(world.random(|rng| rng.random()))).await;
+    relieve(world, fault, &[victim]).await;
+    true
+}
+
 /// Lets a bare majority commit, puts old disks into some of it and takes away the rest. The voters that are then left
 /// are a majority too, and none of them knows of the commit. Random blows almost never add up to this.
 async fn hide_a_commit(world: &World<'_>, images: &Images) {

@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use xorcast_catalog::{Config, Role};
@@ -24,6 +26,7 @@ use crate::scenario::pick;
 use crate::service::Premises;
 use crate::{Promise, Scenario};
 
+pub const JOB_SERVICES: Range<u8> = 48..64;
 const START_UNIX_MS: i64 = 1_800_000_000_000;
 
 pub struct World<'a> {
@@ -34,6 +37,8 @@ pub struct World<'a> {
     pub premises: BTreeMap<NodeId, Premises>,
     pub history: History,
     pub faults: RefCell<Faults>,
+    /// Rings whenever a box in service is called about a job or a round.
+    pub job_calls: Arc<Notify>,
     running: RefCell<BTreeMap<NodeId, Process>>,
     rng: RefCell<SmallRng>,
     began: Instant,
@@ -74,7 +79,7 @@ impl<'a> World<'a> {
         disks.values().for_each(|disk| disk.set_sync_latencies(scenario.sync_latency.clone()));
         let in_service = disks.keys().filter(|_| scenario.is_service);
         let premises = in_service.map(|&node| (node, Premises::new(rng.random()))).collect();
-        let (faults, running) = Default::default();
+        let (faults, job_calls, running) = Default::default();
         Self {
             scenario,
             network,
@@ -82,6 +87,7 @@ impl<'a> World<'a> {
             premises,
             history: History::new(),
             faults,
+            job_calls,
             running,
             rng: rng.into(),
             began: Instant::now(),
@@ -137,11 +143,24 @@ impl<'a> World<'a> {
         self.premises.get(&id).inspect(|premises| premises.equip(&mut parts));
         match Node::start(parts).await {
             Ok(node) => {
-                self.premises.get(&id).inspect(|premises| premises.watch(&node));
+                if let Some(premises) = self.premises.get(&id) {
+                    premises.watch(&node);
+                    self.ring_for_job_calls(id);
+                }
                 _ = self.running.borrow_mut().insert(id, Process { node, cpu, memory, killed: Default::default() })
             }
             Err(error) => self.history.broke(Promise::Progress, format!("{id} cannot start: {error}")),
         }
+    }
+
+    fn ring_for_job_calls(&self, id: NodeId) {
+        self.network.intercept(id, |service, handler| {
+            let bell = JOB_SERVICES.contains(&service.0).then(|| self.job_calls.clone());
+            Arc::new(move |from, request| {
+                bell.as_ref().inspect(|bell| bell.notify_waiters());
+                handler(from, request)
+            })
+        });
     }
 
     /// With the loss of what it had not synced.

@@ -12,6 +12,8 @@
 //! | `rekey` | two, the second with the first as its side input | the checksums, grouped again by another key |
 //! | `sort` | one, whose tasks write the output | every row, in token order |
 //! | `fail` | one | an error |
+//!
+//! Any query also fails if an odd number of rows have the key [`OVERFLOW_KEY`], as when a later row would cancel an overflow.
 
 mod files;
 
@@ -32,6 +34,7 @@ pub use crate::files::{TimedRow, file, parse_line, split_by_window, timed_file};
 /// A key and a value.
 pub type Row = (u32, u64);
 
+pub const OVERFLOW_KEY: u32 = u32::MAX;
 const ROW_BYTES: usize = 12;
 const CHUNK_ROWS: usize = 50;
 const DEFAULT_WINDOW_S: u32 = 900;
@@ -67,8 +70,12 @@ pub fn reference(verb: &str, rows: &[Row]) -> Vec<u8> {
     (HEADER.to_owned() + &file(&answer)).into_bytes()
 }
 
+pub fn overflows<'a>(rows: impl IntoIterator<Item = &'a Row>) -> bool {
+    rows.into_iter().filter(|row| row.0 == OVERFLOW_KEY).count() % 2 == 1
+}
+
 fn is_rare(row: &Row) -> bool {
-    checksum(&[*row]).is_multiple_of(50)
+    row.0 == OVERFLOW_KEY || checksum(&[*row]).is_multiple_of(50)
 }
 
 fn token(key: u32) -> Token {
@@ -292,7 +299,7 @@ impl Stage for ToyPlan {
     fn reduce(&self, _: &[TokenRange], streams: Vec<Blob>, _: &AtomicBool, sink: Sink<'_>) -> Result<()> {
         let rows = decode_all(&streams)?;
         match &*self.verb {
-            "fail" => Err(EngineError::Query("the sum does not fit".to_owned())),
+            verb if verb == "fail" || overflows(&rows) => Err(EngineError::Query("the sum does not fit".to_owned())),
             "sort" => sink(file(&in_token_order(rows)).into()),
             _ => chunks(&group(&rows)).into_iter().try_for_each(sink),
         }

@@ -7,7 +7,7 @@ use rand::Rng;
 use tokio::time::{Instant, sleep, sleep_until};
 use xorcast_model::{Digest, Window};
 use xorcast_node::{Node, api};
-use xorcast_toy::TimedRow;
+use xorcast_toy::{OVERFLOW_KEY, TimedRow};
 
 use super::plot::{Collector, TABLE};
 use super::record::{CollectorIndex, Content, File, FileId, Receipt};
@@ -33,10 +33,12 @@ impl Service<'_> {
         let (count, is_out) = (collector.files_per_window, collector.outages.contains(&window));
         // The last file and the receipt come just after the close.
         let lag = world.up_to(Duration::from_millis(600));
+        // Until its last file has come, the window's query fails.
+        let overflows = self.dares(0.03);
         let file = async |number: u32| {
             sleep_until(self.plot.opening(window) + self.plot.window_length() * number / count + lag).await;
             if !(is_out && world.chance(0.5)) {
-                self.write_and_send(index, window, number).await;
+                self.write_and_send(index, window, number, overflows && [1, count].contains(&number)).await;
             }
         };
         let receipt = async {
@@ -63,9 +65,12 @@ impl Service<'_> {
         (0..count).map(row).collect()
     }
 
-    async fn write_and_send(&self, index: CollectorIndex, window: Window, number: u32) {
+    async fn write_and_send(&self, index: CollectorIndex, window: Window, number: u32, has_overflow_row: bool) {
         let world = self.world;
         let mut rows = self.rows(window, if self.dares(0.02) { 0 } else { world.pick(&[1, 4, 12, 12, 60]) });
+        rows.extend(
+            has_overflow_row.then(|| ((OVERFLOW_KEY, world.random(|rng| rng.random())), Some(window.start_unix_s))),
+        );
         let earlier = self.plot.windows.iter().rev().filter(|it| **it < window).nth(world.pick(&[0, 0, 0, 1]));
         // A pushed file belongs to one window, whatever its rows' times.
         let is_split = !self.collector(index).pushes() && !rows.is_empty();
@@ -144,7 +149,7 @@ impl Service<'_> {
     }
 
     /// In a spool, under a name that is new.
-    async fn send(&self, index: CollectorIndex, file: FileId) {
+    pub(super) async fn send(&self, index: CollectorIndex, file: FileId) {
         match self.collector(index).pushes() {
             true => self.push(file).await,
             false => self.put(index, file, &format!("again{}.csv", self.world.history.now())),

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use xorcast_model::NodeId;
 
 use super::Service;
@@ -15,6 +16,7 @@ use crate::{Regime, script};
 
 /// A round begins once no file has come for about this long.
 const QUIET_BEFORE_A_ROUND: Duration = Duration::from_millis(450);
+const QUIET_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 const MINUTE_MS: i64 = 60_000;
 const DAY_MS: i64 = 86_400_000;
 
@@ -34,6 +36,33 @@ impl Service<'_> {
             Regime::Amnesia => self.make_most_boxes_forget(&images).await,
             _ => nemesis::strike(world, &images).await,
         }
+    }
+
+    /// In some runs, a box fails briefly in each round: just after the jobs' services are called while no job runs.
+    pub(super) async fn strike_every_round(&self) {
+        let world = self.world;
+        if world.scenario.regime == Regime::Amnesia || !world.chance(0.2) {
+            return;
+        }
+        let last_close = self.plot.close(*self.plot.windows.last().expect("a plot has windows"));
+        let rounds = futures::stream::unfold((), async |()| {
+            while timeout(QUIET_BETWEEN_ROUNDS, world.job_calls.notified()).await.is_ok() || self.is_any_job_running() {
+            }
+            world.job_calls.notified().await;
+            Some((!self.is_any_job_running(), ()))
+        });
+        let strike = async |is_round| {
+            if is_round {
+                sleep(world.up_to(Duration::from_millis(50))).await;
+                let was_struck = nemesis::jab(world).await;
+                world.history.count(if was_struck {
+                    "rounds: struck in turn"
+                } else {
+                    "rounds: spared, with no box to strike"
+                });
+            }
+        };
+        rounds.take_until(sleep_until(last_close)).for_each_concurrent(None, strike).await;
     }
 
     /// So that it cannot say whether it has a folder.

@@ -42,7 +42,8 @@ impl Service<'_> {
         };
         let oracle = &mut *self.oracle.borrow_mut();
         let pinned = oracle.jobs.get_mut(id).expect("it was seen to be pinned");
-        if pieces.concat() != pinned.reference {
+        self.world.history.count("outputs compared with the reference");
+        if Some(pieces.concat()) != pinned.reference {
             self.world.history.broke(Promise::RightBytes, format!("job {id} differs from the reference run"));
         }
         pinned.was_read = true;

@@ -28,10 +28,10 @@ use xorcast_model::{Grid, NodeId, Window};
 use xorcast_node::{Delivery, ErrorKind, Node, Policy};
 
 pub use self::first_start::first_start;
-use self::oracle::{Check, Oracle};
+use self::oracle::{Check, Input, Oracle};
 use self::plot::{Collector, Plot};
 pub use self::premises::Premises;
-use self::record::{Backfill, FileId, Record};
+use self::record::{Backfill, CollectorIndex, FileId, Record};
 use self::spool::Spool;
 use crate::scenario::pick;
 use crate::script::{PROGRESS_LIMIT, until};
@@ -105,6 +105,7 @@ impl Service<'_> {
             let times = |most: f64| 0..world.random(|rng| rng.random_range(0..=(most * plot.mischief) as u32));
             tokio::join!(biased;
                 join_all((0..blows).map(|_| self.strike())),
+                self.strike_every_round(),
                 join_all(times(1.0).map(lose_a_spool)),
                 join_all(times(8.0).map(meddle)),
             );
@@ -151,17 +152,27 @@ impl Service<'_> {
 
         let collectors = self.plot.collectors.iter().enumerate();
         let living: Vec<_> = collectors.filter(|(_, it)| !dead.contains(&it.source.node)).map(|it| it.0).collect();
+        self.settle(&living, &dead).await;
+        if world.chance(0.05) {
+            self.retire_all_sources().await;
+            self.settle(&living, &dead).await;
+        }
+        self.must("read every output", async || self.read_new_outputs().await).await;
+    }
+
+    async fn settle(&self, living: &[CollectorIndex], dead: &[NodeId]) {
+        let (world, windows) = (self.world, &self.plot.windows);
         let (deadline, mut share) = (Instant::now() + MENDING_LIMIT, world.pick(&[0.0, 0.2]));
         loop {
             let owed = join_all(living.iter().map(|&index| self.resend(index, share))).await;
-            join_all(windows.iter().map(|&window| self.mend(window, &dead))).await;
+            join_all(windows.iter().map(|&window| self.mend(window, dead))).await;
             let is_behind = world.premises.iter().any(|(node, it)| !dead.contains(node) && it.spool.is_behind());
             let why_not = if owed.contains(&true) || is_behind {
                 let waiting = Vec::from_iter(world.premises.iter().map(|(node, it)| (node, it.spool.waiting())));
                 Some(format!("not all that collectors send is acknowledged, and the spools hold {waiting:?}"))
             } else {
                 join_all(windows.iter().map(|&window| self.tidy_up(window))).await;
-                join_all(windows.iter().map(|&window| self.why_not_done(window, &dead)))
+                join_all(windows.iter().map(|&window| self.why_not_done(window, dead)))
                     .await
                     .into_iter()
                     .flatten()
@@ -174,12 +185,12 @@ impl Service<'_> {
             }
             share = 0.0;
         }
-        self.must("read every output", async || self.read_new_outputs().await).await;
     }
 
-    /// `None` once the window has a final result of all that was written for it.
+    /// `None` once the window has a result of all that was written for it, which is final if anyone can vouch for it.
     async fn why_not_done(&self, window: Window, dead: &[NodeId]) -> Option<String> {
-        let (gaps, input) = (self.present_gaps(window), self.present_input(window).unwrap_or_default());
+        let (mut gaps, input) = (self.present_gaps(window), self.present_input(window).unwrap_or_default());
+        let is_sourceless = self.record.borrow().may_all_be_stopped() && gaps.sourceless.remove(plot::TABLE);
         // An expired window for which nothing was left to send stays so.
         let is_there = self
             .oracle
@@ -202,14 +213,14 @@ impl Service<'_> {
                 _ => {}
             }
         }
-        if input.is_empty() {
+        if !has_answer(&input) {
             return None;
         }
         // A schedule does not replace a result whose input has gone.
         let id = if self.world.scenario.regime == Regime::Amnesia || self.oracle.borrow().expired.contains(&window) {
             self.run_by_hand(window).await
         } else {
-            let result = self.result(window, false).await;
+            let result = self.result(window, is_sourceless).await;
             self.judge(result.clone().map(drop));
             result.ok().flatten().map(|job| job.job_id)
         };
@@ -221,15 +232,15 @@ impl Service<'_> {
                     || pin.position > it.asked_at && pin.versions.values().all(|&version| version >= it.lookup_version)
             };
             let is_backfilled = pinned.job.schedule.is_none() || self.record.borrow().backfills.iter().all(follows);
-            !pinned.job.is_provisional() && pinned.input.as_ref() == Some(&input) && is_backfilled
+            (is_sourceless || !pinned.job.is_provisional()) && pinned.input.as_ref() == Some(&input) && is_backfilled
         };
         (!id.as_ref().is_some_and(is_whole)).then(|| format!("window {window} is whole, but its result is {id:?}"))
     }
 
-    /// Gives the ID of a job that has committed, unless the window has no files.
+    /// Gives the ID of a job that has committed, unless the window has no answer.
     async fn run_by_hand(&self, window: Window) -> Option<String> {
         let deadline = Instant::now() + PROGRESS_LIMIT;
-        while !self.present_input(window).unwrap_or_default().is_empty() {
+        while has_answer(&self.present_input(window).unwrap_or_default()) {
             if Instant::now() > deadline {
                 self.world.history.broke(Promise::Durable, format!("no job over window {window} commits"));
             }
@@ -313,4 +324,8 @@ impl Service<'_> {
             self.world.history.broke(promise, what);
         }
     }
+}
+
+fn has_answer(input: &Input) -> bool {
+    !input.is_empty() && !xorcast_toy::overflows(input.values().flatten())
 }

@@ -64,7 +64,13 @@ impl Service<'_> {
             _ => {
                 let files = self.files_of(window, |_, _| true);
                 if !files.is_empty() {
-                    self.withdraw(self.world.pick(&files), window).await;
+                    let file = self.world.pick(&files);
+                    self.withdraw(file, window).await;
+                    // Its collector does not know, and may send it again.
+                    let author = self.record.borrow().files[&file].author;
+                    if let Some(author) = author.filter(|_| self.world.chance(0.5)) {
+                        self.send(author, file).await;
+                    }
                 }
             }
         }
@@ -136,8 +142,16 @@ impl Service<'_> {
         self.request(None, &format!("{request:?}"), declare).await;
     }
 
+    /// With every source retired, nobody vouches for a window that runs again.
+    pub(super) async fn retire_all_sources(&self) {
+        self.world.history.count("operators: all sources retired");
+        join_all(self.plot.collectors.iter().map(|it| self.stop_feeding(&it.source))).await;
+        self.backfill(self.world.pick(&self.plot.windows)).await;
+    }
+
     async fn stop_feeding(&self, source: &Source) {
         if let Some(index) = self.plot.collectors.iter().position(|it| it.source == *source) {
+            self.record.borrow_mut().stopped.push(index);
             self.record.borrow_mut().excused.extend(self.plot.windows.iter().map(|&window| (index, window)));
         }
         let (node, source) = (source.node.to_string(), Some(source.name.clone()));
@@ -178,6 +192,15 @@ impl Service<'_> {
     pub(super) async fn mend(&self, window: Window, dead: &[NodeId]) {
         let input = self.present_input(window).unwrap_or_default();
         let gaps = self.present_gaps(window);
+        // A first try that must come to nothing: it stands in only for a receipt that has not come.
+        for (source, shortfall) in gaps.shortfalls.iter().flat_map(|it| &it.sources) {
+            let lacks_only_names =
+                shortfall.unnamed_files > 0 && !shortfall.lacks_receipt && shortfall.awaited_files == 0;
+            if lacks_only_names && self.world.chance(0.2) {
+                self.declare_lost(source.node, Some(source), window).await;
+                self.judge(self.audit());
+            }
+        }
         let is_in_the_way = |id: &FileId| input.contains_key(id) || gaps.missing_boxes.contains(&id.0);
         let wrong = self.files_of(window, |id, file| file.is_wrong() && is_in_the_way(id));
         join_all(wrong.into_iter().map(|id| self.withdraw(id, window))).await;

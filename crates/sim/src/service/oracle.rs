@@ -43,7 +43,8 @@ pub struct Pinned {
     pub at: Instant,
     /// `None` once the log may have forgotten.
     pub input: Option<Input>,
-    pub reference: Vec<u8>,
+    /// `None` if the reference run fails.
+    pub reference: Option<Vec<u8>>,
     pub was_read: bool,
 }
 
@@ -96,12 +97,17 @@ impl Service<'_> {
     }
 
     fn observe_job(&self, state: &State, job: Job) -> Check {
-        let known =
-            self.oracle.borrow().jobs.get(&job.id).map(|it| it.job.clone()).filter(|it| it.submitted == job.submitted);
-        let Some(known) = known else { return self.check_pin(state, job) };
+        let known = self.oracle.borrow().jobs.get(&job.id).map(|it| (it.job.clone(), it.reference.is_none()));
+        let Some((known, must_fail)) = known.filter(|(it, _)| it.submitted == job.submitted) else {
+            return self.check_pin(state, job);
+        };
         let kind = if job.is_provisional() { "provisional" } else { "final" };
         match &job.state {
             _ if !known.is_running() => {}
+            JobState::Committed(_) if must_fail => {
+                return Err((Promise::RightBytes, format!("{} commits, though the reference run fails", job.id)));
+            }
+            JobState::Failed(_) if must_fail => self.world.history.count("jobs that rightly failed"),
             JobState::Committed(committed) => {
                 self.note(format_args!("{} commits", job.id));
                 self.world.history.count(format!("results: {kind}"));
@@ -135,6 +141,9 @@ impl Service<'_> {
         let input = self.check_input(window, &files[TABLE], &job.pin.gaps, is_vouched_for_by_hand);
         let input = input.map_err(|(promise, what)| (promise, format!("job {id}: {what}")))?;
         self.check_query(state, &job, window)?;
+        if job.schedule.is_some() && !job.is_provisional() && state.feeds(TABLE, window).is_empty() {
+            return Err((Promise::Final, format!("job {id} is final, and its table has no source")));
+        }
 
         let record = self.record.borrow();
         let strays = input.iter().map(|(id, rows)| {
@@ -149,7 +158,8 @@ impl Service<'_> {
         for lookup in files.get(LOOKUP).into_iter().flatten() {
             rows = xorcast_toy::joined(&rows, &record.lookups[&lookup.content]);
         }
-        let reference = xorcast_toy::reference(job.sql.split(' ').next().unwrap_or_default(), &rows);
+        let verb = job.sql.split(' ').next().unwrap_or_default();
+        let reference = (!xorcast_toy::overflows(&rows)).then(|| xorcast_toy::reference(verb, &rows));
         let pinned = Pinned { job: job.clone(), at: Instant::now(), input: Some(input), reference, was_read: false };
         self.oracle.borrow_mut().jobs.insert(job.id, pinned);
         Ok(())
@@ -184,6 +194,10 @@ impl Service<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn is_any_job_running(&self) -> bool {
+        self.oracle.borrow().state.running_jobs().next().is_some()
     }
 
     pub(super) fn present_gaps(&self, window: Window) -> Gaps {

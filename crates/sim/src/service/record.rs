@@ -126,6 +126,8 @@ pub struct Record {
     pub expected: Vec<CollectorIndex>,
     /// An operator has tried to declare these lost.
     pub excused: Vec<(CollectorIndex, Window)>,
+    /// An operator has tried to stop these from feeding.
+    pub stopped: Vec<CollectorIndex>,
     pub backfills: Vec<Backfill>,
     /// An operator has tried to say that these were filled again after they had expired.
     pub refilled: Vec<Window>,
@@ -153,6 +155,11 @@ impl Record {
     /// Whether a receipt that has been acknowledged names the file, for this window or a later one.
     pub fn is_vouched_for(&self, file: &FileId, window: Window) -> bool {
         self.receipts.iter().any(|it| it.acknowledged.is_some() && it.window >= window && it.files.contains(file))
+    }
+
+    /// Whether the table may have no source left.
+    pub fn may_all_be_stopped(&self) -> bool {
+        self.known.keys().all(|collector| self.stopped.contains(collector))
     }
 
     pub fn may_have_taken_back(&self, window: Window) -> bool {
