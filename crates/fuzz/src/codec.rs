@@ -108,7 +108,7 @@ pub fn rows(input: &[u8]) {
     assert_shuffled(&chunks, &rows);
 }
 
-fn column(kind: u8, steps: &[[u8; 3]]) -> ArrayRef {
+pub fn column(kind: u8, steps: &[[u8; 3]]) -> ArrayRef {
     let values = steps.iter().scan(0_i64, |value, &[how, scale, step]| {
         let step = i64::from(step as i8);
         *value = match how % 8 {

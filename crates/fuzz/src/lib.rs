@@ -5,6 +5,8 @@
 mod codec;
 mod file;
 mod log;
+mod lookup;
+mod receipt;
 #[path = "../../codec/tests/common/mod.rs"]
 mod tables;
 mod xor;
@@ -23,7 +25,7 @@ pub struct Target {
 
 pub const INPUT_BYTES_MAX: usize = 4096;
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 16] = [
     // Each of four boxes may set 112 MiB aside for the messages that are announced to it.
     Target { name: "link", run: |it| _ = fuzz_protocol::run(it), seeds: fuzz_protocol::seeds, memory_mib_max: 512 },
     Target { name: "emulator", run: fuzz_emulator::run, seeds: fuzz_emulator::seeds, memory_mib_max: 1 },
@@ -32,6 +34,21 @@ pub const TARGETS: [Target; 11] = [
     Target { name: "raft", run: |it| _ = cluster::run(Subject::Log, it), seeds: cluster::seeds, memory_mib_max: 64 },
     // A garbled count can make each of six boxes set 12 MiB aside for every task of its waves.
     Target { name: "job", run: |it| _ = cluster::run(Subject::Jobs, it), seeds: cluster::seeds, memory_mib_max: 512 },
+    Target {
+        name: "rounds",
+        run: |it| _ = cluster::run(Subject::Rounds, it),
+        seeds: cluster::seeds,
+        memory_mib_max: 512,
+    },
+    Target { name: "notes", run: xorcast_catalog::fuzz::load_files, seeds: log::file_seeds, memory_mib_max: 16 },
+    Target { name: "receipt", run: receipt::run, seeds: receipt::seeds, memory_mib_max: 1 },
+    Target { name: "lookup", run: lookup::run, seeds: lookup::seeds, memory_mib_max: 64 },
+    Target {
+        name: "postgres",
+        run: xorcast_postgres::fuzz::run,
+        seeds: xorcast_postgres::fuzz::seeds,
+        memory_mib_max: 256,
+    },
     Target { name: "chunk", run: codec::chunk, seeds: codec::chunk_seeds, memory_mib_max: 64 },
     Target { name: "stream", run: codec::stream, seeds: codec::stream_seeds, memory_mib_max: 64 },
     Target { name: "rows", run: codec::rows, seeds: codec::rows_seeds, memory_mib_max: 64 },

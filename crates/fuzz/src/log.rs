@@ -1,13 +1,29 @@
-//! Seeds for the catalog's target.
+//! Seeds for the catalog's targets.
 
 use xorcast_catalog::fuzz::SEPARATOR;
 use xorcast_catalog::v1::{self, Span, SpoolLife};
-use xorcast_catalog::{Command, Delivery, File, Intake, Owner, Rejection, Source, Stamp, Submission};
+use xorcast_catalog::{
+    Command, Delivery, File, Intake, Owner, RecoveryChange, Rejection, Schedule, ScheduleChange, Source, Spills, Stamp,
+    Submission, TableChange,
+};
 use xorcast_model::{
     Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, wire,
 };
 
 pub fn seeds() -> Vec<Vec<u8>> {
+    let join = |commands: Vec<_>| Vec::from_iter(commands.iter().map(|it| wire::encode(it).to_vec())).join(&SEPARATOR);
+    stories().map(join).into()
+}
+
+/// What each story leaves on a disk, at several points.
+pub fn file_seeds() -> Vec<Vec<u8>> {
+    let stories = stories();
+    let beginnings = stories.iter().flat_map(|story| (0..story.len()).step_by(4).map(|end| story[..end].to_vec()));
+    beginnings.flat_map(xorcast_catalog::fuzz::files_after).collect()
+}
+
+/// One from the last release's commands on, and one of a schedule.
+fn stories() -> [Vec<Command>; 2] {
     let (window, node, by, name) = (Window { start_unix_s: 0 }, NodeId(0), Stamp::default, String::from);
     let object = |id| {
         let cell = Cell { members: vec![node], design: Design::Subsets { r: 1 } };
@@ -100,5 +116,66 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Command::Age { agreed_unix_ms: 50_000, default_retention_s: Some(1) },
         Command::DropTable { name: name("t"), by: by() },
     ];
-    vec![commands.map(|command| wire::encode(&command).to_vec()).join(&SEPARATOR)]
+    let submission = |id, table| Submission {
+        id: name(id),
+        windows: [window].into(),
+        tables: [name(table)].into(),
+        ..Submission::default()
+    };
+    let schedule = Schedule {
+        sql: name(""),
+        tables: [name("t")].into(),
+        format: Default::default(),
+        options: Default::default(),
+        from: window,
+        window_s: 9,
+        grace_ms: 1,
+        coverage: None,
+    };
+    let commit = |job, object| {
+        let output = Output { parts: vec![OutputPart { object, bytes: 1 }] };
+        Command::Commit { job: name(job), attempt: 1, output, stats: Default::default(), unix_ms: 0 }
+    };
+    let (s, mut spills) = (|| name("s"), Spills::default());
+    spills.add(Window { start_unix_s: 9 });
+    let excerpt = File { objects: vec![Object { chunks: 3, ..object(2) }.excerpt(1, 1, 1)], ..file(2) };
+    let scheduled = Submission { schedule: Some(s()), ..submission("s@0", "t") };
+    let of_results =
+        Submission { results: [(name("results.s"), vec![s()])].into(), ..submission(".sql/1", "results.s") };
+    let alter = TableChange::Alter { from: name("t"), to: name("u"), statement: name("") };
+    let in_service = [
+        Command::Recovery(RecoveryChange::Open { identity: Default::default(), epoch: 0 }),
+        Command::CreateTable { name: name("t"), definition: name("t"), is_lookup: false, by: by() },
+        Command::CreateTable { name: name("l"), definition: name("l"), is_lookup: true, by: by() },
+        Command::LoadLookup { table: name("l"), files: vec![excerpt], by: by() },
+        Command::Schedules(ScheduleChange::Set {
+            name: s(),
+            schedule,
+            priority: Some(1),
+            reach: Default::default(),
+            columns: vec![s()],
+            by: by(),
+        }),
+        Command::NoteSpills { table: name("t"), window, spills },
+        deliver(Source::SPOOL, 7),
+        intake(Intake::Receipt {
+            source: Source::new(node, Source::SPOOL),
+            window,
+            window_s: 9,
+            files: vec![(Digest([!7; 16]), name("7"))],
+        }),
+        Command::Schedules(ScheduleChange::Submit { submission: scheduled, seen: 99 }),
+        commit("s@0", object(5)),
+        Command::Submit(of_results),
+        commit(".sql/1", object(6)),
+        Command::ForgetQueries { ids: vec![name(".sql/1")] },
+        Command::Schedules(ScheduleChange::Backfill { name: s(), windows: [window].into(), by: by() }),
+        Command::ChangeTable { name: name("t"), created_at: 2, change: alter, by: by() },
+        Command::Recovery(RecoveryChange::Halt { witness: node, epoch: 0 }),
+        Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started: vec![name("k")] }),
+        Command::Recovery(RecoveryChange::Open { identity: Default::default(), epoch: 1 }),
+        Command::Schedules(ScheduleChange::Remove { name: s(), by: by() }),
+        Command::ChangeTable { name: name("t"), created_at: 2, change: TableChange::Drop, by: by() },
+    ];
+    [commands.into(), in_service.into()]
 }

@@ -2,6 +2,8 @@
 
 mod catalog;
 mod connection;
+#[doc(hidden)]
+pub mod fuzz;
 mod handlers;
 mod held;
 mod parameters;

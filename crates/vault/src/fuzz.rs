@@ -4,11 +4,12 @@ use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_model::{Cell, Design, Keeper, NodeId, Object, ObjectId, Placement, wire};
 
-use crate::VaultConfig;
+use crate::fresh::Freshness;
 use crate::keeper::{KeepChunks, own_pack};
 use crate::lean::{Copies, PackPolicy};
 use crate::pack::{self, Index, Manifest};
 use crate::shard::{Encoder, rebuild};
+use crate::{FlashCopies, VaultConfig};
 
 pub fn run(bytes: &[u8]) {
     read_pack(bytes);
@@ -17,13 +18,15 @@ pub fn run(bytes: &[u8]) {
         let (header, body) = rest.split_at(rest.len().min(header_bytes.into()));
         read_pack(&pack::assemble(header, body));
     }
-    if let Some(kept) = own_pack(
-        bytes,
-        NodeId(1),
-        &Default::default(),
-        &PackPolicy::new(&VaultConfig { memory_bytes_max: 1 << 20, ..Default::default() }),
-    ) {
-        read_pack(&kept.pack);
+    for flash_copies in [FlashCopies::None, FlashCopies::One, FlashCopies::All] {
+        let policy = PackPolicy::new(&VaultConfig { flash_copies, memory_bytes_max: 1 << 20, ..Default::default() });
+        if let Some(kept) = own_pack(bytes, NodeId(1), &Default::default(), &policy) {
+            read_pack(&kept.pack);
+        }
+    }
+    if let Ok((object, _)) = wire::decode_front::<Object>(bytes) {
+        assert_eq!(wire::decode(&wire::encode(&object)).ok().as_ref(), Some(&object));
+        assert!(object.locate(0).is_none_or(|(digest, _)| digest == object.whole().digest));
     }
     if let Some((numbers, chunk)) = bytes.split_first_chunk::<17>() {
         rebuild_from(&numbers[1..][..=usize::from(numbers[0] % 16)], chunk);
@@ -67,9 +70,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let pack = pack::build(&object, &manifest, &chunks, 1, |chunk| chunk == 1).to_vec();
     let without_prefix = [&pack[4..5], &pack[pack::PREFIX_BYTES..]].concat();
-    vec![
-        pack,
-        without_prefix,
-        wire::encode(&KeepChunks { object, job: None, topic: None, copies: Copies::Unwanted, manifest, chunks }).into(),
-    ]
+    let fresh = Copies::Fresh(Freshness { topic: object.digest, open_for: std::time::Duration::from_secs(9) });
+    let request = |object: &Object, copies| {
+        let (object, manifest, chunks) = (object.clone(), manifest.clone(), chunks.clone());
+        wire::encode(&KeepChunks { object, job: None, topic: None, copies, manifest, chunks }).into()
+    };
+    let excerpt = object.excerpt(1, 2, 15);
+    vec![pack, without_prefix, request(&object, Copies::Unwanted), request(&object, fresh), request(&excerpt, fresh)]
 }

@@ -1,4 +1,4 @@
-//! A fuzz target: the log's file, the commands in it, the snapshot that they make, and reads of that.
+//! Two fuzz targets: the log's file, the commands in it, the snapshot that they make and reads of that; and the other files.
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -9,7 +9,7 @@ use super::Replica;
 use super::log::{self, Log};
 use super::record;
 use crate::reads::Read;
-use crate::{Command, JobFilter, PAGE_ITEMS_MAX, State};
+use crate::{Command, JobFilter, LogIdentity, PAGE_ITEMS_MAX, State, check_data_folder, held_results};
 
 pub fn run(bytes: &[u8]) {
     load_log(Bytes::copy_from_slice(bytes));
@@ -21,6 +21,38 @@ pub fn run(bytes: &[u8]) {
 }
 
 pub const SEPARATOR: u8 = 0xfe;
+
+/// The input as a snapshot, as a held result and as a witness's file, each time with the right digests.
+pub fn load_files(bytes: &[u8]) {
+    if let Ok(replica) = Replica::from_snapshot(bytes) {
+        let snapshot = replica.to_snapshot();
+        assert!(Replica::from_snapshot(&snapshot).unwrap().to_snapshot() == snapshot);
+    }
+    let (disk, frame) = (MemoryDisk::new(0).mount(), |part| record::frame(Bytes::copy_from_slice(part)));
+    let load = async {
+        disk.put("results/0", frame(bytes)).await?;
+        if let Some(job) = held_results::read(&*disk, "results/0").await? {
+            let restore = crate::RecoveryChange::Restore { committed: vec![job], started: Vec::new() };
+            apply([Command::Recovery(restore)].into_iter());
+        }
+        for name in ["catalog/joined", "catalog/witness"] {
+            disk.put(name, bytes.split(|&byte| byte == SEPARATOR).flat_map(frame).collect()).await?;
+            _ = check_data_folder(&*disk, LogIdentity::default()).await;
+        }
+        std::io::Result::Ok(())
+    };
+    load.now_or_never().expect("the disk has no latency").unwrap();
+}
+
+/// Seeds for [`load_files`].
+pub fn files_after(commands: Vec<Command>) -> Vec<Vec<u8>> {
+    let mut replica = Replica::default();
+    (0..).zip(commands).for_each(|(id, command)| _ = replica.apply_once(id, command));
+    let jobs = replica.state.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX);
+    let witness = [wire::encode(&(0u8, LogIdentity::default())), wire::encode(&[1u8; 4]), wire::encode(&(2u8, "job"))];
+    let files = jobs.iter().map(|job| wire::encode(&(1u8, job)).to_vec());
+    files.chain([replica.to_snapshot().to_vec(), witness.join(&SEPARATOR)]).collect()
+}
 
 fn load_log(file: Bytes) {
     let disk = MemoryDisk::new(0).mount();
@@ -42,11 +74,14 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
         Some(Vec::from_iter(files.values().flatten().map(|file| file.content)))
     };
     for command in commands {
-        let before = replica.state.clone();
+        let (before, is_forgetting) = (replica.state.clone(), matches!(command, Command::ForgetQueries { .. }));
         _ = replica.apply_once(before.position(), command);
         let state = &replica.state;
         for job in before.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX) {
-            let now = state.job(&job.id).expect("a job is never forgotten");
+            let Some(now) = state.job(&job.id) else {
+                assert!(is_forgetting && !job.is_running(), "only a query that has ended is ever forgotten");
+                continue;
+            };
             assert!(job.output().is_none() || job.output().map(digests) == now.output().map(digests));
             let input = contents(state, &job.id);
             assert!(input == contents(&before, &job.id) || input.is_none() && !now.is_running());
