@@ -14,7 +14,9 @@ fn seeds_and_damaged_seeds_pass() {
 fn check_around_seeds(target: &Target) {
     let (seeds, mut random) = ((target.seeds)(), SmallRng::seed_from_u64(1));
     seeds.iter().for_each(|seed| target.check(seed));
-    for mut input in seeds.iter().cycle().take(1_000).cloned() {
+    // Each of these inputs runs a cluster for a whole window.
+    let count = if target.name == "rounds" { 100 } else { 1_000 };
+    for mut input in seeds.iter().cycle().take(count).cloned() {
         for _ in 0..3 {
             let at = random.random_range(0..input.len());
             input[at] = random.random::<u8>() >> random.random_range(0..8);

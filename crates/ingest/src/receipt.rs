@@ -22,7 +22,8 @@ pub struct Receipt(pub Vec<(Digest, String)>);
 impl Receipt {
     /// Reads the output of `sha256sum`, or the one line `none`.
     pub fn parse(text: &str) -> Result<Self> {
-        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        let with_line_feeds = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let lines = (1..).zip(with_line_feeds.lines());
         let lines: Vec<_> = lines.filter(|(_, line)| !line.trim().is_empty()).collect();
         match lines[..] {
             [] => Err(Error::invalid("the receipt is empty. If there was nothing to deliver, write the line `none`")),
