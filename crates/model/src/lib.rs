@@ -1,5 +1,6 @@
 //! The words that all parts of xorcast share, and the seam between the cluster and the query engine.
 
+mod budget;
 mod cpu;
 mod digest;
 pub mod engine;
@@ -11,11 +12,12 @@ mod scratch;
 mod window;
 pub mod wire;
 
+pub use budget::{Cache, MemoryBudget, Reservation};
 pub use cpu::{Cpu, STACK_BYTES};
 pub use digest::Digest;
 pub use excerpt::Excerpt;
 pub use grid::{Grid, Member, NodeId, SegmentId};
 pub use object::{Cell, Design, Keeper, Object, ObjectId, Placement};
 pub use outcome::{JobError, JobStats, Output, OutputPart, Shuffle, TimelineEvent};
-pub use scratch::{Blob, MemoryBudget, Reservation, Scratch};
+pub use scratch::{Blob, Scratch};
 pub use window::{Moment, Window};

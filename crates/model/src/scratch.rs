@@ -1,4 +1,4 @@
-//! A box's memory budget, and bytes that stay in memory while it lasts and go to disk when it does not.
+//! Bytes that stay in memory while the budget lasts, and go to disk when it does not.
 
 use std::fs::File;
 use std::io;
@@ -6,50 +6,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
-#[derive(Clone, Debug)]
-pub struct MemoryBudget {
-    limit_bytes: usize,
-    used_bytes: Arc<AtomicUsize>,
-}
-
-/// Gives its bytes back when dropped.
-#[derive(Debug)]
-pub struct Reservation {
-    used_bytes: Arc<AtomicUsize>,
-    bytes: usize,
-}
-
-impl MemoryBudget {
-    pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, used_bytes: Arc::default() }
-    }
-
-    pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
-    }
-
-    pub fn used_bytes(&self) -> usize {
-        self.used_bytes.load(Ordering::Relaxed)
-    }
-
-    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        let fits = |used: usize| used.checked_add(bytes).filter(|&total| total <= self.limit_bytes);
-        self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, fits).ok()?;
-        Some(Reservation { used_bytes: self.used_bytes.clone(), bytes })
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        self.used_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
-    }
-}
+use crate::{MemoryBudget, Reservation};
 
 /// Makes [`Blob`]s. Its spill file has no name, so the system frees it even after a crash.
 #[derive(Clone, Debug)]
@@ -94,11 +57,16 @@ impl Scratch {
         if let Some(reservation) = self.0.budget.try_reserve(bytes.len()) {
             return Ok(Blob(Arc::new(Place::Memory { bytes, _reservation: reservation })));
         }
+        self.spill(&bytes)
+    }
+
+    /// Keeps the bytes on the disk, whatever room there is.
+    pub fn spill(&self, bytes: &[u8]) -> io::Result<Blob> {
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot spill to the data folder: {error}"));
         let file = self.spill_file().map_err(named)?;
         let offset = self.0.spilled_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        file.write_all_at(&bytes, offset).map_err(named)?;
+        file.write_all_at(bytes, offset).map_err(named)?;
         Ok(Blob(Arc::new(Place::Disk { file, offset, len: bytes.len() })))
     }
 

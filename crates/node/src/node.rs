@@ -72,6 +72,7 @@ impl Node {
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;
         let catalog = Catalog::start(link.clone(), disk.clone(), cpu.clone(), log);
         let scratch = resources.scratch.clone();
+        vault.yield_memory_to(&scratch);
         let env = Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine: engine.clone(), resources };
         let (worker, stop) = (Worker::start(env), CancellationToken::new());
         let (grid_time, known_plan, tallies, spool_status) = Default::default();

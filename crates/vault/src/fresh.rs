@@ -1,12 +1,15 @@
 //! The whole copies of fresh input, in memory. They make jobs fast, and never count towards surviving a fault.
+//!
+//! A copy that a job may need is never dropped. When memory is short it moves to a spill file.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use xorcast_model::{Digest, ObjectId};
+use xorcast_model::{Blob, Digest, ObjectId};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Input that no job has read yet is about to be, if it came this recently.
@@ -30,8 +33,34 @@ struct Held {
     topic: Digest,
     digest: Digest,
     bytes: usize,
-    /// By chunk, each with its checksum.
-    copies: Vec<(u32, Bytes, u64)>,
+    /// One for the object, so that its copies pin nothing else, and are freed together.
+    block: Block,
+    /// By chunk: its place in the block, and its checksum.
+    copies: Vec<(u32, Range<usize>, u64)>,
+}
+
+#[derive(Clone)]
+enum Block {
+    Memory(Bytes),
+    Spilled(Blob),
+}
+
+/// A copy that can be read once the lock is released.
+pub struct Found {
+    block: Block,
+    place: Range<usize>,
+    checksum: u64,
+}
+
+impl Found {
+    /// `None` if it is damaged. It may block.
+    pub fn read(self) -> Option<Bytes> {
+        let copy = match self.block {
+            Block::Memory(bytes) => bytes.slice(self.place),
+            Block::Spilled(blob) => blob.read(self.place).ok()?,
+        };
+        (xxh3_64(&copy) == self.checksum).then_some(copy)
+    }
 }
 
 struct Topic {
@@ -76,12 +105,16 @@ impl FreshCopies {
         while self.bytes + bytes > self.bytes_max {
             let spare = self.topics.iter().filter(|(name, it)| **name != topic && !it.is_needed(now));
             let Some((_, stalest)) = spare.min_by_key(|(_, it)| it.read.max(Some(it.written))) else { return false };
-            self.remove(stalest.objects[0]);
+            // Part of a window is of little use, and would hold its memory until the next close.
+            stalest.objects.clone().into_iter().for_each(|id| _ = self.remove(id));
         }
-        // One block for an object, so that its copies pin nothing else, and are freed together.
-        let mut block = Bytes::from(Vec::from_iter(chunks.iter().map(|(_, chunk)| &chunk[..])).concat());
-        let copies = chunks.iter().map(|(number, chunk)| (*number, block.split_to(chunk.len()), xxh3_64(chunk)));
-        self.objects.insert(id, Held { topic, digest, bytes, copies: copies.collect() });
+        let (block, mut end) = (Vec::from_iter(chunks.iter().map(|(_, chunk)| &chunk[..])).concat(), 0);
+        let copies = chunks.iter().map(|(number, chunk)| {
+            end += chunk.len();
+            (*number, end - chunk.len()..end, xxh3_64(chunk))
+        });
+        self.objects
+            .insert(id, Held { topic, digest, bytes, block: Block::Memory(block.into()), copies: copies.collect() });
         self.bytes += bytes;
         let new = Topic { objects: VecDeque::new(), written: now, read: None, open_until: now };
         let topic = self.topics.entry(topic).or_insert(new);
@@ -94,41 +127,55 @@ impl FreshCopies {
         self.objects.contains_key(&id)
     }
 
-    /// A copy with its checksum, for [`checked`].
-    pub fn read(&mut self, id: ObjectId, digest: Digest, chunk: u32, now: Instant) -> Option<(Bytes, u64)> {
+    pub fn find(&mut self, id: ObjectId, digest: Digest, chunk: u32, now: Instant) -> Option<Found> {
         let held = self.objects.get(&id).filter(|held| held.digest == digest)?;
-        let (_, copy, checksum) = &held.copies[held.copies.binary_search_by_key(&chunk, |it| it.0).ok()?];
+        let (_, place, checksum) = held.copies[held.copies.binary_search_by_key(&chunk, |it| it.0).ok()?].clone();
         self.topics.get_mut(&held.topic)?.read = Some(now);
-        Some((copy.clone(), *checksum))
+        Some(Found { block: held.block.clone(), place, checksum })
     }
 
-    pub fn remove(&mut self, id: ObjectId) {
-        let Some(Held { topic, bytes, .. }) = self.objects.remove(&id) else { return };
+    /// Gives the bytes of memory that this frees.
+    pub fn remove(&mut self, id: ObjectId) -> usize {
+        let Some(Held { topic, bytes, block, .. }) = self.objects.remove(&id) else { return 0 };
         self.bytes -= bytes;
         let objects = &mut self.topics.get_mut(&topic).expect("it has this object").objects;
         objects.remove(objects.iter().position(|&it| it == id).expect("it has this object"));
         if objects.is_empty() {
             self.topics.remove(&topic);
         }
+        if matches!(block, Block::Memory(_)) { bytes } else { 0 }
     }
 
-    /// Drops closed windows, but for the one that was used last: its job may be running.
-    pub fn drop_stale(&mut self, now: Instant) {
+    /// Drops closed windows, but for the one that was used last: its job may be running. Gives the memory freed.
+    pub fn drop_idle(&mut self, now: Instant) -> usize {
         let mut closed = Vec::from_iter(self.topics.values().filter(|topic| now >= topic.open_until));
         closed.sort_by_key(|topic| topic.read.max(Some(topic.written)));
         let is_any_open = closed.len() < self.topics.len();
         closed.pop_if(|last| !is_any_open || last.read.is_none_or(|read| now < read + IN_USE_TIME));
-        let stale = Vec::from_iter(closed.into_iter().flat_map(|topic| topic.objects.clone()));
-        stale.into_iter().for_each(|id| self.remove(id));
+        let idle = Vec::from_iter(closed.into_iter().flat_map(|topic| topic.objects.clone()));
+        idle.into_iter().map(|id| self.remove(id)).sum()
     }
 
-    pub fn clear(&mut self) {
-        *self = Self::new(self.bytes_max);
+    /// The blocks that are in memory, each window's oldest first, until they come to so many bytes.
+    pub fn to_spill(&self, mut bytes: usize) -> Vec<(ObjectId, Bytes)> {
+        let in_memory = |&id: &ObjectId| match &self.objects[&id].block {
+            Block::Memory(block) => Some((id, block.clone())),
+            Block::Spilled(_) => None,
+        };
+        let blocks = self.topics.values().flat_map(|topic| &topic.objects).filter_map(in_memory);
+        let is_wanted = |(_, block): &(ObjectId, Bytes)| {
+            let left = bytes.saturating_sub(block.len());
+            std::mem::replace(&mut bytes, left) > 0
+        };
+        blocks.take_while(is_wanted).collect()
     }
-}
 
-pub fn checked((copy, checksum): (Bytes, u64)) -> Option<Bytes> {
-    (xxh3_64(&copy) == checksum).then_some(copy)
+    pub fn note_spilled(&mut self, id: ObjectId, blob: Blob) {
+        let is_same = |held: &&mut Held| matches!(&held.block, Block::Memory(block) if block.len() == blob.len());
+        if let Some(held) = self.objects.get_mut(&id).filter(is_same) {
+            held.block = Block::Spilled(blob);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -151,7 +198,7 @@ mod tests {
         assert!(add(copies, 1, 1, Duration::ZERO, start) && add(copies, 2, 2, Duration::ZERO, start));
         assert!(add(copies, 3, 3, 15 * MINUTE, start));
         assert!(!add(copies, 4, 4, Duration::ZERO, start + MINUTE), "a job is about to read the first two");
-        let copy = copies.read(ObjectId(1), DIGEST, 4, start + MINUTE).and_then(checked);
+        let copy = copies.find(ObjectId(1), DIGEST, 4, start + MINUTE).and_then(Found::read);
         assert_eq!(copy.unwrap(), vec![1; 10_000]);
         assert!(add(copies, 4, 3, 10 * MINUTE, start + 5 * MINUTE));
         assert_eq!(held(copies), [1, 3, 4]);
@@ -159,6 +206,6 @@ mod tests {
         assert!(!add(copies, 6, 3, 5 * MINUTE, start + 10 * MINUTE), "a window never drops its own");
         assert!(!add(copies, 7, 1, Duration::ZERO, start + 14 * MINUTE), "nor does a backlog drop the open one");
         assert!(add(copies, 8, 5, 14 * MINUTE, start + 16 * MINUTE));
-        assert_eq!(held(copies), [4, 5, 8]);
+        assert_eq!(held(copies), [8], "a closed window goes whole");
     }
 }

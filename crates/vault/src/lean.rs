@@ -1,15 +1,15 @@
 //! Decides what a keeper writes to flash. A *lean* pack leaves out the copies that its box is to map, and has shards in
 //! their place.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use xorcast_model::{Digest, Keeper, Object, ObjectId};
+use xorcast_model::{Cache, Digest, Keeper, Object, ObjectId, Scratch};
 
-use crate::fresh::{FreshCopies, Freshness, checked};
+use crate::fresh::{Found, FreshCopies, Freshness};
 use crate::keeper::KeepPack;
 use crate::pack::{self, Manifest};
 use crate::plan::{Holding, may_be_lean, with_one_holder};
@@ -34,23 +34,49 @@ impl Copies {
 #[derive(Clone)]
 pub struct PackPolicy {
     flash_copies: FlashCopies,
-    memory: Arc<Mutex<FreshCopies>>,
+    kept: Arc<Kept>,
+}
+
+struct Kept {
+    copies: Mutex<FreshCopies>,
+    scratch: OnceLock<Scratch>,
+}
+
+impl Kept {
+    /// What the disk does not take is dropped, and the leader then plans without it.
+    fn spill(&self, bytes: usize) -> usize {
+        let Some(file) = self.scratch.get().map(Scratch::for_job) else { return 0 };
+        let blocks = self.copies.lock().to_spill(bytes);
+        for (id, block) in &blocks {
+            match file.spill(block) {
+                Ok(blob) => self.copies.lock().note_spilled(*id, blob),
+                Err(_) => _ = self.copies.lock().remove(*id),
+            }
+        }
+        blocks.iter().map(|(_, block)| block.len()).sum()
+    }
 }
 
 impl PackPolicy {
     pub fn new(config: &VaultConfig) -> Self {
-        let memory = Arc::new(Mutex::new(FreshCopies::new(config.memory_bytes_max)));
-        Self { flash_copies: config.flash_copies, memory }
+        let copies = Mutex::new(FreshCopies::new(config.memory_bytes_max));
+        Self { flash_copies: config.flash_copies, kept: Arc::new(Kept { copies, scratch: OnceLock::new() }) }
+    }
+
+    pub fn yield_to(&self, scratch: &Scratch) {
+        let budget = self.kept.scratch.get_or_init(|| scratch.clone()).budget();
+        budget.add_cache(Cache::IdleCopies, &self.kept, |kept, _| kept.copies.lock().drop_idle(Instant::now()));
+        budget.add_cache(Cache::Copies, &self.kept, Kept::spill);
     }
 
     pub fn memory(&self) -> MutexGuard<'_, FreshCopies> {
-        self.memory.lock()
+        self.kept.copies.lock()
     }
 
-    /// A copy that is in memory, checked.
+    /// A copy that the pack leaves out, checked. It may block.
     pub fn read(&self, id: ObjectId, digest: Digest, chunk: u32) -> Option<Bytes> {
-        let copy = self.memory().read(id, digest, chunk, Instant::now());
-        copy.and_then(checked)
+        let copy = self.memory().find(id, digest, chunk, Instant::now());
+        copy.and_then(Found::read)
     }
 
     /// The keeper's pack. Fresh copies that it leaves out go into this box's memory.
@@ -71,6 +97,7 @@ impl PackPolicy {
             && match copies {
                 Copies::OnFlash => false,
                 Copies::Unwanted => true,
+                Copies::Fresh(_) if self.kept.scratch.get().is_some_and(|it| it.budget().is_full()) => false,
                 Copies::Fresh(fresh) => {
                     let mut own = Vec::from_iter((0..).zip(chunks.iter().cloned()));
                     own.retain(|&(chunk, _)| of_design.is_whole(chunk, node) && !is_in_lean_pack(chunk));

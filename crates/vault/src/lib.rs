@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Cell, Cpu, Design, Digest, NodeId, Object, ObjectId, SegmentId, Window};
+use xorcast_model::{Cell, Cpu, Design, Digest, NodeId, Object, ObjectId, Scratch, SegmentId, Window};
 use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
@@ -168,14 +168,9 @@ impl Vault {
         self.0.shelf.read_whole(object.id, digest, chunk)
     }
 
-    /// Frees the memory of copies that no job is likely to want.
-    pub fn drop_stale_copies(&self) {
-        self.0.shelf.policy.memory().drop_stale(tokio::time::Instant::now());
-    }
-
-    /// Frees the memory that copies take, for a box that needs it more. That costs later jobs time.
-    pub fn drop_copies_in_memory(&self) {
-        self.0.shelf.policy.memory().clear();
+    /// Makes the copies in memory one of the budget's caches.
+    pub fn yield_memory_to(&self, scratch: &Scratch) {
+        self.0.shelf.policy.yield_to(scratch);
     }
 
     /// Frees this box's packs of the job's intermediate results.

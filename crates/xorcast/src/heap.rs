@@ -1,19 +1,23 @@
-//! Keeps a box's resident memory near what it has in use. glibc's allocator would otherwise hold on to all that it
-//! has ever had.
+//! Keeps a box's resident memory within its limit, whatever has taken it. glibc's allocator would otherwise hold on to all
+//! that it has ever had, and caches would not know of the memory that buffers, parsers and reduces use.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-const CALM_INTERVAL: Duration = Duration::from_millis(100);
-const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
-/// From this share of the budget on, it is looked at often.
-const WATCHED_PERCENT: usize = 72;
-/// Pages that were given back must be cleared when they are used again, so nothing is done below this share of the budget.
-const TIGHT_PERCENT: usize = 84;
-/// From these shares on, what is unlikely to be used must go, and then all that only saves time.
-const CROWDED_PERCENT: usize = 80;
-const FULL_PERCENT: usize = 95;
-/// A trim holds the allocator's lock, so it waits until there may be this share of the budget to gain.
+use xorcast_model::MemoryBudget;
+
+/// At this share of the limit, free pages go back to the system. The rest is for what threads take between two looks.
+const HIGH_PERCENT: usize = 87;
+/// Caches then shrink until it is down to this. Pages that were given back must be cleared when they are used again, so a
+/// box that stopped just under the high mark would spend its time on that.
+const LOW_PERCENT: usize = 78;
+/// A trim holds the allocator's lock, so a box that stays high waits until there may be this much to gain.
 const GROWTH_PERCENT: usize = 3;
+/// Or this long, because memory that has been freed since stays resident.
+const FULL_INTERVAL: Duration = Duration::from_millis(250);
+/// From this share on, it is looked at often.
+const WATCHED_PERCENT: usize = 68;
+const CALM_INTERVAL: Duration = Duration::from_millis(50);
+const TIGHT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Larger blocks go straight back to the system. glibc would raise this to 32 MiB, and keep twice that atop each heap,
 /// where no trim reaches it.
@@ -37,26 +41,25 @@ pub fn suit_to(threads: usize) {
     }
 }
 
-/// Gives the heap's free pages back to the system whenever the process nears its budget. If that is not enough, it calls
-/// `drop_caches`, with whether all of them must go.
-pub fn trim_when_tight(budget_bytes: usize, drop_caches: impl Fn(bool) + Send + 'static) -> std::io::Result<()> {
-    let percent = move || Some(resident_bytes()? / (budget_bytes / 100).max(1));
+/// Whenever the process nears its limit, gives the heap's free pages back to the system, and then the budget's caches. If
+/// that is not enough, the budget is full, and what jobs would keep in memory spills.
+pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<()> {
+    let [high, low, growth, watched] =
+        [HIGH_PERCENT, LOW_PERCENT, GROWTH_PERCENT, WATCHED_PERCENT].map(|percent| limit_bytes / 100 * percent);
     let watch = move || {
-        let mut trimmed_to = 0;
+        let (mut least, mut relieved_at) = (0, Instant::now());
         loop {
-            let now = percent().unwrap_or(0);
-            trimmed_to = trimmed_to.min(now);
-            if now >= TIGHT_PERCENT.max(trimmed_to + GROWTH_PERCENT) {
-                trim();
-                for (limit, drops_all) in [(CROWDED_PERCENT, false), (FULL_PERCENT, true)] {
-                    if percent().is_some_and(|it| it >= limit) {
-                        drop_caches(drops_all);
-                        trim();
-                    }
-                }
-                trimmed_to = percent().unwrap_or(0);
+            let found = resident_bytes().unwrap_or(0);
+            least = least.min(found);
+            if found >= high.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
+                let (began, trimmed) = (Instant::now(), trim());
+                let reclaimed = budget.reclaim(trimmed.saturating_sub(low));
+                (least, relieved_at) = (if reclaimed > 0 { trim() } else { trimmed }, Instant::now());
+                budget.set_full(least >= high);
+                let mib = [found, trimmed, reclaimed, least, budget.used_bytes()].map(|bytes| bytes >> 20);
+                tracing::info!(?mib, took = ?began.elapsed(), "memory is short: found, trimmed, reclaimed, left, reserved");
             }
-            std::thread::sleep(if now >= WATCHED_PERCENT { TIGHT_INTERVAL } else { CALM_INTERVAL });
+            std::thread::sleep(if found >= watched { TIGHT_INTERVAL } else { CALM_INTERVAL });
         }
     };
     std::thread::Builder::new().name("trim".into()).spawn(watch).map(drop)
@@ -68,11 +71,13 @@ fn resident_bytes() -> Option<usize> {
     Some(kib.parse::<usize>().ok()? << 10)
 }
 
+/// Gives the bytes that stay resident.
 #[allow(unsafe_code)]
-fn trim() {
+fn trim() -> usize {
     #[cfg(target_env = "gnu")]
     // SAFETY: this takes no pointers, and glibc locks its own heap.
     unsafe {
         libc::malloc_trim(0);
     }
+    resident_bytes().unwrap_or(0)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_coding::Layout;
-use xorcast_model::{Design, Digest, Object, Window};
+use xorcast_model::{Design, Digest, MemoryBudget, Object, Scratch, Window};
 use xorcast_vault::{Freshness, HeldReader, Protection, margin};
 
 use crate::cluster::{Cluster, MEMORY_BYTES, chunks, id, settle, times};
@@ -38,7 +38,10 @@ async fn one_copy_is_written_and_jobs_are_told_who_has_lost_the_others() {
     assert_eq!(cluster.vaults[3].as_held(vec![object.clone()]).await, [(object.clone(), 0)]);
 
     cluster.restart(4).await;
-    cluster.vaults[9].drop_copies_in_memory();
+    // A box whose disk takes no spill has to drop its copies.
+    let scratch = Scratch::new(MemoryBudget::new(0), "/no/such/folder".into());
+    cluster.vaults[9].yield_memory_to(&scratch);
+    scratch.budget().reclaim(usize::MAX);
     settle().await;
     cluster.network.cut(id(11));
     assert_eq!(cluster.vaults[3].as_held(vec![object.clone()]).await, [(object.clone(), 1 << 4 | 1 << 9)]);
@@ -53,6 +56,22 @@ async fn one_copy_is_written_and_jobs_are_told_who_has_lost_the_others() {
     assert_held(&cluster, &cold, &chunks);
     assert_eq!(cluster.read(7, &object).await, chunks);
     assert!(cluster.vaults[0].is_confirmed(&[object], Protection::Shards).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn boxes_that_run_short_of_memory_still_hold_every_copy() {
+    let (cluster, before, after) = (Cluster::start(1, 9, 3, 3).await, chunks(1, 40), chunks(2, 40));
+    let (first, scratch) = (put_fresh(&cluster, &before).await, Scratch::unlimited());
+    cluster.vaults.iter().for_each(|vault| vault.yield_memory_to(&scratch));
+    assert_eq!(scratch.budget().reclaim(usize::MAX) as u64, 2 * first.bytes, "the third copy is in a pack");
+    assert_eq!(scratch.budget().reclaim(usize::MAX), 0);
+    scratch.budget().set_full(true);
+    let second = put_fresh(&cluster, &after).await;
+    assert_eq!(scratch.budget().reclaim(usize::MAX), 0);
+    for (object, chunks) in [(first, before), (second, after)] {
+        assert_held(&cluster, &object, &chunks);
+        assert_eq!(cluster.vaults[3].as_held(vec![object.clone()]).await, [(object, 0)]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -100,21 +100,19 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     heap::suit_to(threads);
+    let resources = resources(config.node.memory_mib << 20, &data_dir)?;
+    heap::keep_within(config.node.memory_mib << 20, resources.scratch.budget().clone())?;
     let node = Node::start(Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk: Arc::new(RealDisk::open(&data_dir).map_err(unusable(&data_dir))?),
         cpu: Cpu::with_threads(threads),
         engine: xorcast_query::engine(),
-        resources: resources(config.node.memory_mib << 20, &data_dir)?,
+        resources,
         policy: config.policy,
         clock: Arc::new(now_unix_ms),
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
     })
     .await?;
-    let vault = node.vault.clone();
-    heap::trim_when_tight(config.node.memory_mib << 20, move |all| {
-        if all { vault.drop_copies_in_memory() } else { vault.drop_stale_copies() }
-    })?;
     let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");
