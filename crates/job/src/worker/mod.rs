@@ -74,7 +74,7 @@ impl Worker {
         let stop = CancellationToken::new();
         let shared = Arc::new(Shared {
             suspensions: Suspensions::new(&env.resources.scratch, reduces_at_once, stop.clone()),
-            caches: Arc::new(Caches::new(&env.resources.scratch)),
+            caches: Caches::new(&env.resources.scratch),
             standings: Standings::default(),
             env,
             registry: Registry::default(),

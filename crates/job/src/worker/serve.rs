@@ -38,14 +38,6 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
     let share = batches.share(member, Servers { usable, avoided: 0, turn: None });
     let (counted, mut rest): (Vec<_>, Vec<_>) = share.into_iter().partition(|&batch| batches.is_held_by(batch, member));
     let held: Vec<_> = batches.all().filter(|&batch| batches.is_held_by(batch, member)).collect();
-    if stage.spec.standing.is_none() {
-        let needed_bytes = input.units(&held).iter().map(|unit| unit.bytes as usize).sum::<usize>();
-        let budget = stage.env.resources.scratch.budget();
-        if budget.used_bytes().saturating_add(needed_bytes) > budget.limit_bytes() {
-            stage.caches.maps.evict_all();
-            stage.caches.overheard.evict_covered();
-        }
-    }
     let input_bytes = input.units(&counted).iter().map(|unit| unit.bytes).sum();
 
     // The delegate may stop waiting for this box, which should still be ready for a later wave.

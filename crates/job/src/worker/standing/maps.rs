@@ -76,9 +76,11 @@ impl MapCache {
         units.shrink_to(self.bytes_max);
     }
 
-    /// For a job that would otherwise spill.
-    pub fn evict_all(&self) {
-        self.units.lock().shrink_to(0);
+    pub fn evict(&self, bytes: usize) -> usize {
+        let units = &mut *self.units.lock();
+        let before = units.bytes;
+        units.shrink_to(before.saturating_sub(bytes));
+        before - units.bytes
     }
 
     pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
@@ -153,9 +155,14 @@ impl Overheard {
         objects.iter().filter(|(key, _)| is_covered(key)).for_each(|(_, heard)| heard.is_covered.store(true, Relaxed));
     }
 
-    /// For a job that would otherwise spill.
-    pub fn evict_covered(&self) {
-        self.objects.lock().retain(|(_, heard)| !heard.is_covered.load(Relaxed));
+    pub fn evict_covered(&self, bytes: usize) -> usize {
+        let mut freed = 0;
+        self.objects.lock().retain(|(_, heard)| {
+            let goes = freed < bytes && heard.is_covered.load(Relaxed);
+            freed += if goes { heard.bytes } else { 0 };
+            !goes
+        });
+        freed
     }
 
     pub fn retain(&self, is_wanted: impl Fn(&ObjectKey) -> bool) {

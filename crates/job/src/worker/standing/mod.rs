@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use xorcast_model::engine::Stage;
-use xorcast_model::{Digest, Scratch};
+use xorcast_model::{Cache, Digest, Scratch};
 
 pub use self::checkpoints::CHECKPOINT_BYTES_MAX;
 use self::checkpoints::Checkpoints;
@@ -42,16 +42,20 @@ pub fn overheard_bytes_max(budget_bytes: usize) -> usize {
 }
 
 impl Caches {
-    pub fn new(scratch: &Scratch) -> Self {
-        let budget_bytes = scratch.budget().limit_bytes();
-        Self {
+    pub fn new(scratch: &Scratch) -> Arc<Self> {
+        let (budget, budget_bytes) = (scratch.budget(), scratch.budget().limit_bytes());
+        let caches = Arc::new(Self {
             lookups: Lookups::new(scratch),
             maps: MapCache::new(budget_bytes / 16 * MAPS_SIXTEENTHS),
             overheard: Overheard::new(overheard_bytes_max(budget_bytes)),
             streams: KeptStreams::new(budget_bytes / 16 * STREAMS_SIXTEENTHS),
             checkpoints: Checkpoints::default(),
             engines: Mutex::default(),
-        }
+        });
+        budget.add_cache(Cache::MapOutput, &caches, |caches, bytes| caches.maps.evict(bytes));
+        budget.add_cache(Cache::Overheard, &caches, |caches, bytes| caches.overheard.evict_covered(bytes));
+        budget.add_cache(Cache::OwnedRows, &caches, |caches, bytes| caches.streams.evict(bytes));
+        caches
     }
 
     /// Planning takes tens of milliseconds, and every round has the same plan.

@@ -83,7 +83,11 @@ impl KeptStreams {
         shelf.by_task.retain(|_, (generation, _)| *generation >= *generations.start());
         shelf.by_task.insert(task, (*generations.end(), rows));
         crate::slots::each(touched).for_each(|slot| shelf.touched_at[slot] = kept.tasks);
-        kept.shrink_to(self.bytes_max);
+        kept.shrink(|bytes| bytes.saturating_sub(self.bytes_max));
+    }
+
+    pub fn evict(&self, bytes: usize) -> usize {
+        self.kept.lock().shrink(|_| bytes)
     }
 
     pub fn retain(&self, is_live: impl Fn(&Digest) -> bool) {
@@ -92,20 +96,22 @@ impl KeptStreams {
 }
 
 impl Kept {
-    fn shrink_to(&mut self, bytes_max: usize) {
+    /// `excess` says how many of all the bytes must go. Gives how many did.
+    fn shrink(&mut self, excess: impl FnOnce(usize) -> usize) -> usize {
         let mut slots = Vec::new();
         for (&key, shelf) in &self.by_key {
             slots.extend((0..SLOTS).map(|slot| (shelf.touched_at[slot], key, slot, shelf.bytes(slot))));
         }
         slots.sort_unstable();
-        let mut bytes: usize = slots.iter().map(|&(.., bytes)| bytes).sum();
-        for (_, key, slot, freed) in slots.into_iter().filter(|&(.., bytes)| bytes > 0) {
-            if bytes <= bytes_max {
+        let (excess, mut freed) = (excess(slots.iter().map(|&(.., bytes)| bytes).sum()), 0);
+        for (_, key, slot, bytes) in slots.into_iter().filter(|&(.., bytes)| bytes > 0) {
+            if freed >= excess {
                 break;
             }
-            bytes -= freed;
+            freed += bytes;
             self.by_key.entry(key).or_default().by_task.values_mut().for_each(|(_, rows)| rows[slot] = None);
         }
+        freed
     }
 }
 
