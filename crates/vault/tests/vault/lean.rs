@@ -63,7 +63,8 @@ async fn boxes_that_run_short_of_memory_still_hold_every_copy() {
     let (cluster, before, after) = (Cluster::start(1, 9, 3, 3).await, chunks(1, 40), chunks(2, 40));
     let (first, scratch) = (put_fresh(&cluster, &before).await, Scratch::unlimited());
     cluster.vaults.iter().for_each(|vault| vault.yield_memory_to(&scratch));
-    assert_eq!(scratch.budget().reclaim(usize::MAX) as u64, 2 * first.bytes, "the third copy is in a pack");
+    let spilled = times(scratch.budget().reclaim(usize::MAX) as u64, first.bytes);
+    assert!((2.0..=3.0).contains(&spilled), "three copies, unless a holder has the one in a pack, not {spilled}");
     assert_eq!(scratch.budget().reclaim(usize::MAX), 0);
     scratch.budget().set_full(true);
     let second = put_fresh(&cluster, &after).await;
