@@ -77,4 +77,6 @@ pub struct Series {
     pub origins: usize,
     /// Rounds too take their own cell's rows from what boxes have overheard, and not from a coded wave.
     pub always_overhears: bool,
+    /// A round has no time to shuffle a lost owner's rows again. A neighbour stands in for good, as it does in a job.
+    pub is_hurried: bool,
 }

@@ -34,7 +34,7 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended
         let work = try_join(compute(&node, &lead, &job, &is_suspended), have_witnessed(&lead, &job));
         let outcome = AssertUnwindSafe(work).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
-        let (attempt, unix_ms) = (job.attempt, (node.clock)());
+        let (attempt, unix_ms) = (job.attempt, node.best_unix_ms());
         let command = match outcome {
             Ok(((output, stats), ())) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
             Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },

@@ -26,6 +26,7 @@ impl Node {
             topics: input.files.keys().map(|table| (table.clone(), topic(table, window))).collect(),
             origins: BTreeSet::from_iter(input.files.values().flatten().map(|file| file.node)).len(),
             always_overhears: self.policy.always_overhears,
+            is_hurried: false,
         });
         let objects = |(table, files): (String, Vec<xorcast_catalog::File>)| {
             (table, files.into_iter().flat_map(|file| file.objects).collect())

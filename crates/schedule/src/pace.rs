@@ -21,6 +21,8 @@ pub(crate) struct Pace {
     /// What the last round took, and how much was new to it.
     last_ms: i64,
     last_bytes: u64,
+    /// Of all its rounds, which is the most that shuffling everything again would take.
+    total_ms: i64,
     failures: u32,
 }
 
@@ -45,9 +47,15 @@ impl Pace {
         let has_waited =
             now_unix_ms >= self.next_unix_ms + if is_quiet { 0 } else { self.interval_ms(outlook, now_unix_ms) / 2 };
         let has_much = outlook.bytes.saturating_sub(self.covered.1) >= ROUND_BYTES_PER_BOX * outlook.boxes;
-        let is_urgent = self.failures == 0 && ((has_much && is_quiet) || outlook.has_lost_owner);
-        let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || outlook.has_lost_owner);
+        let must_deal = outlook.has_lost_owner && !self.is_hurried(outlook, now_unix_ms);
+        let is_urgent = self.failures == 0 && ((has_much && is_quiet) || must_deal);
+        let has_work = outlook.bytes > 0 && (outlook.changed_at != self.covered.0 || must_deal);
         has_work && (has_waited || is_urgent) && outlook.close_unix_ms - now_unix_ms > self.expected_ms(outlook)
+    }
+
+    /// Whether the close could cut short a round that deals a lost owner's keys anew.
+    pub fn is_hurried(&self, outlook: &Outlook, now_unix_ms: i64) -> bool {
+        outlook.close_unix_ms - now_unix_ms < 2 * self.total_ms
     }
 
     /// A round that the close cuts short is wasted, and its traffic delays the last files.
@@ -66,6 +74,7 @@ impl Pace {
         self.failures = if has_more.is_some() { 0 } else { self.failures + 1 };
         // A first round also deals the tokens, and says little of the next.
         self.last_ms = took.as_millis() as i64 / if self.covered.1 == 0 { 2 } else { 1 };
+        self.total_ms += took.as_millis() as i64;
         self.last_bytes = outlook.bytes.saturating_sub(self.covered.1);
         if has_more == Some(false) {
             self.covered = (outlook.changed_at, outlook.bytes);

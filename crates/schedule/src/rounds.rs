@@ -70,8 +70,9 @@ async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, 
             let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
             let key = Digest::of(&wire::encode(&(series, lead.term(), changed_at, now_unix_ms)));
             let (_running, is_suspended) = watch::channel(false);
-            let spec =
+            let mut spec =
                 scheduler.host.job_spec(key, input, Some((name, window)), schedule.options.shuffle, is_suspended);
+            spec.series.iter_mut().for_each(|series| series.is_hurried = pace.is_hurried(&outlook, now_unix_ms));
             let pressed = async {
                 while !must_yield() {
                     sleep(LOOK_INTERVAL).await;

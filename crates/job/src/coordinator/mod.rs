@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use xorcast_model::engine::{Plan, QueryTable, Source, StageId, StageInfo, Step, TokenRange};
 use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
@@ -53,8 +54,7 @@ struct Run<'a> {
     is_round: bool,
     /// The round could not take all of its input at once.
     has_more: bool,
-    /// The boxes are told of these once the job no longer needs the air.
-    to_hand_out: Vec<(Digest, StageId)>,
+    ended: DropGuard,
 }
 
 pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
@@ -64,7 +64,6 @@ pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Outp
         parts = run.all_steps() => parts?,
         never = announcing => match never {},
     };
-    run.to_hand_out.drain(..).for_each(|id| worker.spawn(worker.clone().hand_out(id)));
     Ok((Output { parts }, run.timeline.end()))
 }
 
@@ -93,7 +92,17 @@ impl<'a> Run<'a> {
         let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
         let datasets = std::mem::take(&mut job.tables).into_iter().map(table).collect();
         let (timeline, scratch) = (Timeline::begin(&worker.registry, job.key), env.resources.scratch.for_job());
-        Self { worker, env, job, scratch, datasets, timeline, is_round, has_more: false, to_hand_out: Vec::new() }
+        Self {
+            worker,
+            env,
+            job,
+            scratch,
+            datasets,
+            timeline,
+            is_round,
+            has_more: false,
+            ended: CancellationToken::new().drop_guard(),
+        }
     }
 
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {

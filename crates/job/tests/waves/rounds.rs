@@ -22,11 +22,18 @@ struct Open {
     verb: &'static str,
     rng: StdRng,
     always_overhears: bool,
+    is_hurried: bool,
 }
 
 impl Open {
     async fn start(setup: Setup, verb: &'static str) -> Self {
-        Self { cluster: Cluster::start(setup).await, verb, rng: StdRng::seed_from_u64(2), always_overhears: false }
+        Self {
+            cluster: Cluster::start(setup).await,
+            verb,
+            rng: StdRng::seed_from_u64(2),
+            always_overhears: false,
+            is_hurried: false,
+        }
     }
 
     /// A file from each of these boxes, over as many keys.
@@ -51,6 +58,7 @@ impl Open {
             topics: [("t".to_owned(), Digest::of(b"topic"))].into(),
             origins: self.cluster.boxes.len(),
             always_overhears: self.always_overhears,
+            is_hurried: self.is_hurried,
         };
         let key = Digest::of(&self.rng.random::<[u8; 8]>());
         JobSpec { key, series: Some(series), ..self.cluster.job(self.verb, Shuffle::Coded) }
@@ -205,6 +213,7 @@ async fn rounds_that_are_cut_short_or_lose_boxes_and_packets_leave_the_answer_ri
             ..Default::default()
         });
         for step in 0..6 {
+            open.is_hurried = rng.random_bool(0.5);
             let cut_at = Instant::now() + Duration::from_millis(rng.random_range(0..400));
             _ = tokio::time::timeout_at(cut_at, open.try_round()).await;
             if step % 2 == 0 {
@@ -255,4 +264,18 @@ async fn a_stand_in_finds_every_earlier_row_of_the_minutes_that_are_touched() {
         let stats = open.job().await;
         assert!(counted(&stats, "rebuilt") > 0 && counted(&stats, "results_reused") > 0, "{stats:#?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hurried_round_leaves_the_job_nothing_to_rebuild() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    // In every slot of every share.
+    open.deliver(0..16, 50_000).await;
+    [3, 12].into_iter().for_each(|node| open.cluster.kill(node));
+    open.is_hurried = true;
+    open.round().await;
+    open.deliver([5], 800).await;
+    let stats = open.job().await;
+    assert_eq!(["tasks_moved", "rebuilt", "shuffle_sent"].map(|name| counted(&stats, name)), [0; 3], "{stats:#?}");
 }

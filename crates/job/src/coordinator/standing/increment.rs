@@ -36,6 +36,8 @@ pub struct Increment<'a> {
     pub outlined: Arc<Outlined>,
     pub history: &'a Outlined,
     pub is_round: bool,
+    /// Otherwise a share that its owner cannot do is given up.
+    pub has_stand_ins: bool,
     /// A wave in each cell brings the owners their own cell's rows. Without one, they have overheard them or pull them.
     pub shuffle: Option<Shuffle>,
     pub maps_once: bool,
@@ -65,7 +67,7 @@ impl Increment<'_> {
         let waves = self.waves(shares, stage, attempt);
         let tolerance = if self.is_round { ROUND_TOLERANCE } else { JOB_TOLERANCE };
         let mut attempts =
-            Attempts::new(shares.iter().map(|share| self.assignment(share)).collect(), !self.is_round, tolerance);
+            Attempts::new(shares.iter().map(|share| self.assignment(share)).collect(), self.has_stand_ins, tolerance);
         let mut updates: Vec<_> = shares.iter().map(|_| None).collect();
         let (mut events, mut handles) = (FuturesUnordered::new(), BTreeMap::<usize, Vec<AbortHandle>>::new());
         let (mut ticks, mut number) = (interval(TICK), self.outlined.cells.len() as u32);

@@ -18,6 +18,8 @@ mod succession;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::future::join;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Reuse, STAGE_SEMANTICS, Slots, Source, StageId, StageInfo, TokenRange};
@@ -137,8 +139,11 @@ impl Run<'_> {
         }
         if !new.is_empty() {
             standing.shares.cover(&new, touched);
-            self.remember(stage, standing, [history, new].concat());
-            self.to_hand_out.push(stage.id());
+            let (remember, worker, id) =
+                (self.remember(stage, standing, [history, new].concat()), self.worker.clone(), stage.id());
+            // The output need not wait for this, and needs the air first.
+            let ended = self.ended.token().clone().cancelled_owned();
+            self.worker.spawn(join(remember, ended).then(move |_| worker.hand_out(id)));
         }
         Ok(results)
     }
@@ -175,7 +180,7 @@ impl Run<'_> {
         let new = if history.is_empty() { all_new.clone() } else { fitting(all_new.clone()) };
         self.has_more |= new.len() < all_new.len();
         let (_, mut touched) = self.update(stage, &mut standing, &new).await?;
-        standing.shares.retain(|share| self.env.link.is_up(share.owner));
+        standing.shares.retain(|share| stage.series.is_hurried || self.env.link.is_up(share.owner));
         let so_far = [&history[..], &new].concat();
         if !standing.shares.is_whole() {
             let covered: Vec<_> = standing.shares.all().iter().flat_map(|share| share.ranges.clone()).collect();
@@ -196,7 +201,7 @@ impl Run<'_> {
         if let Some(old) = known.filter(|old| old.key != standing.key) {
             self.worker.spawn(self.worker.tell_all(Release::Ended(old.key)));
         }
-        self.remember(stage, standing, so_far);
+        self.remember(stage, standing, so_far).await;
         self.worker.clone().hand_out(stage.id()).await;
         let Some(results) = results.filter(|_| !self.has_more) else { return Ok(None) };
         let chunks =
@@ -230,6 +235,7 @@ impl Run<'_> {
                 outlined: Arc::new(outline(self.env, self.work(stage), new, Some(spec), dealing)),
                 history,
                 is_round,
+                has_stand_ins: !is_round || stage.series.is_hurried,
                 shuffle: (dealing == Dealing::Whole && !standing.maps_once).then_some(self.job.shuffle),
                 maps_once: standing.maps_once && dealing == Dealing::Whole,
                 are_results_large: standing.shares.are_results_large,
@@ -260,7 +266,12 @@ impl Run<'_> {
         Work { job: self.job.key, query: &self.job.query, info: stage.info, sides: stage.sides }
     }
 
-    fn remember(&mut self, stage: &Candidate<'_>, mut standing: Standing, so_far: Manifest) {
+    fn remember(
+        &self,
+        stage: &Candidate<'_>,
+        mut standing: Standing,
+        so_far: Manifest,
+    ) -> impl Future<Output = ()> + use<> {
         let topic = |(input, source): (u16, &Source)| match source {
             Source::Table(table) if stage.reuse.is_map_light => Some((input, *stage.series.topics.get(table)?)),
             _ => None,
@@ -271,11 +282,18 @@ impl Run<'_> {
             layer_slots: standing.shares.layer_slots.clone(),
             ..standing.spec(stage, None, false)
         };
-        // A later job may be urgent, whatever this one is.
-        let work = Work { job: standing.key, ..self.work(stage) };
-        let history = outline(&self.worker.env, work, &so_far, Some(spec), Dealing::Whole);
-        standing.history = Some(self.worker.registry.publish(Arc::new(history)));
-        self.worker.standings.known.lock().insert(stage.id(), standing);
+        let (worker, id, key) = (self.worker.clone(), stage.id(), standing.key);
+        let (query, info, sides) = (self.job.query.clone(), stage.info.clone(), stage.sides.to_vec());
+        // The worker's own, as a later job may be urgent whatever this one is.
+        let env = worker.env.clone();
+        let outline = move || {
+            let work = Work { job: key, query: &query, info: &info, sides: &sides };
+            outline(&env, work, &so_far, Some(spec), Dealing::Whole)
+        };
+        async move {
+            standing.history = Some(worker.registry.publish(Arc::new(worker.env.cpu.brief(outline).await)));
+            worker.standings.known.lock().insert(id, standing);
+        }
     }
 }
 

@@ -106,6 +106,9 @@ async fn collect_past(history: &Arc<StageState>, request: &Update, slots: Slots)
     let (standing, cells) = (history.standing()?, history.spec.cells.len());
     let bytes = request.past_bytes * u64::from(slots.count_ones()) / u64::from(standing.slots().count_ones());
     let layers = Vec::from_iter((0..).zip(&standing.layer_slots).filter(|(_, has)| *has & slots != 0).map(|it| it.0));
+    if layers.is_empty() {
+        return Ok(Vec::new());
+    }
     let mut wanted = Wanted { layers: Some(vec![layers; cells]), ..wanted_of(history, request, slots, bytes)? };
     let mut streams = Vec::new();
     if !standing.topics.is_empty() {
