@@ -294,6 +294,13 @@ pub struct Reuse {
     pub is_map_light: bool,
 }
 
+/// A stage of another query, whose streams the boxes keep.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lender {
+    pub query: Query,
+    pub info: StageInfo,
+}
+
 pub trait Plan: Send + Sync {
     /// The tables that the query reads.
     fn tables(&self) -> Vec<String>;
@@ -303,6 +310,13 @@ pub trait Plan: Send + Sync {
 
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
+
+    /// Another plan for the same answer, whose first stage has the lender's map. Given the same chunks, and the same side
+    /// inputs where both name one, the two stages give the same streams, and each can cut them from the other's map output.
+    /// `None` if the lender's rows or key will not do.
+    fn borrowing(&self, _lender: &Lender) -> Option<Arc<dyn Plan>> {
+        None
+    }
 
     /// `sides[i]` has the chunks of `info.sides[i]`, in the same order on every box.
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>>;

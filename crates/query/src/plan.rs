@@ -8,18 +8,20 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, OutputFormat, Plan, Query, Resources, Result, Reuse, Sink, Source, Stage, StageId, StageInfo, Step,
+    EngineError, Lender, OutputFormat, Plan, Query, QueryTable, Resources, Result, Reuse, Sink, Source, Stage, StageId,
+    StageInfo, Step,
 };
 use xorcast_model::{Blob, Digest};
 use xorcast_table::{ParquetWriter, Table, csv_header};
 
-use crate::cut::{self, Cut, Sizes, StageSpec};
+use crate::cut::{self, Cut, InputSpec, Sizes, StageSpec};
 use crate::error::{failed, invalid};
 use crate::leaf::collect_sources;
 use crate::reuse;
 use crate::run::{self, Limits, Lookups, Sides, SqlStage};
 use crate::sql::{self, Compiled};
 
+#[derive(Clone)]
 pub struct SqlPlan {
     pub query: Compiled,
     format: OutputFormat,
@@ -28,6 +30,9 @@ pub struct SqlPlan {
     lookups: Arc<Lookups>,
     /// Of the SQL and the tables' definitions. A query that reads the time has none.
     fingerprint: Option<Digest>,
+    definitions: BTreeMap<String, String>,
+    /// The map of another query, which the first stage has in place of its own.
+    lent: Option<InputSpec>,
 }
 
 impl SqlPlan {
@@ -45,6 +50,8 @@ impl SqlPlan {
             output: Arc::new(Schema::new(fields)),
             lookups,
             fingerprint: reuse::of_query(query),
+            definitions: query.tables.iter().map(|table| (table.name.clone(), table.definition.clone())).collect(),
+            lent: None,
         };
         plan.cut(Sizes::default())?;
         Ok(plan)
@@ -57,7 +64,7 @@ impl SqlPlan {
     }
 
     fn cut(&self, sizes: Sizes) -> Result<Cut> {
-        cut::cut(&self.query, self.format, &self.table_bytes, sizes).map_err(invalid)
+        cut::cut(&self.query, self.format, &self.table_bytes, sizes, self.lent.as_ref()).map_err(invalid)
     }
 }
 
@@ -82,6 +89,19 @@ impl Plan for SqlPlan {
 
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
         Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
+    }
+
+    fn borrowing(&self, lender: &Lender) -> Option<Arc<dyn Plan>> {
+        let agrees = |it: &QueryTable| self.definitions.get(&it.name).is_none_or(|own| *own == it.definition);
+        if !lender.query.tables.iter().all(agrees) {
+            return None;
+        }
+        let lent = cut::lent_by(Self::new(&lender.query, self.lookups.clone()).ok()?.spec(&lender.info).ok()?)?;
+        let plan = Self { lent: Some(lent.clone()), ..self.clone() };
+        let (own, borrowed) = (self.cut(Sizes::ALL_LARGE).ok()?.stages, plan.cut(Sizes::ALL_LARGE).ok()?.stages);
+        // A further stage would store and shuffle again what was borrowed.
+        let is_gain = borrowed.len() <= own.len() && cut::has_map(borrowed.first()?, &lent);
+        is_gain.then(|| Arc::new(plan) as Arc<dyn Plan>)
     }
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {

@@ -26,6 +26,7 @@ impl Cutter<'_> {
     pub(super) fn aggregate_over(&mut self, input: Flow, aggregate: &Aggregate) -> Result<Flow> {
         let node = LogicalPlan::Aggregate(aggregate.clone());
         let shared = shared_by_all_sets(&aggregate.group_expr);
+        let input = self.borrow(input, &shared)?;
         match &input {
             Flow::Local(_) => return input.then(&node),
             Flow::Keyed(keyed) if keyed.has_together(&shared) => return input.then(&node),

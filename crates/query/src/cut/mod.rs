@@ -7,6 +7,7 @@
 //! it, so any box can make the same cut again from the id alone.
 
 mod aggregate;
+mod borrow;
 mod bound;
 mod cutoff;
 mod flow;
@@ -27,6 +28,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 use xorcast_model::engine::{OutputFormat, Source, StageId};
 
+pub use self::borrow::{has_map, lent_by};
 use self::bound::{RECURSION_ROWS_MAX, SERIES_ROWS_MAX, bounded};
 use self::flow::{Branch, Flow, Keyed};
 pub use self::lookup::looks_up_on_heads;
@@ -57,10 +59,16 @@ pub struct Sizes<'a> {
     pub measured: &'a [(StageId, u64)],
 }
 
+impl Sizes<'_> {
+    pub const ALL_LARGE: Self = Self { behind: StageId::MAX, measured: &[] };
+}
+
 struct Cutter<'a> {
     table_bytes: &'a BTreeMap<String, u64>,
     lookups: &'a [String],
     sizes: Sizes<'a>,
+    /// Another query's map, until a stage has taken it.
+    lent: Option<&'a InputSpec>,
     questions: u32,
     answers: StageId,
     stages: Vec<StageSpec>,
@@ -68,12 +76,23 @@ struct Cutter<'a> {
     path: Vec<LogicalPlan>,
 }
 
-pub fn cut(query: &Compiled, format: OutputFormat, table_bytes: &BTreeMap<String, u64>, sizes: Sizes) -> Result<Cut> {
+/// The first stage takes `lent` for its map if it can.
+pub fn cut(
+    query: &Compiled,
+    format: OutputFormat,
+    table_bytes: &BTreeMap<String, u64>,
+    sizes: Sizes,
+    lent: Option<&InputSpec>,
+) -> Result<Cut> {
     let lookups = &query.lookups;
     let mut cutter =
-        Cutter { table_bytes, lookups, sizes, questions: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
+        Cutter { table_bytes, lookups, sizes, lent, questions: 0, answers: 0, stages: Vec::new(), path: Vec::new() };
     let flow = cutter.flow(&query.plan)?;
     let finish = cutter.output(flow, query, format)?;
+    if lent.is_some() {
+        // Rows that are kept anyway are not worth thinning.
+        cutter.stages.iter_mut().take(1).flat_map(|stage| &mut stage.inputs).for_each(|input| input.cutoff = None);
+    }
     Ok(Cut { stages: cutter.stages, finish })
 }
 
@@ -137,7 +156,7 @@ impl Cutter<'_> {
 
     /// Brings rows that agree on `exprs` together.
     fn together(&mut self, flow: Flow, exprs: &[Expr]) -> Result<Flow> {
-        let mut flow = flow;
+        let mut flow = self.borrow(flow, exprs)?;
         if let Flow::Keyed(keyed) = &mut flow
             && keyed.coarsen_to(exprs)
         {

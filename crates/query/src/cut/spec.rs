@@ -99,7 +99,7 @@ fn keeps_few_rows(input: &InputSpec) -> bool {
 }
 
 /// Plans compare their leaves by name, which says all only of stored and shuffled rows.
-fn is_told_by_equality(plan: &LogicalPlan) -> bool {
+pub fn is_told_by_equality(plan: &LogicalPlan) -> bool {
     let walk = plan.apply_with_subqueries(|node| {
         let is_plain = matches!(Leaf::of(node), Some((Leaf { origin: Origin::Stored(_) | Origin::Port(_), .. }, _)));
         let is_opaque = matches!(node, LogicalPlan::TableScan(_)) && !is_plain;

@@ -44,6 +44,7 @@ pub use wording::message;
 /// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
 const RULES_LEFT_OUT: [&str; 2] = ["single_distinct_aggregation_to_group_by", "push_down_limit"];
 
+#[derive(Clone)]
 pub struct Compiled {
     /// Gives the output's columns, then any that only `order` needs. Its rows are in no order.
     pub plan: LogicalPlan,

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rand::prelude::*;
 use xorcast_model::engine::{
-    Engine, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step, Token,
-    TokenRange,
+    Engine, Lender, Mapped, OutputFormat, Plan, Query, QueryTable, Resources, Result, Source, Stage, StageInfo, Step,
+    Token, TokenRange,
 };
 use xorcast_model::{Blob, MemoryBudget, Scratch};
 use xorcast_query::engine;
@@ -64,18 +64,17 @@ impl Tables {
         &self,
         sql: &str,
         format: OutputFormat,
-        mut claimed_bytes: impl FnMut(&str) -> Option<u64>,
+        claimed_bytes: impl FnMut(&str) -> Option<u64>,
     ) -> Result<Arc<dyn Plan>> {
+        ENGINE.plan(&self.query(sql, format, claimed_bytes))
+    }
+
+    fn query(&self, sql: &str, format: OutputFormat, mut claimed_bytes: impl FnMut(&str) -> Option<u64>) -> Query {
         let table = |(name, (definition, chunks)): (&String, &(String, Vec<Bytes>))| {
             let bytes = claimed_bytes(name).unwrap_or_else(|| total_bytes(chunks));
             QueryTable { name: name.clone(), definition: definition.clone(), bytes }
         };
-        ENGINE.plan(&Query {
-            sql: sql.into(),
-            tables: self.0.iter().map(table).collect(),
-            now_unix_ms: NOW_UNIX_MS,
-            format,
-        })
+        Query { sql: sql.into(), tables: self.0.iter().map(table).collect(), now_unix_ms: NOW_UNIX_MS, format }
     }
 }
 
@@ -95,6 +94,9 @@ pub struct Cluster {
     pub shuffled_bytes: usize,
     /// The most distinct tokens that any stage had.
     pub tokens_max: usize,
+    /// If a query can borrow from this one, its first stage's second holder runs this one's map.
+    pub lender_sql: Option<String>,
+    pub has_borrowed: bool,
 }
 
 /// The output as text, from a cluster that the seed shapes.
@@ -115,6 +117,8 @@ impl Cluster {
             stages: Vec::new(),
             shuffled_bytes: 0,
             tokens_max: 0,
+            lender_sql: None,
+            has_borrowed: false,
             rng,
         }
     }
@@ -125,8 +129,16 @@ impl Cluster {
         let large = tables.0.keys().filter(|_| self.rng.random_bool(self.large_share)).collect_vec();
         let bytes = self.large_table_bytes;
         // Each box plans for itself.
-        let plan = || tables.plan_sized(sql, self.format, |name| large.iter().any(|it| *it == name).then_some(bytes));
-        let (coordinator, worker) = (plan()?, plan()?);
+        let query = |sql| tables.query(sql, self.format, |name| large.iter().any(|it| *it == name).then_some(bytes));
+        let (mut coordinator, mut worker) = (ENGINE.plan(&query(sql))?, ENGINE.plan(&query(sql))?);
+        let mut lender = None;
+        if let Some(query) = self.lender_sql.as_deref().map(query)
+            && let Step::Run(info) = ENGINE.plan(&query)?.next_step(&[])?
+            && let lending = (Lender { query, info })
+            && let Some(plans) = coordinator.borrowing(&lending).zip(worker.borrowing(&lending))
+        {
+            ((coordinator, worker), lender, self.has_borrowed) = (plans, Some(lending), true);
+        }
         let (mut finished, mut file) = (Vec::new(), Vec::new());
         loop {
             let info = match coordinator.next_step(&finished)? {
@@ -142,7 +154,12 @@ impl Cluster {
             };
             self.stages.push(info.clone());
             let sides = self.whole(&info.sides);
-            let holder = coordinator.stage(&info, sides.clone(), &self.resources)?;
+            let holder = match lender.take() {
+                Some(Lender { query, info }) => {
+                    ENGINE.plan(&query)?.stage(&info, self.whole(&info.sides), &self.resources)?
+                }
+                None => coordinator.stage(&info, sides.clone(), &self.resources)?,
+            };
             let result = self.run_stage(&info, &*worker.stage(&info, sides, &self.resources)?, &*holder)?;
             if info.writes_output {
                 return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());

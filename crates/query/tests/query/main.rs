@@ -1,5 +1,6 @@
 //! Runs plans as a cluster would, in one process.
 
+mod borrowing;
 mod cluster;
 mod corpus;
 mod exactness;

@@ -32,13 +32,16 @@ fn check(seed: u64) -> Option<String> {
     let expected = text(alone.run(&Tables::default(), &format!("WITH {with} {sql}")));
     assert!(alone.stages.is_empty());
 
-    for cluster in 4 * seed..4 * seed + 3 {
+    for cluster in 4 * seed..4 * seed + 4 {
         let mut tables = Tables::default();
         for (name, rows) in &data {
             let options = if *name == "b" { " WITH (lookup = true)" } else { "" };
             tables.add(&(definition(name) + options), &csv(rows), 4, rng);
         }
-        let output = text(Cluster::new(cluster).run(&tables, &sql));
+        let (mut shaped, key) = (Cluster::new(cluster), ["k", "i", "k, ts"][seed as usize % 3]);
+        shaped.lender_sql = (cluster == 4 * seed + 3)
+            .then(|| format!("SELECT median(x), max(i), max(ts), max(k) FROM a GROUP BY {key}"));
+        let output = text(shaped.run(&tables, &sql));
         if output.is_err() || output != expected {
             return Some(format!("seed {seed}, cluster {cluster}: {sql}\n  got  {output:?}\n  want {expected:?}"));
         }
