@@ -4,6 +4,7 @@
 //! bytes depend on its fields alone.
 
 mod folder;
+mod further;
 mod grid;
 mod meter;
 mod readings;
@@ -14,6 +15,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 pub use folder::{Progress, Written};
+pub use further::further_sql;
 pub use grid::Shape;
 pub use readings::{Filing, Meters};
 pub use terasort::TeraSort;

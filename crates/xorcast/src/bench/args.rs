@@ -90,6 +90,14 @@ pub struct Args {
     /// With --early-faults: the boxes come back in this many groups, each after a result with the group before it
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     pub returns: u16,
+    /// On the standing clock: set this many more schedules, of other aggregates by feeder and minute
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub further_schedules: u8,
+    /// On the standing clock: submit this many such queries by hand, in turn, once every schedule has its result
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub further_queries: u8,
+    #[arg(long, value_enum, default_value_t)]
+    pub further_kind: FurtherKind,
     /// Kill and restart every box after the untimed ingest. Jobs then find their input as they would an old window
     #[arg(long)]
     pub power_cut: bool,
@@ -123,6 +131,28 @@ pub enum Clock {
     Standing,
     /// Only the cost of taking files in, through spools and into windows of 15 minutes. Each repeat has a new cluster
     Ingest,
+}
+
+#[derive(Clone, Copy, Debug, Default, ValueEnum)]
+pub enum FurtherKind {
+    /// The other two in turn
+    #[default]
+    Both,
+    /// They count each reading once, as the main job does
+    Deduplicating,
+    /// They take raw rows, so they could combine before a shuffle
+    Combining,
+}
+
+impl FurtherKind {
+    /// Which of the workload's further queries comes in this place.
+    pub fn query(self, place: usize) -> usize {
+        match self {
+            Self::Both => place,
+            Self::Deduplicating => 2 * place,
+            Self::Combining => 2 * place + 1,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -167,6 +197,8 @@ pub enum Preset {
     SmallFiles,
     /// The ingest on 4 x 25 boxes, with 1% of the rows spread over the day before. Add --late-share 0 to compare
     LateRows,
+    /// As standing, on 4 x 25 boxes without faults, with nine further schedules. Add --further-schedules 0 to compare
+    TenSchedules,
 }
 
 impl Preset {
@@ -195,6 +227,7 @@ impl Preset {
             Self::SmallFiles => {
                 &[QUARTER_GRID, "--clock standing --repeats 5 --file-seconds 10 --file-gap 1 --last-gap 10"]
             }
+            Self::TenSchedules => &[QUARTER_GRID, "--clock standing --repeats 3 --further-schedules 9"],
             Self::LateRows => &[QUARTER_GRID, "--clock ingest --repeats 1 --late-share 0.01"],
         }
     }

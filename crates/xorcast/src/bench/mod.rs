@@ -23,7 +23,7 @@ use self::session::Session;
 use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_input, print};
 use crate::files::{WholeFile, sha256_of, temporary_folder, write_json};
-use crate::generate::Recipe;
+use crate::generate::{Recipe, Workload};
 use crate::host::now_unix_ms;
 use crate::input::boxes_needed;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
@@ -36,6 +36,10 @@ pub async fn bench(args: Args) -> Result<()> {
     args.json.iter().try_for_each(|path| WholeFile::check(path))?;
     if (args.early_faults || args.strike_leader) && args.clock != Clock::Standing {
         return Err(bad_input("--early-faults and --strike-leader need --clock standing"));
+    }
+    let has_further = args.further_schedules > 0 || args.further_queries > 0;
+    if has_further && (args.clock != Clock::Standing || args.workload != Workload::Meters) {
+        return Err(bad_input("--further-schedules and --further-queries need --clock standing and --workload meters"));
     }
     if args.power_cut && args.clock != Clock::Placed {
         return Err(bad_input("--power-cut needs --clock placed"));

@@ -13,7 +13,7 @@ use crate::cluster::NodeState;
 
 /// Less than the client gives one box to answer.
 const RESULT_WAIT_MS: u32 = 4000;
-const RETRY_DELAY: Duration = Duration::from_millis(10);
+pub const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 pub enum Event {
     /// A box has been given its last file and its receipt.

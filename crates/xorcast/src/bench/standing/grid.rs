@@ -14,6 +14,7 @@ use xorcast_node::api::{CreateTable, Feed, Job, RemoveSchedule, Schedule, SetSch
 use super::check::Checker;
 use super::clock::Close;
 use super::collectors::{Collector, Drafts, WINDOW, files_under, landing_s};
+use super::further::{Answers, Further};
 use super::meter::Meter;
 use super::outcome::Outcome;
 use super::trial::{Plan, Trial};
@@ -71,6 +72,7 @@ impl<'a> Grid<'a> {
         window: usize,
         collectors: &[Collector],
         expected_sha256: &str,
+        further_answers: &mut Answers,
         output: &Path,
     ) -> Result<Outcome> {
         let name = format!("{}_{window}", self.task.tables[0].0.name);
@@ -79,7 +81,7 @@ impl<'a> Grid<'a> {
         let plan = self.plan(name, window, collectors).await?;
         self.open(&plan, &drafts).await?;
         let trial = Trial::new(self.args, &plan, &mut self.cluster, &self.client, &mut self.meter);
-        let segments = trial.run(drafts).await?;
+        let (segments, further_jobs) = trial.run(drafts).await?;
         let segments = self.meeting.share(&self.client, segments).await?;
         self.windows += 1;
 
@@ -91,6 +93,10 @@ impl<'a> Grid<'a> {
         }
         if self.is_first_machine() {
             client.post::<()>("/v1/schedule/remove", &RemoveSchedule { name: name.clone() }).await?;
+            let further = Further { args: self.args, table: &name, client };
+            further.remove_schedules().await?;
+            self.settle().await?;
+            further.check(&further_jobs, further_answers, output).await?;
             let collectors = self.meeting.is_alone().then_some(collectors);
             Checker { task: self.task, expected_sha256, output, collectors, client }.check(&name, &jobs).await?;
         }
@@ -99,7 +105,7 @@ impl<'a> Grid<'a> {
         self.meeting.share(client, vec![(); self.cluster.state.emulators.len()]).await?;
         let outcome =
             Outcome::new(window, close, self.args.faults, segments, jobs).context("a result's job is not listed")?;
-        Ok(Outcome { is_first_of_its_cluster: self.windows == 1, ..outcome })
+        Ok(Outcome { is_first_of_its_cluster: self.windows == 1, further_jobs, ..outcome })
     }
 
     /// Whether another window would fit on every machine. Input cannot be dropped sooner than its retention allows.
@@ -158,8 +164,9 @@ impl<'a> Grid<'a> {
         drafts.show_folders()?;
         if self.is_first_machine() {
             let sql = self.task.sql.replace(&format!("FROM {}", table.name), &format!("FROM {name}"));
-            let (name, from) = (name.clone(), Some(WINDOW.to_string()));
-            client.post::<Schedule>("/v1/schedules", &SetSchedule { name, sql, from, ..Default::default() }).await?;
+            let request = SetSchedule { name: name.clone(), sql, from: Some(WINDOW.to_string()), ..Default::default() };
+            client.post::<Schedule>("/v1/schedules", &request).await?;
+            Further { args: self.args, table: name, client }.set_schedules().await?;
         }
         while client.get::<Vec<Feed>>("/v1/feeds", &[("table", name)]).await?.len()
             < self.cluster.config.network.boxes.len()

@@ -4,6 +4,7 @@ mod check;
 mod clock;
 pub(super) mod collectors;
 mod events;
+mod further;
 mod grid;
 pub(super) mod meter;
 mod outcome;
@@ -34,12 +35,13 @@ pub async fn run(args: &Args, task: &Task, expected_sha256: &str, output: &Path)
     let bits_per_second = grid.cluster.config.network.segments[0].share_bits_per_second;
     let mut report = header(args, &grid.cluster.config, expected_sha256);
     let (wanted, mut counted, mut windows) = (usize::from(args.repeats), Vec::new(), Vec::new());
+    let mut answers = further::Answers::new();
     while counted.len() < wanted && windows.len() < TRIES_MAX * wanted {
         if !windows.is_empty() && !grid.has_room().await? {
             grid.stop().await;
             grid = Grid::start(args, task).await?;
         }
-        let outcome = grid.run_window(windows.len() + 1, &collectors, expected_sha256, output).await?;
+        let outcome = grid.run_window(windows.len() + 1, &collectors, expected_sha256, &mut answers, output).await?;
         print(outcome.line())?;
         args.logs.iter().try_for_each(|logs| keep_jobs(logs, &outcome))?;
         let figures = outcome.figures(bits_per_second);
@@ -63,6 +65,6 @@ pub async fn run(args: &Args, task: &Task, expected_sha256: &str, output: &Path)
     Ok(())
 }
 
-fn keep_jobs(logs: &Path, Outcome { window, jobs, .. }: &Outcome) -> Result<()> {
-    write_json(&logs.join(format!("window-{window}-jobs.json")), jobs)
+fn keep_jobs(logs: &Path, Outcome { window, jobs, further_jobs, .. }: &Outcome) -> Result<()> {
+    write_json(&logs.join(format!("window-{window}-jobs.json")), &Vec::from_iter(jobs.iter().chain(further_jobs)))
 }

@@ -35,7 +35,7 @@ pub struct SegmentOutcome {
     pub faults: Vec<Fall>,
     /// Until the clock stopped.
     pub from_close: Used,
-    /// From the first file to the final result.
+    /// From the first file to the final result, and to those of any further jobs.
     pub whole_window: Used,
 }
 
@@ -56,6 +56,8 @@ pub struct Outcome {
     pub job: Job,
     /// All that the schedule ran, in order.
     pub jobs: Vec<Job>,
+    /// The further schedules' final results, then the further queries.
+    pub further_jobs: Vec<Job>,
 }
 
 impl Outcome {
@@ -84,6 +86,7 @@ impl Outcome {
             segments,
             job,
             jobs,
+            further_jobs: Vec::new(),
         })
     }
 
@@ -107,6 +110,10 @@ impl Outcome {
         add("close_to.last_acknowledgement_s", self.max(|it| it.acknowledged_s));
         add("close_to.pin_s", self.pin_s);
         add("close_to.commit_s", self.commit_s);
+        let close = Close { unix_s: self.close_unix_s };
+        let further_s =
+            self.further_jobs.iter().filter_map(|job| job.ended_unix_ms).max().map(|it| close.seconds_to(it));
+        further_s.into_iter().for_each(|seconds| add("close_to.last_further_commit_s", seconds));
         self.return_to_final_s.into_iter().for_each(|seconds| add("return_to.final_result_s", seconds));
         add("window.backlog_at_close_files", self.total(|it| it.backlog_files as f64));
         add("window.jobs", self.jobs.len() as f64);

@@ -11,6 +11,7 @@ use xorcast_node::api::{Job, Status};
 use super::clock::Close;
 use super::collectors::{Drafts, backlog, landing_s};
 use super::events::{Event, Events};
+use super::further::Further;
 use super::meter::{Meter, Reading};
 use super::outcome::{Fall, SegmentOutcome};
 use crate::bench::Args;
@@ -65,8 +66,8 @@ impl<'a> Trial<'a> {
         Self { args, plan, cluster, client, meter, events, armed, falls, landed_s: 0.0, acknowledged_s, heard }
     }
 
-    /// Returns with every box mended, and with the outcome for each of this machine's segments.
-    pub async fn run(mut self, drafts: Drafts) -> Result<Vec<SegmentOutcome>> {
+    /// Returns with every box mended, and with the outcome for each of this machine's segments. And with the further jobs.
+    pub async fn run(mut self, drafts: Drafts) -> Result<(Vec<SegmentOutcome>, Vec<Job>)> {
         let (args, Plan { name, close, .. }) = (self.args, self.plan);
         let at_opening = self.meter.read(self.cluster).await?;
         drafts.deliver(*close, &self.events);
@@ -92,6 +93,9 @@ impl<'a> Trial<'a> {
         let (mut at_end, mut return_to_final_s) = (at_result.clone(), None);
         if is_early {
             return_to_final_s = self.bring_back(strikes.clone(), &job).await?;
+        }
+        let further_jobs = Further { args, table: name, client: self.client }.results(*close).await?;
+        if is_early || !further_jobs.is_empty() {
             at_end = self.meter.read(self.cluster).await?;
         }
         self.armed.clear();
@@ -122,7 +126,7 @@ impl<'a> Trial<'a> {
                 whole_window: used(&at_opening, &at_end),
             }
         };
-        Ok(self.cluster.state.emulators.iter().map(|it| it.segment).enumerate().map(outcome).collect())
+        Ok((self.cluster.state.emulators.iter().map(|it| it.segment).enumerate().map(outcome).collect(), further_jobs))
     }
 
     /// Every machine draws the same.
