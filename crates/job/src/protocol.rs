@@ -5,7 +5,7 @@ use futures::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::Mask;
-use xorcast_model::engine::{EngineError, Query, Slots, StageId, StageInfo, TokenRange};
+use xorcast_model::engine::{EngineError, Lender, Query, Slots, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire};
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
@@ -145,6 +145,8 @@ pub struct StageSpec {
     /// It must not hold up another job that starts while it runs.
     pub is_background: bool,
     pub query: Query,
+    /// The query is planned from this one's map. If the stage is a standing one, its key and history are the lender's.
+    pub lender: Option<Lender>,
     pub info: StageInfo,
     pub sides: Vec<Side>,
     pub cells: Vec<CellOutline>,
@@ -188,7 +190,8 @@ pub struct StandingSpec {
     /// Otherwise all tokens count as slot 0.
     pub has_slots: bool,
     pub is_round: bool,
-    /// In a stage of new files only: the stage of all that came before. That one has the query and the side inputs.
+    /// In a stage of new files only: the stage of all that came before. Unless that is a lender's, only it
+    /// has the query and the side inputs.
     pub history: Option<Digest>,
     /// In the stage of a history: the inputs whose further files are to be mapped as they are overheard.
     pub topics: Vec<(u16, Digest)>,

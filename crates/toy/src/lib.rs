@@ -217,6 +217,13 @@ impl Plan for ToyPlan {
         Some(Reuse { fingerprint, has_slots: self.verb != "filter", is_map_light: !info.combines })
     }
 
+    fn borrowing(&self, lender: &Lender) -> Option<Arc<dyn Plan>> {
+        let is_served = lender.query.sql == format!("group {}", self.tables().join(" "));
+        let verb = if self.verb == "combine" { "group" } else { &self.verb };
+        (is_served && !["filter", "sort"].contains(&verb))
+            .then(|| Arc::new(Self { verb: verb.to_owned(), ..self.clone() }) as _)
+    }
+
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
         let rows = sides.first().map(|side| decode_all(side)).transpose()?;
         let side = rows.map(|rows| if info.id == 0 { Side::Lookup(rows) } else { Side::Groups(checksum(&rows)) });

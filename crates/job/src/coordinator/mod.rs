@@ -17,7 +17,7 @@ use std::sync::Arc;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use xorcast_model::engine::{Plan, QueryTable, Source, StageId, StageInfo, Step, TokenRange};
+use xorcast_model::engine::{Lender, Plan, QueryTable, Source, StageId, StageInfo, Step, TokenRange};
 use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
@@ -55,6 +55,8 @@ struct Run<'a> {
     /// The round could not take all of its input at once.
     has_more: bool,
     ended: DropGuard,
+    /// The plan starts from its map.
+    lender: Option<Lender>,
 }
 
 pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
@@ -102,12 +104,18 @@ impl<'a> Run<'a> {
             is_round,
             has_more: false,
             ended: CancellationToken::new().drop_guard(),
+            lender: None,
         }
     }
 
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
         let plan = self.env.cpu.brief(move || engine.plan(&query)).await?;
+        let (plan, mut loan) = match self.borrowing(&plan).await? {
+            Some(_) if self.is_round => return Ok(Vec::new()),
+            Some((plan, loan)) => (plan, Some(loan)),
+            None => (plan, None),
+        };
         let mut finished: Vec<(StageId, u64)> = Vec::new();
         loop {
             self.timeline.enter(Phase::Plan);
@@ -117,7 +125,7 @@ impl<'a> Run<'a> {
                 Step::Finish(_) if self.is_round => return Ok(Vec::new()),
                 Step::Finish(sources) => return self.finish(plan, sources).await,
             };
-            let Some(outputs) = self.run_stage(&plan, &info).await? else { return Ok(Vec::new()) };
+            let Some(outputs) = self.run_stage(&plan, &info, loan.take()).await? else { return Ok(Vec::new()) };
             if info.writes_output {
                 return self.join_parts(&*plan, outputs).await;
             }
@@ -141,9 +149,14 @@ impl<'a> Run<'a> {
     }
 
     /// The tasks' outputs, in token order if they write the output. A round that can go no further gives none.
-    async fn run_stage(&mut self, plan: &Arc<dyn Plan>, info: &StageInfo) -> Outcome<Option<Vec<ledger::Kept>>> {
+    async fn run_stage(
+        &mut self,
+        plan: &Arc<dyn Plan>,
+        info: &StageInfo,
+        loan: Option<standing::Loan>,
+    ) -> Outcome<Option<Vec<ledger::Kept>>> {
         let (planner, asked) = (plan.clone(), info.clone());
-        let reuse = match self.job.series.clone().filter(|_| info.may_stand()) {
+        let reuse = match self.job.series.clone().filter(|_| info.may_stand() && self.lender.is_none()) {
             Some(series) => self.env.cpu.brief(move || planner.reuse(&asked)).await.map(|reuse| (series, reuse)),
             None => None,
         };
@@ -161,6 +174,9 @@ impl<'a> Run<'a> {
         }
         let sides = self.sides(&info.sides).await?;
         let mut reused = Vec::new();
+        if let Some(loan) = loan {
+            reused = self.borrow(loan, info, &sides).await?;
+        }
         if let Some((series, reuse)) = reuse {
             let zone_rules = self.env.engine.zone_rules();
             let stage = standing::Candidate { series, reuse, info, sides: &sides, inputs: &inputs, zone_rules };
@@ -174,11 +190,14 @@ impl<'a> Run<'a> {
         let mut outputs: Vec<_> = reused.into_iter().map(|(_, kept)| kept).collect();
         if !buckets::is_exact_cover(covered.clone()) {
             let inputs = outline::as_held(self.env, &inputs).await;
-            let work = Work { job: self.job.key, query: &self.job.query, info, sides: &sides };
-            let outlined = outline::outline(self.env, work, &inputs, None, Dealing::Sliced);
+            let outlined = outline::outline(self.env, self.work_on(info, &sides), &inputs, None, Dealing::Sliced);
             outputs.extend(self.run_outlined(info, outlined, &covered).await?);
         }
         Ok(Some(outputs))
+    }
+
+    fn work_on<'w>(&'w self, info: &'w StageInfo, sides: &'w [Side]) -> Work<'w> {
+        Work { job: self.job.key, query: &self.job.query, lender: self.lender.as_ref(), info, sides }
     }
 
     async fn sides(&mut self, sources: &[Source]) -> Outcome<Vec<Side>> {

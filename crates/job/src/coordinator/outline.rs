@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::CELL_MEMBERS_MAX;
-use xorcast_model::engine::{Query, STAGE_SEMANTICS, StageInfo};
+use xorcast_model::engine::{Lender, Query, STAGE_SEMANTICS, StageInfo};
 use xorcast_model::{Cell, Design, Digest, wire};
 use xorcast_net::Link;
 
@@ -39,6 +39,7 @@ impl Outlined {
 pub struct Work<'a> {
     pub job: Digest,
     pub query: &'a Query,
+    pub lender: Option<&'a Lender>,
     pub info: &'a StageInfo,
     pub sides: &'a [Side],
 }
@@ -75,13 +76,14 @@ pub fn outline(
     };
     let cells = by_cell.into_iter().zip(&manifests).map(outline).collect();
     // The stage of the history has these, and this spec goes to every box at the close.
-    let has_history = standing.as_ref().is_some_and(|it| it.history.is_some());
+    let has_history = standing.as_ref().is_some_and(|it| it.history.is_some()) && work.lender.is_none();
     let spec = StageSpec {
         semantics: STAGE_SEMANTICS,
         zone_rules: env.engine.zone_rules().map(str::to_owned),
         job: work.job,
         is_background: env.cpu.is_background(),
         query: if has_history { Query::default() } else { work.query.clone() },
+        lender: work.lender.cloned(),
         info: work.info.clone(),
         sides: if has_history {
             work.sides.iter().map(|_| Side::Chunks(Vec::new())).collect()

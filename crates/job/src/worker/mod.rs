@@ -299,6 +299,7 @@ impl Shared {
 
     fn begin_stage(self: &Arc<Self>, named: StageRef, spec: StageSpec) -> Outcome<Arc<StageState>> {
         let progress = match &spec.standing {
+            Some(_) if spec.lender.is_some() => Progress::new(&spec, &self.env.resources.scratch, Vec::new()),
             Some(standing) => Progress::new(&spec, &self.env.resources.scratch, Vec::new())
                 .with_engine(self.caches.engine(standing.key)),
             None => self.suspensions.resume(&spec, named.key),

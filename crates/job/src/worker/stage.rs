@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock, Semaphore, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use xorcast_model::engine::{Resources, STAGE_SEMANTICS, Stage, TokenRange};
+use xorcast_model::engine::{EngineError, Resources, STAGE_SEMANTICS, Stage, TokenRange};
 use xorcast_model::{Blob, Digest, NodeId, Scratch, wire};
 use xorcast_net::Class;
 use xorcast_vault::HeldReader;
@@ -184,8 +184,9 @@ impl StageState {
 
     pub async fn engine(&self) -> Outcome<&Arc<dyn Stage>> {
         let plan = async || {
-            let (env, info) = (self.env.clone(), self.spec.info.clone());
-            let (query, sides) = match self.spec.standing.as_ref().and_then(|standing| standing.history) {
+            let (env, info, lender) = (self.env.clone(), self.spec.info.clone(), self.spec.lender.clone());
+            let history = self.spec.standing.as_ref().and_then(|standing| standing.history);
+            let (query, sides) = match history.filter(|_| lender.is_none()) {
                 None => (self.spec.query.clone(), self.sides.get().expect("set at the start").clone()),
                 Some(stage) => {
                     let spec =
@@ -203,7 +204,15 @@ impl StageState {
                 });
             }
             let is_brief = chunks.iter().flatten().map(Blob::len).sum::<usize>() <= BRIEF_SIDE_BYTES_MAX;
-            let (cpu, plan) = (&self.env.cpu, move || env.engine.plan(&query)?.stage(&info, chunks, &env.resources));
+            let plan = move || {
+                let mut plan = env.engine.plan(&query)?;
+                if let Some(lender) = lender {
+                    plan =
+                        plan.borrowing(&lender).ok_or(EngineError::Local("the box cannot borrow those rows".into()))?;
+                }
+                plan.stage(&info, chunks, &env.resources)
+            };
+            let cpu = &self.env.cpu;
             Outcome::Ok(if is_brief { cpu.brief(plan).await } else { cpu.heavy(plan).await }?)
         };
         self.engine.get_or_try_init(plan).await

@@ -279,3 +279,56 @@ async fn a_hurried_round_leaves_the_job_nothing_to_rebuild() {
     let stats = open.job().await;
     assert_eq!(["tasks_moved", "rebuilt", "shuffle_sent"].map(|name| counted(&stats, name)), [0; 3], "{stats:#?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn other_queries_reduce_the_kept_rows_and_leave_them_as_they_were() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    let files_bytes = 16 * ROWS_PER_FILE as u64 * 12;
+    let early = open.cluster.run("combine").await;
+    assert_eq!(["reused", "shuffle_sent"].map(|name| counted(&early, name)), [3 * files_bytes, 0], "{early:#?}");
+    assert_eq!(counted(&open.job().await, "rebuilt"), 0);
+    let late = open.cluster.run("group").await;
+    let moved = ["rebuilt", "shuffle_sent", "pulled_in_cell", "cross_segment"].map(|name| counted(&late, name));
+    assert_eq!((counted(&late, "reused"), moved), (4 * files_bytes, [0; 4]), "{late:#?}");
+    assert_eq!(counted(&open.cluster.run("rekey").await, "reused"), 4 * files_bytes);
+    assert_eq!(counted(&open.cluster.run("filter").await, "reused"), 0);
+
+    open.cluster.kill(5);
+    assert!(counted(&open.cluster.run("combine").await, "rebuilt") > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_job_has_not_pinned_are_not_borrowed() {
+    let mut open = Open::start(SETUP, "group").await;
+    open.fill().await;
+    open.job().await;
+    open.cluster.objects.pop();
+    open.cluster.rows.truncate(open.cluster.rows.len() - ROWS_PER_FILE);
+    assert_eq!(counted(&open.cluster.run("combine").await, "reused"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_schedule_gives_up_its_own_rounds_for_a_lender() {
+    let mut open = Open::start(SETUP, "group").await;
+    let later = |open: &mut Open| {
+        let spec = open.spec();
+        JobSpec { series: spec.series.clone().map(|it| Series { name: Digest::of(b"later"), ..it }), ..spec }
+    };
+    let (background, mut stages) = (open.cluster.boxes[0].worker.in_background(), Vec::new());
+    for _ in 0..2 {
+        let spec = later(&mut open);
+        background.round(spec.clone()).await.unwrap();
+        background.release(spec.key);
+        sleep(Duration::from_secs(1)).await;
+        open.round().await;
+        sleep(Duration::from_secs(1)).await;
+        stages.push(open.cluster.boxes[3].worker.stages_kept());
+        open.deliver(0..16, 800).await;
+    }
+    assert_eq!(stages, [2, 1]);
+    open.job().await;
+    let spec = later(&mut open);
+    let stats = open.cluster.check(0, "group", spec).await;
+    assert_eq!((counted(&stats, "reused"), counted(&stats, "cross_segment")), (3 * 16 * ROWS_PER_FILE as u64 * 12, 0));
+}

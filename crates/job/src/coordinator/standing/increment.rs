@@ -25,6 +25,7 @@ use crate::worker::Shared;
 
 const TICK: Duration = Duration::from_millis(20);
 /// A job's stand-in costs a little air that is idle by then. A round has time, and moving a share for good costs all its rows.
+/// So does a stand-in that must reduce a share whole.
 const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
 const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
 /// A larger spec or manifest is fetched by those who need it.
@@ -65,7 +66,7 @@ impl Increment<'_> {
         let attempt = self.worker.registry.next_attempt(link, stage.key);
         timeline.enter(Phase::Shuffle);
         let waves = self.waves(shares, stage, attempt);
-        let tolerance = if self.is_round { ROUND_TOLERANCE } else { JOB_TOLERANCE };
+        let tolerance = if self.is_round || self.are_results_large { ROUND_TOLERANCE } else { JOB_TOLERANCE };
         let mut attempts =
             Attempts::new(shares.iter().map(|share| self.assignment(share)).collect(), self.has_stand_ins, tolerance);
         let mut updates: Vec<_> = shares.iter().map(|_| None).collect();

@@ -11,6 +11,7 @@
 //! only if all of their history is part of it.
 
 mod attempts;
+mod borrow;
 mod increment;
 mod shares;
 mod succession;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Reuse, STAGE_SEMANTICS, Slots, Source, StageId, StageInfo, TokenRange};
 use xorcast_model::{Digest, wire};
 
+pub(super) use self::borrow::Loan;
 use self::increment::Increment;
 use self::shares::{Share, Shares};
 use self::succession::Inheritance;
@@ -263,7 +265,7 @@ impl Run<'_> {
     }
 
     fn work<'a>(&'a self, stage: &Candidate<'a>) -> Work<'a> {
-        Work { job: self.job.key, query: &self.job.query, info: stage.info, sides: stage.sides }
+        self.work_on(stage.info, stage.sides)
     }
 
     fn remember(
@@ -287,7 +289,7 @@ impl Run<'_> {
         // The worker's own, as a later job may be urgent whatever this one is.
         let env = worker.env.clone();
         let outline = move || {
-            let work = Work { job: key, query: &query, info: &info, sides: &sides };
+            let work = Work { job: key, query: &query, lender: None, info: &info, sides: &sides };
             outline(&env, work, &so_far, Some(spec), Dealing::Whole)
         };
         async move {

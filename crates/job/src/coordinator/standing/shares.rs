@@ -112,6 +112,12 @@ impl Shares {
         self.shares.retain(is_kept);
     }
 
+    /// A job must then reduce every share whole.
+    pub fn forget_results(&mut self) {
+        self.are_results_large = true;
+        self.shares.iter_mut().for_each(|share| share.results = None);
+    }
+
     pub fn is_whole(&self) -> bool {
         is_exact_cover(self.shares.iter().flat_map(|share| &share.ranges).copied().collect())
     }
@@ -122,9 +128,8 @@ impl Shares {
         self.shares.sort_by_key(|share| share.owner);
         self.shares.dedup_by(|next, share| (next.owner == share.owner).then(|| share.join(next.clone())).is_some());
         let chunks = self.shares.iter().flat_map(|share| share.results.iter().flat_map(BTreeMap::values).flatten());
-        self.are_results_large |= chunks.map(Bytes::len).sum::<usize>() > RESULT_BYTES_MAX;
-        if self.are_results_large {
-            self.shares.iter_mut().for_each(|share| share.results = None);
+        if self.are_results_large || chunks.map(Bytes::len).sum::<usize>() > RESULT_BYTES_MAX {
+            self.forget_results();
         }
     }
 

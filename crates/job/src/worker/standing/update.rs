@@ -50,12 +50,19 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
         let (mut past, _) = by_slot(&stage, past).await?;
         slots::each(lacking).for_each(|slot| rows[slot] = Some(Vec::from_iter(past[slot].take())));
     }
+    let generations = request.oldest_generation..=standing.generation;
+    // A borrower leaves no task behind. But what it had to fetch of the lender's serves the next one.
+    let is_borrowed = stage.spec.lender.is_some();
+    if let ([task], true) = (&request.follows[..], is_borrowed && lacking != 0) {
+        worker.caches.streams.put(standing.key, *task, generations.clone(), rows.clone(), lacking);
+    }
     for (rows, new) in rows.iter_mut().zip(new) {
         rows.iter_mut().for_each(|rows| rows.extend(new.clone()));
     }
     let has_past = began.elapsed();
-    let generations = request.oldest_generation..=standing.generation;
-    worker.caches.streams.put(standing.key, request.id, generations, rows.clone(), touched | lacking);
+    if !is_borrowed {
+        worker.caches.streams.put(standing.key, request.id, generations, rows.clone(), touched | lacking);
+    }
     let output = match request.reduce {
         Reduce::Touched { .. } => reduce_slots(&worker, &stage, &request.ranges, &rows, wanted).await?,
         Reduce::Whole => {
@@ -131,6 +138,9 @@ async fn collect_new(
     request: &Update,
     traffic: &mut TaskTraffic,
 ) -> Outcome<Vec<Blob>> {
+    if stage.spec.cells.iter().all(|cell| cell.input_bytes == 0) {
+        return Ok(Vec::new());
+    }
     let wanted = wanted_of(stage, request, Slots::MAX, request.new_bytes)?;
     let gatherer = Gatherer::new(stage, &wanted);
     let wave = request.wave.and_then(|wave| stage.deferred.lock().remove(&wave));
