@@ -165,12 +165,12 @@ fn lock(data_dir: &Path) -> Result<File> {
     Ok(lock)
 }
 
-/// Of 512 MiB, 160 go to what jobs keep and 128 to a reduce. The rest is for the program, waves under way, the log and
+/// Of 512 MiB, 192 go to what jobs keep and 128 to a reduce. The rest is for the program, waves under way, the log and
 /// the link.
 fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join(SCRATCH_FOLDER);
     make_empty_folder(&dir).map_err(unusable(&dir))?;
-    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 16 * 5), dir);
+    let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 16 * 6), dir);
     Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
 }
 

@@ -22,7 +22,7 @@ use super::lookups::Lookups;
 /// Shares of the box's memory budget, in sixteenths. The rest is for the tasks that run.
 const MAPS_SIXTEENTHS: usize = 2;
 const STREAMS_SIXTEENTHS: usize = 3;
-const OVERHEARD_SIXTEENTHS: usize = 12;
+const OVERHEARD_SIXTEENTHS: usize = 10;
 
 type Planned = Arc<OnceCell<Arc<dyn Stage>>>;
 
