@@ -24,6 +24,7 @@
 mod batches;
 mod census;
 mod coordinator;
+mod output;
 mod protocol;
 mod results;
 mod slots;
@@ -34,7 +35,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use xorcast_model::engine::{Engine, Query, Resources};
-use xorcast_model::{Cpu, Digest, Object, Shuffle};
+use xorcast_model::{Cpu, Digest, Object, OutputPart, Shuffle};
 use xorcast_net::Link;
 use xorcast_vault::Vault;
 
@@ -65,6 +66,8 @@ pub struct JobSpec {
     pub is_suspended: watch::Receiver<bool>,
     /// Without one, it builds on no earlier work.
     pub series: Option<Series>,
+    /// Of the result that this job revises. Its output may have parts in common with that one.
+    pub earlier_output: Vec<OutputPart>,
 }
 
 /// Rounds and jobs of one query over an input that grows. Each does only what the input has gained since the last.

@@ -10,8 +10,8 @@ use crate::Env;
 use crate::protocol::Outcome;
 
 const PUTS_AT_ONCE: usize = 4;
-const FRAME_BYTES_MAX: usize = 1 << 20;
-const ZSTD_LEVEL: i32 = 1;
+pub const FRAME_BYTES_MAX: usize = 1 << 20;
+pub const ZSTD_LEVEL: i32 = 1;
 
 /// Chunks in order, each with the bytes that it stands for.
 #[derive(Clone)]

@@ -49,6 +49,11 @@ impl Object {
         Cow::Owned(Self { id: self.id, digest, chunks, bytes, placement, excerpt: None })
     }
 
+    /// The same chunks, in another placing of the whole.
+    pub fn within(&self, whole: &Self) -> Self {
+        self.excerpt.map_or_else(|| whole.clone(), |it| whole.excerpt(it.first_chunk, self.chunks, self.bytes))
+    }
+
     /// The digest of the whole, and a chunk's number in it. `None` if this object has no such chunk.
     pub fn locate(&self, chunk: u32) -> Option<(Digest, u32)> {
         let (digest, first) = self.excerpt.map_or((self.digest, 0), |it| (it.whole_digest, it.first_chunk));

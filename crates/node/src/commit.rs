@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::try_join;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Job, Leadership};
+use xorcast_catalog::{Command, Job, Leadership, State};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
@@ -74,12 +74,17 @@ async fn compute(
     is_suspended: &watch::Receiver<bool>,
 ) -> Result<(Output, JobStats), JobError> {
     let (mut deadline, mut delay, mut results) = (None, RETRY_DELAY_MIN, StoredResults::default());
+    let mut may_reuse_output = true;
     loop {
         let input = lead.state(|state| state.pinned_input(&job.id));
         let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();
         let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, is_suspended.clone());
+        if let Some((schedule, window)) = job.schedule.as_deref().zip(job.windows.last()).filter(|_| may_reuse_output) {
+            let newest = |state: &State| state.revisions(schedule, *window).find_map(|it| it.output().cloned());
+            spec.earlier_output = lead.state(newest).map(|output| output.parts).unwrap_or_default();
+        }
         let mut outcome = match results.add_to(&mut spec, node, &pinned_results).await {
             Ok(()) => node.worker.coordinate(spec).await,
             Err(error) => Err(error),
@@ -89,7 +94,7 @@ async fn compute(
         {
             // The boxes must forget the parts that they stored, and have time to do so before they are asked again.
             node.worker.release(key_of(job));
-            (delay, results) = (RETRY_DELAY_MAX, StoredResults::default());
+            (delay, results, may_reuse_output) = (RETRY_DELAY_MAX, StoredResults::default(), false);
             outcome = Err(JobError::Unavailable { reason: error.to_string(), nodes: Vec::new() });
         }
         let deadline = *deadline.get_or_insert(Instant::now() + Duration::from_millis(job.options.deadline_ms));

@@ -10,6 +10,8 @@ use crate::{Error, ErrorKind, Node, Result};
 
 /// A part is a few megabytes compressed.
 const PARTS_AT_ONCE_MAX: usize = 4;
+/// Short frames are inflated together, to about this size.
+const PIECE_BYTES: u64 = 1 << 20;
 
 pub struct OutputFile {
     pub format: OutputFormat,
@@ -36,15 +38,19 @@ impl Node {
             (parts, skip) = (rest, skip - first.bytes);
         }
         let (node, cpu) = (self.clone(), self.cpu.clone());
-        let fetch = move |part: OutputPart| {
+        // A revision's parts are excerpts of a few objects, and the next revision will have most of them too.
+        let fetch = move |OutputPart { object, bytes }| {
             let node = node.clone();
             async move {
-                Ok::<_, Error>(stream::iter(node.recent_parts.fetch(node.vault.clone(), part.object).await?).map(Ok))
+                let frames = node.recent_parts.fetch(node.vault.clone(), object.whole().into_owned()).await?;
+                let own = frames.into_iter().skip(object.excerpt.map_or(0, |it| it.first_chunk as usize));
+                let at_once = (u64::from(object.chunks) * PIECE_BYTES / bytes.max(1)).max(1);
+                Ok::<_, Error>(stream::iter(own.take(object.chunks as usize)).chunks(at_once as usize).map(Ok))
             }
         };
-        let inflate = move |frame: Bytes| {
+        let inflate = move |frames: Vec<Bytes>| {
             let cpu = cpu.clone();
-            async move { Ok(Bytes::from(cpu.brief(move || zstd::decode_all(frame.reader())).await?)) }
+            async move { Ok(Bytes::from(cpu.brief(move || zstd::decode_all(&*frames.concat())).await?)) }
         };
         let frames = stream::iter(parts.to_vec()).map(fetch).buffered(PARTS_AT_ONCE_MAX).try_flatten();
         let pieces = frames.and_then(inflate).try_filter_map(move |mut piece| {

@@ -32,6 +32,6 @@ impl Node {
             (table, files.into_iter().flat_map(|file| file.objects).collect())
         };
         let tables = input.files.into_iter().map(objects).collect();
-        JobSpec { key, query: input.query, tables, shuffle, is_suspended, series }
+        JobSpec { key, query: input.query, tables, shuffle, is_suspended, series, earlier_output: Vec::new() }
     }
 }

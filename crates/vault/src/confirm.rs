@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, future, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use xorcast_model::{Cpu, Keeper, NodeId, Object, ObjectId, wire};
@@ -17,6 +18,8 @@ use crate::{AUDIT, Protection, ROLL_CALL, Vault, VaultError, margin};
 
 /// Longer than the link takes to see that a paused box is down.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
+/// From the start of a put. An answer to the question would be as old by the time that the last had come.
+const PUT_CONFIRMS_FOR: Duration = Duration::from_millis(300);
 const AUDIT_WAIT: Duration = Duration::from_secs(5);
 /// How often a wait looks whether its box is down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
@@ -146,9 +149,11 @@ impl Vault {
     }
 
     /// Returns once keepers have just confirmed, or stored anew, all the copies that `put` gives an output. A part
-    /// that was stored a while ago may have lost any number of them since.
+    /// that was stored a while ago may have lost any number of them since. Of one that this box has only just put, the
+    /// keepers' answers to that are the confirmation.
     pub async fn secure_output(&self, output: &mut xorcast_model::Output) -> Result<(), VaultError> {
-        let objects: Vec<_> = output.parts.iter().map(|part| part.object.clone()).collect();
+        let wholes = output.parts.iter().unique_by(|part| part.object.id).map(|part| part.object.whole().into_owned());
+        let objects: Vec<_> = wholes.filter(|object| !self.is_just_put(object)).collect();
         let is_enough = |object: &Object, is_unconfirmed: &dyn Fn(NodeId) -> bool| {
             self.is_protected(object, Protection::Copies, is_unconfirmed)
         };
@@ -159,10 +164,17 @@ impl Vault {
         };
         let restores: Vec<_> = self.shortfalls(&objects, is_enough).await.into_iter().map(restore).collect();
         let restored: Vec<_> = stream::iter(restores).buffer_unordered(RESTORES_AT_ONCE).try_collect().await?;
-        for (part, object) in restored {
-            output.parts[part].object = object;
+        for (index, whole) in restored {
+            let parts = output.parts.iter_mut().filter(|part| part.object.id == objects[index].id);
+            parts.for_each(|part| part.object = part.object.within(&whole));
         }
         Ok(())
+    }
+
+    fn is_just_put(&self, object: &Object) -> bool {
+        let is_it = |&(id, began): &(ObjectId, Instant)| id == object.id && began.elapsed() < PUT_CONFIRMS_FOR;
+        self.0.last_output.lock().as_ref().is_some_and(is_it)
+            && self.is_protected(object, Protection::Copies, |node| !self.0.link.is_up(node))
     }
 
     /// Waits for keepers only until all objects have enough. Gives the others' indexes and unconfirmed keepers.

@@ -97,17 +97,26 @@ impl Vault {
         if indexes.is_empty() {
             return Ok(Vec::new());
         }
-        let items = indexes.iter().map(|&index| Item::Chunk(index)).chain([Item::Manifest]);
-        let searches = items.map(|item| (item, Search::default())).collect();
-        let (k, (found, failures)) = (usize::from(object.placement.k.max(1)), Default::default());
-        let found =
-            Fetch { vault: self, object, k, searches, manifest: None, found, failures, hedges: 0 }.run(class).await?;
+        let found = Fetch::of(self, object, &indexes).run(class).await?.found;
         Ok(indexes.iter().map(|index| found[index].clone()).collect())
+    }
+
+    /// Of every chunk of the whole object, checked against its digest.
+    pub async fn chunk_digests(&self, object: &Object) -> Result<Vec<Digest>, VaultError> {
+        let manifest = Fetch::of(self, &object.whole(), &[]).run(Class::Output).await?.manifest;
+        Ok(manifest.into_iter().flat_map(|manifest| manifest.0).map(|chunk| chunk.digest).collect())
     }
 }
 
-impl Fetch<'_> {
-    async fn run(mut self, class: Class) -> Result<BTreeMap<u32, Bytes>, VaultError> {
+impl<'a> Fetch<'a> {
+    fn of(vault: &'a Vault, object: &'a Object, indexes: &[u32]) -> Self {
+        let items = indexes.iter().map(|&index| Item::Chunk(index)).chain([Item::Manifest]);
+        let searches = items.map(|item| (item, Search::default())).collect();
+        let (k, (found, failures)) = (usize::from(object.placement.k.max(1)), Default::default());
+        Self { vault, object, k, searches, manifest: None, found, failures, hedges: 0 }
+    }
+
+    async fn run(mut self, class: Class) -> Result<Self, VaultError> {
         let inner = &self.vault.0;
         let mut answers = FuturesUnordered::new();
         let (mut progressed, mut latency_max) = (Instant::now(), Duration::ZERO);
@@ -136,7 +145,7 @@ impl Fetch<'_> {
                 Ok(None) | Err(_) => return Err(self.failure()),
             };
         }
-        Ok(self.found)
+        Ok(self)
     }
 
     /// For each box, what to ask it for so that every search expects enough, and about how many bytes that is.

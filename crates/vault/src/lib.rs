@@ -35,6 +35,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use xorcast_model::{Cell, Cpu, Design, Digest, NodeId, Object, ObjectId, Scratch, SegmentId, Window};
 use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
@@ -130,6 +131,8 @@ struct Inner {
     asker: Arc<asker::Asker>,
     /// The size of the objects that this box is placing now.
     sending_bytes: AtomicU64,
+    /// The output that this box put last, and when it began to.
+    last_output: Mutex<Option<(ObjectId, Instant)>>,
     rng: Mutex<SmallRng>,
 }
 
@@ -145,7 +148,18 @@ impl Vault {
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
         let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
         let (peers, sending_bytes) = Default::default();
-        let vault = Self(Arc::new(Inner { config, link, cpu, shelf, peers, listener, asker, sending_bytes, rng }));
+        let vault = Self(Arc::new(Inner {
+            config,
+            link,
+            cpu,
+            shelf,
+            peers,
+            listener,
+            asker,
+            sending_bytes,
+            last_output: Mutex::default(),
+            rng,
+        }));
         upkeep::serve(&vault);
         Ok(vault)
     }

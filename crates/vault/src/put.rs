@@ -97,7 +97,12 @@ impl Vault {
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
         self.0.listener.tell(topic, manifest.digest(), &chunks);
         let content = Arc::new(Content { chunks, manifest, job, topic, copies, is_urgent, protection, class });
-        self.place(&content, &cell, first_slot, Failures::new()).await
+        let began = tokio::time::Instant::now();
+        let object = self.place(&content, &cell, first_slot, Failures::new()).await?;
+        if purpose == Purpose::Output {
+            *self.0.last_output.lock() = Some((object.id, began));
+        }
+        Ok(object)
     }
 
     /// Each attempt is a new object, and each one that fails adds to `failures`, so this ends.

@@ -63,10 +63,7 @@ impl Vault {
     ) -> Result<Object, VaultError> {
         // A pack with less than the whole would pass for a keeper of the other excerpts too.
         let whole = self.restore_whole(&object.whole(), protection, is_lost).await?;
-        Ok(match object.excerpt {
-            Some(excerpt) => whole.excerpt(excerpt.first_chunk, object.chunks, object.bytes),
-            None => whole,
-        })
+        Ok(object.within(&whole))
     }
 
     async fn restore_whole(

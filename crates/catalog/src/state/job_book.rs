@@ -21,6 +21,12 @@ enum Page {
         sql: Digest,
         rest: Bytes,
     },
+    /// A revision, whose many parts repeat a few objects. So the job is compressed too.
+    Compressed {
+        sql: Digest,
+        job: Bytes,
+        stats: Bytes,
+    },
 }
 
 /// Jobs go by the positions of their pins.
@@ -41,10 +47,8 @@ impl JobBook {
 
     /// The other ways to read a job may leave its statistics out.
     pub fn with_stats(&self, position: Position) -> Job {
-        let (mut job, stats) = match &self.pages[&position] {
-            Page::Open(job) => return Job::clone(job),
-            Page::Packed { sql, rest } => self.unpack(sql, rest),
-        };
+        let (job, stats) = self.unpack(&self.pages[&position]);
+        let mut job = job.into_owned();
         if let (JobState::Committed(committed), false) = (&mut job.state, stats.is_empty()) {
             committed.stats = wire::decode_compressed(stats).expect("`pack` wrote it");
         }
@@ -63,7 +67,7 @@ impl JobBook {
     pub fn running(&self) -> impl DoubleEndedIterator<Item = &Job> {
         self.running.iter().map(|position| match &self.pages[position] {
             Page::Open(job) => &**job,
-            Page::Packed { .. } => unreachable!("only ended jobs are packed"),
+            _ => unreachable!("only ended jobs are packed"),
         })
     }
 
@@ -132,20 +136,29 @@ impl JobBook {
         let stats = take_stats(&mut job).map(|stats| wire::encode_compressed(&stats)).unwrap_or_default();
         let (sql, text) = (Digest::of(job.sql.as_bytes()), std::mem::take(&mut job.sql));
         self.sql.entry(sql).or_insert_with(|| text.into());
-        self.pages.insert(job.pin.position, Page::Packed { sql, rest: [wire::encode(&job), stats].concat().into() });
+        let page = if job.output().is_some_and(|output| output.parts.iter().any(|part| part.object.excerpt.is_some())) {
+            // A compressor leaves room for the worst case, which would stay allocated.
+            let [job, stats] = [wire::encode_compressed(&job), stats].map(|it| Bytes::copy_from_slice(&it));
+            Page::Compressed { sql, job, stats }
+        } else {
+            Page::Packed { sql, rest: [wire::encode(&job), stats].concat().into() }
+        };
+        self.pages.insert(job.pin.position, page);
     }
 
     /// It may lack its statistics, which take far longer to unpack than the rest.
     fn read<'a>(&self, page: &'a Page) -> Cow<'a, Job> {
-        match page {
-            Page::Open(job) => Cow::Borrowed(job),
-            Page::Packed { sql, rest } => Cow::Owned(self.unpack(sql, rest).0),
-        }
+        self.unpack(page).0
     }
 
-    fn unpack<'a>(&self, sql: &Digest, rest: &'a [u8]) -> (Job, &'a [u8]) {
-        let (job, stats) = wire::decode_front(rest).expect("`pack` wrote it");
-        (Job { sql: self.sql[sql].to_string(), ..job }, stats)
+    fn unpack<'a>(&self, page: &'a Page) -> (Cow<'a, Job>, &'a [u8]) {
+        let (sql, unpacked) = match page {
+            Page::Open(job) => return (Cow::Borrowed(job), &[]),
+            Page::Packed { sql, rest } => (sql, wire::decode_front(rest)),
+            Page::Compressed { sql, job, stats } => (sql, wire::decode_compressed(job).map(|job| (job, &stats[..]))),
+        };
+        let (job, stats) = unpacked.expect("`pack` wrote it");
+        (Cow::Owned(Job { sql: self.sql[sql].to_string(), ..job }), stats)
     }
 }
 

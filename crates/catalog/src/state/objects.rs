@@ -1,7 +1,9 @@
 //! Every stored object that the catalog lists: what repair looks after, and what a sweep must leave alone.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::repeat_n;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Object, ObjectId, Window};
 
@@ -81,7 +83,9 @@ impl State {
     pub fn objects_since(&self, since: Position) -> impl Iterator<Item = (Owner, Object)> {
         let outputs = self.jobs.before(Position::MAX).flat_map(|job| {
             let parts = job.output().map(|output| output.parts.clone()).unwrap_or_default();
-            parts.into_iter().map(move |part| (Owner::Output { job: job.id.clone() }, part.object))
+            let wholes =
+                parts.into_iter().unique_by(|part| part.object.id).map(|part| part.object.whole().into_owned());
+            wholes.map(move |whole| (Owner::Output { job: job.id.clone() }, whole))
         });
         let inputs = self.tables.iter().flat_map(move |(table, data)| {
             let lookups = data.versions.iter().flat_map(move |(&version, loaded)| {
@@ -110,19 +114,21 @@ impl State {
         if (old.digest, old.chunks, old.bytes) != (new.digest, new.chunks, new.bytes) {
             return Err(Refusal::Invalid("an object can be moved, but not changed".into()));
         }
-        let applied = self.swap(owner, &old, &new);
+        let moved = self.swap(owner, &old, &new);
         self.pack_idle_windows();
-        if applied == Some(Applied::Changed) {
-            self.objects.unlist([&old]);
-            self.objects.list([&new]);
-        }
-        applied.ok_or(Refusal::ObjectMoved)
+        let moved = moved.ok_or(Refusal::ObjectMoved)?;
+        self.objects.unlist(repeat_n(&old, moved));
+        self.objects.list(repeat_n(&new, moved));
+        Ok(if moved > 0 { Applied::Changed } else { Applied::Unchanged })
     }
 
-    fn swap(&mut self, owner: Owner, old: &Object, new: &Object) -> Option<Applied> {
-        let swap = |mut objects: &mut dyn Iterator<Item = &mut Object>| {
-            let slot = Iterator::find(&mut objects, |object| *object == old || *object == new)?;
-            Some(if std::mem::replace(slot, new.clone()) == *new { Applied::Unchanged } else { Applied::Changed })
+    /// Gives how many of the owner's objects have moved: all that are excerpts of the same whole go together.
+    fn swap(&mut self, owner: Owner, old: &Object, new: &Object) -> Option<usize> {
+        let (old, new) = (old.whole(), new.whole());
+        let swap = |objects: &mut dyn Iterator<Item = &mut Object>| {
+            let slots = objects.filter(|object| [&old, &new].contains(&&object.whole()));
+            let moves = |slot: &mut Object| usize::from(std::mem::replace(slot, slot.within(&new)) != *slot);
+            slots.map(moves).sum1()
         };
         match owner {
             Owner::File { table, window, node, name } => {
@@ -136,9 +142,9 @@ impl State {
             Owner::Output { job } => {
                 let mut job = self.job(&job)?;
                 let JobState::Committed(committed) = &mut job.state else { return None };
-                let applied = swap(&mut committed.output.parts.iter_mut().map(|part| &mut part.object));
+                let moved = swap(&mut committed.output.parts.iter_mut().map(|part| &mut part.object));
                 self.jobs.put(job);
-                applied
+                moved
             }
         }
     }

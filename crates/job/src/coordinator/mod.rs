@@ -29,7 +29,7 @@ use crate::batches::Dealing;
 use crate::protocol::*;
 use crate::results::Results;
 use crate::worker::Shared;
-use crate::{Env, JobSpec};
+use crate::{Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
 /// Side inputs other than lookup tables travel to every box in one message.
@@ -277,15 +277,20 @@ impl<'a> Run<'a> {
             self.until_resumed().await;
             inputs.push(self.collect(source).await?);
         }
-        let (resources, mut file) = (self.env.resources.clone(), Results::new(self.scratch.clone()));
+        let (resources, mut file) =
+            (self.env.resources.clone(), output::Writer::new(self.scratch.clone(), self.job.series.is_some())?);
         let guard = crate::worker::CancelOnDrop(Arc::default());
         let cancelled = guard.0.clone();
         let write = move || {
-            plan.finish(&sources, inputs, &resources, &cancelled, &mut |piece| file.push_output(&piece)).map(|()| file)
+            plan.finish(&sources, inputs, &resources, &cancelled, &mut |piece| file.push(&piece))?;
+            file.finish()
         };
-        let file = self.env.cpu.heavy(write).await?;
+        let (file, earlier) =
+            tokio::join!(biased; self.env.cpu.heavy(write), output::stored(self.env, &self.job.earlier_output));
         self.until_resumed().await;
-        file.store(self.env, Purpose::Output).await
+        let (parts, reused_bytes) = file?.store(self.env, earlier).await?;
+        self.timeline.add_bytes("output_reused", reused_bytes);
+        Ok(parts)
     }
 
     async fn until_resumed(&mut self) {

@@ -130,6 +130,7 @@ impl Cluster {
         let query = Query { sql: format!("{verb} t"), tables: Vec::new(), now_unix_ms: 0, format: OutputFormat::Csv };
         JobSpec {
             series: None,
+            earlier_output: Vec::new(),
             key: Digest::of(verb.as_bytes()),
             query,
             tables: [("t".to_owned(), self.objects.clone())].into(),

@@ -2,6 +2,7 @@
 
 mod operations;
 mod placement;
+mod revisions;
 mod schedules;
 mod site;
 mod upkeep;
