@@ -24,6 +24,8 @@ use crate::{Applied, Command, Config, Error, Job, Leadership, Obstacle, Refusal,
 use crate::{cold_start, finder, founding, service, supervisor, witness};
 
 const RETRY: Duration = Duration::from_millis(20);
+/// It leaves time for an election or two.
+const USUAL_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -71,6 +73,12 @@ impl Catalog {
 
     pub fn shut_down(&self) {
         self.context.stop.cancel();
+    }
+
+    /// The usual deadline of a request that starts now. On a thin link it may queue behind one from every other box, and
+    /// giving up would only put it at the back again.
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + self.context.pace.stretch(USUAL_WAIT)
     }
 
     /// Returns once a majority of the voters has fsynced the command, and a box that does not vote has witnessed it. It

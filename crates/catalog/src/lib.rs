@@ -54,8 +54,3 @@ pub use witness::check_data_folder;
 
 /// A day of the main job takes 8 to 10 GB on the busiest box.
 pub const DEFAULT_RETENTION_S: u64 = 24 * 3600;
-
-/// The usual deadline of a request that starts now. It leaves time for an election or two.
-pub fn deadline() -> tokio::time::Instant {
-    tokio::time::Instant::now() + std::time::Duration::from_secs(10)
-}

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use xorcast_catalog::{Applied, Catalog, Command, Refusal, Table, deadline};
+use xorcast_catalog::{Applied, Catalog, Command, Refusal, Table};
 use xorcast_model::engine::{Engine, TableInfo};
 use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
 use xorcast_net::Link;
@@ -73,7 +73,7 @@ impl Ingester {
     /// As in SQL, a name may be given in any letter case.
     pub async fn table(&self, name: &str) -> Result<Table> {
         for spelling in [name.to_owned(), name.to_lowercase()] {
-            if let Some(table) = self.catalog.table(spelling, deadline()).await? {
+            if let Some(table) = self.catalog.table(spelling, self.catalog.deadline()).await? {
                 return Ok(table);
             }
         }
@@ -86,7 +86,7 @@ impl Ingester {
     }
 
     async fn propose(&self, command: Command) -> Result<Applied> {
-        Ok(self.catalog.propose(command, deadline()).await?)
+        Ok(self.catalog.propose(command, self.catalog.deadline()).await?)
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, File, Spills, deadline};
+use xorcast_catalog::{Command, File, Spills};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
 use xorcast_vault::{Freshness, Purpose, VaultError};
@@ -116,7 +116,7 @@ impl Ingester {
     ) -> Result<Object> {
         let design = self.host.design_for(window).await?;
         // A segment that stalls for a second makes all its boxes look dead, and then they are back.
-        let deadline = deadline();
+        let deadline = self.catalog.deadline();
         loop {
             let outcome = if table.is_lookup {
                 // It is read for as long as it lasts, so its copies belong on flash.

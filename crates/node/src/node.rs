@@ -121,7 +121,7 @@ impl Node {
     }
 
     pub(crate) fn deadline(&self) -> Instant {
-        xorcast_catalog::deadline()
+        self.catalog.deadline()
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<Applied> {

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, OptionFuture, join};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Intake, Position, Refusal, deadline};
+use xorcast_catalog::{Intake, Position, Refusal};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Moment, NodeId, Window};
@@ -74,7 +74,7 @@ struct Feed {
 impl Feed {
     async fn start(spool: &Spool, folder: &Folder, name: &str) -> Result<Self> {
         let Spool { ingester, status, history_turn, .. } = spool.clone();
-        let position = ingester.catalog.position(deadline()).await?;
+        let position = ingester.catalog.position(ingester.catalog.deadline()).await?;
         let table = ingester.table_info(ingester.table(name).await?.definition).await?;
         let (told, link, readiness, queue, takes, failed) = Default::default();
         let (folder, name, last_receipt) = (folder.clone(), name.to_owned(), Window::EARLIEST);
@@ -250,7 +250,7 @@ impl Feed {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let position = self.ingester.catalog.position(deadline()).await?;
+        let position = self.ingester.catalog.position(self.ingester.catalog.deadline()).await?;
         let table = self.ingester.table(&self.name).await?;
         if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use futures::channel::mpsc;
 use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source, deadline};
+use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source};
 use xorcast_ingest::{Digests, Error, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, plausible_windows};
 use xorcast_model::engine::{EngineError, TableInfo, Timed};
 use xorcast_model::{Blob, Digest, Moment, Object, Window};
@@ -219,7 +219,7 @@ impl Taker {
 
     /// So that what expires while a long file is taken does not void its next pass.
     async fn later_position(&self) -> Result<Position> {
-        let position = self.ingester.catalog.position(deadline()).await?;
+        let position = self.ingester.catalog.position(self.ingester.catalog.deadline()).await?;
         let is_same_table = self.ingester.table(&self.table.name).await?.created_at <= self.position;
         if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
     }
