@@ -339,6 +339,16 @@ pub trait Plan: Send + Sync {
         None
     }
 
+    /// For each window, whether the output may depend on its result in this table of results.
+    fn results_read(&self, _table: &QueryTable, windows: &[Window]) -> Result<Vec<bool>> {
+        Ok(vec![true; windows.len()])
+    }
+
+    /// Like [`Engine::read_result`], but it may leave out rows on which the output does not depend.
+    fn read_result(&self, _table: &QueryTable, _file: &ResultFile, _chunks: Sink<'_>) -> Result<()> {
+        Err(EngineError::Invalid("this engine cannot read results".into()))
+    }
+
     /// The columns of the table that this query's results would make, each as in a `CREATE TABLE` statement.
     fn result_columns(&self) -> Vec<String> {
         Vec::new()

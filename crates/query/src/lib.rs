@@ -88,7 +88,7 @@ impl Engine for SqlEngine {
     }
 
     fn read_result(&self, definition: &str, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {
-        results::read(&Table::parse(definition)?, file, chunks)
+        results::read(&Table::parse(definition)?, file, None, chunks)
     }
 
     fn export(&self, definition: &str, chunks: &[Bytes]) -> Result<Bytes> {

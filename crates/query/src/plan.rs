@@ -8,15 +8,16 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_model::engine::{
-    EngineError, Lender, OutputFormat, Plan, Query, QueryTable, Resources, Result, Reuse, Sink, Source, Stage, StageId,
-    StageInfo, Step,
+    EngineError, Lender, OutputFormat, Plan, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink, Source,
+    Stage, StageId, StageInfo, Step,
 };
-use xorcast_model::{Blob, Digest};
+use xorcast_model::{Blob, Digest, Window};
 use xorcast_table::{ParquetWriter, Table, csv_header};
 
 use crate::cut::{self, Cut, InputSpec, Sizes, StageSpec};
 use crate::error::{failed, invalid};
 use crate::leaf::collect_sources;
+use crate::results::{self, Uses};
 use crate::reuse;
 use crate::run::{self, Limits, Lookups, Sides, SqlStage};
 use crate::sql::{self, Compiled};
@@ -150,7 +151,16 @@ impl Plan for SqlPlan {
     }
 
     fn columns_read(&self, table: &str) -> Option<Vec<usize>> {
-        crate::results::columns_read(&self.query.plan, table)
+        Some(Uses::of(&self.query.plan, table).columns())
+    }
+
+    fn results_read(&self, table: &QueryTable, windows: &[Window]) -> Result<Vec<bool>> {
+        let (uses, table) = (Uses::of(&self.query.plan, &table.name), Table::parse(&table.definition)?);
+        Ok(windows.iter().map(|&window| uses.may_read(&table, window)).collect())
+    }
+
+    fn read_result(&self, table: &QueryTable, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {
+        results::read(&Table::parse(&table.definition)?, file, Some(&Uses::of(&self.query.plan, &table.name)), chunks)
     }
 
     fn result_columns(&self) -> Vec<String> {

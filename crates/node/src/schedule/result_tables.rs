@@ -32,8 +32,8 @@ const FETCHES_AT_ONCE_MAX: usize = 16;
 struct StoreResults {
     job: Digest,
     is_background: bool,
-    definition: String,
-    columns: Option<Vec<usize>>,
+    query: Query,
+    table: QueryTable,
     results: Vec<PinnedResult>,
 }
 
@@ -64,10 +64,15 @@ impl StoredResults {
         for (index, table) in spec.query.tables.clone().into_iter().enumerate() {
             let Some(results) = results.get(&table.name) else { continue };
             if !self.0.contains_key(&table.name) {
-                let columns = node.plan(spec.query.clone()).await.map_err(job_error)?.columns_read(&table.name);
+                let results = node.results_read(&spec.query, &table, results).await.map_err(job_error)?;
                 let (job, is_background, is_suspended) = (spec.key, node.cpu.is_background(), &spec.is_suspended);
-                let request =
-                    StoreResults { job, is_background, definition: table.definition, columns, results: Vec::new() };
+                let request = StoreResults {
+                    job,
+                    is_background,
+                    query: spec.query.clone(),
+                    table: table.clone(),
+                    results: Vec::new(),
+                };
                 let store = |(turn, group): (usize, &[PinnedResult])| {
                     node.have_results_stored(
                         StoreResults { results: group.to_vec(), ..request.clone() },
@@ -75,7 +80,7 @@ impl StoredResults {
                         is_suspended.clone(),
                     )
                 };
-                let stores: Vec<_> = groups(results).enumerate().map(store).collect();
+                let stores: Vec<_> = groups(&results).enumerate().map(store).collect();
                 let at_once = GROUPS_PER_SEGMENT * node.link.grid().segments().len();
                 self.0.insert(table.name.clone(), stream::iter(stores).buffered(at_once).try_concat().await?);
             }
@@ -129,6 +134,13 @@ impl Node {
         Ok(self.plan(query).await?.result_columns())
     }
 
+    async fn results_read(&self, query: &Query, table: &QueryTable, all: &[PinnedResult]) -> Result<Vec<PinnedResult>> {
+        let (plan, table) = (self.plan(query.clone()).await?, table.clone());
+        let windows = Vec::from_iter(all.iter().map(|result| result.window));
+        let verdicts = self.cpu.brief(move || plan.results_read(&table, &windows)).await?;
+        Ok(all.iter().zip(verdicts).filter(|(_, is_read)| *is_read).map(|(result, _)| result.clone()).collect())
+    }
+
     /// The segments take turns, and so do their keepers. If none of them can, this box fetches the outputs.
     async fn have_results_stored(
         &self,
@@ -162,14 +174,16 @@ impl Node {
 
     async fn store_results(
         &self,
-        StoreResults { job, is_background, definition, columns, results }: StoreResults,
+        StoreResults { job, is_background, query, table, results }: StoreResults,
     ) -> Result<Vec<Object>> {
+        let plan = self.plan(query).await?;
+        let columns = plan.columns_read(&table.name);
         let fetches: Vec<_> = results.iter().map(|result| self.result_file(result, columns.clone())).collect();
         let files: Vec<_> = stream::iter(fetches).buffered(FETCHES_AT_ONCE_MAX).try_collect().await?;
         let (sender, filled) = mpsc::unbounded();
-        let (engine, mut packer) = (self.engine.clone(), Packer::new(self.scratch.for_job(), Window::EARLIEST, sender));
+        let mut packer = Packer::new(self.scratch.for_job(), Window::EARLIEST, sender);
         let read = move || {
-            files.iter().try_for_each(|file| engine.read_result(&definition, file, &mut |chunk| packer.push(chunk)))?;
+            files.iter().try_for_each(|file| plan.read_result(&table, file, &mut |chunk| packer.push(chunk)))?;
             packer.flush()
         };
         if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;

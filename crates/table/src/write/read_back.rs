@@ -61,11 +61,11 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
     let unreadable = |problem: &dyn std::fmt::Display| {
         EngineError::Query(format!("{} cannot be read for window {}: {problem}", table.name(), file.window))
     };
+    let is_wanted = |column| file.wanted_columns.as_ref().is_none_or(|wanted| wanted.contains(&column));
     let mut emit = |names: &[String], arrays: &[ArrayRef], rows: usize| {
         let schema = table.schema();
         let columns = schema.fields().iter().enumerate().map(|(column, field)| {
-            let is_wanted = file.wanted_columns.as_ref().is_none_or(|wanted| wanted.contains(&column));
-            let found = names.iter().position(|name| is_wanted && match_key(name) == match_key(field.name()));
+            let found = names.iter().position(|name| is_wanted(column) && match_key(name) == match_key(field.name()));
             Ok(match (field.name().as_str(), found) {
                 (WINDOW_START, _) => {
                     let start_us = file.window.start_unix_s.saturating_mul(SECOND_US);
@@ -87,11 +87,17 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                 false => unreadable(&error),
             };
             let names = column_names(reader.headers().map_err(failed)?.iter());
-            let (mut columns, mut row) = (names.iter().map(|_| StringBuilder::new()).collect_vec(), Default::default());
+            let is_read = |name: &String| {
+                let position = table.schema().fields().iter().position(|it| match_key(it.name()) == match_key(name));
+                position.is_some_and(is_wanted)
+            };
+            let (places, names): (Vec<_>, Vec<_>) = names.into_iter().enumerate().filter(|(_, it)| is_read(it)).unzip();
+            let (mut columns, mut row) =
+                (names.iter().map(|_| StringBuilder::new()).collect_vec(), csv::StringRecord::new());
             loop {
                 let mut rows = 0;
                 while rows < BATCH_ROWS && reader.read_record(&mut row).map_err(failed)? {
-                    let cells = row.iter().map(|cell| Some(cell).filter(|cell| !cell.is_empty()));
+                    let cells = places.iter().map(|&place| row.get(place).filter(|cell| !cell.is_empty()));
                     columns.iter_mut().zip(cells).for_each(|(column, cell)| column.append_option(cell));
                     rows += 1;
                 }
