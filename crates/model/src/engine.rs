@@ -364,6 +364,8 @@ pub struct Resources {
     pub scratch: Scratch,
     /// What one call may allocate while it runs. Past that it spills into the scratch folder.
     pub working_bytes_max: usize,
+    /// Set once nobody wants the stage's map output. Its maps, and the work on its side inputs, then give up soon.
+    pub abandoned: Arc<AtomicBool>,
 }
 
 pub trait Stage: Send + Sync {

@@ -48,7 +48,11 @@ fn main() -> Result<()> {
 }
 
 fn run(plan: &dyn Plan, mut stored: BTreeMap<Source, Vec<Bytes>>, rows: u64) -> Result<()> {
-    let resources = Resources { scratch: Scratch::unlimited(), working_bytes_max: WORKING_BYTES_MAX };
+    let resources = Resources {
+        scratch: Scratch::unlimited(),
+        working_bytes_max: WORKING_BYTES_MAX,
+        abandoned: Default::default(),
+    };
     let blobs = |stored: &BTreeMap<Source, Vec<Bytes>>, sources: &[Source]| -> std::io::Result<Vec<Vec<Blob>>> {
         sources
             .iter()

@@ -60,6 +60,7 @@ pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Si
     let resources = Resources {
         scratch: Scratch::new(MemoryBudget::new(run.memory_bytes_max / 4), run.scratch_dir.clone()),
         working_bytes_max: run.memory_bytes_max / 2 / threads,
+        abandoned: Default::default(),
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).build();
     pool.map_err(|error| EngineError::Local(error.to_string()))?.install(|| {

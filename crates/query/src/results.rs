@@ -130,7 +130,8 @@ mod tests {
             let wanted_columns = plan.columns_read(&table.name);
             let file = ResultFile { pieces, format: Default::default(), window, is_provisional: false, wanted_columns };
             let mut rows = 0;
-            let mut count = |chunk: bytes::Bytes| xorcast_codec::read_chunk(&schema, &chunk, &[]).map(|it| rows += it.num_rows());
+            let mut count =
+                |chunk: bytes::Bytes| xorcast_codec::read_chunk(&schema, &chunk, &[]).map(|it| rows += it.num_rows());
             plan.read_result(&table, &file, &mut count).unwrap();
             rows
         };

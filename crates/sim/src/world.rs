@@ -129,7 +129,7 @@ impl<'a> World<'a> {
             disk: self.disks[&id].mount(),
             cpu: cpu.clone(),
             engine: Arc::new(NamedFiles(Toy { reverses_streams: self.chance(scenario.other_release_share) })),
-            resources: Resources { scratch, working_bytes_max: 128 << 20 },
+            resources: Resources { scratch, working_bytes_max: 128 << 20, abandoned: Default::default() },
             policy: scenario.policy,
             clock: Arc::new(move || START_UNIX_MS + clock_error_ms + began.elapsed().as_millis() as i64),
             log: Config {

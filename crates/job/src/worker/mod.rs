@@ -253,8 +253,8 @@ impl Shared {
 
     fn suspend(&self, is_meant: impl Fn(&StageState) -> bool) {
         self.drop_stages(|stage| is_meant(stage) && stage.spec.standing.is_none())
-            .iter()
-            .for_each(|stage| self.suspensions.keep(stage));
+            .into_iter()
+            .for_each(|(stage, progress)| self.suspensions.keep(&stage, progress));
     }
 
     async fn forget(&self, job: Digest) {
@@ -345,11 +345,11 @@ impl Shared {
         }
     }
 
-    fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) -> Vec<Arc<StageState>> {
+    fn drop_stages(&self, is_over: impl Fn(&StageState) -> bool) -> Vec<(Arc<StageState>, Progress)> {
         let mut stages = self.stages.lock();
-        let dropped: Vec<_> = stages.extract_if(.., |_, stage| is_over(stage)).map(|(_, stage)| stage).collect();
-        dropped.iter().for_each(|stage| stage.stop.cancel());
-        if dropped.iter().any(|stage| stage.spec.standing.is_some()) {
+        let over = stages.extract_if(.., |_, stage| is_over(stage));
+        let dropped: Vec<_> = over.filter_map(|(_, stage)| stage.stop().map(|progress| (stage, progress))).collect();
+        if dropped.iter().any(|(stage, _)| stage.spec.standing.is_some()) {
             let live: BTreeSet<_> =
                 stages.values().filter_map(|stage| Some(stage.spec.standing.as_ref()?.key)).collect();
             self.caches.retain(|key| live.contains(key));

@@ -15,6 +15,7 @@ use xorcast_vault::HeldReader;
 
 use super::map::{CellInput, UNITS_MAPPED_AT_ONCE};
 use super::standing::Caches;
+use super::task::CancelOnDrop;
 use super::wave::Received;
 use super::window::PullWindow;
 use crate::Env;
@@ -50,6 +51,8 @@ pub struct StageState {
     cells: Arc<[CellState]>,
     pub mapping: Semaphore,
     pub reader: Arc<HeldReader>,
+    /// Until the stage stops. Requests that are being served keep the rest for longer.
+    wanted: Mutex<Option<Arc<CancelOnDrop>>>,
 }
 
 type Sides = Arc<OnceLock<Vec<Side<Blob>>>>;
@@ -64,13 +67,24 @@ pub struct Progress {
     held: Arc<Mutex<BTreeMap<Vec<TokenRange>, Results>>>,
     engine: Arc<OnceCell<Arc<dyn Stage>>>,
     cells: Arc<[CellState]>,
+    /// Its maps give up when no running or suspended stage has this.
+    wanted: Arc<CancelOnDrop>,
 }
 
 impl Progress {
     pub fn new(spec: &StageSpec, scratch: &Scratch, finished: Vec<TaskResult>) -> Self {
         let (cells, (sides, held, engine)) =
             (spec.cells.iter().map(|_| Default::default()).collect(), Default::default());
-        Self { scratch: scratch.for_job(), sides, finished: Arc::new(Mutex::new(finished)), held, engine, cells }
+        let wanted = Arc::new(CancelOnDrop(Arc::default()));
+        Self {
+            scratch: scratch.for_job(),
+            sides,
+            finished: Arc::new(Mutex::new(finished)),
+            held,
+            engine,
+            cells,
+            wanted,
+        }
     }
 
     pub fn with_engine(self, engine: Arc<OnceCell<Arc<dyn Stage>>>) -> Self {
@@ -103,8 +117,10 @@ impl StageState {
             tracing::warn!("{reason}");
             return Err(Failure::Box(reason));
         }
-        let Progress { scratch, sides, finished, held, engine, cells } = progress;
-        let resources = Resources { scratch, ..env.resources };
+        let Progress { scratch, sides, finished, held, engine, cells, wanted } = progress;
+        // A standing stage shares its maps with those that come after it.
+        let abandoned = if spec.standing.is_some() { Arc::default() } else { wanted.0.clone() };
+        let resources = Resources { scratch, abandoned, ..env.resources };
         let given = std::mem::take(&mut spec.sides);
         if sides.get().is_none() {
             if given.len() != spec.info.sides.len() {
@@ -131,14 +147,18 @@ impl StageState {
             cells,
             mapping: Semaphore::new(UNITS_MAPPED_AT_ONCE),
             reader: Arc::new(HeldReader::new(env.vault.clone())),
+            wanted: Mutex::new(Some(wanted)),
             spec,
         })
     }
 
-    pub fn progress(&self) -> Progress {
+    /// `None` if it has been stopped before.
+    pub fn stop(&self) -> Option<Progress> {
+        self.stop.cancel();
+        let wanted = self.wanted.lock().take()?;
         let (finished, held) = (self.finished.clone(), self.held.clone());
         let (scratch, engine, cells) = (self.env.resources.scratch.clone(), self.engine.clone(), self.cells.clone());
-        Progress { scratch, sides: self.sides.clone(), finished, held, engine, cells }
+        Some(Progress { scratch, sides: self.sides.clone(), finished, held, engine, cells, wanted })
     }
 
     pub fn spawn<T>(&self, work: impl Future<Output = T> + Send + 'static) {

@@ -53,7 +53,7 @@ impl Suspensions {
         Self { ordinary: ordinary.clone(), frugal, by_job: Mutex::default(), long_task, has_spare_thread, stop }
     }
 
-    pub fn keep(&self, stage: &StageState) {
+    pub fn keep(&self, stage: &StageState, progress: Progress) {
         let mut by_job = self.by_job.lock();
         let earlier = by_job.get(&stage.spec.job).filter(|it| it.stage == stage.key);
         let is_small = self.ordinary.budget().used_bytes() <= self.frugal.budget().limit_bytes();
@@ -62,7 +62,7 @@ impl Suspensions {
             return;
         }
         let progress = if is_small {
-            stage.progress()
+            progress
         } else {
             let mut finished = stage.finished.lock().clone();
             finished.retain(|result| !matches!(result.output, TaskOutput::Held(_)));

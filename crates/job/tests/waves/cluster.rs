@@ -87,7 +87,11 @@ impl Host {
         let engine = Arc::new(WithZoneRules(toy, zone_rules));
         let budget = MemoryBudget::new(setup.budget_bytes);
         let dir = if setup.can_spill { std::env::temp_dir() } else { "/dev/null".into() };
-        let resources = Resources { scratch: Scratch::new(budget.clone(), dir), working_bytes_max: 1 << 20 };
+        let resources = Resources {
+            scratch: Scratch::new(budget.clone(), dir),
+            working_bytes_max: 1 << 20,
+            abandoned: Default::default(),
+        };
         let worker =
             Worker::start(Env { link: link.clone(), vault: vault.clone(), cpu: cpu.clone(), engine, resources });
         Self { link, vault, cpu, worker, budget, disk }

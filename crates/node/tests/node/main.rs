@@ -26,7 +26,11 @@ fn parts(network: &Network, id: NodeId, s: u8) -> Parts {
         disk: MemoryDisk::new(id.0.into()).mount(),
         cpu: Cpu::simulated(),
         engine: Arc::new(Toy::default()),
-        resources: Resources { scratch: Scratch::unlimited(), working_bytes_max: 1 << 20 },
+        resources: Resources {
+            scratch: Scratch::unlimited(),
+            working_bytes_max: 1 << 20,
+            abandoned: Default::default(),
+        },
         policy: Policy { faults_max: s, r: Some(2), ..Policy::default() },
         clock: Arc::new(|| 0),
         log: LogConfig::new(s.into(), id.0.into()),

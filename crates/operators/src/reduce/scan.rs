@@ -52,7 +52,8 @@ impl Scan {
     /// `projection` picks the leaf's columns from `schema`. The rows and their order depend on the chunks alone, and not
     /// on this box's memory. Returns how many rows the chunks have.
     pub fn run(&self, schema: &SchemaRef, chunks: &[Bytes], projection: &[usize], emit: Emit<'_>) -> Result<usize> {
-        let resources = Resources { scratch: Scratch::unlimited(), working_bytes_max: usize::MAX };
+        let resources =
+            Resources { scratch: Scratch::unlimited(), working_bytes_max: usize::MAX, abandoned: Default::default() };
         let limits = Limits { resources: &resources, cancelled: &AtomicBool::new(false) };
         let (output, mut rows) = (nullable(self.plan.schema()), 0);
         for source in Source::of_chunks(schema, chunks, projection)? {

@@ -182,7 +182,7 @@ async fn a_group_larger_than_memory_spills_and_is_exact() {
     values.shuffle(&mut StdRng::seed_from_u64(4));
     let session = session(&integers(values), 1);
     let scratch = Scratch::new(MemoryBudget::new(0), std::env::temp_dir());
-    let resources = Resources { scratch: scratch.clone(), working_bytes_max: 1 << 20 };
+    let resources = Resources { scratch: scratch.clone(), working_bytes_max: 1 << 20, abandoned: Default::default() };
     let sql = "SELECT percentile_disc(0.25) WITHIN GROUP (ORDER BY x), count(DISTINCT x), median(x) FROM t";
     let plan = with_resources(plan(&session, sql).await.unwrap(), &resources).unwrap();
     let batches = session.execute_logical_plan(plan).await.unwrap().collect().await.unwrap();

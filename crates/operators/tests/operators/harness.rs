@@ -38,8 +38,11 @@ impl Case {
         let fields = pipeline.leaf().schema().fields();
         let projection = fields.iter().map(|field| rows.schema().index_of(field.name()).unwrap()).collect_vec();
         let streams = streams_of(&rows.project(&projection).unwrap());
-        let resources =
-            Resources { scratch: Scratch::new(MemoryBudget::new(0), std::env::temp_dir()), working_bytes_max };
+        let resources = Resources {
+            scratch: Scratch::new(MemoryBudget::new(0), std::env::temp_dir()),
+            working_bytes_max,
+            abandoned: Default::default(),
+        };
         Some(Self { session, plan, pipeline, streams, resources, cancelled: false.into(), fell_back: false.into() })
     }
 

@@ -34,7 +34,11 @@ pub struct Limits<'a> {
 
 impl<'a> Limits<'a> {
     pub fn of(resources: &'a Resources) -> Self {
-        Self { resources: Some(resources), ..Self::default() }
+        Self { resources: Some(resources), ..Self::of_map(resources) }
+    }
+
+    pub fn of_map(resources: &'a Resources) -> Self {
+        Self { cancelled: Some(&resources.abandoned), ..Self::default() }
     }
 
     pub fn of_task(resources: &'a Resources, cancelled: &'a AtomicBool) -> Self {

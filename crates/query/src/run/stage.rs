@@ -59,7 +59,8 @@ impl SqlStage {
 
 impl Stage for SqlStage {
     fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
-        let map = |input: usize| self.inputs[input].map(chunks, Limits::default(), &self.resources.scratch);
+        let map =
+            |input: usize| self.inputs[input].map(chunks, Limits::of_map(&self.resources), &self.resources.scratch);
         let parts = map(input)?;
         if self.has_stand_in && parts.percent_of_read() > COMBINED_PERCENT_MAX {
             drop(parts);

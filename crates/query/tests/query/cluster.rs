@@ -109,7 +109,11 @@ impl Cluster {
         let mut rng = StdRng::seed_from_u64(seed);
         let scratch = Scratch::new(MemoryBudget::new(*[0, 1 << 30].choose(&mut rng).unwrap()), std::env::temp_dir());
         Self {
-            resources: Resources { scratch, working_bytes_max: *[64 << 10, 128 << 20].choose(&mut rng).unwrap() },
+            resources: Resources {
+                scratch,
+                working_bytes_max: *[64 << 10, 128 << 20].choose(&mut rng).unwrap(),
+                abandoned: Default::default(),
+            },
             large_share: [0.0, 1.0, 0.5, 0.5][seed as usize % 4],
             large_table_bytes: [LARGE_BYTES, KEPT_LOOKUP_BYTES, KEPT_LOOKUP_BYTES][seed as usize % 3],
             format: OutputFormat::Csv,

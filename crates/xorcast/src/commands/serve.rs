@@ -171,7 +171,7 @@ fn resources(memory_bytes: usize, data_dir: &Path) -> Result<Resources> {
     let dir = data_dir.join(SCRATCH_FOLDER);
     make_empty_folder(&dir).map_err(unusable(&dir))?;
     let scratch = Scratch::new(MemoryBudget::new(memory_bytes / 16 * 6), dir);
-    Ok(Resources { scratch, working_bytes_max: memory_bytes / 4 })
+    Ok(Resources { scratch, working_bytes_max: memory_bytes / 4, abandoned: Default::default() })
 }
 
 fn start_logging(as_json: bool) {

@@ -194,7 +194,16 @@ async fn an_analyst_may_query_and_cancel_its_own_queries_only() {
         eventually("it computes", || site.ok_json(&format!("job show --cluster c --job-id {id}"))["phase"] == "output");
         site.ok(&format!("job cancel --cluster c --job-id {id}"));
     }
-    let mut last = site.start_sql("", "SELECT 1");
+    // The same for a map.
+    let endless_map =
+        format!("SELECT sum((v + a.value + b.value) % 7) FROM r, range(300000) a, range(300000) b WHERE {FIRST_HOUR}");
+    for _ in 0..5 {
+        let started = post("analyst", "/v1/queries", json!({ "sql": endless_map })).await.1;
+        let id = serde_json::from_str::<Value>(&started).unwrap()["job"]["job_id"].as_str().unwrap().to_owned();
+        eventually("it maps", || site.ok_json(&format!("job show --cluster c --job-id {id}"))["phase"] == "map");
+        site.ok(&format!("job cancel --cluster c --job-id {id}"));
+    }
+    let mut last = site.start_sql("", &format!("SELECT sum(v) FROM r WHERE {FIRST_HOUR}"));
     eventually("a later query is answered", || last.try_wait().unwrap().is_some());
     expect(last, 0);
 }
