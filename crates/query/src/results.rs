@@ -126,7 +126,7 @@ mod tests {
             (crate::engine().plan(&query).unwrap(), Table::parse(definition).unwrap().schema().clone());
         let windows = (0..4).map(|start_unix_s| Window { start_unix_s }).collect_vec();
         let count = |window| {
-            let pieces = vec![Scratch::unlimited().keep("unread,n\na,1\nb,2\nc,\nd,0\n".into()).unwrap()];
+            let pieces = vec![Scratch::unlimited().keep("unread,n\na,1\nb,2\nc,\nd,0\n").unwrap()];
             let wanted_columns = plan.columns_read(&table.name);
             let file = ResultFile { pieces, format: Default::default(), window, is_provisional: false, wanted_columns };
             let mut rows = 0;
