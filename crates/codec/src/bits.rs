@@ -273,7 +273,8 @@ pub fn word_at(bytes: &[u8], offset: usize) -> u64 {
 pub fn prefetch<'a>(parts: impl Iterator<Item = &'a [u8]>, bytes_max: usize) {
     let touch = |sum: u8, part: &[u8]| {
         let part = &part[..part.len().min(bytes_max)];
-        part.iter().step_by(64).chain(part.last()).fold(sum, |sum, &byte| sum ^ byte)
+        let ends = part.first().zip(part.last()).map_or(0, |(first, last)| first ^ last);
+        part.iter().step_by(64).skip(1).fold(sum ^ ends, |sum, &byte| sum ^ byte)
     };
     std::hint::black_box(parts.fold(0, touch));
 }

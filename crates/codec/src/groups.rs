@@ -9,7 +9,7 @@ use crate::packed::{BLOCK_ROWS, Packed};
 
 /// Groups are numbered as they are found, so the result does not depend on the hash function.
 pub struct Groups {
-    of_row: Vec<u32>,
+    pub of_row: Vec<u32>,
     /// The first row of each group.
     pub firsts: Vec<u32>,
     /// The group that each was split from.

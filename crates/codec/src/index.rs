@@ -4,11 +4,13 @@ use std::ops::Range;
 
 use xorcast_model::engine::{Token, TokenRange};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Page {
     pub first: Token,
     pub last: Token,
     pub offset: u32,
+    /// Of its records, if it has only one token.
+    pub weight: u32,
 }
 
 pub struct Index {
@@ -21,7 +23,7 @@ pub struct Index {
 
 impl Index {
     pub fn new(mut pages: Vec<Page>, len: u32) -> Self {
-        pages.push(Page { first: Token::MAX, last: Token::MAX, offset: len });
+        pages.push(Page { first: Token::MAX, last: Token::MAX, offset: len, weight: 0 });
         pages.shrink_to_fit();
         let shift = Token::BITS - (pages.len() / 2).max(2).ilog2();
         let mut page = 0;
@@ -32,6 +34,11 @@ impl Index {
             page as u32
         });
         Self { directory: directory.collect(), pages, shift }
+    }
+
+    /// Each with its bytes.
+    pub fn pages(&self) -> impl Iterator<Item = (Page, Range<usize>)> {
+        self.pages.windows(2).map(|pair| (pair[0], pair[0].offset as usize..pair[1].offset as usize))
     }
 
     /// The bytes that hold all of a range's runs, and perhaps a few others.

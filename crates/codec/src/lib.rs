@@ -23,6 +23,7 @@ mod groups;
 mod index;
 mod intake;
 mod integers;
+mod keys;
 mod lane;
 mod layout;
 mod lookup;

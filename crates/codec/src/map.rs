@@ -4,13 +4,14 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use xorcast_model::engine::{EngineError, Mapped, Result, Token};
-use xorcast_model::{Blob, Scratch};
+use xorcast_model::{Blob, Reservation, Scratch};
 
-use crate::arrays::{Rows, batch_of, project};
+use crate::arrays::{Rows, project};
 use crate::chunk::{SORT_BYTES_MAX, read_heads, read_runs, slices};
 use crate::cut::cut;
 use crate::frame;
 use crate::index::{Index, Page};
+use crate::keys::KeyHeads;
 use crate::lane::Kind;
 use crate::layout::TimeGrain;
 use crate::record::{Field, Format, Formats, PADDING_BYTES, Pile};
@@ -37,7 +38,7 @@ pub struct Key<'a> {
 }
 
 impl Key<'_> {
-    fn tokens_of(&self, batch: &RecordBatch) -> Result<Vec<Token>> {
+    pub(crate) fn tokens_of(&self, batch: &RecordBatch) -> Result<Vec<Token>> {
         let tokens = (self.tokens)(batch)?;
         assert_eq!(tokens.len(), batch.num_rows(), "a key gives one token for each row");
         Ok(tokens)
@@ -50,6 +51,9 @@ pub struct MapOutput {
     pub(crate) records: Blob,
     pub(crate) is_compressible: bool,
     pub(crate) index: Index,
+    bytes: usize,
+    /// For the bodies that lie apart.
+    _reservation: Option<Reservation>,
 }
 
 impl MapOutput {
@@ -66,31 +70,29 @@ impl MapOutput {
         let kinds = Kind::all(schema);
         let wanted = mask(kinds.len(), projection.iter().chain(key.columns).copied());
         let (mut builder, mut rows) = (Builder::default(), Rows::new(kinds.len()));
-        // For the runs that stay whole, in order: their keys, and each chunk's pile and number of runs.
-        let (mut keys, mut whole) = (Rows::new(key.columns.len()), Vec::with_capacity(chunks.len()));
-        let mut odd = Vec::new();
+        // For each chunk whose runs stay whole: where their keys are, how many they are, and their pile.
+        let (mut keys, mut whole, mut odd) = (Vec::<KeyHeads>::new(), Vec::with_capacity(chunks.len()), Vec::new());
         for chunk in chunks {
             let runs = read_heads(&kinds, chunk, &wanted)?;
             if !runs.layout.settles(key.columns, key.time_grain) {
                 odd.push(chunk);
                 continue;
             }
-            for (lane, &column) in keys.lanes.iter_mut().zip(key.columns) {
-                runs.decode_heads(column, 0..runs.len(), lane)?;
+            let alike = keys.iter().position(|it| it.suits(&runs, key.columns));
+            match alike {
+                Some(alike) => keys[alike].add(&runs, key.columns),
+                None => keys.push(KeyHeads::new(&runs, key.columns, if keys.is_empty() { chunks.len() } else { 1 })),
             }
-            keys.len += runs.len();
-            whole.push((runs.len(), builder.pile(runs.project(projection)?)));
+            whole.push((alike.unwrap_or(keys.len() - 1), runs.len(), builder.pile(runs.project(projection)?)));
             // Chunks are alike as a rule, and a lane that grows is copied under the heap's lock.
             if whole.len() == 1 {
-                let lanes = keys.lanes.iter_mut().chain(&mut builder.piles[0].heads);
-                lanes.for_each(|lane| lane.reserve_times(chunks.len() - 1));
+                builder.piles[0].heads.iter_mut().for_each(|lane| lane.reserve_times(chunks.len() - 1));
             }
         }
-        if keys.len > 0 {
-            let mut tokens = &key.tokens_of(&batch_of(key_schema, keys.lanes.iter(), keys.len)?)?[..];
-            for (count, pile) in whole {
-                builder.piles[pile].tokens.extend(tokens.split_off(..count).expect("one for each run"));
-            }
+        let tokens = keys.into_iter().map(|it| it.into_tokens(key, &key_schema)).collect::<Result<Vec<_>>>()?;
+        let mut tokens = Vec::from_iter(tokens.iter().map(Vec::as_slice));
+        for (keys, count, pile) in whole {
+            builder.piles[pile].tokens.extend(tokens[keys].split_off(..count).expect("one for each run"));
         }
         for (index, chunk) in odd.iter().enumerate() {
             read_runs(&kinds, chunk, &wanted)?.decode_all(&wanted, &mut rows)?;
@@ -127,20 +129,28 @@ impl MapOutput {
 
     /// The same on every box that mapped the same rows.
     pub fn bytes(&self) -> usize {
-        self.records.len() - PADDING_BYTES
+        self.bytes
     }
 }
 
 impl Mapped for MapOutput {
     fn weigh(&self, visit: &mut dyn FnMut(Token, u32)) -> Result<()> {
-        let bytes = self.records.read_all()?;
-        let mut records = self.formats.read(&bytes, bytes.len() - PADDING_BYTES).peekable();
-        let mut weight = 0;
-        while let Some(record) = records.next() {
-            weight += record.weight() as u32;
-            if records.peek().is_none_or(|next| next.token != record.token) {
-                visit(record.token, std::mem::take(&mut weight));
+        for (page, bytes) in self.index.pages() {
+            if page.first == page.last {
+                visit(page.first, page.weight);
+                continue;
             }
+            // One read serves all the pages that follow.
+            let rest = self.records.read(bytes.start..self.records.len())?;
+            let mut records = self.formats.read(&rest, rest.len() - PADDING_BYTES).peekable();
+            let mut weight = 0;
+            while let Some(record) = records.next() {
+                weight += record.weight() as u32;
+                if records.peek().is_none_or(|next| next.token != record.token) {
+                    visit(record.token, std::mem::take(&mut weight));
+                }
+            }
+            break;
         }
         Ok(())
     }
@@ -172,22 +182,34 @@ impl Builder {
         let (number, fields_start) = Field::of_formats(self.piles.len());
         let tail_lens = Vec::from_iter(self.piles.iter().map(Pile::tail_lens));
         let piles = || self.piles.iter().zip(&tail_lens);
-        let formats = Vec::from_iter(piles().map(|(pile, lens)| Format::fitting(pile, lens, fields_start)));
+        let tail_bytes = tail_lens.iter().flatten().map(|&len| len as usize).sum();
+        // Text is judged by a sample of whole records, which must be the same on every box.
+        let may_lie_apart = self.piles.iter().all(|pile| !pile.layout.has_text() && !pile.layout.is_flat);
+        let reservation = may_lie_apart.then(|| scratch.budget().try_reserve(tail_bytes)).flatten();
+        let apart_bytes = reservation.as_ref().map(|_| tail_bytes);
+        let formats =
+            Vec::from_iter(piles().map(|(pile, lens)| Format::fitting(pile, lens, fields_start, apart_bytes)));
 
-        // For each run of each pile in turn, its record's length, and then its start.
-        let (mut places, mut order) = (Vec::new(), Vec::new());
+        // For each run of each pile in turn.
+        let (mut places, mut order, mut bytes) = (Vec::new(), Vec::new(), tail_bytes);
         for ((pile, lens), format) in piles().zip(&formats) {
             order.extend(pile.tokens.iter().zip(places.len() as u64..).map(|(&token, at)| u64::from(token) << 32 | at));
-            places.extend(lens.iter().map(|len| format.fixed_bytes as u32 + len));
+            places.extend(lens.iter().map(|&len| (format.record_bytes(len), format.head_weight + len)));
+            bytes += lens.len() * format.head_bytes;
         }
-        let len = u32::try_from(places.iter().map(|&len| u64::from(len)).sum::<u64>())
-            .map_err(|_| EngineError::Query("one map gave over 4 GiB".into()))?;
-        let mut pages = lay_out(order, &mut places, len);
+        let len = places.iter().map(|&(len, _)| len as usize).sum::<usize>();
+        // The bound has room for the places of bodies that lie apart, so that it is the same on every box.
+        if bytes + places.len() * size_of::<u32>() > u32::MAX as usize {
+            return Err(EngineError::Query("one map gave over 4 GiB".into()));
+        }
+        let mut pages = lay_out(order, &mut places, len as u32, bytes);
+        let starts = Vec::from_iter(places.into_iter().map(|(start, _)| start));
 
-        let (mut records, mut starts) = (vec![0; len as usize + PADDING_BYTES], &places[..]);
+        let (mut records, mut starts) = (vec![0; len + PADDING_BYTES], &starts[..]);
+        let mut bodies = Vec::with_capacity(apart_bytes.unwrap_or(0));
         for (index, ((pile, lens), format)) in piles().zip(&formats).enumerate() {
             let starts = starts.split_off(..lens.len()).expect("one for each run");
-            format.write(pile, lens, (number, index), starts, &mut records);
+            format.write(pile, lens, (number, index), starts, &mut records, &mut bodies);
         }
         let is_compressible = formats.iter().any(|format| format.layout.has_text()) && is_compressible(&records);
         let records = scratch.keep(records)?;
@@ -195,29 +217,40 @@ impl Builder {
             let join = |pages: &[Page]| Page { last: pages[pages.len() - 1].last, ..pages[0] };
             pages = pages.chunks(pages.len().div_ceil(SPILLED_PAGES_MAX)).map(join).collect();
         }
-        let formats = Formats { number, each: formats };
-        Ok(MapOutput { input, formats, is_compressible, records, index: Index::new(pages, len) })
+        let formats = Formats { number, each: formats, bodies };
+        Ok(MapOutput {
+            input,
+            formats,
+            is_compressible,
+            records,
+            index: Index::new(pages, len as u32),
+            bytes,
+            _reservation: reservation,
+        })
     }
 }
 
-/// Puts records in the order of their tokens, turning their lengths into their starts. Each of `order` is a token above
-/// its record's place in `places`.
-fn lay_out(order: Vec<u64>, places: &mut [u32], len: u32) -> Vec<Page> {
+/// Puts records in the order of their tokens. `places` has each one's length, which becomes its start, and its weight.
+/// Each of `order` is a token above its record's place there. The records take `len`, and with their bodies `bytes`.
+fn lay_out(order: Vec<u64>, places: &mut [(u32, u32)], len: u32, bytes: usize) -> Vec<Page> {
     let order = sorted_by_upper_half(order);
     let tokens = order.windows(2).filter(|pair| pair[0] >> 32 != pair[1] >> 32).count() + 1;
-    let page_bytes = if tokens * TOKEN_PAGE_BYTES_MIN <= len as usize { 0 } else { SHARED_PAGE_BYTES };
+    let page_bytes =
+        if tokens * TOKEN_PAGE_BYTES_MIN <= bytes { 0 } else { SHARED_PAGE_BYTES * len as usize / bytes.max(1) };
     // Whether a run starts a page is a toss-up, so the next page is always written and only sometimes kept.
-    let mut pages = vec![Page { first: 0, last: 0, offset: 0 }; tokens.min(len as usize / page_bytes.max(1) + 1) + 1];
+    let mut pages = vec![Page::default(); tokens.min(len as usize / page_bytes.max(1) + 1) + 1];
     let (mut count, mut offset, mut full_at, mut last) = (0, 0, 0, u64::MAX);
     for entry in order {
         let token = (entry >> 32) as Token;
         let starts_page = (entry >> 32 != last) & (offset as usize >= full_at);
-        pages[count] = Page { first: token, last: token, offset };
+        pages[count] = Page { first: token, last: token, offset, weight: 0 };
         count += usize::from(starts_page);
         full_at = std::hint::select_unpredictable(starts_page, offset as usize + page_bytes, full_at);
         pages[count - 1].last = token;
         last = entry >> 32;
-        offset += std::mem::replace(&mut places[entry as u32 as usize], offset);
+        let (place, weight) = &mut places[entry as u32 as usize];
+        pages[count - 1].weight += *weight;
+        offset += std::mem::replace(place, offset);
     }
     pages.truncate(count);
     pages

@@ -1,5 +1,8 @@
 //! One run in map output: its token, the number of its format, some fields of fixed width, and a tail of text and body.
 //!
+//! Where memory allows and there is no text, bodies lie apart, in the order in which they came, and a field gives each
+//! one's place. They are then copied a chunk at a time, and only the short records are sorted.
+//!
 //! Records never leave the process that wrote them, so they are trusted, and built for speed before size.
 
 use bytes::Bytes;
@@ -48,7 +51,10 @@ impl Field {
     /// `out` began as zeros, so adding a whole word leaves the neighbours as they are.
     #[inline(always)]
     fn put_each(&self, out: &mut [u8], starts: &[u32], values: impl Iterator<Item = i64>) {
-        for (&start, value) in starts.iter().zip(values).filter(|_| self.mask != 0) {
+        if self.mask == 0 {
+            return;
+        }
+        for (&start, value) in starts.iter().zip(values) {
             let word = out[start as usize + self.offset..].first_chunk_mut().expect("padding follows");
             *word = (u64::from_le_bytes(*word) | value.wrapping_sub(self.least) as u64).to_le_bytes();
         }
@@ -96,8 +102,14 @@ pub struct Format {
     pub layout: Layout,
     tail_len: Field,
     heads: Vec<HeadFields>,
+    /// Where the body starts, if it lies apart.
+    body_start: Option<Field>,
     /// All of a record but its tail.
-    pub fixed_bytes: usize,
+    fixed_bytes: usize,
+    /// The same without `body_start`, which some boxes have and others may not.
+    pub head_bytes: usize,
+    /// About what a head adds to a stream, where its numbers take bits and not whole bytes.
+    pub head_weight: u32,
 }
 
 struct HeadFields {
@@ -110,8 +122,8 @@ struct HeadFields {
 }
 
 impl Format {
-    /// Its fields start at `end`.
-    pub fn fitting(pile: &Pile, tail_lens: &[u32], mut end: usize) -> Self {
+    /// Its fields start at `end`. If bodies lie apart, they take `apart_bytes` together.
+    pub fn fitting(pile: &Pile, tail_lens: &[u32], mut end: usize, apart_bytes: Option<usize>) -> Self {
         let tail_len = Field::fitting(tail_lens.iter().map(|&len| len.into()), &mut end);
         let heads = pile.layout.heads().map(|(index, column)| {
             let (lane, kind) = (&pile.heads[index], column.stored_kind());
@@ -123,15 +135,31 @@ impl Format {
             let is_null = (!lane.nulls.is_empty()).then(|| Field::fitting(0..2, &mut end));
             HeadFields { column: index, is_text: kind == Kind::Bytes, value, high, is_null }
         });
-        Self { layout: pile.layout.clone(), tail_len, heads: heads.collect(), fixed_bytes: end }
+        let (heads, head_bytes) = (heads.collect(), end);
+        let head_weight = ((head_bytes - size_of::<Token>()) as u32 * 3 / 4).max(1);
+        let body_start = apart_bytes.map(|bytes| Field::fitting([0, bytes as i64].into_iter(), &mut end));
+        Self { layout: pile.layout.clone(), tail_len, heads, body_start, fixed_bytes: end, head_bytes, head_weight }
+    }
+
+    pub fn record_bytes(&self, tail_len: u32) -> u32 {
+        self.fixed_bytes as u32 + if self.body_start.is_some() { 0 } else { tail_len }
     }
 
     /// Writes each run at its start. Chunks are read from end to end, which the processor foresees, and it is `out` that
     /// is visited at random, while it is still in the cache from being cleared.
-    pub fn write(&self, pile: &Pile, tail_lens: &[u32], number: (Field, usize), starts: &[u32], out: &mut [u8]) {
+    pub fn write(
+        &self,
+        pile: &Pile,
+        tail_lens: &[u32],
+        number: (Field, usize),
+        starts: &[u32],
+        out: &mut [u8],
+        apart: &mut Vec<u8>,
+    ) {
         let (texts, mut first) = (Vec::from_iter(pile.texts()), 0);
         for (bodies, count) in &pile.parts {
-            let mut bodies = &bodies[..];
+            let (mut bodies, mut apart_end) = (&bodies[..], apart.len() as i64);
+            apart.extend_from_slice(if self.body_start.is_some() { bodies } else { &[] });
             for start in (first..first + count).step_by(WRITTEN_AT_ONCE_MAX) {
                 let runs = start..(first + count).min(start + WRITTEN_AT_ONCE_MAX);
                 let starts = &starts[runs.clone()];
@@ -139,6 +167,14 @@ impl Format {
                 number.0.put_each(out, starts, std::iter::repeat(number.1 as i64));
                 self.tail_len.put_each(out, starts, tail_lens[runs.clone()].iter().map(|&len| len.into()));
                 self.heads.iter().for_each(|head| head.write(&pile.heads[head.column], runs.clone(), starts, out));
+                if let Some(body_start) = self.body_start {
+                    let start_of = |&len: &u32| {
+                        apart_end += i64::from(len);
+                        apart_end - i64::from(len)
+                    };
+                    body_start.put_each(out, starts, tail_lens[runs].iter().map(start_of));
+                    continue;
+                }
                 for (run, &start) in runs.zip(starts) {
                     let body = bodies.split_off(..pile.body_lens[run] as usize).expect("the lengths add up");
                     let mut at = start as usize + self.fixed_bytes;
@@ -176,6 +212,8 @@ impl HeadFields {
 pub struct Formats {
     pub number: Field,
     pub each: Vec<Format>,
+    /// Those that lie apart.
+    pub bodies: Vec<u8>,
 }
 
 impl Formats {
@@ -183,13 +221,21 @@ impl Formats {
     #[inline]
     pub fn read<'a>(&'a self, bytes: &'a [u8], len: usize) -> impl Iterator<Item = Record<'a>> {
         let mut at = 0;
-        std::iter::from_fn(move || {
-            let fields = bytes.get(at..).filter(|_| at < len)?;
-            let format = &self.each[self.number.get(fields) as usize];
-            let tail = &fields[format.fixed_bytes..][..format.tail_len.get(fields) as usize];
-            at += format.fixed_bytes + tail.len();
-            Some(Record { token: Field::TOKEN.get(fields) as Token, format, fields, tail })
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let fields = bytes.get(at..).filter(|_| at < len)?;
+                let format = &self.each[self.number.get(fields) as usize];
+                let tail_len = format.tail_len.get(fields) as u32;
+                let tail = match format.body_start {
+                    Some(start) => &self.bodies[start.get(fields) as usize..],
+                    None => &fields[format.fixed_bytes..],
+                };
+                at += format.record_bytes(tail_len) as usize;
+                let tail = &tail[..tail_len as usize];
+                Some(Record { token: Field::TOKEN.get(fields) as Token, format, fields, tail })
+            },
+        )
     }
 }
 
@@ -203,9 +249,9 @@ pub struct Record<'a> {
 }
 
 impl Record<'_> {
-    /// About what it adds to a stream, where a head's numbers take bits and not whole bytes.
+    /// About what it adds to a stream.
     pub fn weight(&self) -> usize {
-        self.tail.len() + ((self.format.fixed_bytes - size_of::<Token>()) * 3 / 4).max(1)
+        self.tail.len() + self.format.head_weight as usize
     }
 }
 

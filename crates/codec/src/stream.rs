@@ -128,6 +128,7 @@ impl Family<'_> {
             let count = rest.iter().take(FRAME_RUNS_MAX).take_while(has_room).count();
             let own = rest.split_off_mut(..count).expect("counted in it");
             heads.iter_mut().for_each(Lane::clear);
+            prefetch(own.iter().map(|record| record.tail), PREFETCHED_BYTES_MAX);
             take_heads(own, self.layout, &mut heads);
             frame::write(self.input, self.layout, &heads, own.iter().map(|record| record.tail), self.try_zstd, out);
         }

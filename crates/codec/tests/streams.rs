@@ -224,10 +224,10 @@ proptest! {
 }
 
 #[test]
-fn a_key_of_series_and_minute_is_worked_out_once_a_run_and_costs_no_bytes() {
+fn a_key_of_series_and_minute_is_worked_out_once_and_costs_no_bytes() {
     let rows = readings(400, 120, SECOND, 1);
     let (mapped, keyed) = map(&rows, &[0, 1, 2, 3, 4, 5], &[0, 2], Some(60), &Scratch::unlimited());
-    assert_eq!(keyed, 400 * 2);
+    assert_eq!(keyed, 37 * 2, "feeders and minutes");
     let stored: usize = chunks_of(&rows).iter().map(|chunk| chunk.len()).sum();
     let sent = stream(&[&mapped], &[TokenRange::ALL]).len();
     assert!(sent <= stored, "{sent} sent, {stored} stored");
