@@ -198,12 +198,15 @@ impl<'a> BitReader<'a> {
         self.take(1) == 1
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self, count_max: usize) -> Decoded<usize> {
-        let extra = self.peek().trailing_zeros();
+        let word = self.peek();
+        let extra = word.trailing_zeros();
         ensure(extra < 32)?;
         self.skip(extra + 1);
-        let count = ((1 << extra | self.take(extra)) - 1) as usize;
+        let below = if 2 * extra < STEP_BITS_MAX { word >> 1 >> extra } else { self.peek() };
+        self.skip(extra);
+        let count = ((1 << extra | low_bits(below, extra)) - 1) as usize;
         ensure(count <= count_max).map(|()| count)
     }
 
@@ -227,6 +230,7 @@ impl<'a> BitReader<'a> {
         unzigzag(self.number())
     }
 
+    #[inline(always)]
     pub fn positions(&mut self, len: usize, mut visit: impl FnMut(usize)) -> Decoded<()> {
         let count = self.count(len)?;
         if count == len {

@@ -121,8 +121,23 @@ pub fn peruse(
 }
 
 /// Appends `len` rows to `lane`.
-#[inline]
+#[inline(always)]
 pub fn read(bits: &mut BitReader<'_>, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
+    if !matches!(kind, Kind::Integer | Kind::Time { .. }) || bits.peek() & 1 == 1 {
+        return read_any(bits, kind, len, lane);
+    }
+    bits.skip(1);
+    // Half of all runs may be one late reading.
+    if len == 1 {
+        lane.values.push(bits.signed());
+        return Ok(());
+    }
+    let start = lane.len();
+    lane.values.resize(start + len, 0);
+    integers::read(bits, &mut lane.values[start..])
+}
+
+fn read_any(bits: &mut BitReader<'_>, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
     let (start, nulls_before) = (lane.len(), lane.nulls.len());
     if bits.flag() {
         bits.positions(len, |row| lane.nulls.push((start + row) as u32))?;

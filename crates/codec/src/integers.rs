@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, Simd, dispatch};
 
 use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, low_bits, unzigzag, width, zigzag};
 use crate::{Decoded, smooth};
@@ -190,16 +190,16 @@ pub fn read(bits: &mut BitReader<'_>, values: &mut [i64]) -> Decoded<()> {
 }
 
 fn read_unscaled(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
-    dispatch!(Level::new(), _ => read_by_mode(bits, mode, values))
+    dispatch!(Level::new(), simd => read_by_mode(simd, bits, mode, values))
 }
 
 #[inline(always)]
-fn read_by_mode(bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
+fn read_by_mode(simd: impl Simd, bits: &mut BitReader<'_>, mode: u64, values: &mut [i64]) -> Decoded<()> {
     let base = bits.signed();
     values[0] = base;
     match mode {
         STEPS => read_steps(bits, base, &mut values[1..]),
-        SMOOTH => smooth::read(bits, base, &mut values[1..]),
+        SMOOTH => smooth::read(simd, bits, base, &mut values[1..]),
         PACKED => {
             read_packed(bits, base, values);
             Ok(())

@@ -159,6 +159,7 @@ impl RunSet {
         self.places.is_empty()
     }
 
+    #[inline]
     pub fn rows(&self, run: usize) -> usize {
         self.places[run].rows.into()
     }

@@ -32,12 +32,13 @@ impl Runs {
         run.checked_sub(1).map_or(0, |previous| self.ends[previous])
     }
 
+    #[inline]
     pub fn body(&self, run: usize) -> &[u8] {
         &self.bodies[self.start_of(run)..self.ends[run]]
     }
 
     /// A run's number of rows, and a reader of what follows that in its body.
-    #[inline]
+    #[inline(always)]
     fn open(&self, run: usize) -> Decoded<(usize, BitReader<'_>)> {
         // With the later bodies behind it, the reader seldom meets its end, where it is slow.
         let mut bits = BitReader::new(&self.bodies[self.start_of(run)..]);

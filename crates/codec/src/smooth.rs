@@ -1,6 +1,10 @@
 //! Codes a noisy level that sometimes jumps, which is what a meter reads: Rice codes of the distance from a moving
 //! average that starts afresh after each jump.
 
+use std::hint::select_unpredictable;
+
+use fearless_simd::{i32x16, prelude::*, u32x16};
+
 use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, low_bits, unzigzag, width, zigzag};
 use crate::integers::BLOCK_LEN_MAX;
 use crate::{Damaged, Decoded};
@@ -8,12 +12,15 @@ use crate::{Damaged, Decoded};
 /// A Rice quotient this large is a jump, and is followed by a number of any size.
 const JUMP_QUOTIENT: u32 = 10;
 pub const SHIFT_MAX: u32 = STEP_BITS_MAX - JUMP_QUOTIENT;
+/// Up to here three codes fit one load, and the average of a whole block fits 32 bits.
+const SMALL_SHIFT_MAX: u32 = STEP_BITS_MAX / 3 - JUMP_QUOTIENT;
+const READ_AT_ONCE: usize = 64;
 
 /// In 256ths, the weight of each new value in the average, by how many have come since a jump.
-type Gains = [u16; BLOCK_LEN_MAX];
+type Gains = [i32; BLOCK_LEN_MAX];
 
 /// A plain mean, until a value's weight has fallen to `least`.
-const fn gains(least: u16) -> Gains {
+const fn gains(least: i32) -> Gains {
     let mut gains = [least; BLOCK_LEN_MAX];
     let mut age = 0;
     while 256 / (age + 2) > least {
@@ -101,43 +108,133 @@ pub fn write(out: &mut BitWriter, first: i64, values: &[i64], rough_shift: u32) 
 
 /// Fills the `values` that follow `first`.
 #[inline(always)]
-pub fn read(source: &mut BitReader<'_>, first: i64, values: &mut [i64]) -> Decoded<()> {
+pub fn read(simd: impl Simd, source: &mut BitReader<'_>, first: i64, mut values: &mut [i64]) -> Decoded<()> {
     let mut bits = *source;
     let gains = MEMORIES.get(bits.take(2) as usize).ok_or(Damaged)?;
     let shift = bits.count(SHIFT_MAX as usize)? as u32;
-    let average = Average::new(gains, first);
-    if 3 * (JUMP_QUOTIENT + shift) <= STEP_BITS_MAX {
-        read_codes::<3>(&mut bits, shift, average, values);
-    } else {
-        read_codes::<1>(&mut bits, shift, average, values);
+    let mut average = Average::new(gains, first);
+    loop {
+        let (count, expected) = match shift {
+            ..=SMALL_SHIFT_MAX => read_small_codes(simd, &mut bits, shift, &average, values),
+            _ => read_codes(&mut bits, shift, &average, values),
+        };
+        let Some((value, rest)) = values[count..].split_first_mut() else { break };
+        bits.skip(JUMP_QUOTIENT);
+        let remainder = bits.take(shift);
+        let quotient = bits.number().wrapping_add(JUMP_QUOTIENT.into());
+        *value = expected.wrapping_add(unzigzag(quotient << shift | remainder));
+        (average, values) = (Average::new(gains, *value), rest);
     }
     *source = bits;
     Ok(())
 }
 
-/// Each code's place waits for the one before, so a load is shared by as many as are sure to fit in it.
+/// Reads up to the next jump. Returns how many values that gave, and what the average then expects.
 #[inline(always)]
-fn read_codes<const PER_LOAD: usize>(bits: &mut BitReader<'_>, shift: u32, mut average: Average, values: &mut [i64]) {
-    let mut values = values.iter_mut();
-    loop {
-        let mut word = bits.peek();
-        for _ in 0..PER_LOAD {
-            let Some(value) = values.next() else { return };
-            if low_bits(word, JUMP_QUOTIENT) == 0 {
-                std::hint::cold_path();
-                bits.skip(JUMP_QUOTIENT + shift);
-                let quotient = bits.number().wrapping_add(JUMP_QUOTIENT.into());
-                let error = unzigzag(quotient << shift | low_bits(word >> JUMP_QUOTIENT, shift));
-                *value = average.expected().wrapping_add(error);
-                average = Average::new(average.gains, *value);
+fn read_codes(bits: &mut BitReader<'_>, shift: u32, fresh: &Average, values: &mut [i64]) -> (usize, i64) {
+    let mut average = Average::new(fresh.gains, fresh.base);
+    for (count, value) in values.iter_mut().enumerate() {
+        let word = bits.peek();
+        let quotient = word.trailing_zeros();
+        if quotient >= JUMP_QUOTIENT {
+            return (count, average.expected());
+        }
+        let error = unzigzag(u64::from(quotient) << shift | low_bits(word >> 1 >> quotient, shift));
+        bits.skip(quotient + 1 + shift);
+        *value = average.expected().wrapping_add(error);
+        average.observe(error);
+    }
+    (values.len(), average.expected())
+}
+
+/// As `read_codes`. Each code's place waits for the one before, so that is all that is worked out in turn. The average
+/// moves by the coded errors alone, and a vector unit does the rest for sixteen values at once.
+#[inline(always)]
+fn read_small_codes<S: Simd>(
+    simd: S,
+    bits: &mut BitReader<'_>,
+    shift: u32,
+    fresh: &Average,
+    values: &mut [i64],
+) -> (usize, i64) {
+    const LANES: usize = 16;
+    const PER_LOAD: usize = 4;
+    let (mut level, mut done) = (fresh.level as i32, 0);
+    for (values, gains) in values.chunks_mut(READ_AT_ONCE).zip(fresh.gains.chunks_exact(READ_AT_ONCE)) {
+        let (mut words, mut count) = ([0_u32; READ_AT_ONCE + PER_LOAD], 0);
+        while count < values.len() {
+            let (mut word, mut used, mut overflows) = (bits.peek(), 0, 0);
+            for slot in &mut words[count..count + PER_LOAD] {
+                let quotient = word.trailing_zeros();
+                (*slot, word) = (word as u32, (word >> (shift + 1)).wrapping_shr(quotient));
+                (used, overflows) = (used + quotient + 1 + shift, overflows | (quotient + 16 - JUMP_QUOTIENT));
+            }
+            if overflows < 16 && used <= STEP_BITS_MAX && count + PER_LOAD <= values.len() {
+                bits.skip(used);
+                count += PER_LOAD;
+                continue;
+            }
+            // As many as are sure to fit one load.
+            let (mut taken, mut goes_on) = (0, true);
+            for (at, word) in (count..).zip(&words[count..count + PER_LOAD - 1]) {
+                goes_on &= (at < values.len()) & (word.trailing_zeros() < JUMP_QUOTIENT);
+                bits.skip(select_unpredictable(goes_on, word.trailing_zeros() + 1 + shift, 0));
+                taken += usize::from(goes_on);
+            }
+            count += taken;
+            if !goes_on {
                 break;
             }
-            let quotient = word.trailing_zeros();
-            let error = unzigzag(u64::from(quotient) << shift | low_bits(word >> 1 >> quotient, shift));
-            word = word >> (shift + 1) >> quotient;
-            bits.skip(quotient + 1 + shift);
-            *value = average.expected().wrapping_add(error);
-            average.observe(error);
+        }
+        let (mut distances, zero) = ([0; READ_AT_ONCE], i32x16::splat(simd, 0));
+        for start in (0..count).step_by(LANES) {
+            let word = u32x16::from_slice(simd, &words[start..][..LANES]);
+            let quotient = (!word & (word - 1) & ((1 << JUMP_QUOTIENT) - 1)).count_ones();
+            let code: i32x16<S> = (quotient << shift | word >> 1 >> quotient & ((1 << shift) - 1)).bitcast();
+            let is_read = i32x16::from_fn(simd, |lane| lane as i32).simd_lt((count - start) as i32);
+            let error = is_read.select(code >> 1 ^ -(code & 1), zero);
+            let step = error * i32x16::from_slice(simd, &gains[start..][..LANES]);
+            let mut sum = step + zero.slide::<15>(step);
+            sum += zero.slide::<14>(sum);
+            sum += zero.slide::<12>(sum);
+            sum += zero.slide::<8>(sum);
+            (((sum - step + level) >> 8) + error).store_slice(&mut distances[start..][..LANES]);
+            level += sum[LANES - 1];
+        }
+        for (value, &distance) in values[..count].iter_mut().zip(&distances) {
+            *value = fresh.base.wrapping_add(distance.into());
+        }
+        done += count;
+        if count < values.len() {
+            break;
+        }
+    }
+    (done, fresh.base.wrapping_add((level >> 8).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use fearless_simd::{Level, dispatch};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_vector_unit_reads_any_bits_as_the_plain_loop_does(
+            bytes in prop::collection::vec(prop_oneof![any::<u8>(), Just(1), Just(0x80)], 0..500),
+            shift in 0..=SMALL_SHIFT_MAX,
+            len in 0..BLOCK_LEN_MAX,
+            (memory, base) in (0..3_usize, any::<i64>()),
+        ) {
+            let fresh = Average::new(&MEMORIES[memory], base);
+            let (mut bits, mut expected) = (BitReader::new(&bytes), vec![0; len]);
+            let outcome = (read_codes(&mut bits, shift, &fresh, &mut expected), bits.peek());
+            for level in [Level::new(), Level::baseline()] {
+                let (mut bits, mut values) = (BitReader::new(&bytes), vec![0; len]);
+                let read = dispatch!(level, simd => read_small_codes(simd, &mut bits, shift, &fresh, &mut values));
+                prop_assert_eq!(((read, bits.peek()), &values), (outcome, &expected));
+            }
         }
     }
 }

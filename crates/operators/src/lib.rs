@@ -2,6 +2,7 @@
 //! that work on the codec's runs.
 
 mod aggregates;
+mod kernels;
 mod narrow;
 mod reduce;
 

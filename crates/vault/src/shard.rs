@@ -3,10 +3,12 @@
 //! A chunk is cut into `k` equal parts, which are shards `0..k`. Byte by byte, they are the values of a polynomial
 //! at the points `0..k`, and shard `x` is its value at `x`. So encoding and decoding are both interpolation.
 
+use fearless_simd::{Level, dispatch, prelude::*, u8x16, u8x64};
+
 /// The field's polynomial, x^8 + x^4 + x^3 + x^2 + 1, less its first term.
 const REDUCTION: u8 = 0x1d;
-/// Bytes combined at a time. They stay in vector registers.
-const BLOCK_BYTES: usize = 128;
+/// Bytes that a vector unit multiplies at once, by looking up their halves.
+const BLOCK_BYTES: usize = 64;
 
 const fn double(byte: u8) -> u8 {
     (byte << 1) ^ (((byte as i8) >> 7) as u8 & REDUCTION)
@@ -28,48 +30,43 @@ pub fn shard_bytes(chunk_bytes: usize, k: u8) -> usize {
 
 /// Works out one shard from `k` others, for any number of chunks.
 struct Interpolation {
-    /// For each bit, the highest first, the known shards whose Lagrange weight has it.
-    terms: Vec<Vec<usize>>,
+    /// For each known shard, its Lagrange weight's products with every low half of a byte, and with every high half.
+    products: Vec<[[u8; 16]; 2]>,
 }
 
 impl Interpolation {
     fn new(known: &[u8], wanted: u8) -> Self {
-        if let Some(same) = known.iter().position(|&point| point == wanted) {
-            return Self { terms: vec![vec![same]] };
-        }
         let log = |value: u8| usize::from(EXP_LOG.1[usize::from(value)]);
         let weight = |&point: &u8| {
+            if known.contains(&wanted) {
+                return u8::from(point == wanted);
+            }
             let others = known.iter().filter(|&&other| other != point);
             EXP_LOG.0[others.map(|other| 255 + log(wanted ^ other) - log(point ^ other)).sum::<usize>() % 255]
         };
-        let weights: Vec<u8> = known.iter().map(weight).collect();
-        Self {
-            terms: (0..8).rev().map(|bit| (0..known.len()).filter(|&i| weights[i] >> bit & 1 == 1).collect()).collect(),
-        }
+        let product = |a: u8, b: u8| if a == 0 || b == 0 { 0 } else { EXP_LOG.0[(log(a) + log(b)) % 255] };
+        let products = |weight| [0, 4].map(|shift| std::array::from_fn(|half| product(weight, (half as u8) << shift)));
+        Self { products: known.iter().map(weight).map(products).collect() }
     }
 
     /// Appends `bytes` bytes to `out`. A shorter shard counts as padded with zeros.
-    fn apply(&self, shards: &[&[u8]], bytes: usize, out: &mut Vec<u8>) {
-        let mut blocks = vec![[0; BLOCK_BYTES]; shards.len()];
-        for start in (0..bytes).step_by(BLOCK_BYTES) {
-            for (block, shard) in blocks.iter_mut().zip(shards) {
-                let rest = shard.get(start..).unwrap_or_default();
-                *block = rest.first_chunk().copied().unwrap_or_else(|| {
-                    let mut padded = [0; BLOCK_BYTES];
-                    padded[..rest.len()].copy_from_slice(rest);
-                    padded
-                });
+    fn apply<'a>(&self, shards: impl Iterator<Item = &'a [u8]>, bytes: usize, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.resize(start + bytes.next_multiple_of(BLOCK_BYTES), 0);
+        let sums = out[start..].as_chunks_mut::<BLOCK_BYTES>().0;
+        dispatch!(Level::new(), simd => for (shard, products) in shards.zip(&self.products) {
+            let low = u8x64::block_splat(u8x16::load_array(simd, products[0]));
+            let high = u8x64::block_splat(u8x16::load_array(simd, products[1]));
+            let (blocks, rest) = shard.as_chunks();
+            let mut padded = [0; BLOCK_BYTES];
+            padded[..rest.len()].copy_from_slice(rest);
+            for (at, sum) in sums.iter_mut().enumerate().take(blocks.len() + 1) {
+                let block = u8x64::load_array_ref(simd, blocks.get(at).unwrap_or(&padded));
+                let product = low.swizzle_dyn_within_blocks(block & 15) ^ high.swizzle_dyn_within_blocks(block >> 4);
+                (u8x64::load_array_ref(simd, sum) ^ product).store_array(sum);
             }
-            // Horner's rule over the weights' bits needs only doubling and XOR, which compilers vectorise.
-            let mut sum = [0; BLOCK_BYTES];
-            for terms in &self.terms {
-                sum = sum.map(double);
-                for &term in terms {
-                    sum.iter_mut().zip(&blocks[term]).for_each(|(sum, byte)| *sum ^= byte);
-                }
-            }
-            out.extend_from_slice(&sum[..BLOCK_BYTES.min(bytes - start)]);
-        }
+        });
+        out.truncate(start + bytes);
     }
 }
 
@@ -85,9 +82,7 @@ impl Encoder {
 
     pub fn append_shard(&self, chunk: &[u8], out: &mut Vec<u8>) {
         let bytes = shard_bytes(chunk.len(), self.k);
-        let mut parts: Vec<_> = chunk.chunks(bytes.max(1)).collect();
-        parts.resize(self.k.into(), &[]);
-        self.interpolation.apply(&parts, bytes, out);
+        self.interpolation.apply(chunk.chunks(bytes.max(1)), bytes, out);
     }
 }
 
@@ -96,9 +91,15 @@ pub fn rebuild(shards: &[(u8, &[u8])], chunk_bytes: usize) -> Vec<u8> {
     let (known, contents): (Vec<u8>, Vec<&[u8]>) = shards.iter().copied().unzip();
     let k = known.len() as u8;
     let bytes = shard_bytes(chunk_bytes, k);
-    let mut chunk = Vec::with_capacity(bytes * known.len());
+    let mut chunk = Vec::with_capacity(bytes * known.len() + BLOCK_BYTES);
     for part in 0..k {
-        Interpolation::new(&known, part).apply(&contents, bytes, &mut chunk);
+        match shards.iter().find(|(number, _)| *number == part) {
+            Some((_, shard)) => {
+                chunk.extend_from_slice(shard);
+                chunk.resize(bytes * (usize::from(part) + 1), 0);
+            }
+            None => Interpolation::new(&known, part).apply(contents.iter().copied(), bytes, &mut chunk),
+        }
     }
     chunk.truncate(chunk_bytes);
     chunk

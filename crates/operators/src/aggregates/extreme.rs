@@ -9,6 +9,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 
 use super::fold::{Fold, from_bytes, to_bytes};
+use crate::kernels::{greatest, least};
 use crate::narrow::{narrow, widen};
 
 #[derive(Debug)]
@@ -21,8 +22,7 @@ impl Extreme {
     #[inline]
     fn best(&self, so_far: Option<i64>, values: &[i64]) -> Option<i64> {
         let first = so_far.or(values.first().copied())?;
-        let values = values.iter().copied();
-        Some(if self.is_max { values.fold(first, i64::max) } else { values.fold(first, i64::min) })
+        Some(if self.is_max { greatest(first, values) } else { least(first, values) })
     }
 }
 

@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::moving::valid_rows;
+use crate::kernels::leading_same;
 
 /// An aggregate whose result depends on neither order nor grouping of its calls.
 pub trait Fold: Debug + Send + Sync + 'static {
@@ -105,16 +106,6 @@ fn for_each_stretch<F: Fold>(args: &[ArrayRef], filter: Option<&BooleanArray>, m
         Some(valid) => valid.valid_slices().for_each(|(start, end)| visit(start..end)),
         None => visit(0..args[0].len()),
     }
-}
-
-/// How many groups at the start are the first. A run has dozens, so whole blocks are compared without a branch.
-#[inline]
-fn leading_same(groups: &[usize]) -> usize {
-    const BLOCK: usize = 8;
-    let (first, (blocks, _)) = (groups[0], groups.as_chunks::<BLOCK>());
-    let is_same = |block: &&[usize; BLOCK]| block.iter().fold(0, |bits, group| bits | (group ^ first)) == 0;
-    let whole = BLOCK * blocks.iter().take_while(is_same).count();
-    whole + groups[whole..].iter().take_while(|&&group| group == first).count()
 }
 
 #[derive(Debug)]

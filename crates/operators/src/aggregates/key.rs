@@ -13,6 +13,7 @@ use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::kernels::sift;
 use crate::narrow::{narrow, widen};
 
 const SAMPLE: usize = 1024;
@@ -116,16 +117,7 @@ impl Key for i64 {
             let mut bound = |place: usize| *sample.select_nth_unstable(place).1;
             let low = place.checked_sub(MARGIN).map_or(i64::MIN, &mut bound);
             let high = if place + MARGIN < SAMPLE { bound(place + MARGIN) } else { i64::MAX };
-            let (mut below, mut between, mut block) = (0, Vec::new(), [0; 256]);
-            for keys in keys.chunks(block.len()) {
-                let mut count = 0;
-                for &key in keys {
-                    below += usize::from(key < low);
-                    block[count % block.len()] = key;
-                    count += usize::from(key.wrapping_sub(low) as u64 <= high.abs_diff(low));
-                }
-                between.extend_from_slice(&block[..count]);
-            }
+            let (below, mut between) = sift(keys, low, high);
             if let Some(rank) = rank.checked_sub(below).filter(|&rank| rank < between.len()) {
                 return *between.select_nth_unstable(rank).1;
             }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::exact::{Dyadic, Limbs, split_float};
 use super::fold::{Fold, damaged_state, from_bytes, to_bytes};
+use crate::kernels;
 use crate::narrow::{canonical, narrow, widen};
 
 #[derive(Debug)]
@@ -60,7 +61,7 @@ impl Total {
         self.count += sign * rows.len() as i64;
         match terms {
             Terms::Narrow(terms) => {
-                self.add_whole(i128::from(sign) * terms[rows].iter().map(|&term| i128::from(term)).sum::<i128>());
+                self.add_whole(i128::from(sign) * kernels::sum(&terms[rows]));
             }
             Terms::Wide(terms) => terms[rows].iter().for_each(|&term| self.add_whole(i128::from(sign) * term)),
             Terms::Widest(terms) => self.rest.get_or_insert_default().add_widest(&terms[rows], sign),

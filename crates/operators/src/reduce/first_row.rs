@@ -11,7 +11,11 @@ use super::frame::Frame;
 use super::grouper::{Grouper, Keys};
 use super::order::{Entry, Order, RowOrder, merge_runs};
 use super::task::{Frames, Input, Operator, single};
+use crate::kernels::for_each_fall;
 use crate::narrow;
+
+/// A search costs about as much as merging so many rows.
+const SEARCHED_ROWS_RATIO: usize = 4;
 
 #[derive(Debug)]
 pub struct FirstRow {
@@ -70,11 +74,48 @@ impl FirstRow {
         let class = |run: u32| self.keys.classes.of_run[run as usize];
         let runs = frame.run_ids().map(class).zip(0..).sorted_unstable().collect_vec();
         let (mut entries, mut spare): (Vec<Entry>, _) = (vec![], vec![]);
+        // For each run, the rows whose key is not above that of the row before.
+        let (mut falls, mut falls_before) = (Vec::new(), Vec::with_capacity(frame.runs.len() + 1));
+        for_each_fall(key, |row| falls.push(row));
+        let mut ends = frame.runs.iter().map(|run| run.end as usize).peekable();
+        falls_before.push(0);
+        for (count, &row) in falls.iter().chain(&[usize::MAX]).enumerate() {
+            while ends.next_if(|&end| end <= row).is_some() {
+                falls_before.push(count);
+            }
+        }
+        let mut meeting = Vec::new();
         for class in runs.chunk_by(|a, b| a.0 == b.0) {
             entries.clear();
+            let (mut longest, mut rows_in_all) = (class[0].1, 0);
             for &(_, run) in class {
+                rows_in_all += frame.rows_of(run).len();
+                longest = if frame.rows_of(run).len() > frame.rows_of(longest).len() { run } else { longest };
+            }
+            let main = frame.rows_of(longest);
+            let repeats =
+                falls[falls_before[longest]..falls_before[longest + 1]].iter().filter(|&&row| row > main.start);
+            // If the others are a few late rows, only the main run's rows that share a key with some row need a look.
+            let is_searched = (rows_in_all - main.len()) * SEARCHED_ROWS_RATIO <= main.len()
+                && repeats.clone().all(|&row| key[row] == key[row - 1]);
+            for &(_, run) in class.iter().filter(|&&(_, run)| !is_searched || run != longest) {
                 let rows = frame.rows_of(run);
                 entries.extend(key[rows.clone()].iter().copied().zip(rows.start as u32..rows.end as u32));
+            }
+            if is_searched {
+                meeting.clear();
+                repeats.for_each(|&row| meeting.extend([row - 1, row]));
+                let found = |&(late, _): &Entry| {
+                    Some(main.start + key[main.clone()].partition_point(|&it| it < late))
+                        .filter(|&row| row < main.end && key[row] == late)
+                };
+                meeting.extend(entries.iter().filter_map(found));
+                meeting.sort_unstable();
+                meeting.dedup();
+                entries.extend(meeting.iter().map(|&row| (key[row], row as u32)));
+            }
+            if entries.len() < 2 {
+                continue;
             }
             merge_runs(&mut entries, &mut spare);
             let mut best = entries[0];
