@@ -17,6 +17,8 @@ use crate::{Damaged, ensure};
 
 /// Rows are sorted this many bytes at a time.
 pub(crate) const SORT_BYTES_MAX: usize = 64 << 20;
+/// Series that pack this well are sorted in half the memory, so twice as many of their rows are taken.
+const PACKED_RATIO_MIN: usize = 3;
 /// Several results are written at once, and their rows come mostly key by key.
 const RESULT_SORT_BYTES_MAX: usize = 8 << 20;
 /// A series that spans two piles pays for its run twice.
@@ -36,6 +38,8 @@ pub struct ChunkWriter {
     kinds: Vec<Kind>,
     rows: Intake,
     sort_bytes_max: usize,
+    /// These rows may come to twice that.
+    is_stretched: bool,
     pile: Option<Pile>,
 }
 
@@ -48,7 +52,14 @@ impl ChunkWriter {
     /// For a query's rows. It holds 8 MiB.
     pub fn for_result(schema: SchemaRef) -> Self {
         let kinds = Kind::all(&schema);
-        Self { schema, rows: Intake::new(&kinds), kinds, sort_bytes_max: RESULT_SORT_BYTES_MAX, pile: None }
+        Self {
+            schema,
+            rows: Intake::new(&kinds),
+            kinds,
+            sort_bytes_max: RESULT_SORT_BYTES_MAX,
+            is_stretched: false,
+            pile: None,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -58,7 +69,14 @@ impl ChunkWriter {
     pub fn push(&mut self, batch: &RecordBatch, chunks: Sink<'_>) -> Result<()> {
         for slice in slices(batch) {
             self.rows.append(&self.schema, &slice)?;
-            if self.rows.bytes() >= self.sort_bytes_max {
+            if self.rows.bytes() < self.sort_bytes_max << usize::from(self.is_stretched) {
+                continue;
+            }
+            self.is_stretched = !self.is_stretched
+                && self.pile.is_some()
+                && self.rows.packed_bytes() * PACKED_RATIO_MIN <= self.rows.bytes()
+                && self.rows.has_series(&self.kinds);
+            if !self.is_stretched {
                 self.sort(false, chunks)?;
             }
         }
@@ -76,7 +94,7 @@ impl ChunkWriter {
         let (rows, kinds) = (std::mem::replace(&mut self.rows, Intake::new(&self.kinds)), &self.kinds);
         let Some(pile) = &mut self.pile else { return deal(kinds, &cut_intake(rows, kinds).runs, chunks) };
         if pile.bytes() > 0 {
-            pile.add_rows(kinds, rows.into_rows())?;
+            pile.add_rows(kinds, rows)?;
         } else {
             let Cut { runs, is_crowded, .. } = cut_intake(rows, kinds);
             if is_last || !is_crowded {

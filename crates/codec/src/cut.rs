@@ -38,25 +38,13 @@ pub fn cut(rows: Rows, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
 }
 
 pub fn cut_intake(rows: Intake, kinds: &[Kind]) -> Cut {
-    let (mut lanes, mut templates, len) = rows.into_numbered();
-    // The intake gives up on templates when a new one comes late.
-    for ((lane, templates), _) in
-        lanes.iter_mut().zip(&mut templates).zip(kinds).filter(|(_, kind)| **kind == Kind::Bytes)
-    {
-        if templates.is_none() {
-            (*lane, *templates) = numbered(Kind::Bytes, std::mem::replace(lane, Lane::empty()).unpack());
-        }
-    }
-    cut_with(Cutter::new((lanes, templates, len), kinds), kinds, None)
+    cut_with(Cutter::of_intake(rows, kinds), kinds, None)
 }
 
 fn cut_with(mut cutter: Cutter, kinds: &[Kind], tokens: Option<&[Token]>) -> Cut {
-    let time = kinds.iter().position(|kind| matches!(kind, Kind::Time { .. }));
-    let stored: Vec<Kind> = cutter.columns.iter().map(Column::stored_kind).collect();
-    let is_name: Vec<bool> = kinds.iter().map(|&kind| kind == Kind::Bytes).collect();
-    let sample = Sample { lanes: &cutter.lanes, kinds: &stored, is_name: &is_name, len: cutter.len, time };
-    let mut series = sample.series_columns();
-    series.retain(|&column| fits_head(stored[column], &cutter.lanes[column]));
+    let sample = Sample::new(&cutter.lanes, kinds, cutter.columns.iter().map(|it| it.templates.is_some()), cutter.len);
+    let (time, mut series) = (sample.time, sample.series_columns());
+    series.retain(|&column| cutter.fits_head(column));
     if series.is_empty() && time.is_none() {
         return cutter.flat();
     }
@@ -85,6 +73,14 @@ pub fn cut_by(rows: Rows, kinds: &[Kind], constant: &[usize], time: Option<usize
     cutter.into_runs(constant).runs
 }
 
+/// Cuts rows so that the head has those of `series` that fit it.
+pub fn cut_intake_by(rows: Intake, kinds: &[Kind], mut series: Vec<usize>) -> Runs {
+    let mut cutter = Cutter::of_intake(rows, kinds);
+    series.retain(|&column| cutter.fits_head(column));
+    cutter.split_by_columns(&series);
+    cutter.into_runs(&series).runs
+}
+
 /// Text as numbers, if templates fit it.
 fn numbered(kind: Kind, lane: Lane) -> (Lane<Packed>, Option<Templates>) {
     match (kind == Kind::Bytes).then(|| Templates::fit(&lane)).flatten() {
@@ -109,11 +105,26 @@ impl Cutter {
         Self::new((lanes, templates, len), kinds)
     }
 
+    fn of_intake(rows: Intake, kinds: &[Kind]) -> Self {
+        let (mut lanes, mut templates, len) = rows.into_numbered();
+        // The intake gives up on templates when a new one comes late.
+        for ((lane, templates), &kind) in lanes.iter_mut().zip(&mut templates).zip(kinds) {
+            if kind == Kind::Bytes && templates.is_none() {
+                (*lane, *templates) = numbered(kind, std::mem::replace(lane, Lane::empty()).unpack());
+            }
+        }
+        Self::new((lanes, templates, len), kinds)
+    }
+
     /// Lanes that have `templates` are numbers.
     fn new((lanes, templates, len): (Vec<Lane<Packed>>, Vec<Option<Templates>>, usize), kinds: &[Kind]) -> Self {
         let columns =
             kinds.iter().zip(templates).map(|(&kind, templates)| Column { kind, role: Role::Body, templates });
         Self { columns: columns.collect(), lanes, len, groups: Groups::whole(len), periods: None }
+    }
+
+    fn fits_head(&self, column: usize) -> bool {
+        fits_head(self.columns[column].stored_kind(), &self.lanes[column])
     }
 
     fn flat(mut self) -> Cut {

@@ -1,11 +1,12 @@
 //! Sorts rows into groups that agree on more and more columns.
 
 use std::collections::hash_map::Entry;
+use std::hint::select_unpredictable;
 
 use rustc_hash::FxHashMap;
 
 use crate::lane::{Kind, Lane, Numbers};
-use crate::packed::{BLOCK_ROWS, Packed};
+use crate::packed::Packed;
 
 /// Groups are numbered as they are found, so the result does not depend on the hash function.
 pub struct Groups {
@@ -27,7 +28,7 @@ impl Groups {
     }
 
     pub fn split_by(&mut self, kind: Kind, lane: &Lane<Packed>) {
-        if kind == Kind::Integer && lane.nulls.is_empty() {
+        if !matches!(kind, Kind::Bytes | Kind::Wide) && lane.nulls.is_empty() {
             self.split_by_integers(&lane.values);
         } else {
             self.split(|row| lane.fingerprint(kind, row), |a, b| lane.same(kind, a, b));
@@ -47,21 +48,29 @@ impl Groups {
     /// As `split`, without going back to any earlier row, which would miss the cache.
     fn split_by_integers(&mut self, values: &Packed) {
         let of_firsts = Vec::from_iter(self.firsts.iter().map(|&row| values.at(row as usize)));
-        let (mut moved, mut movers) = (Moved::default(), [0_u16; BLOCK_ROWS]);
+        let (mut moved, before) = (Moved::default(), self.len() as u32);
         values.for_each_block(|start, values| {
-            // Whether a row moves may be a toss-up, so those that do are listed without a branch.
-            let (groups, mut count) = (&mut self.of_row[start..][..values.len()], 0);
-            for ((row, &group), &value) in (0..).zip(&*groups).zip(&*values) {
-                movers[count % BLOCK_ROWS] = row;
-                count += usize::from(value != of_firsts[group as usize]);
-            }
-            moved.reserve(count);
-            for row in movers[..count].iter().map(|&row| usize::from(row)) {
-                let number = moved.number((groups[row], values[row]), || {
-                    self.firsts.push((start + row) as u32);
-                    self.parents.push(groups[row]);
-                });
-                groups[row] = of_firsts.len() as u32 + number;
+            moved.reserve(values.len());
+            let groups = self.of_row[start..][..values.len()].chunks_mut(64);
+            for (start, (groups, values)) in (start..).step_by(64).zip(groups.zip(values.chunks(64))) {
+                // Whether a row moves may be a toss-up, so rows are marked without a branch.
+                let pairs = groups.iter().zip(values).rev();
+                let moving =
+                    pairs.fold(0, |marks, (&group, &value)| marks << 1 | u64::from(value != of_firsts[group as usize]));
+                let mut unfound = 0;
+                for row in marked(moving) {
+                    let (number, is_found) = moved.guess((groups[row], values[row]));
+                    groups[row] = select_unpredictable(is_found, before + number, groups[row]);
+                    unfound |= u64::from(!is_found) << row;
+                }
+                for row in marked(unfound) {
+                    let (number, is_new) = moved.number((groups[row], values[row]));
+                    if is_new {
+                        self.firsts.push((start + row) as u32);
+                        self.parents.push(groups[row]);
+                    }
+                    groups[row] = before + number;
+                }
             }
         });
     }
@@ -104,23 +113,33 @@ impl Groups {
     }
 }
 
-/// Numbers the pairs of a group and a value as they are found. Nearly every look-up finds its pair, and with a table
-/// this sparse it does so at the first try, in a third of a general map's time.
+/// The places of the bits that are set.
+fn marked(mut marks: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (marks != 0).then(|| marks.trailing_zeros() as usize);
+        marks &= marks.wrapping_sub(1);
+        place
+    })
+}
+
+/// Numbers the pairs of a group and a value as they are found. Unlike a general map, it can be tried without a branch, so
+/// that the cache misses of many rows overlap.
 #[derive(Default)]
 struct Moved {
     pairs: Vec<(u32, i64)>,
-    /// A pair's number plus one, or 0.
+    /// A pair's number, or [`Self::EMPTY`].
     slots: Vec<u32>,
 }
 
 impl Moved {
     const SLOTS_PER_PAIR_MIN: usize = 4;
+    const EMPTY: u32 = u32::MAX;
 
     fn reserve(&mut self, more: usize) {
         let wanted = (self.pairs.len() + more) * Self::SLOTS_PER_PAIR_MIN;
         if self.slots.len() < wanted {
-            self.slots = vec![0; wanted.next_power_of_two()];
-            for (&pair, number) in self.pairs.iter().zip(1..) {
+            self.slots = vec![Self::EMPTY; wanted.next_power_of_two()];
+            for (&pair, number) in self.pairs.iter().zip(0..) {
                 let slot = self.slot_of(pair);
                 self.slots[slot] = number;
             }
@@ -128,29 +147,36 @@ impl Moved {
     }
 
     #[inline(always)]
-    fn slot_of(&self, pair: (u32, i64)) -> usize {
-        let product = u128::from(pair.1 as u64 ^ 0x243f_6a88_85a3_08d3)
-            * u128::from(u64::from(pair.0) << 16 ^ 0x9e37_79b9_7f4a_7c15);
-        let mut slot =
-            ((product >> 64) as u64 ^ product as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32) as usize;
-        loop {
-            slot &= self.slots.len() - 1;
-            if self.pairs.get((self.slots[slot] as usize).wrapping_sub(1)).is_none_or(|&known| known == pair) {
-                return slot;
-            }
-            slot += 1;
-        }
+    fn first_slot(&self, (group, value): (u32, i64)) -> usize {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        let product = u128::from(value as u64 ^ 0x243f_6a88_85a3_08d3) * u128::from(u64::from(group) << 16 ^ ODD);
+        (((product >> 64) as u64 ^ product as u64).wrapping_mul(ODD) >> 32) as usize & (self.slots.len() - 1)
     }
 
-    /// Room must have been reserved.
-    #[inline(always)]
-    fn number(&mut self, pair: (u32, i64), note_new: impl FnOnce()) -> u32 {
-        let slot = self.slot_of(pair);
-        if self.slots[slot] == 0 {
-            self.pairs.push(pair);
-            self.slots[slot] = self.pairs.len() as u32;
-            note_new();
+    /// The one that has this pair, or else the empty one where it belongs.
+    fn slot_of(&self, pair: (u32, i64)) -> usize {
+        let mut slot = self.first_slot(pair);
+        while self.pairs.get(self.slots[slot] as usize).is_some_and(|&known| known != pair) {
+            slot = (slot + 1) & (self.slots.len() - 1);
         }
-        self.slots[slot] - 1
+        slot
+    }
+
+    /// A number, and whether it is this pair's. For most known pairs it is.
+    #[inline(always)]
+    fn guess(&self, pair: (u32, i64)) -> (u32, bool) {
+        let number = self.slots[self.first_slot(pair)];
+        self.pairs.get(number as usize).map_or((0, false), |known| (number, (known.0 == pair.0) & (known.1 == pair.1)))
+    }
+
+    /// With whether the pair is new. Room must have been reserved.
+    fn number(&mut self, pair: (u32, i64)) -> (u32, bool) {
+        let slot = self.slot_of(pair);
+        let is_new = self.slots[slot] == Self::EMPTY;
+        if is_new {
+            self.slots[slot] = self.pairs.len() as u32;
+            self.pairs.push(pair);
+        }
+        (self.slots[slot], is_new)
     }
 }

@@ -7,6 +7,7 @@ use xorcast_model::engine::Result;
 use crate::arrays::Rows;
 use crate::lane::{Kind, Lane};
 use crate::packed::Packed;
+use crate::series::Sample;
 use crate::templates::Templates;
 
 pub struct Intake {
@@ -39,6 +40,20 @@ impl Intake {
         self.bytes
     }
 
+    /// What the rows take as they are.
+    pub fn packed_bytes(&self) -> usize {
+        self.lanes
+            .iter()
+            .map(|lane| lane.values.bytes() + lane.high.bytes() + 4 * lane.nulls.len() + lane.bytes.len())
+            .sum()
+    }
+
+    /// Whether the rows look like series in time. Others are unpacked to be stored.
+    pub fn has_series(&self, kinds: &[Kind]) -> bool {
+        let sample = Sample::new(&self.lanes, kinds, self.templates.iter().map(Option::is_some), self.len);
+        sample.time.is_some() && !sample.series_columns().is_empty()
+    }
+
     pub fn append(&mut self, schema: &Schema, batch: &RecordBatch) -> Result<()> {
         self.batch.clear();
         self.batch.append(schema, batch)?;
@@ -64,12 +79,6 @@ impl Intake {
     /// With the number of rows.
     pub fn into_numbered(self) -> (Vec<Lane<Packed>>, Vec<Option<Templates>>, usize) {
         (self.lanes, self.templates, self.len)
-    }
-
-    pub fn into_rows(self) -> Rows {
-        let lanes = self.lanes.into_iter().zip(&self.templates);
-        let lanes = lanes.map(|(lane, templates)| templates.iter().fold(lane.unpack(), |lane, it| rendered(it, lane)));
-        Rows { lanes: lanes.collect(), len: self.len }
     }
 }
 

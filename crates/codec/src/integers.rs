@@ -25,6 +25,7 @@ const EXPONENT_MAX: u32 = 18;
 pub struct IntegerWriter {
     deltas: Vec<i64>,
     exceptions: Vec<usize>,
+    errors: smooth::Errors,
 }
 
 impl IntegerWriter {
@@ -87,7 +88,7 @@ impl IntegerWriter {
         } else if smooth_bits == best_bits && rough_shift <= smooth::SHIFT_MAX {
             out.put(SMOOTH, 2);
             out.signed(values[0]);
-            smooth::write(out, values[0], &values[1..], rough_shift);
+            smooth::write(out, values, deltas, rough_shift, &mut self.errors);
         } else {
             write_packed(out, values, least, span_bits, repeats_bits < packed_bits);
         }

@@ -118,6 +118,17 @@ impl Packed {
         self.tail.extend_from_slice(rest);
     }
 
+    pub fn bytes(&self) -> usize {
+        let bytes = |block: &Block| match &block.distances {
+            Distances::Zero => 0,
+            Distances::U8(distances) => size_of_val(&**distances),
+            Distances::U16(distances) => size_of_val(&**distances),
+            Distances::U32(distances) => size_of_val(&**distances),
+            Distances::U64(distances) => size_of_val(&**distances),
+        };
+        self.blocks.iter().map(bytes).sum::<usize>() + size_of_val(&self.blocks[..]) + size_of_val(&self.tail[..])
+    }
+
     /// The least and the greatest number.
     pub fn bounds(&self) -> (i64, i64) {
         bounds(self.blocks.iter().flat_map(|block| [block.least, block.most]).chain(self.tail.iter().copied()))

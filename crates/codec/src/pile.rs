@@ -8,8 +8,9 @@ use xorcast_model::engine::Result;
 
 use crate::arrays::Rows;
 use crate::chunk::{SORT_BYTES_MAX, chunk_of, read_heads};
-use crate::cut::cut_by;
-use crate::frame::{FRAME_RUNS_MAX, fits_head};
+use crate::cut::cut_intake_by;
+use crate::frame::FRAME_RUNS_MAX;
+use crate::intake::Intake;
 use crate::lane::{Kind, Lane};
 use crate::layout::Role;
 use crate::runs::Runs;
@@ -33,9 +34,8 @@ impl Pile {
     }
 
     /// Cuts them by the series of the runs so far. A file's last rows may be too few to show a series.
-    pub fn add_rows(&mut self, kinds: &[Kind], rows: Rows) -> Result<()> {
-        self.series.retain(|&column| fits_head(kinds[column], &rows.lanes[column]));
-        self.add(kinds, &cut_by(rows, kinds, &self.series, None))
+    pub fn add_rows(&mut self, kinds: &[Kind], rows: Intake) -> Result<()> {
+        self.add(kinds, &cut_intake_by(rows, kinds, self.series.clone()))
     }
 
     pub fn add(&mut self, kinds: &[Kind], runs: &Runs) -> Result<()> {

@@ -27,11 +27,12 @@ const STARTS_MAX: usize = 4;
 type Pair = (usize, usize);
 
 pub struct Sample<'a> {
-    pub lanes: &'a [Lane<Packed>],
-    pub kinds: &'a [Kind],
-    /// The columns that were text before templates made them numbers.
-    pub is_name: &'a [bool],
-    pub len: usize,
+    lanes: &'a [Lane<Packed>],
+    /// As the lanes have them.
+    kinds: Vec<Kind>,
+    /// The columns that are text, or were before templates made them numbers.
+    is_name: Vec<bool>,
+    len: usize,
     pub time: Option<usize>,
 }
 
@@ -83,7 +84,21 @@ impl Pivots {
     }
 }
 
-impl Sample<'_> {
+impl<'a> Sample<'a> {
+    pub fn new(lanes: &'a [Lane<Packed>], kinds: &[Kind], is_numbered: impl Iterator<Item = bool>, len: usize) -> Self {
+        Self {
+            lanes,
+            kinds: kinds
+                .iter()
+                .zip(is_numbered)
+                .map(|(&kind, is_numbered)| if is_numbered { Kind::Integer } else { kind })
+                .collect(),
+            is_name: kinds.iter().map(|&kind| kind == Kind::Bytes).collect(),
+            len,
+            time: kinds.iter().position(|kind| matches!(kind, Kind::Time { .. })),
+        }
+    }
+
     /// The columns that are constant in a series, led by those that tell series apart.
     pub fn series_columns(&self) -> Vec<usize> {
         let starts = self.trials(&[], &None);
@@ -223,7 +238,7 @@ impl Sample<'_> {
             }
         };
         let row_bits =
-            |pair| self.lanes.iter().zip(self.kinds).map(|(lane, &kind)| column_bits(lane, kind, pair)).sum::<u32>();
+            |pair| self.lanes.iter().zip(&self.kinds).map(|(lane, &kind)| column_bits(lane, kind, pair)).sum::<u32>();
         16 * pairs.map(|pair| row_bits(pair) as usize).sum::<usize>() / count
     }
 }

@@ -59,49 +59,90 @@ impl Average {
         self.age = self.age.wrapping_add(1);
     }
 
-    /// The value's distance from the average, which is a jump if it reaches `jump`.
+    /// The value's distance from the average, which is a jump if its code reaches `jump`.
     #[inline(always)]
-    fn code(&mut self, value: i64, jump: u64) -> u64 {
+    fn error(&mut self, value: i64, jump: u64) -> i64 {
         let error = value.wrapping_sub(self.expected());
-        if zigzag(error) < jump {
+        if (error as u64).wrapping_add(jump / 2) < jump {
             self.observe(error);
         } else {
             std::hint::cold_path();
             *self = Self::new(self.gains, value);
         }
-        zigzag(error)
+        error
     }
 }
 
-/// Writes the `values` that follow `first`. `rough_shift` need only be within a bit or two of the best Rice parameter.
+/// Working space: for the two averages, each value's distance from it.
+pub struct Errors(Box<[[i64; BLOCK_LEN_MAX]; 2]>);
+
+impl Default for Errors {
+    fn default() -> Self {
+        Self(Box::new([[0; _]; _]))
+    }
+}
+
+/// Writes all `values` but the first. `rough_shift` need only be within a bit or two of the best Rice parameter.
 #[inline(always)]
-pub fn write(out: &mut BitWriter, first: i64, values: &[i64], rough_shift: u32) {
-    let jump = u64::from(JUMP_QUOTIENT) << rough_shift;
-    let (mut last, mut short, mut long) = (first, Average::new(&MEMORIES[1], first), Average::new(&MEMORIES[2], first));
+pub fn write(out: &mut BitWriter, values: &[i64], deltas: &[i64], rough_shift: u32, errors: &mut Errors) {
+    let (first, values, rough_jump) = (values[0], &values[1..], u64::from(JUMP_QUOTIENT) << rough_shift);
+    let [of_short, of_long] = errors.0.each_mut().map(|errors| &mut errors[..values.len()]);
+    let (mut short, mut long) = (Average::new(&MEMORIES[1], first), Average::new(&MEMORIES[2], first));
+    for ((&value, of_short), of_long) in values.iter().zip(&mut *of_short).zip(&mut *of_long) {
+        (*of_short, *of_long) = (short.error(value, rough_jump), long.error(value, rough_jump));
+    }
     let mut sums = [0; 3];
-    for &value in values {
-        sums[0] += zigzag(value.wrapping_sub(last)).min(jump);
-        sums[1] += short.code(value, jump).min(jump);
-        sums[2] += long.code(value, jump).min(jump);
-        last = value;
+    for ((&delta, &of_short), &of_long) in deltas.iter().zip(&*of_short).zip(&*of_long) {
+        sums[0] += zigzag(delta).min(rough_jump);
+        sums[1] += zigzag(of_short).min(rough_jump);
+        sums[2] += zigzag(of_long).min(rough_jump);
     }
     let memory = (1..3).fold(0, |best, memory| if sums[memory] < sums[best] { memory } else { best });
     let shift = width((sums[memory] + values.len() as u64 / 2) / (2 * values.len() as u64)).min(SHIFT_MAX);
     out.put(memory as u64, 2);
     out.count(shift as usize);
+    if memory == 0 {
+        return write_codes(out, deltas, shift);
+    }
 
+    // The errors stand, unless the two parameters disagree on what is a jump.
+    let (jump, errors) = (u64::from(JUMP_QUOTIENT) << shift, if memory == 1 { of_short } else { of_long });
+    if errors.iter().fold(false, |any, &error| any | ((zigzag(error) < jump) != (zigzag(error) < rough_jump))) {
+        let mut average = Average::new(&MEMORIES[memory], first);
+        errors.iter_mut().zip(values).for_each(|(error, &value)| *error = average.error(value, jump));
+    }
+    write_codes(out, errors, shift);
+}
+
+/// Each store's place waits for the one before, so four codes share one where they fit.
+#[inline(always)]
+fn write_codes(out: &mut BitWriter, errors: &[i64], shift: u32) {
+    let rice = |code: u64| {
+        (
+            (low_bits(code, shift) << 1 | 1).wrapping_shl((code >> shift) as u32),
+            (code >> shift).wrapping_add((1 + shift).into()),
+        )
+    };
     let jump = u64::from(JUMP_QUOTIENT) << shift;
-    let (mut average, mut values) = (Average::new(&MEMORIES[memory], first), values.iter());
-    while values.len() > 0 {
-        let mut code = 0;
-        out.put_each(values.by_ref().map_while(|&value| {
-            code = average.code(value, jump);
-            let quotient = (code >> shift) as u32;
-            (code < jump).then(|| ((low_bits(code, shift) << 1 | 1) << quotient, quotient + 1 + shift))
-        }));
-        if code >= jump {
-            out.put(low_bits(code, shift) << JUMP_QUOTIENT, JUMP_QUOTIENT + shift);
-            out.number((code - jump) >> shift);
+    for errors in errors.chunks(4) {
+        if let Ok(four) = <[i64; 4]>::try_from(errors) {
+            let (mut word, mut bits, mut most) = (0, 0_u64, 0);
+            for code in four.map(zigzag) {
+                let (own, len) = rice(code);
+                (word, bits, most) = (word | own.wrapping_shl(bits as u32), bits.wrapping_add(len), most.max(code));
+            }
+            if most < jump && bits <= STEP_BITS_MAX.into() {
+                out.put(word, bits as u32);
+                continue;
+            }
+        }
+        for code in errors.iter().map(|&error| zigzag(error)) {
+            if code < jump {
+                out.put(rice(code).0, rice(code).1 as u32);
+            } else {
+                out.put(low_bits(code, shift) << JUMP_QUOTIENT, JUMP_QUOTIENT + shift);
+                out.number((code - jump) >> shift);
+            }
         }
     }
 }

@@ -113,23 +113,23 @@ impl<'a> Column<'a> {
             DataType::Int16 => self.integers::<Int16Type>(i16::MAX.into(), |it| it as i16),
             DataType::Int32 => self.integers::<Int32Type>(i32::MAX.into(), |it| it as i32),
             DataType::Int64 => self.integers::<Int64Type>(i64::MAX, |it| it),
-            DataType::Float32 => self.primitive::<Float32Type>(|_| None, |cell| numbers.float(cell)),
-            DataType::Float64 => self.primitive::<Float64Type>(|_| None, |cell| numbers.float(cell)),
+            DataType::Float32 => self.primitive::<Float32Type>(|cell| numbers.float(cell)),
+            DataType::Float64 => self.primitive::<Float64Type>(|cell| numbers.float(cell)),
             DataType::Decimal128(precision, scale) => {
                 let limit = 10u128.pow(precision.into());
                 let most = (limit - 1).min(i64::MAX as u128) as i64;
                 let parse = |cell| numbers.decimal(cell, scale as usize, limit);
                 self.numbers::<Decimal128Type>(scale as usize, most, i128::from, parse)
             }
-            DataType::Date32 => self.primitive::<Date32Type>(|_| None, remembered(|cell| times.date(cell))),
-            DataType::Time64(_) => self.primitive::<Time64MicrosecondType>(|_| None, |cell| times.time(cell)),
+            DataType::Date32 => self.primitive::<Date32Type>(remembered(|cell| times.date(cell))),
+            DataType::Time64(_) => self.primitive::<Time64MicrosecondType>(|cell| times.time(cell)),
             DataType::Timestamp(..) if options.timestamp_format.is_some() || options.time_zone.is_some() => {
-                let (readings, nulls) = self.values(|_| None, remembered(|cell| times.timestamp(cell)))?;
+                let (readings, nulls) = self.all_values(remembered(|cell| times.timestamp(cell)))?;
                 return Ok(Converted::timestamps(&readings, nulls, field, options));
             }
             DataType::Timestamp(..) => self.instants(times),
             DataType::Boolean => {
-                let (values, nulls) = self.values(|_| None, boolean)?;
+                let (values, nulls) = self.all_values(boolean)?;
                 Ok(Arc::new(BooleanArray::new(values.into(), nulls)) as ArrayRef)
             }
             _ => self.text(),
@@ -172,17 +172,15 @@ impl<'a> Column<'a> {
     /// ISO times in a table without a zone.
     #[inline(never)]
     fn instants(&self, mut times: Times<'_>) -> Result<ArrayRef, BadCell> {
-        let mut usual = vec![0; if self.markers.is_empty() { self.cells.len() } else { 0 }];
-        let mut count = 0;
-        for (value, cell) in usual.iter_mut().zip(self.cells.iter()) {
+        let (mut values, mut count) = (vec![0; self.cells.len()], 0);
+        let bare = if self.markers.is_empty() { &mut values[..] } else { &mut [] };
+        for (value, cell) in bare.iter_mut().zip(self.cells.iter()) {
             let Ok(reading) = times.timestamp(cell) else { break };
             (*value, count) = (reading.instant_us(), count + 1);
         }
-        if count == self.cells.len() {
-            return Ok(self.array::<TimestampMicrosecondType>(usual, None));
-        }
-        let parse = |cell| times.timestamp(cell).map(Reading::instant_us);
-        self.primitive::<TimestampMicrosecondType>(|row| usual[..count].get(row).copied(), parse)
+        let nulls =
+            self.fill(&mut values, count..self.cells.len(), |cell| times.timestamp(cell).map(Reading::instant_us))?;
+        Ok(self.array::<TimestampMicrosecondType>(values, nulls))
     }
 
     fn integers<T: ArrowPrimitiveType<Native: TryFrom<i128>>>(
@@ -202,19 +200,17 @@ impl<'a> Column<'a> {
         parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
     ) -> Result<ArrayRef, BadCell> {
         let shape = self.numbers.usual_shape(scale).filter(|_| self.markers.is_empty());
-        let Some(usual) = shape.map(|shape| shape.read_all(self.cells)) else {
-            return self.primitive::<T>(|_| None, parse);
-        };
+        let Some(usual) = shape.map(|shape| shape.read_all(self.cells)) else { return self.primitive::<T>(parse) };
         let fits = |value: i64| value.unsigned_abs() <= most as u64;
         debug_assert!(!fits(Shape::UNUSUAL));
-        let all = dispatch!(Level::new(), _ => {
-            let all_fit = usual.iter().fold(true, |all, &value| all & fits(value));
-            all_fit.then(|| Vec::from_iter(usual.iter().map(|&value| native(value))))
+        let (mut values, mut unusual) = (Vec::from_iter(usual.iter().map(|&value| native(value))), Vec::new());
+        dispatch!(Level::new(), _ => for (start, some) in (0..).step_by(64).zip(usual.chunks(64)) {
+            if !some.iter().fold(true, |all, &value| all & fits(value)) {
+                unusual.extend((start..start + some.len()).filter(|&row| !fits(usual[row])));
+            }
         });
-        match all {
-            Some(values) => Ok(self.array::<T>(values, None)),
-            None => self.primitive::<T>(|row| fits(usual[row]).then(|| native(usual[row])), parse),
-        }
+        let nulls = self.fill(&mut values, unusual.into_iter(), parse)?;
+        Ok(self.array::<T>(values, nulls))
     }
 
     fn array<T: ArrowPrimitiveType>(&self, values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {
@@ -223,46 +219,48 @@ impl<'a> Column<'a> {
 
     fn primitive<T: ArrowPrimitiveType>(
         &self,
-        usual: impl FnMut(usize) -> Option<T::Native>,
         parse: impl FnMut(&'a [u8]) -> Result<T::Native, Misfit>,
     ) -> Result<ArrayRef, BadCell> {
-        let (values, nulls) = self.values(usual, parse)?;
-        Ok(self.array::<T>(values, nulls))
+        self.all_values(parse).map(|(values, nulls)| self.array::<T>(values, nulls))
     }
 
-    /// `usual` is a short cut for a row. It gives what `parse` would, or nothing.
-    #[inline(never)]
-    fn values<T: Default>(
+    fn all_values<T: Copy + Default>(
         &self,
-        mut usual: impl FnMut(usize) -> Option<T>,
-        mut parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
+        parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
     ) -> Result<(Vec<T>, Option<NullBuffer>), BadCell> {
-        let (mut null_rows, mut first_bad) = (Vec::new(), None);
-        let values = self.cells.spans().enumerate().map(|(row, span)| {
-            if let Some(value) = usual(row) {
-                return value;
-            }
-            let cell = span.of(self.cells.text);
+        let mut values = vec![T::default(); self.cells.len()];
+        self.fill(&mut values, 0..self.cells.len(), parse).map(|nulls| (values, nulls))
+    }
+
+    /// Parses the cells of these rows, which rise. No other row is NULL.
+    #[inline(never)]
+    fn fill<T: Default>(
+        &self,
+        values: &mut [T],
+        rows: impl Iterator<Item = usize>,
+        mut parse: impl FnMut(&'a [u8]) -> Result<T, Misfit>,
+    ) -> Result<Option<NullBuffer>, BadCell> {
+        let (Cells { text, spans, position, width, .. }, mut null_rows) = (self.cells, Vec::new());
+        for row in rows {
+            let cell = spans[row * width + position].of(text);
             let is_bare = |byte: &u8| (b'#'..=b'z').contains(byte);
             let is_bare = cell.first().is_some_and(is_bare) && cell.last().is_some_and(is_bare);
             let cell = if is_bare { cell } else { rows::content(cell) };
             if self.is_null(cell) {
-                null_rows.extend(first_bad.is_none().then_some(row));
-                return T::default();
+                null_rows.push(row);
+                values[row] = T::default();
+                continue;
             }
-            parse(cell).unwrap_or_else(|misfit| {
-                first_bad.get_or_insert((row, cell, misfit));
-                T::default()
-            })
-        });
-        // A loop with no early exit fills the vector without checking its capacity.
-        let (values, nulls) = (values.collect(), self.nulls(&null_rows)?);
-        match first_bad {
-            None => Ok((values, nulls)),
-            Some((row, cell, misfit)) => {
-                Err(BadCell { row, problem: explain(misfit, cell, self.field.data_type(), self.options) })
+            match parse(cell) {
+                Ok(value) => values[row] = value,
+                Err(misfit) => {
+                    // A missing value in an earlier row comes first.
+                    self.nulls(&null_rows)?;
+                    return Err(BadCell { row, problem: explain(misfit, cell, self.field.data_type(), self.options) });
+                }
             }
         }
+        self.nulls(&null_rows)
     }
 
     #[inline(never)]
