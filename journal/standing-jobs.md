@@ -75,15 +75,50 @@ every stand-in in the grid waited 1.3 s for those to be mapped again.
 
 **No gain:** keeping freed pages (`M_TRIM_THRESHOLD`), which had saved 16% of the parser's time in a race on one core.
 
-## What is left
+## Faults at the close
 
-- A new leader does not adopt the shares, so a leader that is lost at the close costs a whole job.
-- With all 12 faults on one segment, one window in three reused nothing and took 34 s, and a box reached 594 MiB. It was not traced. The other two
-  spent 5 s of airtime on gathering rows and rebuilding chunks, uncoded.
-- Faults that fall while the window is open slow a round, and with files only 3 s apart the last round then does not fit before the close. That is both
-  slow windows of the ordinary day, at 5 and 6 s.
-- A job that is first seen at the close took 14.2 s on the full grid, where 0.3.0 took 10.6 s on other machines. In turn on the quarter grid it was no slower. Time the two
-  on the same 16 machines before looking for a cause.
-- A revision stores its whole output again.
-- Schedules with the same map do not share rounds.
-- The stages of a one-off job still have their own timers, and the wave is not yet a state machine.
+The first version met faults that were spread thin. The leader's loss cost 13.4 s, and 12 faults on one segment 9.2 s, or once 34.5 s.
+The figures here are of the quarter grid on four machines, two or three windows each.
+
+### A lost leader
+
+The shares' results were only on the leader. Three ways to keep them:
+
+| Way | Cost | Verdict |
+|---|---|---|
+| Put them in the log | Megabytes a round on 25 voters' flash | No: they are a cache |
+| Owners keep their own, and the new leader asks them | Nothing in the window. But 11 owners are lost with the leader, and their stand-ins would reduce all 15 minutes | No: about 1.5 s more at the close, calculated |
+| The leader broadcasts a checkpoint to its cell after each round | One multicast a round | **Built** |
+
+A checkpoint has the results and the input that they reflect, so its age cannot matter to the answer. That is why it needs no agreement on which is
+the newest. The new leader asks every box what it has, and the same message moves the boxes' leases to it.
+
+One thing had to go: a leader that stepped down told all boxes to forget its state. A paused leader would have woken, and wiped its successor's work.
+
+By itself this took a lost leader from a whole job to 3.6, 3.7 and 4.4 s, where other faults took 2.6 and 3.0 s. Most of the difference was a slowed
+leader, which took 1.0 to 1.2 s to hand over.
+
+### Stand-ins
+
+With 12 faults on one segment the shares took 1.8 to 2.5 s. The trace showed a dozen stand-ins, each pulling its old rows from all holders of its cell, half
+of which were lost or about to be. Each lost holder cost a watch and a second pull, up to four deep, and 1.5% of the batches had to be rebuilt from shards.
+Even a lone stand-in asked about 100 boxes across the grid, and so always met some stragglers.
+
+Yet every box had heard all those rows. It only kept too few of them, and used them only for its own cell. Now the leader notes which slots each round's files had
+rows in, so a stand-in knows that it needs only the last three rounds. It asks one member of each cell for those, and in its own cell that is itself.
+This also replaced a per-unit memory of slots on every holder.
+
+| | All 12 on one segment | Shares |
+|---|---|---|
+| Pulls from holders | 3.7, 3.9, 4.3 s | 1.8 to 2.5 s |
+| From what was overheard | 2.5, 3.2 s | 0.7 and 1.1 s |
+
+**Wrong guess: that mapped files are as large as their chunks.** They are a fifth larger, as the heads of runs are unpacked. Four minutes of them overran the 160 MiB
+for rows, the owners' rows spilled and were dropped, and nearly every owner had to gather again. Rows now have 192 MiB, and caches yield before anything spills.
+
+### Faults shortly before the close
+
+A round that loses an owner deals its keys anew, and shuffles their whole window with XOR. That takes seconds, and if the close cut it short, the rest of the round was lost with it.
+So when less time is left than twice what the window's rounds have taken so far, a round uses stand-ins as a job does.
+
+## What is left
