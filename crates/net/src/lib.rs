@@ -4,11 +4,14 @@
 //! UDP, an emulated segment, or the in-memory network of [`sim`].
 
 mod channel;
+mod cohort;
 mod config;
 mod driver;
 mod emulator;
 mod inbox;
+mod lateness;
 mod link;
+mod naps;
 mod protocol;
 mod pump;
 pub mod sim;
@@ -16,9 +19,12 @@ mod stragglers;
 mod survey;
 mod types;
 
+pub use cohort::{Cohort, Tolerance};
 pub use config::{BoxConfig, ClusterKey, ConfigError, KeyRing, Medium, NetworkConfig, SegmentConfig};
 pub use emulator::{EmulatorControl, run_emulator};
+pub use lateness::Lateness;
 pub use link::Link;
+pub use stragglers::Watches;
 pub use types::{
     Airtime, CallError, Class, Counters, Health, Incarnation, MESSAGE_BYTES_MAX, NarrowPath, SPRAY_BYTES_MAX,
     SegmentTraffic, Service,

@@ -4,18 +4,19 @@
 //! neighbours take to answer, and a prompt answer clears them. So a busy segment accuses nobody. A box that only runs now
 //! and then finds that out by its own clock, and says so in its answer. All this only ever decides whom else to ask.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use xorcast_model::{NodeId, SegmentId, wire};
 
+use crate::lateness::Records;
+use crate::naps::Naps;
 use crate::{Class, Link, Service};
 
 pub(crate) const PING: Service = Service(8);
@@ -29,54 +30,35 @@ const NEIGHBOURS_ASKED: usize = 2;
 /// How long a round trip says something about its segment, and how long a straggler is avoided.
 const MEMORY: Duration = Duration::from_secs(2);
 
-/// A box that is pinged takes this many naps, and has stalled if one of them takes four times too long.
-const NAPS: u32 = 20;
-const NAP: Duration = Duration::from_millis(15);
-
-/// Whether this box gets to run. It is only looked into while others ask, so an idle box sleeps.
-#[derive(Default)]
-struct Naps {
-    left: u32,
-    /// Of the nap that is under way.
-    began: Option<Instant>,
-    stalled_at: Option<Instant>,
-}
-
-impl Naps {
-    fn is_overslept(&self) -> bool {
-        self.began.is_some_and(|at| at.elapsed() > NAP * 4)
-    }
-
-    fn has_stalled(&self) -> bool {
-        self.is_overslept() || self.stalled_at.is_some_and(|at| at.elapsed() < NAP * NAPS)
-    }
-}
+/// A box that is fast or has a wide link to itself still has to map and to write what it sends.
+const BYTES_PER_S_MAX: f64 = 1e6;
 
 pub(crate) fn serve(link: &Link) {
-    let shared = Arc::new(Mutex::new(Naps::default()));
+    let naps = link.paces().lock().naps.clone();
     link.serve(PING, move |_, _| {
-        let shared = shared.clone();
-        async move {
-            let mut naps = shared.lock();
-            naps.left = NAPS;
-            if naps.began.is_none() {
-                naps.began = Some(Instant::now());
-                tokio::spawn(take_naps(shared.clone()));
-            }
-            wire::encode(&naps.has_stalled())
-        }
+        let naps = naps.clone();
+        async move { wire::encode(&naps.look().has_stalled) }
     });
 }
 
-async fn take_naps(naps: Arc<Mutex<Naps>>) {
-    loop {
-        sleep(NAP).await;
-        let mut naps = naps.lock();
-        naps.stalled_at = naps.is_overslept().then(Instant::now).or(naps.stalled_at);
-        naps.left -= 1;
-        naps.began = (naps.left > 0).then(Instant::now);
-        if naps.left == 0 {
-            return;
+/// Keeps [`Link::keeps_pace`] up to date for some boxes, by pinging them.
+#[derive(Default)]
+pub struct Watches(BTreeMap<NodeId, AbortOnDropHandle<()>>);
+
+impl Watches {
+    /// From now on, these boxes and no others.
+    pub fn set(&mut self, link: &Link, nodes: &BTreeSet<NodeId>) {
+        self.0.retain(|node, _| nodes.contains(node));
+        let keep_watching = async |link: Link, node| {
+            loop {
+                link.straggles(node).await;
+                sleep(MEMORY / 2).await;
+            }
+        };
+        for &node in nodes {
+            self.0
+                .entry(node)
+                .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(keep_watching(link.clone(), node))));
         }
     }
 }
@@ -86,6 +68,8 @@ pub(crate) struct Paces {
     segments: BTreeMap<Option<SegmentId>, SegmentPace>,
     straggled_at: BTreeMap<NodeId, Instant>,
     watches: BTreeMap<NodeId, WeakShared<BoxFuture<'static, ()>>>,
+    pub records: Records,
+    pub naps: Naps,
 }
 
 #[derive(Default)]
@@ -131,6 +115,14 @@ impl Link {
     /// Up, and not lately found straggling.
     pub fn keeps_pace(&self, node: NodeId) -> bool {
         self.is_up(node) && self.paces().lock().straggled_at.get(&node).is_none_or(|at| at.elapsed() > MEMORY)
+    }
+
+    /// How long `bytes` may take to come from a healthy box, if all of its segment send at once.
+    pub fn transfer_time(&self, node: NodeId, bytes: u64) -> Duration {
+        let (grid, least) = (self.grid(), Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MAX));
+        let senders = grid.segment_of(node).map_or(1, |segment| grid.nodes_on(segment).count());
+        let round_trip = self.pace_around(node, |pace| pace.is_known().then(|| pace.strike_time() / 2));
+        least.max(self.airtime(grid.segment_of(node), bytes) * senders as u32) + round_trip.unwrap_or_default()
     }
 
     fn pace_around<T>(&self, node: NodeId, with: impl FnOnce(&mut SegmentPace) -> T) -> T {

@@ -5,7 +5,6 @@ use xorcast_net::Service;
 pub const PHASE: Service = Service(64);
 pub const TIME: Service = Service(65);
 // 66 is the spool's roll call.
-pub const IS_STALLING: Service = Service(67);
 pub const SLOTS: Service = Service(80);
 pub const REDUNDANCY: Service = Service(81);
 pub const RESULT: Service = Service(82);

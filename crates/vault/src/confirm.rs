@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use xorcast_model::{Cpu, Keeper, NodeId, Object, ObjectId, wire};
-use xorcast_net::{Class, Incarnation, Link};
+use xorcast_net::{Class, Incarnation, Lateness, Link};
 
 use crate::keeper::{reply, serve_typed};
 use crate::shelf::Shelf;
@@ -158,7 +158,7 @@ impl Vault {
             self.is_protected(object, Protection::Copies, is_unconfirmed)
         };
         let restore = async |(part, lost): (usize, BTreeSet<NodeId>)| {
-            lost.iter().for_each(|&node| self.0.peers.hindered(node));
+            lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));
             let restored = self.restore(&objects[part], Protection::Copies, |node| lost.contains(&node)).await?;
             Ok::<_, VaultError>((part, restored))
         };

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::time::{Instant, timeout};
 use xorcast_model::{Digest, NodeId, Object, wire};
-use xorcast_net::Class;
+use xorcast_net::{Class, Lateness};
 
 use crate::keeper::{Ask, Item, Piece, Refusal};
 use crate::pack::{ChunkInfo, Manifest};
@@ -155,7 +155,7 @@ impl<'a> Fetch<'a> {
         let keepers = object.placement.keepers.iter().map(|keeper| keeper.node);
         let sources: Vec<_> = (keepers.chain(vault.has(object.id).then_some(me)).unique())
             .map(|node| {
-                let doubt = (!link.is_up(node), node != me && vault.0.peers.is_doubtful(node));
+                let doubt = (!link.is_up(node), node != me && vault.0.link.has_been_late(node, Lateness::Costly));
                 // One order for all objects, so that concurrent fetches share calls. Each box has its own.
                 (node, doubt, (node != me, !is_near(node), plan::hash(&(me, node))))
             })
@@ -219,7 +219,7 @@ impl<'a> Fetch<'a> {
         let late = expected.flat_map(|expected| expected.extract_if(.., |&node, _| is_late(node)).collect_vec());
         let late: BTreeSet<_> = late.map(|(node, _)| node).collect();
         for &node in &late {
-            self.vault.0.peers.hindered(node);
+            self.vault.0.link.note_late(node, Lateness::Costly);
             self.failures.entry(node).or_insert(Refusal::Silent);
         }
         self.hedges += u32::from(!late.is_empty());
@@ -251,7 +251,7 @@ impl<'a> Fetch<'a> {
         }
         let rebuilt = ready.iter().map(|(.., search)| search).filter(|search| search.whole.is_none());
         let outrun_holders = rebuilt.flat_map(|search| &search.expected).filter(|&(_, &worth)| worth == k);
-        outrun_holders.for_each(|(&node, _)| self.vault.0.peers.hindered(node));
+        outrun_holders.for_each(|(&node, _)| self.vault.0.link.note_late(node, Lateness::Costly));
         let work = move || {
             let (mut found, mut unsettled, mut failures) = (Vec::new(), Vec::new(), BTreeMap::new());
             for (chunk, info, mut search) in ready {

@@ -14,7 +14,6 @@ mod keeper;
 mod lean;
 mod listener;
 mod pack;
-mod peers;
 mod plan;
 mod put;
 mod reader;
@@ -126,7 +125,6 @@ struct Inner {
     link: Link,
     cpu: Cpu,
     shelf: Arc<shelf::Shelf>,
-    peers: peers::Peers,
     listener: listener::Listener,
     asker: Arc<asker::Asker>,
     /// The size of the objects that this box is placing now.
@@ -147,13 +145,12 @@ impl Vault {
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
         let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
-        let (peers, sending_bytes) = Default::default();
+        let sending_bytes = AtomicU64::default();
         let vault = Self(Arc::new(Inner {
             config,
             link,
             cpu,
             shelf,
-            peers,
             listener,
             asker,
             sending_bytes,

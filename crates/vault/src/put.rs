@@ -7,7 +7,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_coding::Layout;
 use xorcast_model::{Cell, Design, Digest, NodeId, Object, ObjectId, Placement, Window};
-use xorcast_net::Class;
+use xorcast_net::{Class, Lateness};
 
 use crate::keeper::Refusal;
 use crate::lean::Copies;
@@ -155,17 +155,18 @@ impl Vault {
 
     /// The boxes that are up, the best first: the trusted, the cell's, those that hear us. Equals take turns.
     pub(crate) fn candidates(&self, cell: &Cell, is_excluded: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let (link, peers, is_near) = (&self.0.link, &self.0.peers, self.is_near());
+        let (link, is_near) = (&self.0.link, self.is_near());
         let grid = link.grid();
         let usable = grid.nodes().filter(|&node| link.is_up(node) && !is_excluded(node));
-        let rank =
-            |&node: &NodeId| (peers.is_doubtful(node), !cell.members.contains(&node), !is_near(node), self.random());
+        let rank = |&node: &NodeId| {
+            (link.has_been_late(node, Lateness::Costly), !cell.members.contains(&node), !is_near(node), self.random())
+        };
         usable.sorted_by_cached_key(rank).collect()
     }
 
     fn choose_for_shards(&self, cell: &Cell, candidates: &[NodeId]) -> Option<(u8, Vec<NodeId>)> {
         let (is_member, is_near) = (|node: &&NodeId| cell.members.contains(node), self.is_near());
-        let trusted = candidates.iter().take_while(|&&node| !self.0.peers.is_doubtful(node)).count();
+        let trusted = candidates.iter().take_while(|&&node| !self.0.link.has_been_late(node, Lateness::Costly)).count();
         [trusted, candidates.len()].into_iter().find_map(|counted| {
             let (counted, doubtful) = candidates.split_at(counted);
             let supply = Supply {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use xorcast_coding::Layout;
 use xorcast_model::{Cell, wire};
-use xorcast_net::{Class, Link};
+use xorcast_net::{Class, Lateness, Link};
 
 use crate::keeper::{reply, serve_typed};
 use crate::{Purpose, SLOTS, Vault, plan};
@@ -29,9 +29,12 @@ pub fn serve(link: &Link) {
 
 impl Vault {
     pub(crate) async fn first_slot(&self, cell: &Cell, purpose: Purpose, chunks: u32) -> u32 {
-        let (link, peers) = (&self.0.link, &self.0.peers);
+        let link = &self.0.link;
         let counted = async {
-            let &counter = cell.members.iter().find(|&&node| link.keeps_pace(node) && peers.deserves_grace(node))?;
+            let &counter = cell
+                .members
+                .iter()
+                .find(|&&node| link.keeps_pace(node) && !link.has_been_late(node, Lateness::Severe))?;
             let call = link.call(counter, SLOTS, Class::Control, wire::encode(&(purpose, chunks)));
             tokio::select! { biased;
                 answer = tokio::time::timeout(WAIT_MAX, call) => reply::<u64>(answer.ok()?).ok(),

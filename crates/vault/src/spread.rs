@@ -12,6 +12,7 @@ use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use tokio::time::{Instant, timeout_at};
 use xorcast_model::{Keeper, NodeId, Object, wire};
+use xorcast_net::Lateness;
 
 use crate::keeper::{KeepChunks, Kept, Refusal, reply};
 use crate::put::{Content, Failures};
@@ -99,11 +100,11 @@ impl<'a> Spread<'a> {
                     self.lagging.clone_from(&self.pending);
                 }
             } else if let Some(targets) = self.top_up() {
-                self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
+                self.lagging.iter().for_each(|&node| self.vault.0.link.note_late(node, Lateness::Costly));
                 self.top_ups += 1;
                 self.send(&targets);
             } else if !self.is_safe(&self.with(&self.pending)) || !self.wait(Self::last_patience, |_| true).await {
-                self.lagging.iter().for_each(|&node| self.vault.0.peers.hindered(node));
+                self.lagging.iter().for_each(|&node| self.vault.0.link.note_late(node, Lateness::Costly));
                 self.failures.extend(self.lagging.iter().map(|&node| (node, Refusal::Silent)));
                 if self.content.protection == Protection::Shards || !self.is_safe(&self.object) {
                     return Err(std::mem::take(&mut self.failures));
@@ -121,12 +122,12 @@ impl<'a> Spread<'a> {
     }
 
     async fn wait_for_members(&mut self) {
-        let (peers, members) = (&self.vault.0.peers, self.object.placement.cell.members.clone());
+        let (link, members) = (&self.vault.0.link, self.object.placement.cell.members.clone());
         let grace = match self.content.is_urgent {
             true => self.urgent_patience(),
             false => (self.started.elapsed() / 2).clamp(GRACE_MIN, GRACE_MAX),
         };
-        let is_awaited = |node: NodeId| members.contains(&node) && peers.deserves_grace(node);
+        let is_awaited = |node: NodeId| members.contains(&node) && !link.has_been_late(node, Lateness::Severe);
         // With s = 0 this box's own pack can make the object safe while its multicast still waits for airtime.
         let patience = |spread: &Self| match (spread.is_queueing(), spread.content.is_urgent) {
             (true, _) => spread.patience(grace),
@@ -136,7 +137,7 @@ impl<'a> Spread<'a> {
         while self.pending.difference(&self.lagging).any(|&node| is_awaited(node))
             && self.wait(patience, is_awaited).await
         {}
-        self.pending.iter().for_each(|&node| peers.missed(node));
+        self.pending.iter().for_each(|&node| link.note_late(node, Lateness::Slight));
     }
 
     fn is_queueing(&self) -> bool {
@@ -246,12 +247,12 @@ impl<'a> Spread<'a> {
                     self.first_answer_time = self.started.elapsed();
                 }
                 if !was_lagging {
-                    self.vault.0.peers.kept_in_time(node);
+                    self.vault.0.link.note_prompt(node);
                 }
             }
             Err(refusal) => {
                 self.failures.insert(node, refusal);
-                self.vault.0.peers.hindered(node);
+                self.vault.0.link.note_late(node, Lateness::Costly);
             }
         }
     }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use xorcast_model::{NodeId, Object, ObjectId, wire};
-use xorcast_net::Class;
+use xorcast_net::{Class, Lateness};
 
 use crate::keeper::{Refusal, reply, serve_typed};
 use crate::lean::Copies;
@@ -112,13 +112,14 @@ impl Vault {
     ) -> Result<Object, VaultError> {
         let (link, placement) = (&self.0.link, &object.placement);
         let keepers = placement.keepers.iter().map(|keeper| keeper.node);
-        let rank =
-            |node: &NodeId| (self.0.peers.is_doubtful(*node), !placement.cell.members.contains(node), self.random());
+        let rank = |node: &NodeId| {
+            (self.0.link.has_been_late(*node, Lateness::Costly), !placement.cell.members.contains(node), self.random())
+        };
         if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
             let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, lost)));
             match timeout(RESTORE_WAIT_MAX, call).await.ok().and_then(|restored| reply(restored).ok()).flatten() {
                 Some(restored) => return restored,
-                None => self.0.peers.hindered(node),
+                None => self.0.link.note_late(node, Lateness::Costly),
             }
         }
         self.restore(object, protection, |node| lost.contains(&node)).await

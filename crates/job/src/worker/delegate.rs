@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join_all};
 use futures::{Stream, StreamExt};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use xorcast_coding::Mask;
 use xorcast_model::{JobError, NodeId};
-use xorcast_net::Class;
+use xorcast_net::{Class, Cohort, Link, Tolerance};
 
 use super::Shared;
 use super::lengths::{self, mask_of};
@@ -19,31 +20,26 @@ use crate::census::Tally;
 use crate::protocol::*;
 
 /// For maps and streams. A member that is left out costs a wave a few percent of its gain.
-const ANSWERING: &[Patience] = &[
-    Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_millis(200) },
-    Patience { awaited_percent: 12, time_percent: 25, grace: Duration::from_millis(200) },
+const ANSWERING: &[Tolerance] = &[
+    Tolerance { awaited_percent: 50, factor: 2.0, grace: Duration::from_millis(200) },
+    Tolerance { awaited_percent: 12, factor: 1.25, grace: Duration::from_millis(200) },
 ];
 /// A sender that is given up on has its share repaired without XOR. That is cheap for a few. For many it would slow the
 /// other senders in turn.
-const SENDING: &[Patience] = &[
-    Patience { awaited_percent: 50, time_percent: 100, grace: Duration::from_secs(3) },
-    Patience { awaited_percent: 15, time_percent: 25, grace: Duration::from_millis(400) },
-    Patience { awaited_percent: 9, time_percent: 5, grace: Duration::from_millis(200) },
+const SENDING: &[Tolerance] = &[
+    Tolerance { awaited_percent: 50, factor: 2.0, grace: Duration::from_secs(3) },
+    Tolerance { awaited_percent: 15, factor: 1.25, grace: Duration::from_millis(400) },
+    Tolerance { awaited_percent: 9, factor: 1.05, grace: Duration::from_millis(200) },
 ];
+/// While answers come more often than this, the last members need no pings.
+const WATCH_DELAY: Duration = Duration::from_millis(20);
 const DELIVERY_TIME_MAX: Duration = Duration::from_secs(5);
-
-/// Once no more than this share of the members is awaited, they get this share of the time so far, and the grace.
-struct Patience {
-    awaited_percent: usize,
-    time_percent: u32,
-    grace: Duration,
-}
 
 pub async fn prepare_cell(worker: Arc<Shared>, PrepareCell(request): PrepareCell) -> Outcome<Prepared> {
     let stage = worker.prepared_stage(&request)?.ok_or_else(|| Failure::of_box("the stage is not known here"))?;
-    let outline = stage.outline(request.cell);
-    let asked = multicall(&worker.env.link, &outline.nodes(request.usable), request.class(), &request);
-    let (answers, excuse) = answers_in_time(outline, request.usable, asked, ANSWERING).await?;
+    let (link, outline) = (&worker.env.link, stage.outline(request.cell));
+    let asked = multicall(link, &outline.nodes(request.usable), request.class(), &request);
+    let (answers, excuse) = answers_in_time(link, outline, request.usable, asked, ANSWERING).await?;
 
     let (mut tally, mut prepared) = (Tally::default(), Prepared { excuse, ..Default::default() });
     for answer in answers.into_values() {
@@ -61,13 +57,13 @@ pub async fn begin_wave(worker: Arc<Shared>, BeginWave(order): BeginWave) -> Out
     let (outline, batches) = (stage.outline(order.cell), stage.batches(order.cell));
     let invited = order.usable[usize::from(order.cell)];
     let opening = multicall(link, &outline.nodes(invited), Class::Control, &order);
-    let (offers, excuse) = answers_in_time(outline, invited, opening, ANSWERING).await?;
+    let (offers, excuse) = answers_in_time(link, outline, invited, opening, ANSWERING).await?;
     let lengths = match lengths::assemble(batches, &order, &offers) {
         Some(lengths) => lengths,
         None => {
             let offering = mask_of(&offers);
             let asked = multicall(link, &outline.nodes(offering), Class::Control, &AllLengths(order.id));
-            lengths::agree(batches, &order.tasks, answers_in_time(outline, offering, asked, ANSWERING).await?.0)
+            lengths::agree(batches, &order.tasks, answers_in_time(link, outline, offering, asked, ANSWERING).await?.0)
         }
     };
     let ready = lengths.ready;
@@ -105,7 +101,7 @@ pub async fn end_wave(worker: Arc<Shared>, request: EndWave) -> Outcome<Drained>
 async fn drain_and_close(stage: &StageState, request: EndWave) -> Outcome<Drained> {
     let (link, outline) = (&stage.env.link, stage.outline(request.cell));
     let draining = multicall(link, &outline.nodes(request.senders), Class::Control, &Drain(request.wave));
-    let (has_part, _) = answers_in_time(outline, request.senders, draining, SENDING).await?;
+    let (has_part, _) = answers_in_time(link, outline, request.senders, draining, SENDING).await?;
     let members =
         |answer| has_part.iter().filter(|&(_, &given)| given == answer).fold(0, |mask, (member, _)| mask | 1 << member);
     let (absent, lagging): (Mask, Mask) = (members(false), request.senders & !members(false) & !members(true));
@@ -115,34 +111,43 @@ async fn drain_and_close(stage: &StageState, request: EndWave) -> Outcome<Draine
     Ok(Drained { absent, lagging })
 }
 
-/// Takes answers until all have come or the rest lag too far behind their peers. Also gives the commonest failure.
+/// Takes answers until all have come, or the rest lag their peers or straggle. Also gives the commonest failure.
 async fn answers_in_time<T>(
+    link: &Link,
     outline: &CellOutline,
     asked: Mask,
     mut replies: impl Stream<Item = (NodeId, Outcome<T>)> + Unpin,
-    patience: &[Patience],
+    tolerances: &[Tolerance],
 ) -> Outcome<(BTreeMap<u8, T>, Option<String>)> {
     let (began, mut excuses) = (Instant::now(), BTreeMap::<String, usize>::new());
-    let (mut answers, mut awaited, mut deadline) = (BTreeMap::new(), asked.count_ones() as usize, None);
+    let (mut answers, mut awaited, mut cohort) = (BTreeMap::new(), asked, Cohort::new(asked.count_ones() as usize));
     loop {
-        let reply = match deadline {
-            Some(deadline) => timeout_at(deadline, replies.next()).await.ok().flatten(),
-            None => replies.next().await,
+        let out_of_time = OptionFuture::from(cohort.allowance(0, tolerances).map(|it| sleep_until(began + it)));
+        let all_straggle = async {
+            sleep(WATCH_DELAY).await;
+            join_all(outline.nodes(awaited).into_iter().map(|node| link.straggles(node))).await
+        };
+        let reply = tokio::select! { biased;
+            reply = replies.next() => reply,
+            Some(()) = out_of_time => None,
+            _ = all_straggle, if cohort.has_few_left() && !answers.is_empty() => None,
         };
         let Some((node, reply)) = reply else {
             return Ok((answers, excuses.into_iter().max_by_key(|&(_, count)| count).map(|(excuse, _)| excuse)));
         };
-        awaited -= 1;
+        let member = outline.member(node).expect("only members were asked");
+        awaited &= !(1 << member);
         match reply {
-            Ok(answer) => drop(answers.insert(outline.member(node).expect("only members were asked"), answer)),
+            Ok(answer) => {
+                answers.insert(member, answer);
+                cohort.finish(began.elapsed(), 0);
+            }
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
             Err(Failure::Box(reason) | Failure::Job(JobError::Unavailable { reason, .. })) => {
                 tracing::debug!(%node, reason, "a member is left out");
                 *excuses.entry(reason).or_default() += 1;
+                cohort.leave();
             }
         }
-        let applies = |rule: &&Patience| awaited * 100 <= (answers.len() + awaited) * rule.awaited_percent;
-        let due = |rule: &Patience| Instant::now() + began.elapsed() * rule.time_percent / 100 + rule.grace;
-        deadline = patience.iter().filter(applies).map(due).chain(deadline).min();
     }
 }

@@ -37,8 +37,6 @@ const CROWDED_PATIENCE_FACTOR: u32 = 16;
 /// Rebuilding from shards takes longer, and asking twice doubles its airtime. This is for one member's share of the
 /// batches. Where files were placed while boxes were away, most members are the last holder of a batch or two.
 const PATIENCE_BEFORE_REBUILDING: Duration = Duration::from_secs(4);
-/// A page takes at least its bytes at this speed before it counts as stuck.
-const SLOWEST_BYTES_PER_S: f64 = 1e6;
 /// Enough for one round trip to ask some twenty cells, so that all stragglers are found at the same time.
 const URGENT_PULLS_MAX: usize = 160;
 const COUNT_INTERVAL: Duration = Duration::from_millis(15);
@@ -275,7 +273,7 @@ impl<'a> Gatherer<'a> {
             self.wanted.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
         let carrying = if Some(cell) == self.wanted.own_cell || self.wanted.is_large() { expected_bytes } else { 0.0 };
         let base = PATIENCE.max(PATIENCE_BEFORE_REBUILDING.mul_f64(shares.min(1.0)));
-        (base + Duration::from_secs_f64(carrying / SLOWEST_BYTES_PER_S)) * (1 << tried.len().min(6))
+        (base + self.stage.env.link.transfer_time(server, carrying as u64)) * (1 << tried.len().min(6))
     }
 
     fn note_page(&self) {

@@ -32,10 +32,11 @@ const INLINE_BYTES_MAX: u64 = 32 << 10;
 const STORED_AT_ONCE_DIVISOR: u64 = 16;
 const REPORT_TRIES: u32 = 5;
 const REPORT_PAUSE: Duration = Duration::from_millis(300);
-/// When no repair has come for this long, beyond the awaited bytes at the slowest speed, other holders are asked. It
+/// When no repair has come for this long, beyond the time for the awaited bytes, other holders are asked. It
 /// doubles with each round. After the last, whole streams are pulled.
 const REPAIR_PATIENCE: Duration = Duration::from_millis(400);
-const SLOWEST_REPAIR_BYTES_PER_S: f64 = 400e3;
+/// Repairs share the air with the next wave.
+const REPAIR_TRANSFER_FACTOR: f64 = 2.5;
 const REPAIR_ROUNDS: u32 = 3;
 
 pub async fn run(
@@ -171,7 +172,8 @@ async fn repair(stage: &StageState, order: &WaveOrder, task: &TaskOrder, receive
     let mut repaired_bytes = 0;
     loop {
         let awaited_bytes: usize = by_holder.values().map(|gaps| bytes_of(gaps)).sum();
-        let patience = REPAIR_PATIENCE + Duration::from_secs_f64(awaited_bytes as f64 / SLOWEST_REPAIR_BYTES_PER_S);
+        let patience =
+            REPAIR_PATIENCE + link.transfer_time(link.id(), awaited_bytes as u64).mul_f64(REPAIR_TRANSFER_FACTOR);
         let Ok(Some((holder, reply))) = timeout(patience * (1 << round), replies.next()).await else { break };
         if let Some(mut pieces) = reply.ok().filter(|pieces| pieces.len() == bytes_of(&by_holder[&holder])) {
             repaired_bytes += pieces.len() as u64;

@@ -12,9 +12,8 @@ use std::time::Duration;
 use xorcast_coding::Mask;
 use xorcast_model::engine::TokenRange;
 use xorcast_model::{JobError, NodeId, OutputPart, Shuffle};
-use xorcast_net::Incarnation;
+use xorcast_net::{Incarnation, Lateness};
 
-use super::bench::Offence;
 use super::pace::Pace;
 use super::storing::Storing;
 use super::waves::{CellRun, Wave};
@@ -26,14 +25,20 @@ use crate::protocol::*;
 /// The attempt fails when one bucket has gathered this much blame. One box's fault weighs 1.
 const BLAME_MAX: u32 = 40;
 const BLAME_FOR_MISSING_DATA: u32 = 14;
+/// With more, the grid is overloaded, and pings would only add to that.
+const AVOIDED_WATCHED_MAX: usize = 32;
 
 /// What is known of the boxes right now. It decides only how long the stage takes.
 pub trait Peers {
     fn is_up(&self, node: NodeId) -> bool;
+    /// As far as pings show, which go only to the boxes that are [watched](Action::Watch).
+    fn keeps_pace(&self, node: NodeId) -> bool;
     /// It has lately been late, so work should go to others.
     fn is_avoided(&self, node: NodeId) -> bool;
     fn incarnation(&self, node: NodeId) -> Option<Incarnation>;
     fn airtime(&self, node: NodeId, bytes: u64) -> Duration;
+    /// The same, with all of its segment sending at once.
+    fn transfer_time(&self, node: NodeId, bytes: u64) -> Duration;
 }
 
 #[derive(Clone, Copy)]
@@ -91,7 +96,9 @@ pub enum Action {
     /// Answer no earlier [`Action::Store`].
     AbandonStores,
     /// [`Peers`] must know of it by the next call.
-    Suspect(NodeId, Offence),
+    NoteLate(NodeId, Lateness),
+    /// Ping these boxes, and no others.
+    Watch(BTreeSet<NodeId>),
     // The rest are for the job's timeline.
     Enter(Phase),
     Note {
@@ -210,13 +217,20 @@ impl Machine {
         let idle = self.idle_cells();
         let late: BTreeSet<_> = (self.ledger.running())
             .filter(|task| !task.is_hedged)
-            .filter(|task| self.pace.is_late(task, idle[usize::from(task.cell)], || self.ledger.hedges(task.id), now))
+            .filter(|task| {
+                self.pace.is_late(task, idle[usize::from(task.cell)], || self.ledger.hedges(task.id), now, peers)
+            })
             .map(|task| task.id.node)
             .collect();
-        self.suspect(late.iter().copied(), Offence::Slow);
+        self.note_late(late.iter().copied(), Lateness::Severe);
         let hedged = late.iter().map(|&node| self.ledger.hedge(node)).sum();
         self.note_moved("straggler", late, hedged);
         self.actions.extend(self.pace.due_probes(now, peers).into_iter().map(Action::Probe));
+        // A box that is avoided is watched too, so that it does not come back for the last wave while it is still slow.
+        let members = self.cells.iter().flat_map(|cell| &cell.outline.cell.members).copied();
+        let avoided = members.filter(|&node| peers.is_up(node) && peers.is_avoided(node));
+        self.actions
+            .push_back(Action::Watch(self.pace.last_boxes().chain(avoided.take(AVOIDED_WATCHED_MAX)).collect()));
         Ok(())
     }
 
@@ -233,7 +247,7 @@ impl Machine {
     fn on_task_failed(&mut self, task: TaskId, failure: Failure) -> Outcome<()> {
         self.note("task_failed", vec![task.node], failure.clone().into_job_error(task.node).to_string());
         if matches!(failure, Failure::Box(_)) {
-            self.suspect([task.node], Offence::Slow);
+            self.note_late([task.node], Lateness::Severe);
         }
         self.fail(task, failure)
     }
@@ -259,7 +273,7 @@ impl Machine {
         let Some((blame, error)) = worst else { return Ok(()) };
         (self.state, self.may_begin_waves) = (State::Reducing, true);
         self.actions.push_back(Action::AbandonStores);
-        self.suspect(nodes.iter().copied(), Offence::Slow);
+        self.note_late(nodes.iter().copied(), Lateness::Severe);
         self.note_moved("result_lost", nodes, lost);
         self.storing_blame += blame;
         if self.storing_blame >= BLAME_MAX { Err(Failure::Job(error)) } else { Ok(()) }
@@ -273,8 +287,8 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn suspect(&mut self, nodes: impl IntoIterator<Item = NodeId>, offence: Offence) {
-        self.actions.extend(nodes.into_iter().map(|node| Action::Suspect(node, offence)));
+    pub(super) fn note_late(&mut self, nodes: impl IntoIterator<Item = NodeId>, lateness: Lateness) {
+        self.actions.extend(nodes.into_iter().map(|node| Action::NoteLate(node, lateness)));
     }
 
     pub(super) fn note(&mut self, kind: &'static str, nodes: Vec<NodeId>, detail: String) {

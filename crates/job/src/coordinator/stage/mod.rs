@@ -1,6 +1,5 @@
 //! Runs a stage until every token has a result. `machine` makes all the decisions, and this file carries them out.
 
-mod bench;
 mod machine;
 mod pace;
 mod storing;
@@ -17,9 +16,8 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use xorcast_model::engine::{StageInfo, TokenRange};
 use xorcast_model::{NodeId, Scratch};
-use xorcast_net::{Class, Incarnation, Link};
+use xorcast_net::{Class, Incarnation, Lateness, Link, Watches};
 
-use self::bench::{Bench, Offence};
 use self::machine::{Action, Event, Finished, Machine, Peers, Settings};
 use self::waves::reducers;
 use super::ledger::{Kept, TaskId};
@@ -55,11 +53,12 @@ pub async fn run(
     let prepared = prepare(link, stage, &outlined, true).await?;
 
     timeline.enter(Phase::Plan);
-    let (mut bench, mut left_out) = (Bench::default(), Vec::new());
+    let mut left_out = Vec::new();
     for (outline, prepared) in outlined.cells.iter().zip(&prepared) {
+        outline.nodes(prepared.ready).into_iter().for_each(|node| link.note_prompt(node));
         left_out.extend(outline.nodes(outline.members_where(|_| true) & !prepared.ready));
     }
-    left_out.iter().for_each(|&node| bench.add(node, Offence::Uncounted, Instant::now()));
+    left_out.iter().filter(|&&node| link.is_up(node)).for_each(|&node| link.note_late(node, Lateness::Slight));
     let batches: Vec<_> = outlined.cells.iter().map(Batches::of).collect();
     let ready: Vec<_> = prepared.iter().map(|cell| cell.ready).collect();
     let reducers: Vec<_> = ready.iter().zip(&batches).map(|(&ready, it)| reducers(it, ready).count_ones()).collect();
@@ -82,12 +81,18 @@ pub async fn run(
     let attempt = worker.registry.next_attempt(link, stage.key);
     let settings = Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output };
     let mut machine = Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger);
-    let mut driver =
-        Driver { worker, settings, timeline, bench, calls: Default::default(), stores: Default::default() };
+    let mut driver = Driver {
+        worker,
+        settings,
+        timeline,
+        watches: Watches::default(),
+        calls: Default::default(),
+        stores: Default::default(),
+    };
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        while let Some(action) = machine.poll(began.elapsed(), &driver)? {
+        while let Some(action) = machine.poll(began.elapsed(), link)? {
             driver.carry_out(action);
         }
         if machine.is_done() {
@@ -102,7 +107,7 @@ pub async fn run(
             Some(event) = driver.stores.next() => event,
             _ = ticks.tick() => Event::Tick,
         };
-        machine.handle(event, began.elapsed(), &driver)?;
+        machine.handle(event, began.elapsed(), link)?;
     }
 }
 
@@ -118,7 +123,7 @@ struct Driver<'a, 'j> {
     worker: &'a Shared,
     settings: Settings,
     timeline: &'a mut Timeline<'j>,
-    bench: Bench,
+    watches: Watches,
     calls: FuturesUnordered<BoxFuture<'static, Event>>,
     stores: FuturesUnordered<BoxFuture<'static, Event>>,
 }
@@ -145,7 +150,8 @@ impl Driver<'_, '_> {
                 self.stores.push(store.map(move |outcome| Event::Stored { part, outcome }).boxed());
             }
             Action::AbandonStores => self.stores.clear(),
-            Action::Suspect(node, offence) => self.bench.add(node, offence, Instant::now()),
+            Action::NoteLate(node, lateness) => self.worker.env.link.note_late(node, lateness),
+            Action::Watch(nodes) => self.watches.set(&self.worker.env.link, &nodes),
             Action::Enter(phase) => self.timeline.enter(phase),
             Action::Note { kind, nodes, detail } => self.timeline.note(kind, nodes, detail),
             Action::Count(name, count) => self.timeline.count(name, count),
@@ -163,22 +169,29 @@ impl Driver<'_, '_> {
     }
 }
 
-impl Peers for Driver<'_, '_> {
+impl Peers for Link {
     fn is_up(&self, node: NodeId) -> bool {
-        self.worker.env.link.is_up(node)
+        self.is_up(node)
+    }
+
+    fn keeps_pace(&self, node: NodeId) -> bool {
+        self.keeps_pace(node)
     }
 
     fn is_avoided(&self, node: NodeId) -> bool {
-        self.bench.has(node, Instant::now())
+        self.is_avoided(node)
     }
 
     fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
-        self.worker.env.link.incarnation(node)
+        self.incarnation(node)
     }
 
     fn airtime(&self, node: NodeId, bytes: u64) -> Duration {
-        let link = &self.worker.env.link;
-        link.airtime(link.grid().segment_of(node), bytes)
+        self.airtime(self.grid().segment_of(node), bytes)
+    }
+
+    fn transfer_time(&self, node: NodeId, bytes: u64) -> Duration {
+        self.transfer_time(node, bytes)
     }
 }
 

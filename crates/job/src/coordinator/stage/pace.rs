@@ -3,18 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use xorcast_net::Incarnation;
+use xorcast_model::NodeId;
+use xorcast_net::{Cohort, Incarnation, Tolerance};
 
 use super::machine::Peers;
 use crate::coordinator::ledger::{Running, TaskId};
 
-/// A task is late when it has taken so many times as long as its peers for its size, and this much more.
-const LATENESS: (f64, Duration) = (2.0, Duration::from_millis(800));
-/// In an idle cell a second copy costs nothing, so it is made sooner.
-const IDLE_LATENESS: (f64, Duration) = (1.25, Duration::from_millis(250));
-/// With no finished peer to compare with, a task is late after this, beyond its bytes at the slowest speed.
-const LONE_LATENESS: Duration = Duration::from_secs(3);
-const SLOWEST_BYTES_PER_S: f64 = 500e3;
+/// Many late tasks are more likely waiting for one faulty source than slow themselves.
+const FOR_MANY: Tolerance = Tolerance { awaited_percent: 50, factor: 6.0, grace: Duration::from_millis(2_400) };
+const FOR_FEW: Tolerance = Tolerance { awaited_percent: 20, factor: 1.5, grace: Duration::from_millis(800) };
+/// In an idle cell a hedge costs nothing, so it is made sooner.
+const FOR_MANY_IF_IDLE: Tolerance = Tolerance { factor: 3.75, grace: Duration::from_millis(750), ..FOR_MANY };
+const FOR_FEW_IF_IDLE: Tolerance = Tolerance { factor: 1.1, grace: Duration::from_millis(250), ..FOR_FEW };
+/// With no peer to compare with, a task is late after this, beyond the time for its bytes.
+const LONE_GRACE: Duration = Duration::from_secs(3);
+const PEERS_MIN: usize = 3;
 /// Each hedge of a bucket multiplies the time allowed, so work that is slow everywhere still ends.
 const BACK_OFF: u32 = 3;
 /// A task that has not reported for this long is asked whether it still exists.
@@ -37,15 +40,13 @@ struct Task {
 struct Wave {
     /// Only a task's own speed counts from then on.
     closed_at: Option<Duration>,
-    tasks: usize,
-    /// The time from the close to its report, and its bytes, for each finished task.
-    finished: Vec<(Duration, u64)>,
+    tasks: Cohort,
 }
 
 impl Pace {
     pub fn start(&mut self, id: TaskId, bytes: u64, incarnation: Option<Incarnation>) {
         self.running.insert(id, Task { bytes, incarnation, probed_at: Duration::ZERO });
-        self.waves.entry(id.wave).or_default().tasks += 1;
+        self.waves.entry(id.wave).or_default().tasks.join();
     }
 
     pub fn close_wave(&mut self, wave: u32, now: Duration) {
@@ -54,22 +55,46 @@ impl Pace {
 
     pub fn finish(&mut self, id: TaskId, now: Duration) {
         if let Some((task, wave)) = self.running.remove(&id).zip(self.waves.get_mut(&id.wave)) {
-            wave.finished.push((now - wave.closed_at.unwrap_or(now), task.bytes));
+            wave.tasks.finish(now - wave.closed_at.unwrap_or(now), task.bytes);
         }
     }
 
     /// The task will give no result, and says nothing about the others.
     pub fn forget(&mut self, id: TaskId) {
         if let Some((_, wave)) = self.running.remove(&id).zip(self.waves.get_mut(&id.wave)) {
-            wave.tasks -= 1;
+            wave.tasks.leave();
         }
     }
 
-    pub fn is_late(&self, task: &Running, is_idle: bool, hedges: impl Fn() -> u32, now: Duration) -> bool {
-        let (wave, lateness) = (&self.waves[&task.id.wave], if is_idle { IDLE_LATENESS } else { LATENESS });
-        let lag = now - wave.closed_at.unwrap_or(now);
-        lag > lateness.1
-            && wave.allowance(task.bytes, lateness).is_some_and(|it| lag > it * BACK_OFF.pow(hedges().min(12)))
+    /// `hedges` gives how often the task's buckets have been hedged before.
+    pub fn is_late(
+        &self,
+        task: &Running,
+        is_idle: bool,
+        hedges: impl Fn() -> u32,
+        now: Duration,
+        peers: &impl Peers,
+    ) -> bool {
+        let Wave { closed_at: Some(closed_at), tasks } = &self.waves[&task.id.wave] else { return false };
+        let [for_many, mut for_few] = if is_idle { [FOR_MANY_IF_IDLE, FOR_FEW_IF_IDLE] } else { [FOR_MANY, FOR_FEW] };
+        // One is few, however small the wave.
+        for_few.awaited_percent = for_few.awaited_percent.max(100_usize.div_ceil(tasks.size()));
+        let by_peers = |bytes| tasks.allowance(bytes, &[for_many, for_few]);
+        let alone = || LONE_GRACE + peers.transfer_time(task.id.node, task.bytes) * 2;
+        let allowance = match by_peers(task.bytes).zip(by_peers(0)) {
+            // Next to much smaller tasks, whose time is mostly fixed cost, the ratio of sizes says little.
+            Some((scaled, unscaled)) => Some(scaled.min(unscaled + alone())),
+            None => (tasks.size() < PEERS_MIN).then(alone),
+        };
+        let straggles = tasks.has_few_left() && !peers.keeps_pace(task.id.node) && hedges() == 0;
+        let lag = now - *closed_at;
+        straggles || allowance.is_some_and(|it| lag > it && lag > it * BACK_OFF.pow(hedges().min(12)))
+    }
+
+    /// Those with the last few tasks of a wave.
+    pub fn last_boxes(&self) -> impl Iterator<Item = NodeId> {
+        let is_last = |wave: &Wave| wave.closed_at.is_some() && wave.tasks.has_few_left();
+        self.running.keys().filter(move |id| is_last(&self.waves[&id.wave])).map(|id| id.node)
     }
 
     /// A probe finds a task that was lost with a restart, or whose report was.
@@ -86,33 +111,4 @@ impl Pace {
         }
         due
     }
-}
-
-impl Wave {
-    /// `None` while most of the tasks are unfinished: then the work is slow, not the box.
-    fn allowance(&self, bytes: u64, (factor, grace): (f64, Duration)) -> Option<Duration> {
-        const PEERS_MIN: usize = 3;
-        if self.finished.len() * 2 >= self.tasks {
-            let lag = median(self.finished.iter().map(|&(lag, _)| lag))?;
-            let peer_bytes = median(self.finished.iter().map(|&(_, bytes)| bytes))?;
-            let by_peers = lag.mul_f64(factor * (bytes as f64 / peer_bytes.max(1) as f64).max(1.0)) + grace;
-            // Next to much smaller tasks, whose time is mostly fixed cost, the ratio says little.
-            let allowance = by_peers.min(lag * 2 + lone_allowance(bytes));
-            // Many late tasks are more likely waiting for one faulty source than slow themselves.
-            let unfinished = self.tasks - self.finished.len();
-            return Some(if unfinished > 1 && unfinished * 5 > self.tasks { allowance * 3 } else { allowance });
-        }
-        (self.tasks < PEERS_MIN).then(|| lone_allowance(bytes))
-    }
-}
-
-fn lone_allowance(bytes: u64) -> Duration {
-    LONE_LATENESS + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
-}
-
-fn median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values: Vec<_> = values.collect();
-    values.sort_unstable();
-    let middle = values.len() / 2;
-    values.into_iter().nth(middle)
 }

@@ -21,12 +21,22 @@ const BUCKET_BYTES: u64 = 30_000;
 struct Boxes {
     down: BTreeSet<NodeId>,
     avoided: BTreeSet<NodeId>,
+    stalling: BTreeSet<NodeId>,
+    watched: BTreeSet<NodeId>,
     restarted: BTreeSet<NodeId>,
 }
 
 impl Peers for Boxes {
     fn is_up(&self, node: NodeId) -> bool {
         !self.down.contains(&node)
+    }
+
+    fn keeps_pace(&self, node: NodeId) -> bool {
+        !(self.stalling.contains(&node) && self.watched.contains(&node))
+    }
+
+    fn transfer_time(&self, _: NodeId, _: u64) -> Duration {
+        Duration::ZERO
     }
 
     fn is_avoided(&self, node: NodeId) -> bool {
@@ -80,7 +90,8 @@ impl Rig {
     fn poll(&mut self) -> Outcome<()> {
         while let Some(action) = self.machine.poll(self.now, &self.boxes)? {
             match &action {
-                Action::Suspect(node, _) => _ = self.boxes.avoided.insert(*node),
+                Action::NoteLate(node, _) => _ = self.boxes.avoided.insert(*node),
+                Action::Watch(nodes) => self.boxes.watched.clone_from(nodes),
                 Action::BeginWave(_, order) => {
                     let id = |it: &TaskOrder| task(order.id.number, it.member.into());
                     self.ranges.extend(order.tasks.iter().map(|it| (id(it), it.ranges.clone())));
@@ -198,6 +209,17 @@ fn a_task_that_lags_its_peers_is_hedged_and_the_loser_is_cancelled() {
         rig.finish(loser);
         assert_eq!(rig.machine.into_results().len(), 8);
     }
+}
+
+#[test]
+fn only_the_last_boxes_are_pinged_and_one_that_stalls_is_hedged_before_its_time_is_up() {
+    let mut rig = Rig::shuffled();
+    rig.boxes.stalling.insert(NodeId(5));
+    assert!(rig.tick_at(100).is_empty() && rig.boxes.watched.is_empty());
+    rig.finish_all_but(5);
+    assert!(rig.tick_at(101).is_empty() && rig.boxes.watched == [NodeId(5)].into());
+    let calls = rig.tick_at(102);
+    rig.heir(&calls, task(0, 5));
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use xorcast_coding::{Mask, members_of};
 use xorcast_model::{JobError, NodeId};
+use xorcast_net::Lateness;
 
-use super::bench::Offence;
 use super::machine::{Action, Machine, Peers, Settings};
 use crate::batches::{Batches, CellOutline};
 use crate::coordinator::deal;
@@ -25,6 +25,8 @@ const LATE_ALONE_MAX: usize = 2;
 pub struct CellRun {
     pub outline: CellOutline,
     batches: Batches,
+    /// The members that were in time with their counts. The first waves do not wait for the others.
+    ready: Mask,
     quota: u64,
     has_had_wave: bool,
     has_fallen_back: bool,
@@ -33,7 +35,7 @@ pub struct CellRun {
 impl CellRun {
     pub fn new(outline: CellOutline, batches: Batches, ready: Mask, bytes: u64) -> Self {
         let quota = deal::quota(&batches, bytes / u64::from(reducers(&batches, ready).count_ones().max(1)));
-        Self { outline, batches, quota, has_had_wave: false, has_fallen_back: false }
+        Self { outline, batches, ready, quota, has_had_wave: false, has_fallen_back: false }
     }
 }
 
@@ -76,9 +78,12 @@ impl Machine {
     /// The members of each cell that are up and not avoided. If that leaves none at all, those that are up.
     fn usable(&self, peers: &impl Peers) -> Vec<Mask> {
         let members = |is_chosen: &dyn Fn(NodeId) -> bool| {
-            self.cells.iter().map(|cell| cell.outline.members_where(is_chosen)).collect()
+            self.cells.iter().map(|cell| cell.outline.members_where(is_chosen)).collect::<Vec<_>>()
         };
-        let fit: Vec<_> = members(&|node| peers.is_up(node) && !peers.is_avoided(node));
+        let mut fit = members(&|node| peers.is_up(node) && !peers.is_avoided(node));
+        if self.next_wave == 0 {
+            fit.iter_mut().zip(&self.cells).for_each(|(fit, cell)| *fit &= cell.ready);
+        }
         if fit.iter().any(|&mask| mask != 0) { fit } else { members(&|node| peers.is_up(node)) }
     }
 
@@ -155,7 +160,7 @@ impl Machine {
             Ok(summary) => (self.take_summary(cell, number, invited, delegate, summary)?, [vec![delegate], others]),
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
             Err(_) => {
-                self.suspect([delegate], Offence::Late);
+                self.note_late([delegate], Lateness::Costly);
                 (invited, [others, vec![delegate]])
             }
         };
@@ -179,7 +184,7 @@ impl Machine {
             let detail = "multicast does not arrive, so packets go by unicast and XOR saves nothing";
             self.note("fallback", vec![delegate], detail.to_owned());
         }
-        let (late, Load { sent_bytes, delivered_bytes }) = (self.suspect_members(cell, invited & !ready), load);
+        let (late, Load { sent_bytes, delivered_bytes }) = (self.note_left_behind(cell, invited & !ready), load);
         self.actions.push_back(Action::CountWave(load));
         self.note("wave", late, format!("cell {cell}, wave {wave}: {sent_bytes} bytes deliver {delivered_bytes}"));
         self.fail_absent(cell, wave, invited & !ready, excuse).map(|()| ready)
@@ -187,16 +192,19 @@ impl Machine {
 
     pub(super) fn on_wave_ended(&mut self, number: u32, drained: Drained, now: Duration) -> Outcome<()> {
         let Some(Wave { cell, .. }) = self.waves.remove(&number) else { return Ok(()) };
-        let lagging = self.suspect_members(cell, drained.lagging);
+        let lagging = self.note_left_behind(cell, drained.lagging);
         self.pace.close_wave(number, now);
         self.note("wave_end", lagging, format!("cell {cell}, wave {number}"));
         self.fail_absent(cell, number, drained.absent, None)
     }
 
     /// A wave went on without these.
-    fn suspect_members(&mut self, cell: u16, members: Mask) -> Vec<NodeId> {
+    fn note_left_behind(&mut self, cell: u16, members: Mask) -> Vec<NodeId> {
         let nodes = self.cells[usize::from(cell)].outline.nodes(members);
-        self.suspect(nodes.iter().copied(), if nodes.len() <= LATE_ALONE_MAX { Offence::Slow } else { Offence::Late });
+        self.note_late(
+            nodes.iter().copied(),
+            if nodes.len() <= LATE_ALONE_MAX { Lateness::Severe } else { Lateness::Costly },
+        );
         nodes
     }
 
