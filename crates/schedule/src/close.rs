@@ -30,7 +30,7 @@ pub(crate) fn nearness(
     RankedSchedule { name, schedule, reach, .. }: &RankedSchedule,
     now_unix_ms: i64,
 ) -> Nearness {
-    // It waits for other schedules' jobs, and must not keep them from running.
+    // A schedule that reads results waits for other schedules' jobs, so it must not suspend them.
     if !reach.results.is_empty() {
         return Nearness::Far;
     }

@@ -184,7 +184,7 @@ impl Outlook<'_> {
         let ClosedWindow { of: RankedSchedule { name, schedule, .. }, window, ref history, .. } = *closed;
         let (query, windows) = (history.query()?, BTreeSet::from([window]));
         let range = query.range.as_ref();
-        // What it looks back on does not make a window's result.
+        // Input in the lookback alone is no reason to run a window.
         let own = window..span(window, range).end;
         let input =
             Vec::from_iter(query.tables.iter().filter_map(|it| Some((it, self.state.input_change(it, own.clone())?))));
@@ -209,7 +209,7 @@ impl Outlook<'_> {
             rows => rows != Some(0),
         };
         let would_be_a_result = match self.state.result_among(&history.jobs, false) {
-            // It must be able to read all that the last one could.
+            // A rerun must not lack input that the last result had.
             Some(result) => gaps.expired.is_empty() && leave_out.is_subset(&result.pin.gaps.left_out),
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
         };
@@ -296,8 +296,8 @@ impl Outlook<'_> {
         (is_far_better || self.has_passed(last.submitted.unix_ms, delay_ms)).then_some(Reason::Refresh)
     }
 
-    /// Those that are up, and owe a receipt or files that one names and that they have not refused. Each comes with the
-    /// number of such files.
+    /// The boxes that are up and still owe a receipt, or files that their receipts name. Each comes with the number of those
+    /// files, not counting refused ones.
     fn owing_boxes(&self, window: Window, gaps: &Gaps) -> BTreeMap<NodeId, u32> {
         let mut boxes = BTreeMap::new();
         let own = gaps.shortfalls.iter().filter(|it| it.window >= window).flat_map(|it| &it.sources);
@@ -311,7 +311,7 @@ impl Outlook<'_> {
         boxes
     }
 
-    /// Whether a result that it lacks has a running job, or may yet get one within its own schedule's grace.
+    /// Whether another schedule's result that this window needs has a running job, or may yet get one within its own schedule's grace.
     fn expects_results(&self, window: Window, gaps: &Gaps, grace_end_unix_ms: i64) -> bool {
         gaps.results.iter().filter_map(|(table, it)| Some((schedule_behind(table)?, it))).any(|(source, it)| {
             let grace_ms = self.state.schedules().get(source).map_or(0, |it| i64::from(it.grace_ms));
@@ -353,7 +353,7 @@ impl Outlook<'_> {
         }
     }
 
-    /// A time that is still to come was noted by a wrong clock, and is not waited for.
+    /// A start that lies in the future was noted by a wrong clock, so its delay counts as over.
     fn has_passed(&self, since_unix_ms: i64, delay_ms: i64) -> bool {
         self.now_unix_ms.abs_diff(since_unix_ms) >= delay_ms.max(0).unsigned_abs()
     }

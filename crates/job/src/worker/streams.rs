@@ -60,7 +60,7 @@ struct Cutter {
 }
 
 impl Cutter {
-    /// Maps what the streams, each a task and a batch, need. Gives the work of cutting them.
+    /// Maps the batches behind these streams, and gives a closure that cuts the streams from the output.
     async fn map(self: Arc<Self>, streams: Vec<(usize, u32)>) -> Outcome<impl FnOnce() -> Outcome<Part>> {
         let mut batches: Vec<_> = streams.iter().map(|&(_, batch)| batch).collect();
         batches.dedup();
@@ -72,7 +72,7 @@ impl Cutter {
         let batches = self.stage.batches(self.cell);
         let bytes_of = |&(task, _): &(usize, u32)| self.tasks[task].bytes.min(SCHEDULED_TASK_BYTES_MAX) as usize;
         let expected_bytes = streams.iter().map(bytes_of).sum::<usize>() / batches.len();
-        // Outgrowing the estimate would double it.
+        // With some room, because a buffer that outgrows its estimate doubles.
         let (mut bytes, mut spans) = (Vec::with_capacity(expected_bytes + expected_bytes / 8), Vec::new());
         for &(task, batch) in streams {
             let start = bytes.len();

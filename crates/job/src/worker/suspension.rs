@@ -1,7 +1,7 @@
 //! What a box keeps of a job that has made way for a more urgent one.
 //!
-//! The urgent job needs the memory. So a stage keeps its map output only if that takes little memory. Otherwise it loses
-//! it, once: from then on it lives on a small budget of its own and on disk, and loses nothing more.
+//! The urgent job needs the memory. So a stage keeps its map output only if that is small. Otherwise the output is dropped.
+//! When the stage maps again, it gets a small budget of its own and spills the rest, so later suspensions cost it nothing.
 //!
 //! Tasks under way are lost. One that is longer than the time between two suspensions would be lost every time, so each
 //! box lets one such task go on. The attempt after its end adopts its result.
@@ -29,7 +29,7 @@ pub struct Suspensions {
     by_job: Mutex<BTreeMap<Digest, Suspended>>,
     /// For the task that goes on.
     long_task: Arc<Semaphore>,
-    /// Without one, a task may go on only in the background.
+    /// With no thread to spare, only a background job's task may go on, or it would hold up the urgent job.
     has_spare_thread: bool,
     stop: CancellationToken,
 }

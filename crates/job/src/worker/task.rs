@@ -78,7 +78,8 @@ pub fn bytes_of(blobs: &[Blob]) -> u64 {
     blobs.iter().map(|blob| blob.len() as u64).sum()
 }
 
-/// Other cells are pulled whole, while `decode` takes what a wave has brought of the batches that this box lacks.
+/// Gets all of a task's rows. Other cells' are pulled. Of its own cell's, `decode` gives those that a wave has brought,
+/// and the batches that must still be pulled.
 pub async fn collect(
     stage: &Arc<StageState>,
     gatherer: &Gatherer<'_>,
