@@ -32,7 +32,7 @@ pub const FILES_AT_ONCE_MAX: usize = 4;
 /// What an ingest asks of the box that it runs on.
 #[async_trait]
 pub trait Host: Send + Sync {
-    /// This box's own clock.
+    /// The grid's time if it is known, and otherwise this box's own. It does not wait.
     fn unix_ms(&self) -> i64;
     /// The time that the grid agrees on.
     async fn grid_unix_ms(&self) -> Result<i64>;

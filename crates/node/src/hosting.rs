@@ -49,7 +49,7 @@ pub(crate) async fn run_schedules(node: Node) {
 #[async_trait]
 impl xorcast_ingest::Host for Node {
     fn unix_ms(&self) -> i64 {
-        (self.clock)()
+        self.best_unix_ms()
     }
 
     async fn grid_unix_ms(&self) -> xorcast_ingest::Result<i64> {

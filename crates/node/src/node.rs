@@ -129,7 +129,7 @@ impl Node {
     }
 
     pub(crate) fn stamp(&self, who: &str) -> Stamp {
-        Stamp { who: who.to_owned(), unix_ms: (self.clock)() }
+        Stamp { who: who.to_owned(), unix_ms: self.best_unix_ms() }
     }
 
     pub(crate) fn names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> Vec<String> {
