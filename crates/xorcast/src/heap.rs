@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use xorcast_model::MemoryBudget;
 
 /// At this share of the limit, free pages go back to the system. The rest is for what threads take between two looks.
-const HIGH_PERCENT: usize = 87;
+const HIGH_PERCENT: usize = 90;
 /// Caches then shrink until it is down to this. Pages that were given back must be cleared when they are used again, so a
 /// box that stopped just under the high mark would spend its time on that.
-const LOW_PERCENT: usize = 78;
+const LOW_PERCENT: usize = 84;
 /// A trim holds the allocator's lock, so a box that stays high waits until there may be this much to gain.
 const GROWTH_PERCENT: usize = 3;
 /// Or this long, because memory that has been freed since stays resident.
@@ -18,6 +18,7 @@ const FULL_INTERVAL: Duration = Duration::from_millis(250);
 const WATCHED_PERCENT: usize = 68;
 const CALM_INTERVAL: Duration = Duration::from_millis(50);
 const TIGHT_INTERVAL: Duration = Duration::from_millis(5);
+const PAGE_BYTES_MAX: usize = 64 << 10;
 
 /// Larger blocks go straight back to the system. glibc would raise this to 32 MiB, and keep twice that atop each heap,
 /// where no trim reaches it.
@@ -79,5 +80,30 @@ fn trim() -> usize {
     unsafe {
         libc::malloc_trim(0);
     }
+    // SAFETY: the callback takes no data.
+    unsafe { libc::dl_iterate_phdr(Some(unmap_program_pages), std::ptr::null_mut()) };
     resident_bytes().unwrap_or(0)
+}
+
+/// Most of the program's resident pages served only its start or a query's planning, or merely lie beside one that did.
+/// They stay in the system's cache while it has room, and come back when they are used.
+#[allow(unsafe_code)]
+unsafe extern "C" fn unmap_program_pages(
+    program: *mut libc::dl_phdr_info,
+    _: usize,
+    _: *mut libc::c_void,
+) -> libc::c_int {
+    // SAFETY: the loader passes a valid description, with that many headers.
+    let (base, headers) = unsafe {
+        ((*program).dlpi_addr, std::slice::from_raw_parts((*program).dlpi_phdr, (*program).dlpi_phnum.into()))
+    };
+    for segment in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0) {
+        let start = (base + segment.p_vaddr) as usize;
+        let pages = start.next_multiple_of(PAGE_BYTES_MAX)
+            ..(start + segment.p_filesz as usize) / PAGE_BYTES_MAX * PAGE_BYTES_MAX;
+        // SAFETY: these pages were never written, so they come back from the file as they were.
+        unsafe { libc::madvise(pages.start as *mut _, pages.len(), libc::MADV_DONTNEED) };
+    }
+    // The program comes first. Its libraries are small.
+    1
 }
