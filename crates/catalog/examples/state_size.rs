@@ -1,4 +1,6 @@
 //! Measures the state after a day of the full grid: 400 boxes, a file a minute each, 25 keepers a file.
+//!
+//! `state_size [BOXES [LATE]]`: with LATE, each file also has about 35 rows for each of so many earlier windows.
 
 use std::time::Instant;
 
@@ -6,6 +8,8 @@ use xorcast_catalog::{Command, Delivery, File, Intake, Source, Stamp, State, Sub
 use xorcast_model::*;
 
 fn main() {
+    let number = |place| std::env::args().nth(place).map(|word| word.parse::<u16>().expect("a number"));
+    let (boxes, late_windows) = (number(1).unwrap_or(400), number(2).unwrap_or(0));
     let mut state = State::default();
     let create =
         Command::CreateTable { name: "t".into(), definition: "t".into(), is_lookup: false, by: Stamp::default() };
@@ -13,7 +17,7 @@ fn main() {
     let (mut log_bytes, mut slowest) = (0, std::time::Duration::ZERO);
     let began = Instant::now();
     for minute in 0..24 * 60 {
-        for node in 0..400 {
+        for node in 0..boxes {
             let window = Window { start_unix_s: minute / 15 * 900 };
             let (source, part) = (Source::new(NodeId(node), Source::SPOOL), file(node, minute));
             let sha256 = |minute| Digest::of(&file(node, minute).content.0);
@@ -23,7 +27,7 @@ fn main() {
                 blake3: part.content,
                 window_s: 900,
                 arrived_in: window,
-                parts: vec![(window, part)],
+                parts: late_parts(&part, window, late_windows.into()).chain([(window, part.clone())]).collect(),
                 is_complete: true,
                 set_aside_rows: 0,
                 stored_after: 1,
@@ -43,17 +47,19 @@ fn main() {
         }
     }
     println!(
-        "576,000 files: {} MB of commands in {:?}, the slowest {slowest:?}",
+        "{} files: {} MB of commands in {:?}, the slowest {slowest:?}",
+        usize::from(boxes) * 24 * 60,
         log_bytes / 1_000_000,
         began.elapsed()
     );
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     status.lines().filter(|line| line.starts_with("VmRSS")).for_each(|line| println!("{line}"));
 
-    let windows = [Window { start_unix_s: 95 * 900 }].into();
+    let windows = [Window { start_unix_s: 0 }].into();
     state
         .apply(Command::Submit(Submission {
             id: "j".into(),
+            provisional: true,
             windows,
             tables: ["t".into()].into(),
             ..Default::default()
@@ -67,6 +73,19 @@ fn main() {
 fn timed(what: &str, work: impl FnOnce() -> usize) {
     let began = Instant::now();
     println!("{what}: {} in {:?}", work(), began.elapsed());
+}
+
+fn late_parts(file: &File, own: Window, windows: u32) -> impl Iterator<Item = (Window, File)> {
+    let first = &file.objects[0];
+    let whole =
+        Object { id: ObjectId(!first.id.0), digest: Digest::of(&first.digest.0), chunks: windows, ..first.clone() };
+    (0..windows).map(move |number| {
+        let noise = u128::from_le_bytes(Digest::of(&wire::encode(&(whole.id, number))).0);
+        let rows = u64::from((noise as u64).count_ones()) + 3;
+        let objects = vec![whole.excerpt(number, 1, 12 * rows + (noise >> 64) as u64 % 64)];
+        let window = Window { start_unix_s: own.start_unix_s - 900 * i64::from(windows - number) };
+        (window, File { rows, objects, ..file.clone() })
+    })
 }
 
 fn file(node: u16, minute: i64) -> File {

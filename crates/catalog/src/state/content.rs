@@ -18,8 +18,10 @@ pub(super) struct Content {
     /// Tells its listings from the box's others in a window.
     blake3_start: [u8; 8],
     /// The window of each listing. Pushed files with the same bytes are twins, and have one each.
+    #[serde(with = "super::window_runs")]
     pub windows: Vec<Window>,
     /// It had rows in these too, which have expired.
+    #[serde(with = "super::window_runs")]
     pub expired: Vec<Window>,
     /// The last window whose receipt names it.
     pub named_through: Option<Window>,

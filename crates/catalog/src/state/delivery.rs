@@ -78,7 +78,9 @@ impl State {
                     self.objects.unlist(&listed.objects);
                     self.objects.list(&file.objects);
                     let file = File { name: listed.name.clone(), ..file };
-                    self.windowed_mut(table)?.touch(window, window_s, false).replace(file, position);
+                    let data = self.windowed_mut(table)?;
+                    data.touch(window, window_s, false);
+                    data.window_with(window, node, &file.name, position).replace(file, position);
                 }
                 Some(_) if is_settled && is_pushed => {}
                 Some(listed) => standing_in.push((window, listed.clone())),
@@ -86,8 +88,9 @@ impl State {
                 None => {
                     (delivered.is_new, delivered.twin) = (true, twin);
                     self.objects.list(&file.objects);
-                    let files = self.windowed_mut(table)?.touch(window, window_s, !is_pushed);
-                    files.add_with_strays(file, set_aside_rows, position);
+                    let data = self.windowed_mut(table)?;
+                    data.touch(window, window_s, !is_pushed);
+                    data.add(window, file, set_aside_rows, position);
                     windows.push(window);
                 }
             }
@@ -136,7 +139,7 @@ impl State {
             if *stored_after < data.defined_at().max(if may_be_stale { data.last_removal } else { 0 }) {
                 return Err(Refusal::Swept);
             }
-            let listed = data.windows.get(window).and_then(|files| files.get(file.node, &file.name));
+            let listed = data.file(*window, file.node, &file.name);
             if listed.is_some_and(|listed| listed.content != file.content) {
                 return Err(Refusal::FileDiffers { node: file.node, window: *window, name: file.name.clone() });
             }
@@ -148,7 +151,7 @@ impl State {
     fn listings(&self, table: &str, node: NodeId, content: &Content) -> Vec<(Window, File)> {
         let mut listings = Vec::new();
         for window in BTreeSet::from_iter(&content.windows) {
-            let files = self.tables[table].windows.get(window).map(|files| files.of_box(node)).unwrap_or_default();
+            let files = self.tables[table].of_box(*window, node);
             listings.extend(files.into_iter().filter(|file| content.is_listed_as(file)).map(|file| (*window, file)));
         }
         listings
@@ -187,6 +190,6 @@ impl State {
         let data = self.tables.get_mut(table).expect("it has the listing");
         data.last_removal = self.position;
         data.last_withdrawals.insert(window, self.position);
-        data.windows.get_mut(&window).expect("it has the listing").withdraw(node, name, self.position);
+        data.window_with(window, node, name, self.position).withdraw(node, name, self.position);
     }
 }

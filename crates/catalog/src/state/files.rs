@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
 
 use super::Position;
-use super::late_listings::{Layers, pack, unpack};
+use super::late_files::{pack, unpack};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
@@ -74,7 +74,6 @@ pub(super) type FileMap = BTreeMap<(NodeId, String), Listed>;
 pub(super) enum Shelf {
     Open(Arc<FileMap>),
     Packed(Bytes),
-    Layered(Arc<Layers>),
 }
 
 impl Shelf {
@@ -83,7 +82,6 @@ impl Shelf {
         match self {
             Self::Open(files) => Cow::Borrowed(files),
             Self::Packed(bytes) => Cow::Owned(unpack(bytes).into_iter().map(keyed).collect()),
-            Self::Layered(layers) => Cow::Owned(layers.listings().map(keyed).collect()),
         }
     }
 }
@@ -97,7 +95,7 @@ impl Default for Shelf {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct WindowFiles {
     pub shelf: Shelf,
-    /// Of the files that are not withdrawn.
+    /// Of the files that are not withdrawn, with those that the table keeps among its late files.
     pub totals: Totals,
     /// These stay listed for the jobs that pinned them.
     pub withdrawn_at: BTreeMap<(NodeId, String), Position>,
@@ -119,23 +117,13 @@ impl WindowFiles {
     }
 
     pub fn add(&mut self, file: File, now: Position) {
-        self.totals.add(&file);
-        self.changed_at = now;
-        if file.objects.first().is_none_or(|object| object.excerpt.is_none()) {
-            self.open(now).insert((file.node, file.name.clone()), Listed { added_at: now, file });
-            return;
-        }
-        let mut layers = match std::mem::take(&mut self.shelf) {
-            Shelf::Layered(layers) => layers,
-            other => Layers::of(&other.files()),
-        };
-        Arc::make_mut(&mut layers).add(Listed { added_at: now, file });
-        (self.shelf, self.opened_at) = (Shelf::Layered(layers), now);
+        self.count(&file, now);
+        self.open(now).insert((file.node, file.name.clone()), Listed { added_at: now, file });
     }
 
-    pub fn add_with_strays(&mut self, file: File, set_aside_rows: u64, now: Position) {
-        self.set_aside_rows.extend((set_aside_rows > 0).then(|| ((file.node, file.name.clone()), set_aside_rows)));
-        self.add(file, now);
+    pub fn count(&mut self, file: &File, now: Position) {
+        self.totals.add(file);
+        self.changed_at = now;
     }
 
     /// Puts the same rows, stored anew, in the place of a listing.
@@ -163,40 +151,18 @@ impl WindowFiles {
         !self.withdrawn_at.is_empty()
     }
 
-    /// Gives the files that counted just `before` a position, each with the number of its rows that were set aside.
-    pub fn visit(&self, before: Position, mut visit: impl FnMut(&File, u64)) {
-        for (key, listed) in self.files().iter() {
-            if listed.added_at < before && self.withdrawn_at.get(key).is_none_or(|&at| at >= before) {
-                visit(&listed.file, self.set_aside_rows.get(key).copied().unwrap_or(0));
-            }
-        }
-    }
-
-    /// Those that count now, in order of box and name, while `is_wanted` holds.
-    pub fn page(&self, from: Bound<(NodeId, String)>, limit: usize, is_wanted: impl Fn(&File) -> bool) -> Vec<File> {
-        let files = self.files();
-        let later = files.range((from, Bound::Unbounded)).filter(|(key, _)| !self.withdrawn_at.contains_key(key));
-        later.map(|(_, listed)| &listed.file).take_while(|file| is_wanted(file)).take(limit).cloned().collect()
-    }
-
-    pub fn of_box(&self, node: NodeId) -> Vec<File> {
-        self.page(Bound::Included((node, String::new())), usize::MAX, |file| file.node == node)
+    /// Those of `listings` that are not withdrawn.
+    pub fn counted<'a>(
+        &'a self,
+        listings: &'a FileMap,
+        from: Bound<(NodeId, String)>,
+    ) -> impl Iterator<Item = &'a File> {
+        let later = listings.range((from, Bound::Unbounded)).filter(|(key, _)| !self.withdrawn_at.contains_key(key));
+        later.map(|(_, listed)| &listed.file)
     }
 
     pub fn get(&self, node: NodeId, name: &str) -> Option<File> {
-        if matches!(&self.shelf, Shelf::Layered(layers) if !layers.may_have(node, name)) {
-            return None;
-        }
         self.files().get(&(node, name.to_owned())).map(|listed| listed.file.clone())
-    }
-
-    pub fn rows_since(&self, position: Position) -> u64 {
-        if self.changed_at < position {
-            return 0;
-        }
-        let files = self.files();
-        let later = files.iter().filter(|(key, it)| it.added_at >= position && !self.withdrawn_at.contains_key(key));
-        later.fold(0, |rows, (_, listed)| rows.saturating_add(listed.file.rows))
     }
 
     pub fn files(&self) -> Cow<'_, FileMap> {

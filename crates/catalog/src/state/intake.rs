@@ -173,7 +173,7 @@ impl State {
                 digits.len() >= DIGEST_DIGITS_MIN && (known.starts_with(&digits) || digits.starts_with(&known));
             has_digest || name == file || Label::bare(name) == file || Label::new(name, sha256).to_string() == file
         };
-        let listed = data.windows.get(&window).map(|files| files.of_box(node)).unwrap_or_default();
+        let listed = data.of_box(window, node);
         // With each, the name of its listing if it has one.
         let mut meant = BTreeSet::new();
         for (sha256, content) in ledger.contents().filter(|(_, content)| content.windows.contains(&window)) {

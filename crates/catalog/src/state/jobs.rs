@@ -23,12 +23,28 @@ impl State {
 
     pub(super) fn read_job(&self, position: Position) -> Job {
         let job = self.jobs.with_stats(position);
-        let listed = self.files_read(&job).fold(0u64, |rows, files| rows.saturating_add(files.rows_since(position)));
+        let listed =
+            job.pin.tables.keys().fold(0u64, |rows, name| rows.saturating_add(self.rows_since_pin(&job, name)));
         // Once the window has expired, only its later jobs show what came.
         let revisions = job.schedule.iter().zip(job.windows.last()).flat_map(|(name, &it)| self.revisions(name, it));
         let later = revisions.take_while(|other| other.pin.position > position).filter(|other| other.sql == job.sql);
         let pinned = later.map(|other| other.pin.window_rows()).max().unwrap_or(0);
         Job { later_rows: listed.max(pinned.saturating_sub(job.pin.window_rows())), ..job }
+    }
+
+    fn rows_since_pin(&self, job: &Job, table: &str) -> u64 {
+        let Some(data) = self.tables.get(table) else { return 0 };
+        let (windows, pin) =
+            (self.windows_read(table, &job.windows, readings_range(&job.id, &job.pin.range)), &job.pin);
+        let has_lost_none = |window: &Window| {
+            !data.tombstones.has_had(*window) && data.last_withdrawals.get(window).is_none_or(|&at| at < pin.position)
+        };
+        // Then the totals tell, which saves unpacking a day of late files for every job of a listing.
+        if data.table.created_at < pin.position && pin.gaps.left_out.is_empty() && windows.iter().all(has_lost_none) {
+            let rows = windows.iter().filter_map(|window| data.windows.get(window)).map(|files| files.totals.rows);
+            return rows.fold(0, u64::saturating_add).saturating_sub(pin.tables[table].rows);
+        }
+        windows.into_iter().fold(0, |rows, window| rows.saturating_add(data.rows_since(window, pin.position)))
     }
 
     /// The windows of its tables that a job reads, as they are now.
@@ -265,5 +281,5 @@ fn visit_files(
     mut visit: impl FnMut(&File, u64),
 ) {
     version.and_then(|it| data.versions.get(it)).into_iter().flat_map(|it| &it.files).for_each(|file| visit(file, 0));
-    windows.iter().filter_map(|window| data.windows.get(window)).for_each(|files| files.visit(before, &mut visit));
+    windows.iter().for_each(|&window| data.visit(window, before, &mut visit));
 }

@@ -13,8 +13,9 @@ mod job;
 mod job_book;
 mod jobs;
 mod label;
-mod late_listings;
+mod late_files;
 mod ledger;
+mod listings;
 mod objects;
 mod queries;
 mod ranges;
@@ -26,6 +27,7 @@ mod schedules;
 mod table_changes;
 mod tables;
 pub mod v1;
+mod window_runs;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -107,7 +109,9 @@ impl State {
     pub fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
         self.position += 1;
         let deed = describe(&command);
-        let applied = self.execute(command)?;
+        let verdict = self.execute(command);
+        self.tables.values_mut().for_each(|data| data.late.settle());
+        let applied = verdict?;
         if let (Applied::Changed, Some((by, what))) = (&applied, deed) {
             self.record(by, what);
         }

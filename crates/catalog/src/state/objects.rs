@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Object, ObjectId, Window};
 
-use super::{Applied, JobState, Position, Refusal, State, Verdict};
+use super::{Applied, File, JobState, Position, Refusal, State, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Owner {
@@ -74,7 +74,7 @@ impl State {
         self.objects.0.len()
     }
 
-    /// Outputs, then each table from its newest window back. This unpacks every window, so walk a clone of the state.
+    /// Outputs, then each table from its newest window back, and its late files. This unpacks every window, so walk a clone of the state.
     pub fn objects(&self) -> impl Iterator<Item = (Owner, Object)> {
         self.objects_since(0)
     }
@@ -99,7 +99,10 @@ impl State {
                     listed.file.objects.into_iter().map(move |object| (owner.clone(), object))
                 })
             });
-            lookups.chain(windows)
+            let late = data.late.one_listing_each(since).map(move |(window, File { node, name, mut objects, .. })| {
+                (Owner::File { table: table.clone(), window, node, name }, objects.remove(0))
+            });
+            lookups.chain(windows).chain(late)
         });
         outputs.chain(inputs)
     }
@@ -132,8 +135,11 @@ impl State {
         };
         match owner {
             Owner::File { table, window, node, name } => {
-                let files = self.tables.get_mut(&table)?.windows.get_mut(&window)?.open(self.position);
-                swap(&mut files.get_mut(&(node, name))?.file.objects.iter_mut())
+                let data = self.tables.get_mut(&table)?;
+                let Some(files) = data.windows.get_mut(&window).filter(|files| files.get(node, &name).is_some()) else {
+                    return data.late.replace_object(node, &name, [&old, &new], self.position);
+                };
+                swap(&mut files.open(self.position).get_mut(&(node, name))?.file.objects.iter_mut())
             }
             Owner::Lookup { table, version } => {
                 let files = &mut self.tables.get_mut(&table)?.versions.get_mut(&version)?.files;

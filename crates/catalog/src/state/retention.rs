@@ -159,6 +159,9 @@ impl State {
             Part::Window(window) => {
                 if let Some(files) = data.windows.remove(&window) {
                     self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
+                    for (object, listings) in data.late.expire(window, &data.windows, self.position) {
+                        self.objects.unlist(std::iter::repeat_n(&object, listings));
+                    }
                 }
             }
             Part::Version(version) => {

@@ -9,6 +9,7 @@ use xorcast_model::{NodeId, Window};
 
 use super::box_ledger::BoxLedger;
 use super::files::WindowFiles;
+use super::late_files::LateFiles;
 use super::ledger::Ledger;
 use super::retention::{Part, Tombstones};
 use super::{Applied, File, PAGE_ITEMS_MAX, Position, Refusal, Source, Stamp, State, Totals, Verdict, check_name};
@@ -46,6 +47,7 @@ pub struct LookupVersion {
 pub(super) struct TableData {
     pub table: Table,
     pub windows: BTreeMap<Window, WindowFiles>,
+    pub late: LateFiles,
     pub versions: BTreeMap<Position, LookupVersion>,
     /// When the leader first saw each version.
     pub version_dates: BTreeMap<Position, i64>,
@@ -69,6 +71,7 @@ impl TableData {
         Self {
             table,
             windows,
+            late: LateFiles::default(),
             versions,
             version_dates,
             ledger,
@@ -142,13 +145,12 @@ impl State {
     }
 
     pub fn file(&self, table: &str, window: Window, node: NodeId, name: &str) -> Option<File> {
-        self.tables.get(table)?.windows.get(&window)?.get(node, name)
+        self.tables.get(table)?.file(window, node, name)
     }
 
     /// In order of box and name.
     pub fn files(&self, table: &str, window: Window, after: Option<(NodeId, String)>, limit: usize) -> Vec<File> {
-        let Some(files) = self.tables.get(table).and_then(|data| data.windows.get(&window)) else { return Vec::new() };
-        files.page(after.map_or(Bound::Unbounded, Bound::Excluded), limit.min(PAGE_ITEMS_MAX), |_| true)
+        self.tables.get(table).map(|data| data.page(window, after, limit.min(PAGE_ITEMS_MAX))).unwrap_or_default()
     }
 
     pub(super) fn create_table(&mut self, name: String, definition: String, is_lookup: bool) -> Verdict {
@@ -205,7 +207,7 @@ impl State {
             if newer_files > OPEN_FILES_MAX {
                 files.pack();
             }
-            newer_files += files.totals.files;
+            newer_files += if files.is_open() { files.files().len() as u64 } else { 0 };
         }
     }
 

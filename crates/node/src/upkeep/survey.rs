@@ -46,8 +46,6 @@ pub(super) struct Survey<'a> {
     /// By the box's number, since this is read for each of millions of packs.
     standings: Vec<Standing>,
     has_box_fallen_silent: bool,
-    /// Fingerprints of shared objects that have been asked about, and lacked no pack. Each window lists them again.
-    sound_excerpts: BTreeSet<u64>,
 }
 
 /// An object that lacks a pack.
@@ -93,7 +91,6 @@ impl<'a> Survey<'a> {
             confirmed,
             standings,
             has_box_fallen_silent: false,
-            sound_excerpts: BTreeSet::new(),
         }
     }
 
@@ -107,9 +104,6 @@ impl<'a> Survey<'a> {
         let fingerprints: Vec<_> = page.iter().map(|(_, object)| fingerprint(object)).collect();
         let mut doubted = Vec::new();
         for ((_, object), fingerprint) in page.iter().zip(&fingerprints) {
-            if self.sound_excerpts.contains(fingerprint) {
-                continue;
-            }
             let is_new = self.earlier.binary_search(fingerprint).is_err();
             doubted.extend(packs_of(object).filter(|(_, keeper)| match self.standing(keeper.node) {
                 Standing::Unchanged => is_new,
@@ -126,7 +120,7 @@ impl<'a> Survey<'a> {
         for ((owner, object), fingerprint) in page.into_iter().zip(fingerprints) {
             let of_object = audit.lost.range((object.id, NodeId(0))..=(object.id, NodeId(u16::MAX)));
             let lacking: BTreeSet<_> = of_object.map(|&(_, node)| node).collect();
-            if lacking.is_empty() && (object.excerpt.is_none() || self.sound_excerpts.insert(fingerprint)) {
+            if lacking.is_empty() {
                 self.confirmed.objects.push(fingerprint);
             }
             shortfalls.extend(self.judge(owner, object, &lacking));

@@ -1,0 +1,98 @@
+//! A window's listings, wherever its table keeps them: with the window, or among the late files.
+
+use std::borrow::Cow;
+use std::ops::Bound;
+
+use xorcast_model::{NodeId, Window};
+
+use super::files::{FileMap, WindowFiles};
+use super::late_files::LateFiles;
+use super::tables::TableData;
+use super::{File, Position};
+
+impl TableData {
+    /// For a window that has been touched.
+    pub fn add(&mut self, window: Window, file: File, set_aside_rows: u64, now: Position) {
+        let files = self.windows.get_mut(&window).expect("it was touched");
+        files.set_aside_rows.extend((set_aside_rows > 0).then(|| ((file.node, file.name.clone()), set_aside_rows)));
+        if LateFiles::takes(&file) {
+            files.count(&file, now);
+            self.late.add(window, file, now);
+        } else {
+            files.add(file, now);
+        }
+    }
+
+    /// The window of a listing that is about to change. The listing is then the window's own.
+    pub fn window_with(&mut self, window: Window, node: NodeId, name: &str, now: Position) -> &mut WindowFiles {
+        let files = self.windows.get_mut(&window).expect("it has the listing");
+        if let Some(listed) = self.late.remove(window, node, name, now) {
+            files.open(now).insert((node, name.to_owned()), listed);
+        }
+        files
+    }
+
+    /// With all the late listings that `node` and `since` select, and perhaps others.
+    fn listings(
+        &self,
+        window: Window,
+        node: Option<NodeId>,
+        since: Position,
+    ) -> Option<(&WindowFiles, Cow<'_, FileMap>)> {
+        let files = self.windows.get(&window)?;
+        let mut listings = files.files();
+        for listed in self.late.listings(window, node, since) {
+            listings.to_mut().insert((listed.file.node, listed.file.name.clone()), listed);
+        }
+        Some((files, listings))
+    }
+
+    /// Gives the files that counted just `before` a position, each with the number of its rows that were set aside.
+    pub fn visit(&self, window: Window, before: Position, mut visit: impl FnMut(&File, u64)) {
+        let Some(files) = self.windows.get(&window) else { return };
+        let own = files.files();
+        let late = self.late.listings(window, None, 0).map(Cow::Owned);
+        for listed in own.values().map(Cow::Borrowed).chain(late) {
+            let key = (listed.file.node, listed.file.name.clone());
+            if listed.added_at < before && files.withdrawn_at.get(&key).is_none_or(|&at| at >= before) {
+                visit(&listed.file, files.set_aside_rows.get(&key).copied().unwrap_or(0));
+            }
+        }
+    }
+
+    /// Those that count now, in order of box and name.
+    pub fn page(&self, window: Window, after: Option<(NodeId, String)>, limit: usize) -> Vec<File> {
+        let Some(files) = self.windows.get(&window) else { return Vec::new() };
+        let first = after.as_ref().map_or(NodeId(0), |&(node, _)| node);
+        let mut listings = files.files();
+        let (mut late, mut later) = (self.late.boxes_from(first), 0);
+        while let Some(node) = late.next().filter(|_| later < limit) {
+            for listed in self.late.listings(window, Some(node), 0) {
+                later += usize::from(node > first);
+                listings.to_mut().insert((node, listed.file.name.clone()), listed);
+            }
+        }
+        files.counted(&listings, after.map_or(Bound::Unbounded, Bound::Excluded)).take(limit).cloned().collect()
+    }
+
+    pub fn of_box(&self, window: Window, node: NodeId) -> Vec<File> {
+        let Some((files, listings)) = self.listings(window, Some(node), 0) else { return Vec::new() };
+        let later = files.counted(&listings, Bound::Included((node, String::new())));
+        later.take_while(|file| file.node == node).cloned().collect()
+    }
+
+    pub fn file(&self, window: Window, node: NodeId, name: &str) -> Option<File> {
+        let late = || self.late.get(window, node, name).map(|listed| listed.file);
+        self.windows.get(&window)?.get(node, name).or_else(late)
+    }
+
+    pub fn rows_since(&self, window: Window, position: Position) -> u64 {
+        let has_changed = self.windows.get(&window).is_some_and(|files| files.changed_at >= position);
+        let Some((files, listings)) = has_changed.then(|| self.listings(window, None, position)).flatten() else {
+            return 0;
+        };
+        let later =
+            listings.iter().filter(|(key, it)| it.added_at >= position && !files.withdrawn_at.contains_key(key));
+        later.fold(0, |rows, (_, listed)| rows.saturating_add(listed.file.rows))
+    }
+}
