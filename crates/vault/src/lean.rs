@@ -1,19 +1,23 @@
 //! Decides what a keeper writes to flash. A *lean* pack leaves out the copies that its box is to map, and has shards in
 //! their place.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use xorcast_model::{Cache, Digest, Keeper, Object, ObjectId, Scratch};
+use xorcast_model::{Cache, Cell, Digest, Keeper, NodeId, Object, ObjectId, Scratch};
 
 use crate::fresh::{Found, FreshCopies, Freshness};
 use crate::keeper::KeepPack;
 use crate::pack::{self, Manifest};
 use crate::plan::{Holding, may_be_lean, with_one_holder};
 use crate::{FlashCopies, VaultConfig};
+
+/// Up to this share of a cell may leave out the one whole copy. A job over an old window rebuilds their chunks.
+const SPARED_ONE_IN: usize = 8;
 
 /// Where an object's origin wants its r copies.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,6 +44,7 @@ pub struct PackPolicy {
 struct Kept {
     copies: Mutex<FreshCopies>,
     scratch: OnceLock<Scratch>,
+    voters: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Kept {
@@ -60,13 +65,23 @@ impl Kept {
 impl PackPolicy {
     pub fn new(config: &VaultConfig) -> Self {
         let copies = Mutex::new(FreshCopies::new(config.memory_bytes_max));
-        Self { flash_copies: config.flash_copies, kept: Arc::new(Kept { copies, scratch: OnceLock::new() }) }
+        Self { flash_copies: config.flash_copies, kept: Arc::new(Kept { copies, scratch: OnceLock::new(), voters: Mutex::default() }) }
     }
 
     pub fn yield_to(&self, scratch: &Scratch) {
         let budget = self.kept.scratch.get_or_init(|| scratch.clone()).budget();
         budget.add_cache(Cache::IdleCopies, &self.kept, |kept, _| kept.copies.lock().drop_idle(Instant::now()));
         budget.add_cache(Cache::Copies, &self.kept, Kept::spill);
+    }
+
+    pub fn note_voters(&self, voters: BTreeSet<NodeId>) {
+        *self.kept.voters.lock() = voters;
+    }
+
+    /// Where voters are few the grid is large, and its log wears their flash about as much as the whole copy would.
+    fn is_spared(&self, node: NodeId, cell: &Cell) -> bool {
+        let voters = self.kept.voters.lock();
+        voters.contains(&node) && cell.members.iter().filter(|it| voters.contains(it)).count() * SPARED_ONE_IN <= cell.members.len()
     }
 
     pub fn memory(&self) -> MutexGuard<'_, FreshCopies> {
@@ -91,7 +106,8 @@ impl PackPolicy {
     ) -> KeepPack {
         let one_holder = with_one_holder(&object.placement);
         let (of_design, of_one) = (Holding::of(&object.placement), Holding::of(&one_holder));
-        let is_in_lean_pack = |chunk| self.flash_copies == FlashCopies::One && of_one.is_whole(chunk, node);
+        let writes_one = self.flash_copies == FlashCopies::One && !self.is_spared(node, &object.placement.cell);
+        let is_in_lean_pack = |chunk| writes_one && of_one.is_whole(chunk, node);
         let is_lean = self.flash_copies != FlashCopies::All
             && may_be_lean(&object.placement)
             && match copies {

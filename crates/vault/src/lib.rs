@@ -184,6 +184,11 @@ impl Vault {
         self.0.shelf.policy.yield_to(scratch);
     }
 
+    /// They write the log too, so their packs may be leaner.
+    pub fn note_voters(&self, voters: impl IntoIterator<Item = NodeId>) {
+        self.0.shelf.policy.note_voters(voters.into_iter().collect());
+    }
+
     /// Frees this box's packs of the job's intermediate results.
     pub async fn release_job(&self, job: Digest) {
         for pack in self.packs().into_iter().filter(|pack| pack.job == Some(job)) {

@@ -21,12 +21,21 @@ use crate::Node;
 const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
+const VOTERS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
     node.spawn(watch::run(node.clone()));
     node.spawn(sweep::free_ended_jobs(node.clone()));
     node.spawn(sweep::remove_orphans(node.clone(), disk));
     node.spawn(scrub(node.clone()));
+    node.spawn(note_voters(node.clone()));
+}
+
+async fn note_voters(node: Node) {
+    loop {
+        node.vault.note_voters(node.catalog.status().voters);
+        sleep(VOTERS_INTERVAL).await;
+    }
 }
 
 /// Only reads, so it does not wear the flash. The leader learns of any damage at its next roll call.

@@ -76,6 +76,24 @@ async fn boxes_that_run_short_of_memory_still_hold_every_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn voters_write_only_shards_where_they_are_few() {
+    for (voters, expected) in [(3, 3.3..3.4), (4, 3.4..3.55)] {
+        let (mut cluster, chunks) = (Cluster::start(1, 25, 12, 5).await, chunks(1, 250));
+        cluster.vaults.iter().for_each(|vault| vault.note_voters((0..voters).map(id)));
+        let object = put_fresh(&cluster, &chunks).await;
+        let stored = times(cluster.stored_bytes(), object.bytes);
+        assert!(expected.contains(&stored), "{stored} with {voters} voters");
+        assert_held(&cluster, &object, &chunks);
+        for node in 0..25 {
+            cluster.restart(node).await;
+        }
+        cluster.kill(13..25);
+        settle().await;
+        assert_eq!(cluster.read(0, &object).await, chunks);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_that_find_no_room_in_memory_are_written() {
     let mut cluster = Cluster::start(1, 9, 3, 3).await;
     let (small, large) = (chunks(1, 40), chunks(2, 4 * MEMORY_BYTES / 5_000));
