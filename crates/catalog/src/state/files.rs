@@ -3,14 +3,15 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
 
 use super::Position;
-use super::late_files::{pack, unpack};
+use super::late_files::{hash_of, pack, unpack};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
@@ -73,7 +74,19 @@ pub(super) type FileMap = BTreeMap<(NodeId, String), Listed>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Shelf {
     Open(Arc<FileMap>),
-    Packed(Bytes),
+    Packed(Bytes, #[serde(skip)] NameHashes),
+}
+
+/// Sorted, and worked out when they are first needed. A file of late rows is looked for in every window, and must not
+/// unpack them all.
+#[derive(Clone, Debug, Default)]
+pub(super) struct NameHashes(Arc<OnceLock<Vec<u32>>>);
+
+/// They follow from the listings.
+impl PartialEq for NameHashes {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Shelf {
@@ -81,7 +94,7 @@ impl Shelf {
         let keyed = |it: Listed| ((it.file.node, it.file.name.clone()), it);
         match self {
             Self::Open(files) => Cow::Borrowed(files),
-            Self::Packed(bytes) => Cow::Owned(unpack(bytes).into_iter().map(keyed).collect()),
+            Self::Packed(bytes, _) => Cow::Owned(unpack(bytes).into_iter().map(keyed).collect()),
         }
     }
 }
@@ -162,6 +175,10 @@ impl WindowFiles {
     }
 
     pub fn get(&self, node: NodeId, name: &str) -> Option<File> {
+        if let Shelf::Packed(_, NameHashes(hashes)) = &self.shelf {
+            let hashed = || self.files().keys().map(|(node, name)| hash_of(*node, name)).sorted().collect();
+            hashes.get_or_init(hashed).binary_search(&hash_of(node, name)).ok()?;
+        }
         self.files().get(&(node, name.to_owned())).map(|listed| listed.file.clone())
     }
 
@@ -185,6 +202,6 @@ impl WindowFiles {
     }
 
     pub fn pack(&mut self) {
-        self.shelf = Shelf::Packed(pack(self.files().values()));
+        self.shelf = Shelf::Packed(pack(self.files().values()), NameHashes::default());
     }
 }

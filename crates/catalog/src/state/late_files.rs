@@ -97,7 +97,7 @@ impl LateFiles {
     }
 
     pub fn get(&self, window: Window, node: NodeId, name: &str) -> Option<Listed> {
-        let hash = hash_of(name);
+        let hash = hash_of(node, name);
         let blocks = self.by_box.get(&node)?.iter().filter(|it| it.spans(window) && it.name_hashes.contains(&hash));
         let mut namesakes = blocks.flat_map(|block| block.unpack()).filter(|it| it.listed.file.name == name);
         namesakes.find_map(|file| self.listing(&file, window))
@@ -150,7 +150,7 @@ impl LateFiles {
     }
 
     fn change(&mut self, node: NodeId, name: &str, now: Position, mut change: impl FnMut(&mut LateFile)) {
-        let hash = hash_of(name);
+        let hash = hash_of(node, name);
         for block in self.by_box.get_mut(&node).into_iter().flatten().filter(|it| it.name_hashes.contains(&hash)) {
             let mut files = block.unpack();
             files.iter_mut().filter(|file| file.listed.file.name == name).for_each(&mut change);
@@ -201,7 +201,7 @@ impl Block {
         };
         let windows = parts().map(|part| part.window).minmax().into_option();
         Arc::new(Self {
-            name_hashes: files.iter().map(|file| hash_of(&file.listed.file.name)).collect(),
+            name_hashes: files.iter().map(|file| hash_of(file.listed.file.node, &file.listed.file.name)).collect(),
             windows: windows.unwrap_or((Window { start_unix_s: i64::MAX }, Window::EARLIEST)),
             positions: (files[0].listed.added_at, files[files.len() - 1].listed.added_at),
             changed_at,
@@ -240,6 +240,6 @@ pub(super) fn unpack<T: DeserializeOwned>(packed: &[u8]) -> Vec<T> {
     wire::decode_compressed(packed).expect("`pack` wrote it")
 }
 
-fn hash_of(name: &str) -> u32 {
-    u32::from_le_bytes(*Digest::of(name.as_bytes()).0.first_chunk().expect("it has 16 bytes"))
+pub(super) fn hash_of(node: NodeId, name: &str) -> u32 {
+    u32::from_le_bytes(*Digest::of(name.as_bytes()).0.first_chunk().expect("it has 16 bytes")) ^ u32::from(node.0)
 }
