@@ -126,6 +126,7 @@ impl Outlook<'_> {
 
     /// A rerun that gives a final result goes first, then what is owed, newest first. Reruns keep to their share of the
     /// airtime, and the window that has waited longest is next, so that each gets its turn however often others change.
+    /// A window's first final result does not wait for the share: there is only one, and its input cannot expire before it.
     fn older_submission(
         &self,
         of: &RankedSchedule,
@@ -140,12 +141,18 @@ impl Outlook<'_> {
             .filter_map(|closed| self.submission(&closed, cut_off).map(|(reason, it)| (reason, it, closed)));
         let (owed, reruns): (Vec<_>, Vec<_>) = due.partition(|(reason, ..)| *reason == Reason::Owed);
         let handicap_ms = REFRESH_HANDICAP_WINDOWS * i64::from(of.schedule.window_s) * 1000;
-        let rerun = reruns.into_iter().min_by_key(|(reason, _, closed)| {
+        let is_first_final = |(reason, _, closed): &(Reason, Submission, ClosedWindow)| {
+            let is_final_result = |job: &Job| job.output().is_some() && !job.is_provisional();
+            *reason == Reason::BecameFinal && !closed.history.jobs.iter().any(|job| is_final_result(job))
+        };
+        let rerun = reruns.into_iter().min_by_key(|it @ (reason, _, closed)| {
             let began_unix_ms = closed.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
-            began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 }
+            (!is_first_final(it), began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 })
         });
         let airtime = LazyCell::new(|| Airtime::new(self.state, self.now_unix_ms));
-        let rerun = rerun.filter(|(.., closed)| airtime.has_room(&closed.history.jobs[0], of.schedule.window_s));
+        let rerun = rerun.filter(|it @ (.., closed)| {
+            is_first_final(it) || airtime.has_room(&closed.history.jobs[0], of.schedule.window_s)
+        });
         match rerun {
             Some((Reason::BecameFinal | Reason::Corrected, submission, _)) => Some(submission),
             _ if is_near_a_close => None,

@@ -65,7 +65,10 @@ impl Kept {
 impl PackPolicy {
     pub fn new(config: &VaultConfig) -> Self {
         let copies = Mutex::new(FreshCopies::new(config.memory_bytes_max));
-        Self { flash_copies: config.flash_copies, kept: Arc::new(Kept { copies, scratch: OnceLock::new(), voters: Mutex::default() }) }
+        Self {
+            flash_copies: config.flash_copies,
+            kept: Arc::new(Kept { copies, scratch: OnceLock::new(), voters: Mutex::default() }),
+        }
     }
 
     pub fn yield_to(&self, scratch: &Scratch) {
@@ -81,7 +84,8 @@ impl PackPolicy {
     /// Where voters are few the grid is large, and its log wears their flash about as much as the whole copy would.
     fn is_spared(&self, node: NodeId, cell: &Cell) -> bool {
         let voters = self.kept.voters.lock();
-        voters.contains(&node) && cell.members.iter().filter(|it| voters.contains(it)).count() * SPARED_ONE_IN <= cell.members.len()
+        voters.contains(&node)
+            && cell.members.iter().filter(|it| voters.contains(it)).count() * SPARED_ONE_IN <= cell.members.len()
     }
 
     pub fn memory(&self) -> MutexGuard<'_, FreshCopies> {

@@ -15,8 +15,6 @@ RECORD_MB = 0.003
 """What a voter keeps for a result: its job, with the statistics while it is recent, and a line of the audit trail."""
 COMPACTION_MB = 0.5
 """A voter has its log in memory, and compacts it in steps of 2,000 entries."""
-VOTER_LOG_MB_MIN = 0.01
-"""Any box has the folder, with one small file."""
 
 
 @dataclass(frozen=True)
@@ -95,11 +93,11 @@ def judge(level: Level, noon: Readings, evening: Readings, added: int) -> list[s
 
 
 def floor_rises(level: Level, noon: Readings, evening: Readings) -> dict[bool, list[float]]:
-    """For boxes with a log, and for others. A restart would hide a process's leak, so those boxes are left out."""
+    """For boxes with a snapshot of the log, and for others. A restart would hide a process's leak, so those boxes are left out."""
     rises = defaultdict(list)
     for name in {name for boxes in noon.values() for name in boxes}:
         rows = [boxes[name] for boxes in (noon | evening).values() if name in boxes]
-        roles = {row["log MB"] >= VOTER_LOG_MB_MIN for row in rows}
+        roles = {"snapshot MB" in row for row in rows}
         has_restarted = level.is_of_process and len({row["pid"] for row in rows}) > 1
         before, after = figures(noon, level, name), figures(evening, level, name)
         if before and after and len(roles) == 1 and not has_restarted:

@@ -1,4 +1,4 @@
-//! A revision lists the unchanged parts of its output where they are.
+//! When a window runs again, and what its revision stores.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -95,4 +95,23 @@ async fn parts_that_have_silently_lost_their_copies_get_new_ones_before_the_comm
         let has_copy = |node: NodeId| revised.site.nodes[usize::from(node.0)].vault.has(object.id);
         assert!(object.placement.keepers.iter().filter(|keeper| has_copy(keeper.node)).count() > S.into());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_final_results_do_not_wait_for_the_share_of_reruns() {
+    let site = Site::small().await;
+    for index in -14..0 {
+        site.deliver(0..4, index).await;
+    }
+    site.schedule(-14).await;
+    site.job(-14, "", 60).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(4)));
+    for index in -14..0 {
+        site.deliver(4..5, index).await;
+    }
+    sleep(Duration::from_secs(400)).await;
+    let jobs = site.nodes[0].jobs(None, 100).await.unwrap();
+    let finals = Vec::from_iter(jobs.iter().filter(|job| !job.provisional && job.ended_unix_ms.is_some()));
+    let busy_ms: i64 = finals.iter().map(|job| job.ended_unix_ms.unwrap() - job.submitted_unix_ms).sum();
+    assert!(finals.len() == 14 && busy_ms > 150_000, "{} in {busy_ms} ms, and the share is 90 s", finals.len());
 }
