@@ -79,8 +79,34 @@ impl Pace {
         if has_more == Some(false) {
             self.covered = (outlook.changed_at, outlook.bytes);
         }
-        let pause_ms =
-            if has_more == Some(true) { 0 } else { self.interval_ms(outlook, began_unix_ms).max(2 * self.last_ms) };
+        // Rounds leave half the time to other work, but a slow one must not cost the window its last.
+        let rest_ms = (2 * self.last_ms).min((outlook.close_unix_ms - began_unix_ms) / 2);
+        let pause_ms = if has_more == Some(true) { 0 } else { self.interval_ms(outlook, began_unix_ms).max(rest_ms) };
         self.next_unix_ms = began_unix_ms + pause_ms;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn outlook(files: u64) -> Outlook {
+        let (close_unix_ms, window_ms) = (900_000, 900_000);
+        Outlook { changed_at: files, bytes: files << 20, boxes: 4, has_lost_owner: false, close_unix_ms, window_ms }
+    }
+
+    #[test]
+    fn a_slow_round_near_the_close_leaves_time_for_another_that_fits() {
+        let mut pace = Pace::default();
+        pace.note(&outlook(10), 800_000, Duration::from_secs(4), Some(false));
+        pace.note(&outlook(12), 886_000, Duration::from_secs(6), Some(false));
+        assert_eq!([892_000, 893_000, 898_000].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
+    }
+
+    #[test]
+    fn a_lost_owners_keys_are_dealt_anew_only_while_there_is_time() {
+        let (mut pace, bereft) = (Pace::default(), Outlook { has_lost_owner: true, ..outlook(10) });
+        pace.note(&outlook(10), 800_000, Duration::from_secs(4), Some(false));
+        assert_eq!([805_000, 893_000].map(|now| pace.is_due(&bereft, now)), [true, false]);
     }
 }
