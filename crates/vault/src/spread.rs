@@ -195,8 +195,9 @@ impl<'a> Spread<'a> {
         loop {
             let awaited =
                 Vec::from_iter(self.pending.difference(&self.lagging).copied().filter(|&node| is_awaited(node)));
-            // While most are awaited, they are all waiting for the same thing.
-            let are_few = awaited.len() < self.object.placement.keepers.len();
+            // While most are awaited, they are all waiting for the same thing. And a busy box straggles now and then,
+            // but to leave it out costs every job over this object some coding gain, which only haste is worth.
+            let are_few = self.content.is_urgent && awaited.len() < self.object.placement.keepers.len();
             let gone = Vec::from_iter(
                 awaited.iter().filter(|&&node| !if are_few { link.keeps_pace(node) } else { link.is_up(node) }),
             );
