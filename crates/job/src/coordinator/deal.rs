@@ -24,6 +24,10 @@ const QUOTA_BYTES_MAX: [u64; 2] = [5 << 20, 10 << 20];
 const LARGE_ONE_IN: u64 = 8;
 /// Less is not worth a box's round of pulls.
 const TASK_BYTES_MIN: u64 = 24 << 10;
+/// Where no batch is mapped twice, a task pulls from every box of the grid. It should have this much for each of them.
+const BYTES_PER_SERVER_WANTED: u64 = 12 << 10;
+/// With fewer in its wave, a task has no peers by which to be found late.
+const PEERS_WANTED: usize = 4;
 
 /// The least that is worth a wave.
 fn useful_bytes(batches: &Batches) -> u64 {
@@ -63,6 +67,14 @@ pub fn deal(waiting: &[Waiting], reducers: usize, quota: u64) -> Vec<Vec<u32>> {
     let (bytes, spare) = (bytes_of(waiting).max(1), reducers.saturating_sub(by_rival.len()) as u64);
     let copy = |buckets: &Vec<_>| deal_evenly(buckets, 1 + (spare * bytes_of(buckets) / bytes) as usize, quota);
     by_rival.values().take(reducers).flat_map(copy).collect()
+}
+
+/// As [`deal`], for tasks that get nothing by XOR and must each ask `servers` boxes. Pulls would otherwise grow with the square
+/// of the grid, and cost more than the few rows that they bring.
+pub fn deal_for_pulls(waiting: &[Waiting], reducers: usize, quota: u64, servers: u32) -> Vec<Vec<u32>> {
+    let task_bytes = (u64::from(servers) * BYTES_PER_SERVER_WANTED).clamp(TASK_BYTES_MIN, QUOTA_BYTES_MAX[0]);
+    let tasks = (bytes_of(waiting).div_ceil(task_bytes) as usize).max(PEERS_WANTED);
+    deal(waiting, reducers.min(tasks), quota.max(task_bytes))
 }
 
 fn bytes_of(buckets: &[Waiting]) -> u64 {
@@ -135,6 +147,13 @@ mod tests {
     fn a_wave_with_a_large_bucket_fills_the_other_tasks_to_match_with_neighbours() {
         let dealt = deal(&waiting([3_000_000].into_iter().chain([100_000; 200])), 4, QUOTA);
         assert_eq!(dealt, [0..1, 1..31, 31..61, 61..91].map(Vec::from_iter));
+    }
+
+    #[test]
+    fn the_more_boxes_a_task_must_ask_the_fewer_tasks_there_are() {
+        let tasks = |servers| deal_for_pulls(&waiting([10_000; 2400]), 25, QUOTA, servers);
+        assert_eq!([25, 400, 2000].map(|servers| tasks(servers).len()), [25, 5, 5]);
+        assert_eq!(tasks(400).concat().len(), 2400);
     }
 
     #[test]

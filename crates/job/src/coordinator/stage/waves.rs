@@ -127,6 +127,9 @@ impl Machine {
         let waiting = self.ledger.waiting(cell);
         let dealt = match writes_output {
             true => waiting.iter().take(free.len()).map(|bucket| vec![bucket.number]).collect(),
+            false if maps_once => {
+                deal::deal_for_pulls(&waiting, free.len(), run.quota, usable.iter().map(|it| it.count_ones()).sum())
+            }
             false => deal::deal(&waiting, free.len(), run.quota),
         };
         let start = |(&member, buckets)| {
