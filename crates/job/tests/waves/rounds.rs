@@ -295,7 +295,9 @@ async fn other_queries_reduce_the_kept_rows_and_leave_them_as_they_were() {
     assert_eq!(counted(&open.cluster.run("filter").await, "reused"), 0);
 
     open.cluster.kill(5);
-    assert!(counted(&open.cluster.run("combine").await, "rebuilt") > 0);
+    open.cluster.network.pause(NodeId(14));
+    let struck = open.cluster.run("combine").await;
+    assert!(counted(&struck, "tasks_moved") == 2 && counted(&struck, "rebuilt") > 0, "{struck:#?}");
 }
 
 #[tokio::test(start_paused = true)]

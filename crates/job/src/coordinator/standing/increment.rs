@@ -66,7 +66,8 @@ impl Increment<'_> {
         let attempt = self.worker.registry.next_attempt(link, stage.key);
         timeline.enter(Phase::Shuffle);
         let waves = self.waves(shares, stage, attempt);
-        let tolerance = if self.is_round || self.are_results_large { ROUND_TOLERANCE } else { JOB_TOLERANCE };
+        let is_patient = self.is_round || self.are_results_large;
+        let tolerance = if is_patient { ROUND_TOLERANCE } else { JOB_TOLERANCE };
         let mut attempts =
             Attempts::new(shares.iter().map(|share| self.assignment(share)).collect(), self.has_stand_ins, tolerance);
         let mut updates: Vec<_> = shares.iter().map(|_| None).collect();
@@ -75,7 +76,7 @@ impl Increment<'_> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (new_bytes, past_bytes) = (self.outlined.input_bytes(), self.history.input_bytes());
         loop {
-            let keeps_pace = |node| if self.is_round { link.is_up(node) } else { link.keeps_pace(node) };
+            let keeps_pace = |node| if is_patient { link.is_up(node) } else { link.keeps_pace(node) };
             for attempt_at in attempts.begin(began.elapsed(), keeps_pace) {
                 let (Attempt { share: index, node }, id) = (attempt_at, WaveId { attempt, number });
                 let (share, wave) =
@@ -107,7 +108,7 @@ impl Increment<'_> {
                     Event::Ended(attempt_at, id, call(&caller, node, Class::Control, &request).await)
                 };
                 let watch =
-                    (!self.is_round).then(|| link.straggles(node).map(move |()| Event::Straggles(attempt_at)).boxed());
+                    (!is_patient).then(|| link.straggles(node).map(move |()| Event::Straggles(attempt_at)).boxed());
                 for (event, handle) in [work.boxed()].into_iter().chain(watch).map(abortable) {
                     events.push(event);
                     handles.entry(index).or_default().push(handle);
