@@ -32,6 +32,8 @@ macro_rules! requests {
 }
 
 requests! {
+    26: IntroduceToCell => ();
+    27: Introduce => ();
     28: Checkpoint => ();
     29: TakeOver => Vec<CheckpointLabel>;
     30: FetchCheckpoint => Bytes;
@@ -507,13 +509,23 @@ pub struct Founded {
     pub output: ShareOutput,
 }
 
+/// Asks a member to multicast [`Introduce`] in its cell. It answers without waiting for the others.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IntroduceToCell(pub Introduce);
+
+/// Spares a member asking the coordinator for a stage's spec, and for its own cell's manifest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Introduce {
+    pub coordinator: NodeId,
+    pub spec: Bytes,
+    pub cell: u16,
+    pub manifest: Bytes,
+}
+
 /// Asks a box to bring a share of the tokens up to date with a stage of new files.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
     pub stage: StageRef,
-    /// These two spare the box a round trip: the stage's spec, and the manifest of its own cell.
-    pub spec: Option<Bytes>,
-    pub manifest: Option<(u16, Bytes)>,
     /// What the box keeps afterwards goes by this.
     pub id: WaveId,
     /// The wave that has brought it its own cell's rows. It is over.
@@ -524,6 +536,8 @@ pub struct Update {
     /// No task will follow one that is older.
     pub oldest_generation: u32,
     pub reduce: Reduce,
+    /// These have few new rows and much to reduce, so that is done while the rows of the others travel.
+    pub early_slots: Slots,
     /// Estimates.
     pub new_bytes: u64,
     pub past_bytes: u64,
@@ -548,6 +562,18 @@ pub struct Updated {
     pub touched: Slots,
     pub output: ShareOutput,
     pub traffic: TaskTraffic,
+}
+
+impl Updated {
+    /// With that of other slots of the same share.
+    pub fn and(self, other: Self) -> Self {
+        let output = match (self.output, other.output) {
+            (ShareOutput::BySlot(ours), ShareOutput::BySlot(theirs)) => ShareOutput::BySlot([ours, theirs].concat()),
+            (ShareOutput::TooLarge, _) | (_, ShareOutput::TooLarge) => ShareOutput::TooLarge,
+            _ => ShareOutput::Unknown,
+        };
+        Self { touched: self.touched | other.touched, output, traffic: self.traffic + other.traffic }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -588,6 +614,22 @@ pub struct TaskTraffic {
     pub streams_rejected: u64,
     /// Rows of the past that an owner had to get again.
     pub rebuilt: u64,
+}
+
+impl std::ops::Add for TaskTraffic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            held: self.held + other.held,
+            decoded: self.decoded + other.decoded,
+            repaired: self.repaired + other.repaired,
+            pulled_in_cell: self.pulled_in_cell + other.pulled_in_cell,
+            pulled_across: self.pulled_across + other.pulled_across,
+            streams_rejected: self.streams_rejected + other.streams_rejected,
+            rebuilt: self.rebuilt + other.rebuilt,
+        }
+    }
 }
 
 impl TaskTraffic {

@@ -76,7 +76,7 @@ pub(crate) struct Paces {
 struct SegmentPace {
     /// Newest first, each with the time of its answer.
     round_trips: VecDeque<(Duration, Instant)>,
-    is_probed: bool,
+    probed_at: Option<Instant>,
     probes: usize,
 }
 
@@ -89,6 +89,11 @@ impl SegmentPace {
 
     fn is_known(&self) -> bool {
         self.round_trips.front().is_some_and(|(_, at)| at.elapsed() < MEMORY)
+    }
+
+    /// Whether a box that was asked no sooner has answered. If none has, the delay may be in our own queue.
+    fn has_overtaken(&self, asked_at: Instant) -> bool {
+        self.round_trips.iter().any(|&(round_trip, at)| at >= asked_at + round_trip)
     }
 
     /// The latest round trip counts at once if it is longer, since a queue builds up faster than a median moves.
@@ -135,11 +140,13 @@ impl Link {
         self.call(node, PING, Class::Control, Bytes::new()).map(|answer| answer == Ok(wire::encode(&false)))
     }
 
-    /// Times the box's neighbours, unless that is under way.
+    /// Times the box's neighbours, unless that has just begun.
     fn probe_around(&self, node: NodeId) {
         let begin = |pace: &mut SegmentPace| {
-            pace.probes += NEIGHBOURS_ASKED;
-            (!std::mem::replace(&mut pace.is_probed, true)).then_some(pace.probes)
+            pace.probed_at.is_none_or(|at| at.elapsed() >= pace.strike_time()).then(|| {
+                (pace.probes, pace.probed_at) = (pace.probes + NEIGHBOURS_ASKED, Some(Instant::now()));
+                pace.probes
+            })
         };
         let Some(turn) = self.pace_around(node, begin) else { return };
         let (link, grid, asked_at) = (self.clone(), self.grid(), Instant::now());
@@ -150,11 +157,9 @@ impl Link {
         let pings: FuturesUnordered<_> =
             asked.take(NEIGHBOURS_ASKED.min(others.len())).map(|&it| self.ping(it)).collect();
         tokio::spawn(async move {
-            let is_answered = pings.any(std::future::ready).await;
-            link.pace_around(node, |pace| {
-                pace.is_probed = false;
-                is_answered.then(|| pace.note(asked_at.elapsed()))
-            })
+            if pings.any(std::future::ready).await {
+                link.pace_around(node, |pace| pace.note(asked_at.elapsed()));
+            }
         });
     }
 }
@@ -192,9 +197,7 @@ async fn strikes_after_ping(link: &Link, node: NodeId, before: u32) -> u32 {
             Ok(_) => return STRIKES_MAX,
             Err(_) => {}
         }
-        if let (true, strike_time) = look()
-            && asked_at.elapsed() >= strike_time
-        {
+        if link.pace_around(node, |pace| pace.has_overtaken(asked_at) && asked_at.elapsed() >= pace.strike_time()) {
             (strikes, asked_at) = (strikes + 1, Instant::now());
             pings.push(link.ping(node));
         }

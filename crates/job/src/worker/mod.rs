@@ -99,6 +99,8 @@ impl Worker {
         shared.serve(async |worker: Arc<Shared>, _, FetchCheckpoint(key)| {
             worker.caches.checkpoints.content(key).ok_or_else(|| Failure::of_box("the box has no checkpoint"))
         });
+        shared.serve(|worker, _, request| delegate::introduce(worker, request));
+        shared.serve(async |worker: Arc<Shared>, _, request| worker.meet(&request).await.map(drop));
         shared.serve(lookups::relay);
         shared.serve(|worker, _, request| lookups::receive(worker, request));
         shared.serve(|worker, _, order| wave::open(worker, order));
@@ -273,6 +275,12 @@ impl Shared {
         }
         let request = Describe { stage: named.key, part: StagePart::Spec };
         self.adopt_stage(named.coordinator, &call(&self.env.link, named.coordinator, Class::Plain, &request).await?)
+    }
+
+    async fn meet(self: &Arc<Self>, request: &Introduce) -> Outcome<Arc<StageState>> {
+        let stage = self.adopt_stage(request.coordinator, &request.spec)?;
+        stage.input(request.cell, Some(request.manifest.clone())).await?;
+        Ok(stage)
     }
 
     fn known_stage(&self, named: StageRef) -> Option<Arc<StageState>> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{AbortHandle, BoxFuture, Shared as SharedFuture, abortable};
+use futures::future::{AbortHandle, BoxFuture, OptionFuture, Shared as SharedFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -28,8 +28,8 @@ const TICK: Duration = Duration::from_millis(20);
 /// So does a stand-in that must reduce a share whole.
 const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
 const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
-/// A larger spec or manifest is fetched by those who need it.
-const SENT_ALONG_BYTES_MAX: usize = 4 << 10;
+/// For each cell. One may be faulty.
+const DELEGATES: usize = 2;
 
 pub struct Increment<'a> {
     pub worker: &'a Shared,
@@ -65,6 +65,8 @@ impl Increment<'_> {
         let stage = StageRef { key: self.outlined.key(), coordinator: link.id() };
         let attempt = self.worker.registry.next_attempt(link, stage.key);
         timeline.enter(Phase::Shuffle);
+        let introductions =
+            Vec::from_iter((0..self.outlined.cells.len()).map(|cell| self.introduce(cell).boxed().shared()));
         let waves = self.waves(shares, stage, attempt);
         let is_patient = self.is_round || self.are_results_large;
         let tolerance = if is_patient { ROUND_TOLERANCE } else { JOB_TOLERANCE };
@@ -85,18 +87,17 @@ impl Increment<'_> {
                     timeline.count("tasks_moved", 1);
                     timeline.note("straggler", vec![share.owner], format!("{} stands in", link.grid().name(node)));
                 }
-                let own_cell = (0..).zip(&self.outlined.cells).find(|(_, cell)| cell.member(node).is_some());
-                let manifest = own_cell.map(|(cell, _)| (cell, self.outlined.manifests[usize::from(cell)].clone()));
+                let own_cell = self.outlined.cells.iter().position(|cell| cell.member(node).is_some());
+                let introduction = own_cell.map(|cell| introductions[cell].clone());
                 let request = Update {
                     stage,
-                    spec: Some(self.outlined.spec.clone()).filter(|spec| spec.len() <= SENT_ALONG_BYTES_MAX),
-                    manifest: manifest.filter(|(_, manifest)| manifest.len() <= SENT_ALONG_BYTES_MAX),
                     id,
                     wave: wave.as_ref().map(|&(wave, _)| wave),
                     ranges: share.ranges.clone(),
                     follows: if node == share.owner { share.tasks.clone() } else { Vec::new() },
                     oldest_generation: self.oldest_generation,
                     reduce: self.reduce(share),
+                    early_slots: self.early_slots(),
                     new_bytes: (share.bytes as f64 * new_bytes as f64 / past_bytes.max(1) as f64) as u64,
                     past_bytes: share.bytes,
                     maps_once: self.maps_once,
@@ -104,7 +105,8 @@ impl Increment<'_> {
                 };
                 let caller = link.clone();
                 let work = async move {
-                    futures::future::OptionFuture::from(wave.map(|(_, wave)| wave)).await;
+                    OptionFuture::from(introduction).await;
+                    OptionFuture::from(wave.map(|(_, wave)| wave)).await;
                     Event::Ended(attempt_at, id, call(&caller, node, Class::Control, &request).await)
                 };
                 let watch =
@@ -155,6 +157,33 @@ impl Increment<'_> {
             timeline.add_bytes("shuffle_delivered", load.delivered_bytes);
         }
         Ok(updates)
+    }
+
+    /// Has the cell told of the stage by multicast. Sent to each box, it would fill the coordinator's segment just when
+    /// all wait for that. A member that does not hear asks for it.
+    fn introduce(&self, cell: usize) -> impl Future<Output = ()> + Send + use<> {
+        let (link, outline) = (self.worker.env.link.clone(), &self.outlined.cells[cell]);
+        let (spec, manifest) = (self.outlined.spec.clone(), self.outlined.manifests[cell].clone());
+        let request = IntroduceToCell(Introduce { coordinator: link.id(), spec, cell: cell as u16, manifest });
+        // The first boxes of a segment are the likeliest to be voters, with other work to do.
+        let members = outline.nodes(outline.members_where(|node| link.keeps_pace(node)));
+        async move {
+            let ask = async |&delegate| {
+                tokio::select! { biased;
+                    outcome = call(&link, delegate, Class::Control, &request) => outcome.is_ok(),
+                    () = link.straggles(delegate) => false,
+                }
+            };
+            FuturesUnordered::from_iter(members.iter().rev().take(DELEGATES).map(ask)).any(std::future::ready).await;
+        }
+    }
+
+    /// New rows of the slots that the history has too are mostly late ones, and few.
+    fn early_slots(&self) -> Slots {
+        let is_overheard = self.outlined.cells[0].dealing == Dealing::Overheard;
+        let standing =
+            self.history.standing.iter().filter(|it| it.has_slots && is_overheard && !self.are_results_large);
+        standing.flat_map(|it| &it.layer_slots).fold(0, |all, slots| all | slots)
     }
 
     fn assignment(&self, share: &Share) -> Assignment {

@@ -20,21 +20,40 @@ use crate::worker::{Shared, task};
 /// The coordinator keeps a copy of every result, so larger ones are made only by the job that needs them.
 const RESULT_BYTES_MAX: [u64; 2] = [128 << 10, 8 << 20];
 
+/// What has been done for some of the slots.
+struct Part {
+    /// Also has the other slots' rows of the past.
+    rows: BySlot,
+    gathered: Slots,
+    updated: Updated,
+}
+
 pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
-    let stage = match &request.spec {
-        Some(spec) => worker.adopt_stage(request.stage.coordinator, spec)?,
-        None => worker.stage(request.stage).await?,
-    };
-    if let Some((cell, manifest)) = &request.manifest {
-        stage.input(*cell, Some(manifest.clone())).await?;
+    let stage = worker.stage(request.stage).await?;
+    let parts = [request.early_slots, !request.early_slots].into_iter().filter(|&slots| slots != 0);
+    let mut parts = try_join_all(parts.map(|slots| update(&worker, &stage, &request, slots))).await?;
+    let Part { mut rows, mut gathered, mut updated } = parts.pop().expect("every slot is in one");
+    if let Some(mut early) = parts.pop() {
+        slots::each(request.early_slots).for_each(|slot| rows[slot] = early.rows[slot].take());
+        (gathered, updated) = (gathered | early.gathered, updated.and(early.updated));
     }
+    // A borrower leaves no task behind.
+    if stage.spec.lender.is_none() {
+        let standing = stage.standing()?;
+        let generations = request.oldest_generation..=standing.generation;
+        worker.caches.streams.put(standing.key, request.id, generations, rows, gathered);
+    }
+    Ok(updated)
+}
+
+async fn update(worker: &Arc<Shared>, stage: &Arc<StageState>, request: &Update, slots: Slots) -> Outcome<Part> {
     let standing = stage.standing()?;
     let (mut traffic, began) = (TaskTraffic::default(), tokio::time::Instant::now());
-    let new = collect_new(&worker, &stage, &request, &mut traffic).await?;
-    let (new, touched) = by_slot(&stage, new).await?;
+    let new = collect_new(worker, stage, request, slots, &mut traffic).await?;
+    let (new, touched) = by_slot(stage, new).await?;
     let has_new = began.elapsed();
     let wanted = match request.reduce {
-        Reduce::Touched { and } => (touched | and) & standing.slots(),
+        Reduce::Touched { and } => (touched | and) & slots & standing.slots(),
         Reduce::Whole => standing.slots(),
         Reduce::Nothing => 0,
     };
@@ -45,35 +64,31 @@ pub async fn serve(worker: Arc<Shared>, request: Update) -> Outcome<Updated> {
     if lacking != 0 {
         let key = standing.history.ok_or_else(|| Failure::of_box("the stage has no history"))?;
         let history = worker.stage(StageRef { key, ..request.stage }).await?;
-        let past = collect_past(&history, &request, lacking).await?;
+        let past = collect_past(&history, request, lacking).await?;
         traffic.rebuilt = task::bytes_of(&past);
-        let (mut past, _) = by_slot(&stage, past).await?;
+        let (mut past, _) = by_slot(stage, past).await?;
         slots::each(lacking).for_each(|slot| rows[slot] = Some(Vec::from_iter(past[slot].take())));
     }
-    let generations = request.oldest_generation..=standing.generation;
-    // A borrower leaves no task behind. But what it had to fetch of the lender's serves the next one.
-    let is_borrowed = stage.spec.lender.is_some();
-    if let ([task], true) = (&request.follows[..], is_borrowed && lacking != 0) {
-        worker.caches.streams.put(standing.key, *task, generations.clone(), rows.clone(), lacking);
+    // What a borrower had to fetch of the lender's serves the next one.
+    if let ([task], true) = (&request.follows[..], stage.spec.lender.is_some() && lacking != 0) {
+        let generations = request.oldest_generation..=standing.generation;
+        worker.caches.streams.put(standing.key, *task, generations, rows.clone(), lacking);
     }
     for (rows, new) in rows.iter_mut().zip(new) {
         rows.iter_mut().for_each(|rows| rows.extend(new.clone()));
     }
     let has_past = began.elapsed();
-    if !is_borrowed {
-        worker.caches.streams.put(standing.key, request.id, generations, rows.clone(), touched | lacking);
-    }
     let output = match request.reduce {
-        Reduce::Touched { .. } => reduce_slots(&worker, &stage, &request.ranges, &rows, wanted).await?,
+        Reduce::Touched { .. } => reduce_slots(worker, stage, &request.ranges, &rows, wanted).await?,
         Reduce::Whole => {
-            let streams = rows.into_iter().flatten().flatten().map(|rows| rows.blob).collect();
-            let results = task::reduce(&worker, &stage, request.ranges, streams).await?;
-            ShareOutput::Whole(Box::new(task::hand_in(&stage, results).await?))
+            let streams = rows.iter().flatten().flatten().map(|rows| rows.blob.clone()).collect();
+            let results = task::reduce(worker, stage, request.ranges.clone(), streams).await?;
+            ShareOutput::Whole(Box::new(task::hand_in(stage, results).await?))
         }
         Reduce::Nothing => ShareOutput::TooLarge,
     };
-    tracing::debug!(standing.is_round, ?has_new, ?has_past, took = ?began.elapsed(), traffic.rebuilt, "updated");
-    Ok(Updated { touched, output, traffic })
+    tracing::debug!(standing.is_round, slots, ?has_new, ?has_past, took = ?began.elapsed(), traffic.rebuilt, "updated");
+    Ok(Part { rows, gathered: touched | lacking, updated: Updated { touched, output, traffic } })
 }
 
 /// Ends a task of a round that has read the whole input. Its tokens become a share of this box.
@@ -136,12 +151,13 @@ async fn collect_new(
     worker: &Shared,
     stage: &Arc<StageState>,
     request: &Update,
+    slots: Slots,
     traffic: &mut TaskTraffic,
 ) -> Outcome<Vec<Blob>> {
     if stage.spec.cells.iter().all(|cell| cell.input_bytes == 0) {
         return Ok(Vec::new());
     }
-    let wanted = wanted_of(stage, request, Slots::MAX, request.new_bytes)?;
+    let wanted = wanted_of(stage, request, slots, request.new_bytes)?;
     let gatherer = Gatherer::new(stage, &wanted);
     let wave = request.wave.and_then(|wave| stage.deferred.lock().remove(&wave));
     let (cell, wave) = match wave {
