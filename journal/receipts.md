@@ -49,3 +49,36 @@ duplicates are rare and the last file's path is not. BLAKE3 stays because export
 
 The first version kept a struct for each file in a B-tree. The test that bounds a snapshot caught it: 120,000 files took 13.6 MB against a limit of 13.1, and by
 calculation about 130 bytes of memory a file. I had meant to accept that. Entries are now kept encoded, in 64 buckets a box, with 8 bytes of the second digest.
+
+## Three short finals that no rule closes
+
+A rule sees only what boxes and the log have seen. In each case below a right delivery shows them exactly the same, and that delivery
+must become final. `spool::unknowable` tests that each is put right once the truth arrives.
+
+| The short delivery | The right one that looks the same | What puts it right |
+|---|---|---|
+| A file and its receipt are lost with the spool while the box is down. The collector then sends a correction, and a receipt that names only that | The spool is lost while it is empty. The collector's only file of the window and its receipt follow | The file comes again. The old final result says `later_rows`, and a new one is final when a receipt names the file |
+| A box says that it has no folder, and goes down. A collector is installed on it meanwhile | The same box is down, and still has no collector | The box returns, and its folder owes the window. The old result says `later_rows`, and a new one follows by itself |
+| A plain CSV file is cut inside its last cell, whose width varies, and is pushed without a receipt from the whole | A file whose last value is `9`, saved without a last line end | The whole file under that name is refused as different. A receipt for it keeps the window provisional until the cut one is withdrawn |
+
+The rules that we weighed:
+
+| Rule | Why not |
+|---|---|
+| After a spool is lost, distrust the open windows' receipts | The collector that keeps the contract would wait for an operator. A spool that is restored from a copy cannot be noticed at all |
+| Mark further receipts, or number them | A receipt is the output of `sha256sum`. A collector that can keep a number can keep its list, and name every file, as it must |
+| Hold a receipt back while its folder has files that it does not name | It helps only where a further receipt has replaced the first, in breach of the same contract. After an outage the newest window would wait for the whole backlog |
+| Count a box again whenever it is down | Any dead box without a collector would then keep every window provisional, which breaks the promise about s faults |
+| Have a denial expire | The same, a little later. Until then nothing is gained |
+| Refuse a last line without an end | Most editors and many exporters write those. `require_line_end` does it for those who know that theirs do not |
+| Expect a line end if the source's earlier files had one | The same bytes would be read on one day and refused on another, and `reference` would disagree |
+
+The first needs a collector that breaks its contract, and the example collector keeps it. The second is avoided by making the folder, and seeing
+it in `table feeds`, before anyone counts on it. The third cannot happen to a file that is compressed, or that a receipt was made from before it was cut.
+
+## Which clocks a box believes
+
+A box took the median of its own clock and the first four answers, or of as few as two if the rest were late. So two slow clocks that answered
+promptly set a box back, and as leader it ran no window. A time now needs clocks that agree to a minute: most of those in reach, at least three
+(where the grid has four boxes) and at most five. Otherwise the box carries its last time on. Asking every box, as expiry does, would be 160,000
+calls a minute on the full grid. With 12 of 400 clocks wrong alike, five of a sample of nine are by calculation about one survey in a million.

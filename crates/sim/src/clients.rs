@@ -144,7 +144,7 @@ async fn read_output(world: &World<'_>, node: NodeId, job: &api::Job, patience: 
     let id = &job.job_id;
     let read = async |it: &Node| -> Result<_, xorcast_node::Error> {
         let deadline = Instant::now() + patience;
-        check_copies(world, it.catalog.job(id.clone(), deadline).await?);
+        it.catalog.job(id.clone(), deadline).await?.inspect(|job| check_copies(world, job, None));
         let input = it.catalog.pinned_input(id.clone(), deadline).await??;
         let pieces: Vec<_> = it.output(id, 0).await?.pieces.try_collect().await?;
         Ok((input.files.into_values().flatten().map(|file| file.name).collect::<Vec<_>>(), pieces.concat()))
@@ -161,13 +161,14 @@ async fn read_output(world: &World<'_>, node: NodeId, job: &api::Job, patience: 
     Ok(())
 }
 
-/// Looks at the disks themselves. A disk that has since been lost is given the benefit of the doubt.
-fn check_copies(world: &World<'_>, job: Option<xorcast_catalog::Job>) {
+/// Looks at the disks themselves. A disk that was lost after the job `began` is given the benefit of the doubt.
+pub fn check_copies(world: &World<'_>, job: &xorcast_catalog::Job, began: Option<Instant>) {
     let wanted = 2.max(world.scenario.s() + 1);
-    for part in job.iter().filter_map(|job| job.output()).flat_map(|output| &output.parts) {
+    for part in job.output().iter().flat_map(|output| &output.parts) {
         let name = format!("packs/{:016x}", part.object.id.0);
         let has_copy = |node: &NodeId| {
-            world.faults.borrow().disk_lost.contains(node) || world.disks[node].files().iter().any(|it| it.name == name)
+            let is_excused = world.faults.borrow().disk_last_lost.get(node).is_some_and(|&at| Some(at) >= began);
+            is_excused || world.disks[node].files().iter().any(|it| it.name == name)
         };
         let copies = part.object.placement.keepers.iter().filter(|keeper| has_copy(&keeper.node)).count();
         if copies < wanted {

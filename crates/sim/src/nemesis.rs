@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_catalog::Role;
 use xorcast_model::NodeId;
 use xorcast_node::api::{Job, JobState, Phase};
@@ -198,6 +198,7 @@ pub fn inflict(world: &World<'_>, fault: Fault, victims: &[NodeId], stays: bool,
     faults.now.extend(victims);
     faults.for_good.extend(victims.iter().filter(|_| stays));
     faults.disk_lost.extend(victims.iter().filter(|_| fault.loses_disk()));
+    faults.disk_last_lost.extend(victims.iter().filter(|_| fault.loses_disk()).map(|&node| (node, Instant::now())));
     if fault == Fault::Partition {
         faults.has_partition = true;
         world.network.partition(victims);

@@ -52,6 +52,7 @@ pub struct Faults {
     pub for_good: BTreeSet<NodeId>,
     /// Wiped, rolled back or damaged.
     pub disk_lost: BTreeSet<NodeId>,
+    pub disk_last_lost: BTreeMap<NodeId, Instant>,
     pub has_partition: bool,
 }
 

@@ -17,6 +17,7 @@ use super::Service;
 use super::plot::{LOOKUP, TABLE};
 use super::record::{Backfill, Content, File, FileId, Receipt, Record};
 use super::spool::Removal;
+use crate::clients::check_copies;
 use crate::{Promise, Regime};
 
 const AUDIT_INTERVAL: Duration = Duration::from_millis(400);
@@ -111,10 +112,12 @@ impl Service<'_> {
             JobState::Committed(committed) => {
                 self.note(format_args!("{} commits", job.id));
                 self.world.history.count(format!("results: {kind}"));
+                check_copies(self.world, &job, Some(self.oracle.borrow().jobs[&job.id].at));
                 let has =
                     |figures: &BTreeMap<String, u64>, name: &str| figures.get(name).is_some_and(|&figure| figure > 0);
                 if has(&committed.stats.bytes, "reused") {
-                    self.world.history.count("results: built on rounds");
+                    let whose = if job.schedule.is_some() { "" } else { ", by hand" };
+                    self.world.history.count(format!("results: built on rounds{whose}"));
                     let signs = ["results_reused", "tasks_moved", "rebuilt"].into_iter();
                     for sign in
                         signs.filter(|sign| has(&committed.stats.counts, sign) || has(&committed.stats.bytes, sign))
