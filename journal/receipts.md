@@ -67,7 +67,6 @@ The rules that we weighed:
 |---|---|
 | After a spool is lost, distrust the open windows' receipts | The collector that keeps the contract would wait for an operator. A spool that is restored from a copy cannot be noticed at all |
 | Mark further receipts, or number them | A receipt is the output of `sha256sum`. A collector that can keep a number can keep its list, and name every file, as it must |
-| Hold a receipt back while its folder has files that it does not name | It helps only where a further receipt has replaced the first, in breach of the same contract. After an outage the newest window would wait for the whole backlog |
 | Count a box again whenever it is down | Any dead box without a collector would then keep every window provisional, which breaks the promise about s faults |
 | Have a denial expire | The same, a little later. Until then nothing is gained |
 | Refuse a last line without an end | Most editors and many exporters write those. `require_line_end` does it for those who know that theirs do not |
@@ -75,6 +74,14 @@ The rules that we weighed:
 
 The first needs a collector that breaks its contract, and the example collector keeps it. The second is avoided by making the folder, and seeing
 it in `table feeds`, before anyone counts on it. The third cannot happen to a file that is compressed, or that a receipt was made from before it was cut.
+
+## A further receipt that replaces the first
+
+A fourth looked like the first of those, and is not. The box is down, and a further receipt that names one late file replaces the
+first receipt in the spool. The box returns, takes the newest first, and the window was final with 5 of 1,800,005 rows, while the rest
+lay in its own folder. We had dismissed holding receipts back, because after an outage the newest window would wait for the whole
+backlog. It need not: a receipt waits only for files that are older than it, and whose names no receipt has had. A backlog has its own
+receipts, and at an ordinary close there is no such file, so the path to the commit is the same.
 
 ## Which clocks a box believes
 

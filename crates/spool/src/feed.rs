@@ -23,6 +23,7 @@ use crate::queue::{Kind, Queue};
 use crate::readiness::{Readiness, Verdict};
 use crate::take::{Taken, Taker};
 use crate::take_receipt::is_marker;
+use crate::unnamed::UnnamedFiles;
 use crate::{Spool, Status};
 
 pub(crate) const IDLE_POLL: Duration = Duration::from_millis(250);
@@ -63,6 +64,7 @@ struct Feed {
     /// A source that is a symbolic link.
     link: Option<String>,
     readiness: Readiness,
+    unnamed: UnnamedFiles,
     last_receipt: Window,
     queue: Queue,
     history_turn: Arc<Mutex<()>>,
@@ -76,7 +78,7 @@ impl Feed {
         let Spool { ingester, status, history_turn, .. } = spool.clone();
         let position = ingester.catalog.position(ingester.catalog.deadline()).await?;
         let table = ingester.table_info(ingester.table(name).await?.definition).await?;
-        let (told, link, readiness, queue, takes, failed) = Default::default();
+        let (told, link, readiness, unnamed, queue, takes, failed) = Default::default();
         let (folder, name, last_receipt) = (folder.clone(), name.to_owned(), Window::EARLIEST);
         Ok(Self {
             ingester,
@@ -88,6 +90,7 @@ impl Feed {
             told,
             link,
             readiness,
+            unnamed,
             last_receipt,
             queue,
             history_turn,
@@ -134,6 +137,7 @@ impl Feed {
     async fn look(&mut self) -> Result<usize> {
         let entries = self.scan().await.inspect_err(|_| self.queue.clear())?;
         self.readiness.observe(&entries, Instant::now());
+        self.unnamed.observe(&entries, |path| self.queue.is_running(path));
         let present = self.queue.refill(entries);
         self.failed.retain(|path, _| present.contains(path));
         Ok(present.len())
@@ -229,6 +233,9 @@ impl Feed {
         };
         let read = taker.read_receipt();
         if let Ok((window, receipt)) = &read {
+            if self.unnamed.hold_back(&taker.entry, receipt, |path| self.queue.is_history(path)) {
+                return None;
+            }
             self.last_receipt = self.last_receipt.max(*window);
             self.readiness.note(receipt.clone());
         }

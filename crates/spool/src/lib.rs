@@ -15,6 +15,7 @@ mod renames;
 mod roll_call;
 mod take;
 mod take_receipt;
+mod unnamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;

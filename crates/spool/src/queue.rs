@@ -71,6 +71,14 @@ impl Queue {
         self.running.remove(path);
     }
 
+    pub fn is_running(&self, path: &Path) -> bool {
+        self.running.contains_key(path)
+    }
+
+    pub fn is_history(&self, path: &Path) -> bool {
+        self.history.contains(path)
+    }
+
     pub fn move_to_history(&mut self, path: PathBuf) {
         // A scan that was made meanwhile has it among the live files.
         self.waiting.values_mut().for_each(|waiting| waiting.retain(|entry| entry.claimed_path() != path));

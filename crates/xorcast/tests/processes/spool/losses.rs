@@ -46,6 +46,21 @@ fn a_spool_that_goes_back_to_a_copy_neither_hides_a_file_nor_repeats_one() {
 }
 
 #[test]
+fn a_further_receipt_that_replaces_the_first_in_the_spool_does_not_make_the_window_final_without_its_files() {
+    let spools = Spools::new(&["n000"]);
+    let earlier = Vec::from_iter((0..3).map(|it| spools.file(&format!("{it}.csv"), "a", it * 3..it * 3 + 3)));
+    let (earlier, late) = (Vec::from_iter(&earlier), spools.file("late.csv", "b", [9]));
+    let receipts = [spools.receipt(0, &earlier), spools.receipt(0, &[&late])];
+    spools.fault("kill n000");
+    earlier.iter().copied().chain([&receipts[0], &late, &receipts[1]]).for_each(|file| spools.drop_in("n000", file));
+    spools.fault("restart n000");
+    eventually("the spool is empty", || spools.waiting("n000").is_empty());
+    spools.waits(0, "3 files that no receipt names");
+    spools.vouch("n000", 0, &earlier);
+    spools.ends_final(0, "a,9,9\nb,1,1\n");
+}
+
+#[test]
 fn what_will_never_come_is_given_up_by_the_file_the_window_or_all_at_once() {
     let spools = Spools::new(&["n000", "n001"]);
     let all = spools.file("all.csv", "b", 0..40);
