@@ -50,7 +50,7 @@ fn stories() -> [Vec<Command>; 2] {
             is_complete: true,
             set_aside_rows: 1,
             stored_after: 99,
-            replaces: [ObjectId(id)].into(),
+            replaces: [ObjectId(id)].into_iter().filter(|_| source == "a").collect(),
         }))
     };
     let spans = vec![Span { seconds: 1..3, silence_s_max: [1, 1] }];

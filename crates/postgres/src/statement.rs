@@ -3,7 +3,7 @@
 
 use pgwire::error::PgWireResult;
 use sqlparser::dialect::GenericDialect;
-use sqlparser::tokenizer::{Location, Token, Tokenizer};
+use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
 use crate::parameters::quoted;
 use crate::settings::{SERVER_VERSION, Settings};
@@ -70,6 +70,9 @@ const FILLED_BYTES_MAX: usize = 1 << 20;
 type Spelled<'a> = (Token, &'a str);
 
 pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
+    if has_hint(sql) {
+        return Err(error(code::NOT_SUPPORTED, "hints in comments are not supported"));
+    }
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();
     let mut tokens = tokens.map_err(|problem| error(code::BAD_SQL, problem))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
@@ -79,10 +82,18 @@ pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
     });
     let starts = tokens.iter().map(|token| places.find(|(at, _)| *at == token.span.start).map(|(_, offset)| offset));
     let starts: Option<Vec<_>> = starts.chain([Some(sql.len())]).collect();
-    let starts = starts.ok_or_else(|| error(code::NOT_SUPPORTED, "hints in comments are not supported"))?;
+    let starts = starts.ok_or_else(|| error(code::BAD_SQL, "the SQL cannot be cut into statements"))?;
     let texts = starts.windows(2).map(|pair| &sql[pair[0]..pair[1]]);
     let spelled: Vec<Spelled> = tokens.into_iter().map(|token| token.token).zip(texts).collect();
     spelled.split(|(token, _)| *token == Token::SemiColon).filter(|tokens| !tokens.is_empty()).map(classify).collect()
+}
+
+/// The tokenizer reads what is inside `/*! */` as SQL, and gives it places that are not its own.
+fn has_hint(sql: &str) -> bool {
+    let is_marked =
+        |token: &Token| matches!(token, Token::Whitespace(Whitespace::MultiLineComment(it)) if it.starts_with('\0'));
+    let marked = sql.replace("/*!", "/*\0");
+    marked != sql && Tokenizer::new(&GenericDialect, &marked).tokenize().map_or(true, |it| it.iter().any(is_marked))
 }
 
 fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {

@@ -9,7 +9,7 @@ use super::Replica;
 use super::log::{self, Log};
 use super::record;
 use crate::reads::Read;
-use crate::{Command, JobFilter, LogIdentity, PAGE_ITEMS_MAX, State, check_data_folder, held_results};
+use crate::{Command, Intake, JobFilter, LogIdentity, PAGE_ITEMS_MAX, State, check_data_folder, held_results};
 
 pub fn run(bytes: &[u8]) {
     load_log(Bytes::copy_from_slice(bytes));
@@ -75,7 +75,10 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
     };
     for command in commands {
         let (before, is_forgetting) = (replica.state.clone(), matches!(command, Command::ForgetQueries { .. }));
-        _ = replica.apply_once(before.position(), command);
+        // A lost file that comes again may be stored in other bytes. A job that pinned the lost one then fails.
+        let replaces =
+            matches!(&command, Command::Intake { intake: Intake::Deliver(it), .. } if !it.replaces.is_empty());
+        _ = replica.apply_once(before.position(), command.clone());
         let state = &replica.state;
         for job in before.jobs(&JobFilter::default(), None, PAGE_ITEMS_MAX) {
             let Some(now) = state.job(&job.id) else {
@@ -84,7 +87,11 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
             };
             assert!(job.output().is_none() || job.output().map(digests) == now.output().map(digests));
             let input = contents(state, &job.id);
-            assert!(input == contents(&before, &job.id) || input.is_none() && !now.is_running());
+            let pinned = contents(&before, &job.id);
+            assert!(
+                input == pinned || input.is_none() && (!now.is_running() || replaces),
+                "{command:?}: {pinned:?} became {input:?}"
+            );
         }
         assert!(state.unlisted(&Vec::from_iter(state.objects().map(|(_, object)| object.id))).is_empty());
     }

@@ -128,7 +128,7 @@ impl State {
             .ledger
             .of(source.node)
             .and_then(|ledger| ledger.content(delivery.sha256).or(ledger.content(delivery.blake3)));
-        let is_withdrawn = known.is_some_and(|content| content.progress == Progress::Withdrawn);
+        let is_withdrawn = known.as_ref().is_some_and(|content| content.progress == Progress::Withdrawn);
         if is_withdrawn && source.name != Source::INGEST {
             return Err(Refusal::Withdrawn);
         }
@@ -140,7 +140,9 @@ impl State {
                 return Err(Refusal::Swept);
             }
             let listed = data.file(*window, file.node, &file.name);
-            if listed.is_some_and(|listed| listed.content != file.content) {
+            // A listing that the ledger does not know as this file's would be overwritten, under the jobs that pinned it.
+            let is_known = known.as_ref().is_some_and(|content| content.windows.contains(window));
+            if listed.is_some_and(|listed| listed.content != file.content || !is_known) {
                 return Err(Refusal::FileDiffers { node: file.node, window: *window, name: file.name.clone() });
             }
         }

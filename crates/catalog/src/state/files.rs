@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xorcast_model::{Digest, NodeId, Object, SegmentId, Window};
+use xorcast_model::{Digest, NodeId, Object, SegmentId, Window, wire};
 
 use super::Position;
 use super::late_files::{hash_of, pack, unpack};
@@ -90,6 +90,12 @@ impl PartialEq for NameHashes {
 }
 
 impl Shelf {
+    /// Whether it can be unpacked.
+    pub fn check(&self) -> Result<(), wire::Malformed> {
+        let Self::Packed(bytes, _) = self else { return Ok(()) };
+        wire::decode_compressed::<Vec<Listed>>(bytes).map(drop)
+    }
+
     fn files(&self) -> Cow<'_, FileMap> {
         let keyed = |it: Listed| ((it.file.node, it.file.name.clone()), it);
         match self {

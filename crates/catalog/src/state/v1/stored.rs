@@ -162,6 +162,7 @@ impl StoredState {
             let mut marks = TableMarks { feeds, expired, ..TableMarks::default() };
             let mut data = now::tables::TableData { versions, ..now::tables::TableData::new(table) };
             for (window, StoredWindow { shelf, totals, refused, opened_at, newest_unix_ms }) in windows {
+                shelf.check()?;
                 let mut files = WindowFiles { shelf, totals, opened_at, ..WindowFiles::dated(newest_unix_ms) };
                 files.changed_at = files.files().values().map(|listed| listed.added_at).max().unwrap_or(0);
                 data.windows.insert(window, files);
