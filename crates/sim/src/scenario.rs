@@ -1,4 +1,4 @@
-//! The cluster and the weather that a seed stands for.
+//! The cluster and the network conditions that a seed stands for.
 
 use std::fmt;
 use std::ops::RangeInclusive;

@@ -30,7 +30,7 @@ pub(crate) const IDLE_POLL: Duration = Duration::from_millis(250);
 /// While a window's receipt is due, because the result waits for it. Most file systems tell of arrivals anyway.
 const EAGER_POLL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Of all boxes together, about.
+/// About how often feeds may start again, counting those of all boxes.
 const RESTARTS_PER_S_MAX: u32 = 25;
 /// Between scans, so that a backlog of any length costs about a tenth of a core to watch.
 const REST_PER_FILE: Duration = Duration::from_micros(50);
@@ -59,16 +59,16 @@ struct Feed {
     name: String,
     table: TableInfo,
     position: Position,
-    /// The sources that the log was last told of.
+    /// The source folders that the log was last told of, and whether the table's own folder held files.
     told: Option<(Vec<String>, bool)>,
-    /// A source that is a symbolic link.
+    /// The name of a source folder that is a symbolic link, to warn about.
     link: Option<String>,
     readiness: Readiness,
     unnamed: UnnamedFiles,
     last_receipt: Window,
     queue: Queue,
     history_turn: Arc<Mutex<()>>,
-    /// These two by claimed path.
+    /// Files are known by the paths that they have once claimed.
     takes: JoinSet<(PathBuf, Result<Taken>)>,
     failed: BTreeMap<PathBuf, (Instant, Error)>,
 }
@@ -133,7 +133,7 @@ impl Feed {
         link.chain(self.failed.values().map(|(_, error)| error.clone())).next()
     }
 
-    /// Gives the number of files. The log hears of every source in the folder before any of their receipts.
+    /// Scans the folder, and gives the number of its files. The log hears of every source in the folder before any of their receipts.
     async fn look(&mut self) -> Result<usize> {
         let entries = self.scan().await.inspect_err(|_| self.queue.clear())?;
         self.readiness.observe(&entries, Instant::now());
@@ -147,7 +147,7 @@ impl Feed {
         let folder = self.folder.clone();
         let Scan { entries, folders, links, holds_files } = match self.ingester.cpu.brief(move || folder.scan()).await {
             Ok(scan) => scan,
-            // A box that cannot use its folder must be missed.
+            // The log must still learn that this box feeds the table, or results would be final without it.
             Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
             Err(error) => return Err(error.into()),
         };
@@ -175,7 +175,7 @@ impl Feed {
         };
         self.ingester.take_in(&self.table.name, open).await?;
         self.told = Some((folders, holds_files));
-        // That has answered any roll call that came meanwhile.
+        // This entry also answers a roll call that came meanwhile, so that need not be answered again.
         self.status.was_asked_about(&self.name);
         Ok(())
     }

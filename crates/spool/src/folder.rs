@@ -46,7 +46,7 @@ pub(crate) struct Scan {
     /// Those of them that are links. They deliver nothing, since a link could have the box read and delete files that the
     /// collector may not. But results must wait for whoever writes there.
     pub links: Vec<String>,
-    /// Drafts count.
+    /// Whether the table's own folder has files, counting those that are still being written.
     pub holds_files: bool,
 }
 
@@ -104,7 +104,7 @@ impl Folder {
         self.sync_refused()
     }
 
-    /// Once a file that was refused has been moved back and taken.
+    /// Removes the `.why` file of a refused file that has been moved back and taken.
     pub fn forget_reason(&self, name: &str) {
         _ = self.disk.remove(&self.path.join(REFUSED).join(format!("{name}.why")));
     }

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use xorcast_model::Window;
 
-/// Each costs a round of fsyncs. A live file may well have late rows of all the past day.
+/// A file with rows of more windows is history, since each window costs a round of fsyncs. A live file may well have late rows of all the past day.
 const LIVE_WINDOWS_MAX: usize = 256;
 /// About two seconds of parsing, and more than any box collects in a minute.
 const LIVE_OLD_ROWS_MAX: u64 = 5_000_000;
@@ -32,14 +32,14 @@ impl Gauge {
         Self { last_closed, old_rows: 0 }
     }
 
-    /// After some more rows of a window, with which the file has had so many `windows`.
+    /// Counts `rows` more rows of `window`. `windows` is how many different ones the file has had so far.
     pub fn is_history(&mut self, window: Window, rows: u64, windows: usize) -> bool {
         self.old_rows += if window < self.last_closed { rows } else { 0 };
         windows > LIVE_WINDOWS_MAX || self.old_rows > LIVE_OLD_ROWS_MAX
     }
 }
 
-/// It also finds out which earlier windows have rows.
+/// The windows whose rows the first pass stores. It only counts the rows of earlier ones.
 pub(crate) fn first_pass(
     lane: Lane,
     plausible: RangeInclusive<Window>,
@@ -54,7 +54,7 @@ pub(crate) fn first_pass(
     }
 }
 
-/// The newest of the windows that are left.
+/// The windows for the next pass: the newest of those that are not listed yet.
 pub(crate) fn next_pass(unlisted: &BTreeMap<Window, u64>) -> RangeInclusive<Window> {
     let mut newest = unlisted.keys().rev().take(WINDOWS_PER_PASS).copied();
     let last = newest.next().expect("some are left");

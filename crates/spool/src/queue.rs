@@ -9,7 +9,7 @@ use crate::folder::Entry;
 use crate::history::Lane;
 use crate::take_receipt::is_receipt;
 
-/// Each kind has places of its own, so none waits for another.
+/// Each kind has its own limit on how many are taken at once, so no kind waits for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
     Receipt,
@@ -19,7 +19,7 @@ pub(crate) enum Kind {
 const PLACES: [(Kind, usize); 3] =
     [(Kind::Receipt, 16), (Kind::File(Lane::Live), FILES_AT_ONCE_MAX), (Kind::File(Lane::History), 1)];
 
-/// A file goes by its claimed path.
+/// A file is known by the path that it has once claimed.
 #[derive(Default)]
 pub(crate) struct Queue {
     /// The newest is last and goes first, so that a backlog does not hold up the live window.
@@ -53,7 +53,7 @@ impl Queue {
         self.waiting.clear();
     }
 
-    /// One that there is a place for. It is not given again before the next scan.
+    /// The next entry of a kind that is under its limit. It is not given again before the next scan.
     pub fn pop(&mut self) -> Option<(Entry, Kind)> {
         PLACES.into_iter().find_map(|(kind, places)| {
             let has_place = self.running.values().filter(|&&it| it == kind).count() < places;

@@ -119,7 +119,7 @@ impl Taker {
         self.ingester.cpu.heavy(move || Digests::of(disk.open(&path)?)).await
     }
 
-    /// A writer may have opened it just before the claim.
+    /// A writer that opened the file just before the claim can still change it.
     pub fn check_unchanged(&self) -> Result<()> {
         let changed = || Error::unavailable(format!("{} changed while it was read", self.name()));
         self.entry.is_unchanged().then_some(()).ok_or_else(changed)
@@ -217,7 +217,8 @@ impl Taker {
         self.remove()
     }
 
-    /// So that what expires while a long file is taken does not void its next pass.
+    /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file
+    /// may outlast one.
     async fn later_position(&self) -> Result<Position> {
         let position = self.ingester.catalog.position(self.ingester.catalog.deadline()).await?;
         let is_same_table = self.ingester.table(&self.table.name).await?.created_at <= self.position;
@@ -246,7 +247,7 @@ impl Taker {
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.
     pub async fn refuse(&self, sha256: Option<Digest>, reason: String, windows: BTreeSet<Window>) -> Result<()> {
-        // It may fit the table as it is now.
+        // If the table has been made anew, the file may fit its new definition.
         if self.ingester.table(&self.table.name).await?.created_at > self.position {
             return Err(Refusal::Swept.into());
         }
@@ -256,7 +257,7 @@ impl Taker {
         self.set_aside(label, reason).await
     }
 
-    /// For what cannot be read. It differs from file to file, so that none replaces another among the refused.
+    /// Names a file whose content cannot be read. It differs from file to file, so no refused file overwrites another.
     pub fn stand_in_digest(&self) -> Digest {
         Digest::of(format!("{:?}", (&self.entry.name, self.entry.status)).as_bytes())
     }

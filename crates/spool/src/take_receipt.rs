@@ -15,7 +15,7 @@ const ENDING: &str = ".receipt";
 const MARKER_REASON: &str = "a WINDOW.end file no longer vouches for its window. Have the collector write WINDOW.receipt \
     in its place: the output of `sha256sum` for its files with rows of that window, or the line `none`";
 
-/// One that was refused may be moved back under its label.
+/// A refused receipt that an operator has moved back still has its digest in its name, which is ignored.
 pub(crate) fn is_receipt(name: &OsStr) -> bool {
     Label::bare(&name.to_string_lossy()).ends_with(ENDING)
 }
@@ -30,7 +30,7 @@ impl Taker {
         self.set_aside(Label::new(&self.name(), self.stand_in_digest()), MARKER_REASON.to_owned()).await
     }
 
-    /// Gives what it read at once, so that the files that it names need not wait for the log.
+    /// Apart from `take_receipt`, so that the files that the receipt names can be taken before the log has it.
     pub fn read_receipt(&self) -> Result<(Window, Receipt)> {
         let window = self.receipt_window()?;
         if self.entry.status.kind != FileKind::File {

@@ -45,7 +45,7 @@ const MENDING_LIMIT: Duration = Duration::from_secs(360);
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Scenario {
-    /// The weather of [`Scenario::from_seed`] on a small grid, since a service runs for longer.
+    /// The network's conditions of [`Scenario::from_seed`] on a small grid, since a service runs for longer.
     pub fn in_service(seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(32));
         let (segments, boxes) = pick(rng, &[(1, 3), (1, 3), (1, 4), (1, 5), (1, 5), (2, 2), (2, 3), (3, 2), (2, 4)]);
