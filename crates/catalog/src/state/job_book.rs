@@ -1,6 +1,7 @@
 //! Every job that was ever submitted.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -94,9 +95,7 @@ impl JobBook {
     pub fn put(&mut self, job: Job) {
         let job = Job { later_rows: 0, ..job };
         let position = job.pin.position;
-        if let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) {
-            self.scheduled.entry(schedule.clone()).or_default().insert((window, position));
-        }
+        self.list_among_revisions(&job);
         self.positions.insert(job.id.as_str().into(), position);
         if job.is_running() {
             self.running.insert(position);
@@ -117,6 +116,26 @@ impl JobBook {
             take_stats(&mut job);
             self.pack(job);
         }
+    }
+
+    /// A forced recovery takes committed jobs back in any order. One that would pass for newer than a later revision is
+    /// not among its window's jobs, and is found only by its ID.
+    fn list_among_revisions(&mut self, job: &Job) {
+        let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) else { return };
+        let (own, mut keys) = ((window, job.pin.position), self.scheduled.remove(schedule).unwrap_or_default());
+        if keys.insert(own) && job.output().is_some() {
+            for other in Vec::from_iter(keys.range((window, 0)..=(window, Position::MAX)).copied()) {
+                let Some(listed) = self.pages.get(&other.1).filter(|_| other != own).map(|it| self.read(it)) else {
+                    continue;
+                };
+                match (other < own, revision(&listed.id).cmp(&revision(&job.id))) {
+                    (true, Ordering::Greater) if listed.output().is_some() => _ = keys.remove(&own),
+                    (false, Ordering::Less) if !listed.is_running() => _ = keys.remove(&other),
+                    _ => {}
+                }
+            }
+        }
+        self.scheduled.insert(schedule.clone(), keys);
     }
 
     /// In order, from `first` on.
@@ -160,6 +179,11 @@ impl JobBook {
         let (job, stats) = unpacked.expect("`pack` wrote it");
         (Cow::Owned(Job { sql: self.sql[sql].to_string(), ..job }), stats)
     }
+}
+
+/// Of a scheduled job, which is called `NAME@WINDOW`, then `NAME@WINDOW.2` and so on.
+fn revision(id: &str) -> u64 {
+    id.rsplit_once('.').and_then(|(_, number)| number.parse().ok()).unwrap_or(1)
 }
 
 fn take_stats(job: &mut Job) -> Option<JobStats> {

@@ -132,3 +132,22 @@ fn removing_a_schedule_cancels_its_jobs_and_one_that_is_on_its_way() {
     assert!(matches!(state.job("j").unwrap().state, JobState::Cancelled(_)));
     assert!(state.running_jobs().map(|job| &job.id).eq(["by hand"]));
 }
+
+#[test]
+fn the_last_revision_is_the_result_in_whatever_order_a_forced_recovery_takes_them_back() {
+    let (ids, mut lost) = (["s@w", "s@w.2", "s@w.10"], after([]));
+    for (number, id) in (1..).zip(ids) {
+        apply(&mut lost, [add(file(0, number)), receipt(number)]);
+        assert_eq!(run(&mut lost, scheduled(id))[1], id);
+    }
+    let restore = |committed, started| Command::Recovery(RecoveryChange::Restore { committed, started });
+    for order in itertools::Itertools::permutations(ids.into_iter(), ids.len()) {
+        // A witness that holds no output may come first, and know only some of the IDs.
+        for retired in [&[][..], &ids[2..], &ids] {
+            let mut state = after([restore(Vec::new(), retired.iter().map(ToString::to_string).collect())]);
+            apply(&mut state, order.iter().map(|id| restore(vec![lost.job(id).unwrap()], Vec::new())));
+            assert_eq!(state.results("s", None, true, 1)[0].id, ids[2], "{order:?} after {retired:?}");
+            assert!(ids.iter().all(|id| state.job(id).unwrap().output().is_some()));
+        }
+    }
+}
