@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::Receipt;
@@ -13,7 +13,7 @@ use xorcast_node::api::{
 };
 
 use super::ClusterArg;
-use crate::exit::{bad_input, print};
+use crate::exit::{bad_file, bad_input, print};
 use crate::files::{name_of, read_text};
 use crate::input::{InputFile, check_names_differ, note_twins};
 use crate::progress::bytes;
@@ -239,6 +239,6 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
 /// A bad receipt is refused before any file is sent.
 fn read_receipt(path: &Path) -> Result<String> {
     let text = read_text(path)?;
-    Receipt::parse(&text).with_context(|| path.display().to_string())?;
+    Receipt::parse(&text).map_err(bad_file(path))?;
     Ok(text)
 }
