@@ -27,9 +27,25 @@ The other showed a fault of the design. Lower jobs were held for a fifteenth of 
 the last files were still being stored. The hold now lasts until the window has its job, up to half a window. After that change I measured again, but
 the load was 490 to 950. Alone, 12 windows took 0.33 s at the median and 3.3 s at worst. Beside the two, they took 1.1 s and 2.2 s. The
 jobs themselves took 0.1 to 0.4 s, and the rest went before the submission. So the bound of 0.3 s is shown for the median of the
-first runs and in simulated time, and the worst window must still be measured on a quiet machine.
+first runs and in simulated time, and the worst window needed a quiet machine.
 
 The steps below were not measured one by one.
+
+## The worst window, on a quiet machine
+
+The same four boxes on four cores of an 8-core AMD EPYC virtual machine that ran nothing else, with 20 windows for each row. The two slow schedules
+are as above, and their jobs took 1 to 19 s. The queries read 2.4 million rows of 70 bytes, and each was submitted again as soon as it ended.
+Every result of `load` was final and had all its rows.
+
+| Seconds from close to commit | Median | Worst |
+|---|---|---|
+| Alone | 0.068 | 0.126 |
+| Beside the two schedules | 0.061 | 0.104 |
+| Beside two queries that fill the air: a sort, and a count of distinct keys | 0.066 | 0.170 |
+| Beside all four, and a query with a slow map | 0.072 | 0.125 |
+
+The worst window is 0.10 s slower than the median alone, so the bound holds, and the outliers above were the shared machine's. The queries all
+ended, in up to 59 s. This is one segment with a light first schedule: the full grid has not been measured in this way.
 
 ## Options
 
