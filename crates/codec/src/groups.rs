@@ -20,7 +20,10 @@ pub struct Groups {
 impl Groups {
     /// `rows` must not be 0.
     pub fn whole(rows: usize) -> Self {
-        Self { of_row: vec![0; rows], firsts: vec![0], parents: vec![0] }
+        // A fresh page that is read before it is written faults twice, so the zeros must really be written.
+        let mut of_row = std::hint::black_box(Vec::with_capacity(rows));
+        of_row.resize(rows, 0);
+        Self { of_row, firsts: vec![0], parents: vec![0] }
     }
 
     pub fn len(&self) -> usize {
@@ -54,9 +57,10 @@ impl Groups {
             let groups = self.of_row[start..][..values.len()].chunks_mut(64);
             for (start, (groups, values)) in (start..).step_by(64).zip(groups.zip(values.chunks(64))) {
                 // Whether a row moves may be a toss-up, so rows are marked without a branch.
-                let pairs = groups.iter().zip(values).rev();
-                let moving =
-                    pairs.fold(0, |marks, (&group, &value)| marks << 1 | u64::from(value != of_firsts[group as usize]));
+                let mut moving = 0;
+                for (row, (&group, &value)) in groups.iter().zip(values).enumerate() {
+                    moving |= u64::from(value != of_firsts[group as usize]) << row;
+                }
                 let mut unfound = 0;
                 for row in marked(moving) {
                     let (number, is_found) = moved.guess((groups[row], values[row]));

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use fearless_simd::{Level, dispatch};
 
 use crate::arrays::Rows;
 use crate::bits::BitReader;
@@ -96,7 +97,10 @@ impl Runs {
                 if let Role::Clock(clock) = column.role {
                     // NULL times have runs of their own, in period 0.
                     let base = self.heads[index].values[run].wrapping_mul(clock.period);
-                    lane.values[start..].iter_mut().for_each(|at| *at = base.wrapping_add(at.wrapping_mul(clock.tick)));
+                    let times = &mut lane.values[start..];
+                    dispatch!(Level::new(), _ => for at in times {
+                        *at = base.wrapping_add(at.wrapping_mul(clock.tick));
+                    });
                 }
             }
         }

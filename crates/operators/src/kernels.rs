@@ -1,6 +1,7 @@
 //! Loops over many integers, compiled for each width of vector unit.
 
-use fearless_simd::{Level, dispatch, i64x8, prelude::*};
+use arrow::buffer::BooleanBuffer;
+use fearless_simd::{Level, dispatch, i64x8, mask64x8, prelude::*};
 
 /// Shorter slices are not worth the choice of a unit.
 const WIDE_LEN_MIN: usize = 16;
@@ -80,6 +81,30 @@ pub fn sift(keys: &[i64], low: i64, high: i64) -> (usize, Vec<i64>) {
     (below, between)
 }
 
+/// The values whose bits are set.
+pub fn compress(values: &[i64], keep: &BooleanBuffer) -> Vec<i64> {
+    const LANES: usize = 8;
+    let (mut kept, words) = (Vec::with_capacity(values.len()), keep.bit_chunks());
+    let (blocks, rest) = values.as_chunks::<64>();
+    dispatch!(Level::new(), simd => for (block, word) in blocks.iter().zip(words.iter()) {
+        let (start, mut count) = (kept.len(), 0);
+        kept.extend_from_slice(block);
+        if word == u64::MAX {
+            continue;
+        }
+        for (values, bits) in block.as_chunks::<LANES>().0.iter().zip(word.to_le_bytes()) {
+            let values = i64x8::load_array_ref(simd, values).compress(mask64x8::from_bitmask(simd, bits.into()));
+            values.store_slice(&mut kept[start + count..][..LANES]);
+            count += bits.count_ones() as usize;
+        }
+        kept.truncate(start + count);
+    });
+    kept.extend(
+        rest.iter().enumerate().filter(|(at, _)| words.remainder_bits() >> at & 1 == 1).map(|(_, value)| value),
+    );
+    kept
+}
+
 /// Calls `visit` with each place whose value is not above the one before it.
 #[inline]
 pub fn for_each_fall(values: &[i64], mut visit: impl FnMut(usize)) {
@@ -120,6 +145,8 @@ mod tests {
             let (below, between) = sift(&values, -1, 1);
             assert_eq!(below, values.iter().filter(|&&value| value < -1).count());
             assert_eq!(between.iter().counts(), values.iter().filter(|value| (-1..=1).contains(*value)).counts());
+            let keep = BooleanBuffer::collect_bool(len, |at| at % 128 < 64 || values[at] > 0);
+            assert_eq!(compress(&values, &keep), keep.set_indices().map(|at| values[at]).collect_vec());
             let mut falls = Vec::new();
             for_each_fall(&values, |at| falls.push(at));
             assert_eq!(falls, (1..len).filter(|&at| values[at] <= values[at - 1]).collect_vec());

@@ -1,9 +1,13 @@
 //! A few thousand rows on their way through the operators.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions,
+    UInt32Array,
+};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, concat, take};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef};
@@ -11,7 +15,11 @@ use datafusion::common::{DFSchema, Result};
 use itertools::Itertools;
 
 use super::head::Head;
+use crate::kernels::compress;
 use crate::narrow::{is_lossless, widen};
+
+/// With a NULL in so many rows or more, they are best moved one by one.
+const FEW_NULLS_RATIO: usize = 32;
 
 #[derive(Clone, Debug)]
 pub enum Column {
@@ -109,9 +117,14 @@ impl Frame {
             (kept > 0).then_some(Run { id: self.runs[index].id, end })
         };
         let runs = (0..self.runs.len()).filter_map(shorten).collect();
-        let filter = FilterBuilder::new(&BooleanArray::new(keep, None)).optimize().build();
+        let filter = LazyCell::new(|| FilterBuilder::new(&BooleanArray::new(keep.clone(), None)).optimize().build());
         let columns = self.columns.into_iter().map(|column| match column {
-            Column::Rows(array) => filter.filter(&array).map(Column::Rows),
+            Column::Rows(array) => match array.as_primitive_opt::<Int64Type>() {
+                Some(integers) if integers.null_count() * FEW_NULLS_RATIO <= integers.len() => {
+                    Ok(Column::Rows(Arc::new(filter_integers(integers, &keep))))
+                }
+                _ => filter.filter(&array).map(Column::Rows),
+            },
             head => Ok(head),
         });
         Ok(Self { columns: columns.try_collect()?, runs })
@@ -133,6 +146,23 @@ impl Frame {
         };
         Ok(Some(Self { columns: frames[0].columns.iter().enumerate().map(join).try_collect()?, runs }))
     }
+}
+
+/// Arrow copies each stretch of kept rows by itself, which is slow where a row in a hundred goes.
+fn filter_integers(array: &Int64Array, keep: &BooleanBuffer) -> Int64Array {
+    let values = compress(array.values(), keep);
+    let nulls = array.nulls().map(|valid| {
+        let mut kept = BooleanBufferBuilder::new(values.len());
+        kept.append_n(values.len(), true);
+        let (mut counted, mut place) = (0, 0);
+        for row in (keep & &!valid.inner()).set_indices() {
+            place += keep.inner().count_set_bits_offset(keep.offset() + counted, row - counted);
+            counted = row;
+            kept.set_bit(place, false);
+        }
+        kept.finish().into()
+    });
+    Int64Array::new(values.into(), nulls)
 }
 
 pub fn concat_arrays(arrays: &[ArrayRef]) -> Result<ArrayRef> {
