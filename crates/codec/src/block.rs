@@ -27,7 +27,7 @@ fn float_digits(kind: Kind, bits: i64, decimals: usize) -> Option<i64> {
 #[derive(Default)]
 pub struct BlockWriter {
     pub out: BitWriter,
-    integers: IntegerWriter,
+    pub integers: IntegerWriter,
     present: Vec<i64>,
 }
 
@@ -100,23 +100,19 @@ pub fn read_lane(bits: &mut BitReader<'_>, kind: Kind, len: usize) -> Decoded<La
 }
 
 pub fn skip_lane(bits: &mut BitReader<'_>, kind: Kind, len: usize) -> Decoded<()> {
-    (0..len).step_by(BLOCK_LEN_MAX).try_for_each(|start| peruse(bits, kind, BLOCK_LEN_MAX.min(len - start), |_| Ok(())))
+    (0..len)
+        .step_by(BLOCK_LEN_MAX)
+        .try_for_each(|start| with_spare_lane(|lane| read(bits, kind, BLOCK_LEN_MAX.min(len - start), lane)))
 }
 
-/// Reads `len` rows that are not to be kept as they are.
-pub fn peruse(
-    bits: &mut BitReader<'_>,
-    kind: Kind,
-    len: usize,
-    visit: impl FnOnce(&Lane) -> Decoded<()>,
-) -> Decoded<()> {
+/// Lends an empty lane, for rows that are not to be kept as they are.
+pub fn with_spare_lane(work: impl FnOnce(&mut Lane) -> Decoded<()>) -> Decoded<()> {
     thread_local! {
         static LANE: RefCell<Lane> = RefCell::default();
     }
     LANE.with_borrow_mut(|lane| {
         lane.clear();
-        read(bits, kind, len, lane)?;
-        visit(lane)
+        work(lane)
     })
 }
 

@@ -16,6 +16,7 @@ use crate::packed::Packed;
 use crate::runs::{RUN_ROWS_MAX, Runs};
 use crate::series::Sample;
 use crate::templates::Templates;
+use crate::terse::{self, Forms};
 
 /// Runs that are shorter on average cost more than flat rows.
 const RUN_ROWS_MEAN_MIN: usize = 3;
@@ -129,7 +130,7 @@ impl Cutter {
 
     fn flat(mut self) -> Cut {
         self.columns.iter_mut().for_each(|column| column.role = Role::Head);
-        let layout = Layout { columns: self.columns, is_flat: true };
+        let layout = Layout { columns: self.columns, is_flat: true, is_terse: false };
         let runs = Runs {
             layout,
             heads: self.lanes.into_iter().map(Lane::unpack).collect(),
@@ -164,7 +165,7 @@ impl Cutter {
             let periods = Lane { values: numbers, nulls: times.nulls.clone(), ..Lane::empty() };
             self.groups.split_by(Kind::Integer, &periods);
             if self.groups.len() <= runs_max || Some(&period_seconds) == periods_seconds.last() {
-                self.columns[time].role = Role::Clock(Clock { period_seconds, period, tick });
+                self.columns[time].role = Role::Clock(Clock::new(period_seconds, units_per_second, tick));
                 (times.values, self.periods) = (ticks, Some((time, periods)));
                 return;
             }
@@ -175,7 +176,8 @@ impl Cutter {
     /// Runs come in order of period and then of `series`, last column first, so that their heads compress.
     fn into_runs(self, series: &[usize]) -> Cut {
         let Self { columns, mut lanes, groups, mut periods, .. } = self;
-        let (layout, time) = (Layout { columns, is_flat: false }, periods.as_ref().map(|&(time, _)| time));
+        let (layout, time) =
+            (Layout { columns, is_flat: false, is_terse: periods.is_some() }, periods.as_ref().map(|&(time, _)| time));
         let mut of_groups = Lane::many(lanes.len());
         let mut take = |index: usize| std::mem::replace(&mut lanes[index], Lane::empty());
         for (index, column) in layout.heads() {
@@ -209,9 +211,14 @@ impl Cutter {
             while !rest.is_empty() {
                 let (own, later) = rest.split_at(run_len(rest, &bodies));
                 writer.out.count(own.len() - 1);
-                for (column, &(_, kind)) in body_columns.iter().enumerate() {
+                for (column, &(index, kind)) in body_columns.iter().enumerate() {
                     bodies.gather(column, own, &mut run);
-                    writer.write(kind, &run, 0..own.len());
+                    terse::write(
+                        &mut writer,
+                        Forms::of(layout.is_terse, &layout.columns[index], own.len()),
+                        kind,
+                        &run,
+                    );
                 }
                 members.push(group as u32);
                 ends.push(writer.out.align());

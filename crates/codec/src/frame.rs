@@ -13,7 +13,8 @@ use crate::layout::Layout;
 use crate::runs::Runs;
 use crate::{Damaged, Decoded, ensure};
 
-const VERSION: u64 = 1;
+/// The second has terse bodies.
+const VERSIONS: std::ops::RangeInclusive<u64> = 1..=2;
 const VERSION_BITS: u32 = 3;
 pub const FRAME_RUNS_MAX: usize = 8_192;
 /// A reader repeats a head for every row, so this bounds what a run decodes to.
@@ -66,7 +67,7 @@ pub fn write<'a>(
         }
         let front_len = writer.out.align();
         let len = front_len + lengths.values.iter().sum::<i64>() as usize;
-        write_header(input, false, len, &mut writer.out);
+        write_header(input, layout, false, len, &mut writer.out);
         out.reserve(HEADER_BYTES_MAX + len);
         let (front, header) = writer.out.drain().split_at(front_len);
         out.extend_from_slice(header);
@@ -82,15 +83,15 @@ pub fn write<'a>(
         if compressed.len() < len - len / 32 {
             out.truncate(start);
             let mut header = BitWriter::default();
-            write_header(input, true, compressed.len(), &mut header);
+            write_header(input, layout, true, compressed.len(), &mut header);
             out.extend(header.finish());
             out.extend_from_slice(&compressed);
         }
     }
 }
 
-fn write_header(input: usize, is_compressed: bool, len: usize, header: &mut BitWriter) {
-    header.put(VERSION, VERSION_BITS);
+fn write_header(input: usize, layout: &Layout, is_compressed: bool, len: usize, header: &mut BitWriter) {
+    header.put(VERSIONS.start() + u64::from(layout.is_terse), VERSION_BITS);
     header.count(input);
     header.flag(is_compressed);
     header.number(len as u64);
@@ -98,6 +99,7 @@ fn write_header(input: usize, is_compressed: bool, len: usize, header: &mut BitW
 
 pub struct Header {
     pub input: usize,
+    is_terse: bool,
     is_compressed: bool,
     /// Where the rest of the frame lies, from the header's start.
     pub payload: std::ops::Range<usize>,
@@ -108,20 +110,21 @@ impl Header {
     pub fn read(bytes: &[u8], available: usize) -> Result<Self> {
         let mut bits = BitReader::new(bytes);
         let version = bits.take(VERSION_BITS);
-        if version != VERSION {
-            return Err(EngineError::Local(format!("rows are in format {version}; this program reads {VERSION}")));
+        if !VERSIONS.contains(&version) {
+            let newest = VERSIONS.end();
+            return Err(EngineError::Local(format!("rows are in format {version}; this program reads up to {newest}")));
         }
         let (input, is_compressed, len) = (bits.count(usize::MAX)?, bits.flag(), bits.number());
         let start = bits.align()?;
         ensure(len <= (available - start) as u64)?;
-        Ok(Self { input, is_compressed, payload: start..start + len as usize })
+        Ok(Self { input, is_terse: version > 1, is_compressed, payload: start..start + len as usize })
     }
 
     /// Flat rows get only the columns that are `wanted`, and the lanes of the others stay empty.
     pub fn read_runs(&self, payload: Bytes, kinds: &[Kind], wanted: impl Fn(usize) -> bool) -> Decoded<Runs> {
         let payload = if self.is_compressed { inflate(&payload)? } else { payload };
         let mut bits = BitReader::new(&payload);
-        let layout = Layout::read(&mut bits, kinds)?;
+        let layout = Layout::read(&mut bits, kinds, self.is_terse)?;
         let count = bits.count(FRAME_RUNS_MAX - 1)? + 1;
         let mut heads = Lane::many(kinds.len());
         let needed = (0..kinds.len()).rposition(|index| !layout.is_flat || wanted(index)).map_or(0, |last| last + 1);
@@ -156,8 +159,11 @@ pub fn opened_len(frame: &[u8], kinds: &[Kind]) -> Option<usize> {
         return content_len(payload).ok();
     }
     let mut bits = BitReader::new(payload);
-    let flat_rows =
-        if Layout::read(&mut bits, kinds).ok()?.is_flat { bits.count(FRAME_RUNS_MAX - 1).ok()? } else { 0 };
+    let flat_rows = if Layout::read(&mut bits, kinds, header.is_terse).ok()?.is_flat {
+        bits.count(FRAME_RUNS_MAX - 1).ok()?
+    } else {
+        0
+    };
     Some(payload.len() + flat_rows * size_of::<i64>() * kinds.len().max(2))
 }
 

@@ -28,34 +28,72 @@ pub struct IntegerWriter {
     errors: smooth::Errors,
 }
 
+/// How some values are best written.
+#[derive(Clone, Copy)]
+pub enum Mode {
+    /// Two at most.
+    Few,
+    Scaled(u32),
+    Steps(i64),
+    Smooth(smooth::Plan),
+    Packed {
+        least: i64,
+        bits: u32,
+        repeats: bool,
+    },
+}
+
 impl IntegerWriter {
     #[inline]
     pub fn write(&mut self, out: &mut BitWriter, values: &[i64]) {
-        match *values {
-            [] => {}
-            [only] => out.signed(only),
-            [first, second] => {
-                out.signed(first);
-                out.signed(second.wrapping_sub(first));
-            }
-            _ => match common_exponent(values) {
-                0 => self.write_unscaled(out, values),
-                exponent => {
-                    out.put(SCALED, 2);
-                    out.count(exponent as usize - 1);
-                    let scaled: Vec<i64> = values.iter().map(|value| value / 10_i64.pow(exponent)).collect();
-                    self.write_unscaled(out, &scaled);
-                }
-            },
+        let mode = self.choose(values, 0);
+        self.write_as(out, values, mode);
+    }
+
+    /// Leaves in the working space what it takes to write these values.
+    #[inline]
+    pub fn choose(&mut self, values: &[i64], smooth_saving_bits: usize) -> Mode {
+        if values.len() <= 2 {
+            self.deltas.clear();
+            self.deltas.extend(values.get(1).map(|second| second.wrapping_sub(values[0])));
+            return Mode::Few;
+        }
+        match common_exponent(values) {
+            0 => dispatch!(Level::new(), _ => self.cheapest(values, smooth_saving_bits)),
+            exponent => Mode::Scaled(exponent),
         }
     }
 
-    fn write_unscaled(&mut self, out: &mut BitWriter, values: &[i64]) {
-        dispatch!(Level::new(), _ => self.write_cheapest(out, values));
+    /// `mode` must be the last that was chosen.
+    pub fn write_as(&mut self, out: &mut BitWriter, values: &[i64], mode: Mode) {
+        match mode {
+            Mode::Few => values.iter().take(1).chain(&self.deltas).for_each(|&value| out.signed(value)),
+            Mode::Scaled(exponent) => {
+                out.put(SCALED, 2);
+                out.count(exponent as usize - 1);
+                // They have no power of ten left.
+                self.write(out, &Vec::from_iter(values.iter().map(|value| value / 10_i64.pow(exponent))));
+            }
+            Mode::Steps(step) => {
+                out.put(STEPS, 2);
+                out.signed(values[0]);
+                out.signed(step);
+                self.write_exceptions(out, step);
+            }
+            Mode::Smooth(plan) => {
+                out.put(SMOOTH, 2);
+                out.signed(values[0]);
+                plan.write(out);
+                self.write_rice(out, plan);
+            }
+            Mode::Packed { least, bits, repeats } => {
+                dispatch!(Level::new(), _ => write_packed(out, values, least, bits, repeats));
+            }
+        }
     }
 
     #[inline(always)]
-    fn write_cheapest(&mut self, out: &mut BitWriter, values: &[i64]) {
+    fn cheapest(&mut self, values: &[i64], smooth_saving_bits: usize) -> Mode {
         self.deltas.resize(values.len() - 1, 0);
         for (delta, (a, b)) in self.deltas.iter_mut().zip(values.iter().zip(&values[1..])) {
             *delta = b.wrapping_sub(*a);
@@ -66,7 +104,7 @@ impl IntegerWriter {
         let step = deltas[len / 2].max(first.min(last)).min(first.max(last));
         let exceptions = deltas.iter().filter(|&&delta| delta != step).count();
         if exceptions * 16 <= len {
-            return self.write_steps(out, values[0], step);
+            return Mode::Steps(step);
         }
 
         let (mut least, mut most, mut changes, mut widths) = (values[0], values[0], 0, 0);
@@ -81,26 +119,31 @@ impl IntegerWriter {
         let rough_shift = (widths / len).saturating_sub(1) as u32;
         // A Rice code takes about a bit more than its number's width, and many more for a change among repeats.
         let smooth_bits = widths + len + if changes * 2 < len { changes * 8 } else { 0 };
+        let smooth_bits = smooth_bits.saturating_sub(smooth_saving_bits);
         let step = if changes < exceptions { 0 } else { step };
         let best_bits = smooth_bits.min(packed_bits).min(repeats_bits);
         if changes.min(exceptions) * 4 <= len * 3 && steps_bits(deltas, step) <= best_bits {
-            self.write_steps(out, values[0], step);
+            Mode::Steps(step)
         } else if smooth_bits == best_bits && rough_shift <= smooth::SHIFT_MAX {
-            out.put(SMOOTH, 2);
-            out.signed(values[0]);
-            smooth::write(out, values, deltas, rough_shift, &mut self.errors);
+            Mode::Smooth(smooth::plan(values, deltas, rough_shift, &mut self.errors))
         } else {
-            write_packed(out, values, least, span_bits, repeats_bits < packed_bits);
+            Mode::Packed { least, bits: span_bits, repeats: repeats_bits < packed_bits }
         }
     }
 
-    #[inline(always)]
-    fn write_steps(&mut self, out: &mut BitWriter, first: i64, step: i64) {
-        out.put(STEPS, 2);
-        out.signed(first);
-        out.signed(step);
+    /// Of the values for which a mode was last chosen, unless that was `Scaled`.
+    pub fn mostly_steps_by(&self, step: i64) -> bool {
+        self.deltas.iter().filter(|&&delta| delta == step).count() * 2 > self.deltas.len()
+    }
+
+    pub fn write_rice(&self, out: &mut BitWriter, plan: smooth::Plan) {
+        dispatch!(Level::new(), _ => smooth::write(out, plan, &self.deltas, &self.errors));
+    }
+
+    /// Writes the deltas that are not `step`.
+    pub fn write_exceptions(&mut self, out: &mut BitWriter, step: i64) {
         self.exceptions.clear();
-        for (start, deltas) in (0..).step_by(64).zip(self.deltas.chunks(64)) {
+        dispatch!(Level::new(), _ => for (start, deltas) in (0..).step_by(64).zip(self.deltas.chunks(64)) {
             let mut marks = 0_u64;
             for (at, &delta) in deltas.iter().enumerate() {
                 marks |= u64::from(delta != step) << at;
@@ -109,7 +152,7 @@ impl IntegerWriter {
                 self.exceptions.push(start + marks.trailing_zeros() as usize);
                 marks &= marks - 1;
             }
-        }
+        });
         out.positions(self.exceptions.iter().copied(), self.deltas.len());
         for &at in &self.exceptions {
             // This way round, one missing reading costs one bit.
@@ -199,8 +242,15 @@ fn read_by_mode(simd: impl Simd, bits: &mut BitReader<'_>, mode: u64, values: &m
     let base = bits.signed();
     values[0] = base;
     match mode {
-        STEPS => read_steps(bits, base, &mut values[1..]),
-        SMOOTH => smooth::read(simd, bits, base, &mut values[1..]),
+        STEPS => {
+            let step = bits.signed();
+            read_exceptions(bits, base, step, &mut values[1..])
+        }
+        SMOOTH => {
+            let plan = smooth::Plan::read(bits)?;
+            smooth::read(simd, bits, plan, base, &mut values[1..]);
+            Ok(())
+        }
         PACKED => {
             read_packed(bits, base, values);
             Ok(())
@@ -232,9 +282,9 @@ fn read_packed(source: &mut BitReader<'_>, least: i64, values: &mut [i64]) {
     *source = bits;
 }
 
+/// Fills the `values` that follow `value`, each a `step` on but for the exceptions.
 #[inline(always)]
-fn read_steps(bits: &mut BitReader<'_>, mut value: i64, values: &mut [i64]) -> Decoded<()> {
-    let step = bits.signed();
+pub fn read_exceptions(bits: &mut BitReader<'_>, mut value: i64, step: i64, values: &mut [i64]) -> Decoded<()> {
     let (mut exceptions, mut count) = ([0_u8; BLOCK_LEN_MAX], 0);
     bits.positions(values.len(), |at| {
         exceptions[count] = at as u8;

@@ -21,10 +21,7 @@ pub struct KeyHeads {
 impl KeyHeads {
     /// For about `chunks` times these runs.
     pub fn new(runs: &Runs, columns: &[usize], chunks: usize) -> Self {
-        let layout = Layout {
-            columns: columns.iter().map(|&column| runs.layout.columns[column].clone()).collect(),
-            is_flat: runs.layout.is_flat,
-        };
+        let layout = runs.layout.project(columns);
         let mut keys = Self { layout, heads: Lane::many(columns.len()), len: 0 };
         keys.add(runs, columns);
         keys.heads.iter_mut().for_each(|lane| lane.reserve_times(chunks - 1));

@@ -1,6 +1,6 @@
 //! What is in a run's head and what is in its body. It is chosen from the data, so each frame states its own.
 
-use crate::bits::{BitReader, BitWriter};
+use crate::bits::{BitReader, BitWriter, width};
 use crate::lane::Kind;
 use crate::templates::Templates;
 use crate::{Damaged, Decoded};
@@ -25,6 +25,15 @@ pub struct Clock {
     /// In the column's unit, as is `tick`.
     pub period: i64,
     pub tick: i64,
+    /// Enough for any of a period's ticks.
+    pub tick_bits: u32,
+}
+
+impl Clock {
+    pub fn new(period_seconds: i64, units_per_second: i64, tick: i64) -> Self {
+        let period = period_seconds * units_per_second;
+        Self { period_seconds, period, tick, tick_bits: width(((period - 1) / tick) as u64) }
+    }
 }
 
 /// A promise that something depends on this timestamp column only through its Unix time, divided by `seconds` and
@@ -61,9 +70,15 @@ pub struct Layout {
     pub columns: Vec<Column>,
     /// Each run is one row, all head, with an empty body. This is for rows that form no series.
     pub is_flat: bool,
+    /// Its bodies have [short forms](crate::terse). The frame's version says so.
+    pub is_terse: bool,
 }
 
 impl Layout {
+    pub fn project(&self, columns: &[usize]) -> Self {
+        Self { columns: columns.iter().map(|&column| self.columns[column].clone()).collect(), ..*self }
+    }
+
     pub fn heads(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| column.in_head())
     }
@@ -106,7 +121,7 @@ impl Layout {
         }
     }
 
-    pub fn read(bits: &mut BitReader<'_>, kinds: &[Kind]) -> Decoded<Self> {
+    pub fn read(bits: &mut BitReader<'_>, kinds: &[Kind], is_terse: bool) -> Decoded<Self> {
         let is_flat = bits.flag();
         let columns = kinds.iter().map(|&kind| {
             let role = match kind {
@@ -114,13 +129,13 @@ impl Layout {
                 Kind::Time { units_per_second } if bits.flag() => {
                     let period_seconds = PERIODS_SECONDS[bits.count(PERIODS_SECONDS.len() - 1)?];
                     let tick = TICKS[bits.take(2) as usize];
-                    Role::Clock(Clock { period_seconds, period: period_seconds * units_per_second, tick })
+                    Role::Clock(Clock::new(period_seconds, units_per_second, tick))
                 }
                 _ => Role::Body,
             };
             let templates = (kind == Kind::Bytes && bits.flag()).then(|| Templates::read(bits)).transpose()?;
             Ok(Column { kind, role, templates })
         });
-        Ok(Self { columns: columns.collect::<Result<_, Damaged>>()?, is_flat })
+        Ok(Self { columns: columns.collect::<Result<_, Damaged>>()?, is_flat, is_terse })
     }
 }

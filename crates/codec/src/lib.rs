@@ -39,6 +39,7 @@ mod series;
 mod smooth;
 mod stream;
 mod templates;
+mod terse;
 
 pub use chunk::{ChunkWriter, HeadColumns, check_widening, opened_len, read_chunk, read_chunks, retain_runs};
 pub use lane::Lane;

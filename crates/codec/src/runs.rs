@@ -11,6 +11,7 @@ use crate::block::{self, BlockWriter};
 use crate::integers::BLOCK_LEN_MAX;
 use crate::lane::{Kind, Lane};
 use crate::layout::{Layout, Role};
+use crate::terse::{self, Forms};
 use crate::{Decoded, ensure};
 
 pub const RUN_ROWS_MAX: usize = BLOCK_LEN_MAX;
@@ -81,19 +82,20 @@ impl Runs {
         // A column is found only by reading those before it, but those after the last that is wanted are left unread.
         let needed = wanted.iter().rposition(|&is_wanted| is_wanted).map_or(0, |last| last + 1);
         for (index, (column, lane)) in self.layout.columns[..needed].iter().zip(lanes).enumerate() {
-            let start = lane.len();
+            let (start, forms) = (lane.len(), Forms::of(self.layout.is_terse, column, rows));
             if !column.in_body() {
                 if wanted[index] {
                     self.decode_heads(index, run..run + 1, lane)?;
                     lane.repeat_last(column.kind, rows - 1);
                 }
             } else if !wanted[index] || column.templates.is_some() {
-                block::peruse(&mut bits, column.stored_kind(), rows, |stored| {
+                block::with_spare_lane(|stored| {
+                    terse::read(&mut bits, forms, column.stored_kind(), rows, stored)?;
                     let templates = column.templates.as_ref().filter(|_| wanted[index]);
                     templates.map_or(Ok(()), |templates| templates.render(stored, 0..rows, lane))
                 })?;
             } else {
-                block::read(&mut bits, column.kind, rows, lane)?;
+                terse::read(&mut bits, forms, column.kind, rows, lane)?;
                 if let Role::Clock(clock) = column.role {
                     // NULL times have runs of their own, in period 0.
                     let base = self.heads[index].values[run].wrapping_mul(clock.period);
@@ -134,10 +136,7 @@ impl Runs {
         if columns.iter().copied().eq(0..self.heads.len()) {
             return Ok(self);
         }
-        let layout = Layout {
-            columns: columns.iter().map(|&column| self.layout.columns[column].clone()).collect(),
-            is_flat: self.layout.is_flat,
-        };
+        let layout = self.layout.project(columns);
         let heads = columns.iter().map(|&column| self.heads[column].clone()).collect();
         let kept: Vec<usize> = layout.bodies().map(|(index, _)| columns[index]).collect();
         if kept.iter().copied().eq(self.layout.bodies().map(|(index, _)| index)) {
@@ -151,7 +150,13 @@ impl Runs {
             for (index, column) in self.layout.bodies().take_while(|&(index, _)| index < needed) {
                 lanes[index].clear();
                 spans[index][0] = bits;
-                block::read(&mut bits, column.stored_kind(), rows, &mut lanes[index])?;
+                terse::read(
+                    &mut bits,
+                    Forms::of(self.layout.is_terse, column, rows),
+                    column.stored_kind(),
+                    rows,
+                    &mut lanes[index],
+                )?;
                 spans[index][1] = bits;
             }
             ensure(bits.align()? <= self.body(run).len())?;

@@ -7,7 +7,7 @@ use fearless_simd::{i32x16, prelude::*, u32x16};
 
 use crate::bits::{BitReader, BitWriter, STEP_BITS_MAX, low_bits, unzigzag, width, zigzag};
 use crate::integers::BLOCK_LEN_MAX;
-use crate::{Damaged, Decoded};
+use crate::{Decoded, ensure};
 
 /// A Rice quotient this large is a jump, and is followed by a number of any size.
 const JUMP_QUOTIENT: u32 = 10;
@@ -82,9 +82,30 @@ impl Default for Errors {
     }
 }
 
-/// Writes all `values` but the first. `rough_shift` need only be within a bit or two of the best Rice parameter.
+/// Which average some values are coded against, and with which Rice parameter.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub memory: usize,
+    pub shift: u32,
+}
+
+impl Plan {
+    pub fn write(self, out: &mut BitWriter) {
+        out.put(self.memory as u64, 2);
+        out.count(self.shift as usize);
+    }
+
+    #[inline(always)]
+    pub fn read(bits: &mut BitReader<'_>) -> Decoded<Self> {
+        let memory = bits.take(2) as usize;
+        ensure(memory < MEMORIES.len())?;
+        Ok(Self { memory, shift: bits.count(SHIFT_MAX as usize)? as u32 })
+    }
+}
+
+/// Leaves the plan's errors in `errors`. `rough_shift` need only be within a bit or two of the best Rice parameter.
 #[inline(always)]
-pub fn write(out: &mut BitWriter, values: &[i64], deltas: &[i64], rough_shift: u32, errors: &mut Errors) {
+pub fn plan(values: &[i64], deltas: &[i64], rough_shift: u32, errors: &mut Errors) -> Plan {
     let (first, values, rough_jump) = (values[0], &values[1..], u64::from(JUMP_QUOTIENT) << rough_shift);
     let [of_short, of_long] = errors.0.each_mut().map(|errors| &mut errors[..values.len()]);
     let (mut short, mut long) = (Average::new(&MEMORIES[1], first), Average::new(&MEMORIES[2], first));
@@ -99,10 +120,8 @@ pub fn write(out: &mut BitWriter, values: &[i64], deltas: &[i64], rough_shift: u
     }
     let memory = (1..3).fold(0, |best, memory| if sums[memory] < sums[best] { memory } else { best });
     let shift = width((sums[memory] + values.len() as u64 / 2) / (2 * values.len() as u64)).min(SHIFT_MAX);
-    out.put(memory as u64, 2);
-    out.count(shift as usize);
     if memory == 0 {
-        return write_codes(out, deltas, shift);
+        return Plan { memory, shift };
     }
 
     // The errors stand, unless the two parameters disagree on what is a jump.
@@ -111,12 +130,13 @@ pub fn write(out: &mut BitWriter, values: &[i64], deltas: &[i64], rough_shift: u
         let mut average = Average::new(&MEMORIES[memory], first);
         errors.iter_mut().zip(values).for_each(|(error, &value)| *error = average.error(value, jump));
     }
-    write_codes(out, errors, shift);
+    Plan { memory, shift }
 }
 
-/// Each store's place waits for the one before, so four codes share one where they fit.
+/// Writes all values but the first. Each store's place waits for the one before, so four codes share one if they fit.
 #[inline(always)]
-fn write_codes(out: &mut BitWriter, errors: &[i64], shift: u32) {
+pub fn write(out: &mut BitWriter, Plan { memory, shift }: Plan, deltas: &[i64], errors: &Errors) {
+    let errors = if memory == 0 { deltas } else { &errors.0[memory - 1][..deltas.len()] };
     let rice = |code: u64| {
         (
             (low_bits(code, shift) << 1 | 1).wrapping_shl((code >> shift) as u32),
@@ -149,10 +169,8 @@ fn write_codes(out: &mut BitWriter, errors: &[i64], shift: u32) {
 
 /// Fills the `values` that follow `first`.
 #[inline(always)]
-pub fn read(simd: impl Simd, source: &mut BitReader<'_>, first: i64, mut values: &mut [i64]) -> Decoded<()> {
-    let mut bits = *source;
-    let gains = MEMORIES.get(bits.take(2) as usize).ok_or(Damaged)?;
-    let shift = bits.count(SHIFT_MAX as usize)? as u32;
+pub fn read(simd: impl Simd, source: &mut BitReader<'_>, plan: Plan, first: i64, mut values: &mut [i64]) {
+    let (mut bits, gains, shift) = (*source, &MEMORIES[plan.memory], plan.shift);
     let mut average = Average::new(gains, first);
     loop {
         let (count, expected) = match shift {
@@ -167,7 +185,6 @@ pub fn read(simd: impl Simd, source: &mut BitReader<'_>, first: i64, mut values:
         (average, values) = (Average::new(gains, *value), rest);
     }
     *source = bits;
-    Ok(())
 }
 
 /// Reads up to the next jump. Returns how many values that gave, and what the average then expects.

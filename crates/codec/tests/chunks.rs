@@ -171,7 +171,7 @@ fn other_columns_and_other_versions_are_named() {
     assert!(read_chunk(&other.schema(), &chunk, &[0]).unwrap_err().to_string().contains("other columns"));
     assert!(ChunkWriter::new(rows.schema()).push(&other, &mut |_| Ok(())).is_err());
     chunk[2] += 1;
-    assert!(read_chunk(&rows.schema(), &chunk, &[0]).unwrap_err().to_string().contains("format 2"));
+    assert!(read_chunk(&rows.schema(), &chunk, &[0]).unwrap_err().to_string().contains("format 3"));
 }
 
 #[test]

@@ -284,21 +284,51 @@ fn short_streams_of_single_rows_are_compressed_by_column() {
     assert!(stream.len() < 5 * sent, "{} bytes for {sent} rows", stream.len());
 }
 
-/// XOR needs the same bytes from every machine, and chunks outlive the program that wrote them. A change in these sums
-/// is a change of format, or of what old and new boxes would send for the same chunks.
-#[test]
-fn the_bytes_are_the_same_everywhere() {
-    let noise = |row: i64| (xxh3_64(&row.to_le_bytes()) >> 40) as i64;
+fn noise(row: i64) -> i64 {
+    (xxh3_64(&row.to_le_bytes()) >> 40) as i64
+}
+
+fn fixed_rows() -> RecordBatch {
     let rows = || 0..12_000_i64;
-    let rows = batch(vec![
+    batch(vec![
         Arc::new(TimestampMicrosecondArray::from_iter_values(rows().map(|row| (row / 100 + row % 3) * SECOND))),
         Arc::new(StringArray::from_iter_values(rows().map(|row| format!("M{:09}", noise(row % 100))))),
         Arc::new(Int64Array::from_iter(rows().map(|row| (row % 977 > 0).then(|| noise(row % 100) + noise(row) % 50)))),
         Arc::new(Float64Array::from_iter_values(rows().map(|row| (noise(row) % 900) as f64 / 10.0))),
-    ]);
+    ])
+}
+
+/// XOR needs the same bytes from every machine, and chunks outlive the program that wrote them. A change in these sums
+/// is a change of format, or of what old and new boxes would send for the same chunks.
+#[test]
+fn the_bytes_are_the_same_everywhere() {
+    let rows = fixed_rows();
     let mapped = map_rows(0, &rows, &Vec::from_iter((0..12_000).map(|row| noise(row % 100) as Token)));
     let sums = [chunks_of(&rows).concat(), stream(&[&mapped], &[TokenRange::ALL])].map(|it| xxh3_64(&it));
-    assert_eq!(sums, [12_158_291_985_035_595_750, 16_271_183_513_517_703_014]);
+    assert_eq!(sums, [10_549_209_652_088_024_833, 1_261_112_820_108_286_363]);
+}
+
+/// The fixture has the chunks that 0.3.0 wrote for these rows, each after its length. Never write it again.
+#[test]
+fn chunks_of_format_1_are_read_and_shuffled_beside_new_ones() {
+    let (rows, mut rest, mut chunks) = (fixed_rows(), &include_bytes!("fixtures/chunks-format-1.bin")[..], Vec::new());
+    while let Some((len, later)) = rest.split_first_chunk() {
+        let chunk;
+        (chunk, rest) = later.split_at(u32::from_le_bytes(*len) as usize);
+        chunks.push(Bytes::from_static(chunk));
+    }
+    assert_eq!(xxh3_64(&chunks.concat()), 12_158_291_985_035_595_750);
+    let old = Vec::from_iter(chunks.iter().map(|chunk| read_chunk(&rows.schema(), chunk, &[0, 1, 2, 3]).unwrap()));
+    assert_same_rows(&old, &rows);
+
+    chunks.extend(chunks_of(&rows));
+    let twice = arrow::compute::concat_batches(&rows.schema(), [&rows, &rows]).unwrap();
+    let key = Key { columns: &[1], time_grain: None, tokens: &|keys| Ok(tokens_of(keys, None)) };
+    for columns in [&[0, 1, 2, 3][..], &[1, 2], &[3, 0]] {
+        let mapped = MapOutput::from_chunks(0, &rows.schema(), &chunks, columns, &key, &Scratch::unlimited()).unwrap();
+        let expected = twice.project(columns).unwrap();
+        assert_same_rows(&read(0, expected.schema(), blobs(&stream(&[&mapped], &[TokenRange::ALL]))), &expected);
+    }
 }
 
 #[test]

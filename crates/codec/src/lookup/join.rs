@@ -152,7 +152,8 @@ impl Join<'_> {
 /// The same rows, each as a run.
 fn flat(runs: &Runs) -> Result<Runs> {
     let columns = runs.layout.columns.iter().map(|it| Column { kind: it.kind, role: Role::Head, templates: None });
-    let (layout, mut rows) = (Layout { columns: columns.collect(), is_flat: true }, Rows::new(runs.heads.len()));
+    let (layout, mut rows) =
+        (Layout { columns: columns.collect(), is_flat: true, is_terse: false }, Rows::new(runs.heads.len()));
     runs.decode_all(&vec![true; runs.heads.len()], &mut rows)?;
     Ok(Runs { layout, heads: rows.lanes, bodies: Bytes::new(), ends: vec![0; rows.len] })
 }

@@ -12,8 +12,6 @@ use super::frame::Frame;
 use super::head::{Classes, value_numbering};
 use crate::narrow;
 
-const RECENT: usize = 2048;
-
 /// What an operator partitions or groups by.
 #[derive(Debug)]
 pub struct Keys {
@@ -105,8 +103,6 @@ type Member = (usize, i64);
 struct Split {
     members: Vec<Member>,
     numbers: FxHashMap<Member, usize>,
-    /// By a hash of the member, a guess at its number. Unlike the next number, it is right after a missing reading.
-    recent: Vec<u32>,
     /// Stands in integers for values that do not narrow.
     codes: Option<Box<dyn GroupValues>>,
 }
@@ -138,23 +134,15 @@ impl Split {
 
     fn number<'a>(&mut self, rows: impl Iterator<Item = (Member, &'a mut usize)>) {
         let mut last = 0;
-        self.recent.resize(RECENT, 0);
-        let recent: &mut [u32; RECENT] = self.recent.first_chunk_mut().expect("it has that many");
         for (member, group) in rows {
-            let hash = (member.1 as u64 ^ (member.0 as u64) << 40).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let recent = &mut recent[(hash >> (u64::BITS - RECENT.ilog2())) as usize];
-            if self.members.get(*recent as usize) == Some(&member) {
-                last = *recent as usize;
-            } else {
-                // Long runs mostly repeat the same times in the same order.
-                last = match self.members.get(last + 1) == Some(&member) {
-                    true => last + 1,
-                    false => *self.numbers.entry(member).or_insert_with(|| {
-                        self.members.push(member);
-                        self.members.len() - 1
-                    }),
-                };
-                *recent = last as u32;
+            // Runs mostly repeat the same times in the same order, so the next group is a better guess than a hash.
+            if self.members.get(last + 1) == Some(&member) {
+                last += 1;
+            } else if self.members.get(last) != Some(&member) {
+                last = *self.numbers.entry(member).or_insert_with(|| {
+                    self.members.push(member);
+                    self.members.len() - 1
+                });
             }
             *group = last;
         }

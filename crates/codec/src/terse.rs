@@ -1,0 +1,116 @@
+//! The blocks of a body. A run of ten readings is nearly half openings and first values, so in a *terse* layout the usual
+//! blocks of integers have short forms. Any other block follows an escape, as it is.
+
+use fearless_simd::{Level, dispatch};
+
+use crate::bits::BitReader;
+use crate::block::{self, BlockWriter};
+use crate::integers::{self, Mode};
+use crate::lane::{Kind, Lane};
+use crate::layout::{Column, Role};
+use crate::{Decoded, smooth};
+
+/// Fewer values are written with no mode, and so have no opening to spare.
+const LEN_MIN: usize = 3;
+const SHIFT_BITS: u32 = 3;
+/// About what the short form of a moving average saves over an escape.
+const SMOOTH_SAVING_BITS: usize = 7;
+
+/// The short forms that a block may have.
+#[derive(Clone, Copy)]
+pub enum Forms {
+    None,
+    /// `1` for ticks that mostly go up by one, from a first of so many bits. `0` escapes.
+    Ticks(u32),
+    /// `1` for a moving average with a small Rice parameter, and `01` for zeros. `00` escapes.
+    Values,
+}
+
+impl Forms {
+    #[inline]
+    pub fn of(is_terse: bool, column: &Column, len: usize) -> Self {
+        match (column.role, column.stored_kind()) {
+            _ if !is_terse => Self::None,
+            (Role::Clock(clock), _) => Self::Ticks(clock.tick_bits),
+            (_, Kind::Integer | Kind::Time { .. }) if len >= LEN_MIN => Self::Values,
+            _ => Self::None,
+        }
+    }
+
+    fn escape_bits(self) -> u32 {
+        match self {
+            Self::None => 0,
+            Self::Ticks(_) => 1,
+            Self::Values => 2,
+        }
+    }
+}
+
+/// Writes all of `lane` as one block.
+pub fn write(writer: &mut BlockWriter, forms: Forms, kind: Kind, lane: &Lane) {
+    if matches!(forms, Forms::None) || !lane.nulls.is_empty() {
+        writer.out.put(0, forms.escape_bits());
+        return writer.write(kind, lane, 0..lane.len());
+    }
+    let (BlockWriter { out, integers, .. }, values) = (writer, &lane.values[..]);
+    let mode = match (forms, integers.choose(values, SMOOTH_SAVING_BITS)) {
+        (Forms::Ticks(_), Mode::Steps(_) | Mode::Smooth(_) | Mode::Packed { .. }) if integers.mostly_steps_by(1) => {
+            Mode::Steps(1)
+        }
+        (_, mode) => mode,
+    };
+    match (forms, mode) {
+        (Forms::Ticks(bits), Mode::Few | Mode::Steps(1)) => {
+            out.put(1, 1);
+            out.put(values[0] as u64, bits);
+            if values.len() > 1 {
+                integers.write_exceptions(out, 1);
+            }
+        }
+        (Forms::Values, Mode::Smooth(plan)) if plan.memory > 0 && plan.shift >> SHIFT_BITS == 0 => {
+            out.put(1 | (plan.memory as u64 - 1) << 1 | u64::from(plan.shift) << 2, 2 + SHIFT_BITS);
+            out.signed(values[0]);
+            integers.write_rice(out, plan);
+        }
+        (Forms::Values, Mode::Steps(0)) if values.iter().all(|&value| value == 0) => out.put(0b10, 2),
+        (_, mode) => {
+            // The last zero says that there are no NULLs.
+            out.put(0, forms.escape_bits() + 1);
+            integers.write_as(out, values, mode);
+        }
+    }
+}
+
+/// Appends `len` rows to `lane`.
+#[inline(always)]
+pub fn read(bits: &mut BitReader<'_>, forms: Forms, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
+    let (word, start) = (bits.peek(), lane.len());
+    match forms {
+        Forms::Ticks(first_bits) if word & 1 == 1 => {
+            bits.skip(1);
+            let first = bits.take(first_bits) as i64;
+            lane.values.resize(start + len, first);
+            match &mut lane.values[start + 1..] {
+                [] => Ok(()),
+                later => dispatch!(Level::new(), _ => integers::read_exceptions(bits, first, 1, later)),
+            }
+        }
+        Forms::Values if word & 1 == 1 => {
+            bits.skip(2);
+            let plan = smooth::Plan { memory: 1 + (word >> 1 & 1) as usize, shift: bits.take(SHIFT_BITS) as u32 };
+            let first = bits.signed();
+            lane.values.resize(start + len, first);
+            dispatch!(Level::new(), simd => smooth::read(simd, bits, plan, first, &mut lane.values[start + 1..]));
+            Ok(())
+        }
+        Forms::Values if word & 2 == 2 => {
+            bits.skip(2);
+            lane.values.resize(start + len, 0);
+            Ok(())
+        }
+        _ => {
+            bits.skip(forms.escape_bits());
+            block::read(bits, kind, len, lane)
+        }
+    }
+}
