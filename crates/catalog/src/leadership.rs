@@ -144,7 +144,14 @@ impl Leadership {
                 (matched.get(node).copied().flatten(), heard.get(node).copied().flatten().map(|at| *at))
             })
         });
-        if let Some(successor) = successor.filter(|_| !self.lost.is_cancelled()) {
+        if let Some(successor) = successor {
+            self.hand_over(successor).await;
+        }
+    }
+
+    /// If that voter does not take over, there is an election.
+    pub async fn hand_over(&self, successor: NodeId) {
+        if !self.lost.is_cancelled() {
             _ = self.voter.raft.trigger().transfer_leader(successor).await;
         }
     }

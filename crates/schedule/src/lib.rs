@@ -11,6 +11,7 @@ mod close;
 mod due;
 mod history;
 mod pace;
+mod relocation;
 mod rounds;
 mod submitter;
 

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Leadership, RankedSchedule, State};
+use xorcast_catalog::{Leadership, PinnedInput, RankedSchedule, State};
 use xorcast_job::Worker;
-use xorcast_model::{Digest, Moment, Window, wire};
+use xorcast_model::{Digest, Moment, NodeId, Window, wire};
+use xorcast_net::Link;
 
 use crate::RECENT_WINDOWS;
 use crate::close::{Nearness, nearness};
 use crate::pace::{Outlook, Pace};
+use crate::relocation::{CLOSE_DISTANCE_MS_MIN, better_leader};
 use crate::{Scheduler, series_name};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +38,7 @@ pub(crate) async fn run(scheduler: &Scheduler, lead: &Leadership) {
 }
 
 async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, places: Range<usize>) {
-    let mut paces = BTreeMap::<Digest, Pace>::new();
+    let (mut paces, mut moved_for) = (BTreeMap::<Digest, Pace>::new(), None);
     loop {
         sleep(LOOK_INTERVAL).await;
         let schedules = lead.state(State::ranked_schedules);
@@ -68,6 +70,16 @@ async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, 
                 continue;
             }
             let Ok(input) = lead.state(|state| state.input_so_far(schedule, window, now_unix_ms)) else { continue };
+            let may_move = place == 0 && outlook.close_unix_ms - now_unix_ms > CLOSE_DISTANCE_MS_MIN;
+            if may_move
+                && !pace.is_hurried(&outlook, now_unix_ms)
+                && let Some(successor) = successor(&scheduler.link, lead, &input)
+                && moved_for.replace(series) != Some(series)
+            {
+                tracing::info!(%successor, "handing over to a voter on a quieter segment");
+                lead.hand_over(successor).await;
+                continue;
+            }
             let key = Digest::of(&wire::encode(&(series, lead.term(), changed_at, now_unix_ms)));
             let (_running, is_suspended) = watch::channel(false);
             let mut spec =
@@ -87,6 +99,23 @@ async fn run_in_turn(scheduler: &Scheduler, lead: &Leadership, worker: &Worker, 
             pace.note(&outlook, now_unix_ms, began.elapsed(), has_more);
         }
     }
+}
+
+/// Only once most boxes have delivered, and while no job would have to start again.
+fn successor(link: &Link, lead: &Leadership, input: &PinnedInput) -> Option<NodeId> {
+    let (grid, files) = (link.grid(), || input.files.values().flatten());
+    let origins = BTreeSet::from_iter(files().map(|file| file.node));
+    if origins.len() * 4 < grid.members.len() * 3 || lead.state(|state| state.running_jobs().next().is_some()) {
+        return None;
+    }
+    let mut bytes = BTreeMap::new();
+    for file in files() {
+        *bytes.entry(Some(file.segment)).or_default() += file.objects.iter().map(|it| it.bytes).sum::<u64>();
+    }
+    let airtime = |segment| link.airtime(segment, bytes.get(&segment).copied().unwrap_or(0));
+    let is_fit = |&voter: &NodeId| origins.contains(&voter) && link.keeps_pace(voter) && !link.is_avoided(voter);
+    let voters = lead.voters().into_iter().filter(is_fit).chain([link.id()]);
+    better_leader(link.id(), &voters.map(|voter| (voter, airtime(grid.segment_of(voter)))).collect())
 }
 
 /// Of the open windows, and of those in which late rows should cost only what they change.
