@@ -52,8 +52,8 @@ pub fn run(scenario: &Scenario) -> Outcome {
 }
 
 /// All the spools of a scenario in service begin to feed a table at once.
-pub fn start_all_spools(scenario: &Scenario) -> Outcome {
-    let (outcome, panic) = simulate(scenario, service::first_start);
+pub fn start_all_spools(scenario: &Scenario, is_table_late: bool) -> Outcome {
+    let (outcome, panic) = simulate(scenario, async |world| service::first_start(world, is_table_late).await);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

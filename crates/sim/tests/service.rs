@@ -14,14 +14,17 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn four_hundred_spools_can_start_at_once_on_a_thin_link() {
-    [5_000_000, 1_000_000].into_par_iter().for_each(start_four_hundred_spools);
+    [(5_000_000, true), (1_000_000, true), (1_000_000, false)].into_par_iter().for_each(start_four_hundred_spools);
 }
 
-fn start_four_hundred_spools(bits_per_second: u64) {
+fn start_four_hundred_spools((bits_per_second, is_table_late): (u64, bool)) {
     let grid = Grid::uniform(16, 25);
     let policy = Policy { faults_max: Policy::default_faults_max(&grid), ..Policy::default() };
     let conditions = Default::default();
-    let outcome = start_all_spools(&Scenario { grid, policy, bits_per_second, conditions, ..Scenario::in_service(0) });
+    let outcome = start_all_spools(
+        &Scenario { grid, policy, bits_per_second, conditions, ..Scenario::in_service(0) },
+        is_table_late,
+    );
     println!("{}", outcome.events.join("\n"));
     assert_eq!(outcome.violation, None);
 }

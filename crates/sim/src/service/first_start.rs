@@ -1,4 +1,4 @@
-//! Every box has a spool with a file and a receipt in it, and waits for the table to be made.
+//! Every box gets a spool with a file and a receipt in it, before the table is made or just after.
 
 use std::path::Path;
 use std::time::Duration;
@@ -19,23 +19,28 @@ const WINDOW_S: u32 = 900;
 const WAIT_FOR_THE_TABLE: Duration = Duration::from_secs(20);
 
 /// Notes the seconds until every spool is empty, and the busiest segment's bytes before and after the table is made.
-pub async fn first_start(world: &World<'_>) {
+pub async fn first_start(world: &World<'_>, is_table_late: bool) {
     let (grid, folder) = (&world.scenario.grid, Path::new(ROOT).join(TABLE));
     let window = Window::containing(world.unix_ms() / 1000 - 1, WINDOW_S);
-    for (node, premises) in &world.premises {
-        let text = xorcast_toy::timed_file(&[((node.0.into(), 1), Some(window.start_unix_s))]);
-        let Content { text, sha256, .. } = Content::new(text, WINDOW_S);
-        premises.spool.put(&folder.join("00.csv"), text.as_bytes());
-        premises.spool.put(&folder.join(format!("{window}.receipt")), format!("{sha256}  00.csv\n").as_bytes());
-    }
+    let fill_spools = || {
+        for (node, premises) in &world.premises {
+            let text = xorcast_toy::timed_file(&[((node.0.into(), 1), Some(window.start_unix_s))]);
+            let Content { text, sha256, .. } = Content::new(text, WINDOW_S);
+            premises.spool.put(&folder.join("00.csv"), text.as_bytes());
+            premises.spool.put(&folder.join(format!("{window}.receipt")), format!("{sha256}  00.csv\n").as_bytes());
+        }
+    };
     let airtime = || grid.segments().into_iter().map(|it| world.network.traffic(it).bytes).max().unwrap_or(0);
     let idle_since = airtime();
+    is_table_late.then(&fill_spools);
     sleep(WAIT_FOR_THE_TABLE).await;
     let (began, busy_since) = (Instant::now(), airtime());
     let create = async |node: &Node| node.create_table(WHO, format!("{TABLE} {WINDOW_S}")).await.is_ok();
     let is_created = async || world.ask(world.any_box(), PROGRESS_LIMIT, create).await == Some(true);
     let waiting = || world.premises.values().filter(|it| it.spool.is_behind()).count();
-    if !until(PROGRESS_LIMIT, is_created).await || !until(5 * PROGRESS_LIMIT, async || waiting() == 0).await {
+    let has_table = until(PROGRESS_LIMIT, is_created).await;
+    (!is_table_late).then(fill_spools);
+    if !has_table || !until(5 * PROGRESS_LIMIT, async || waiting() == 0).await {
         return world.history.broke(Promise::Progress, format!("{} spools never emptied", waiting()));
     }
     let (took, idle, busy) = (began.elapsed(), busy_since - idle_since, airtime() - busy_since);
