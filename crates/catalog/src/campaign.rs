@@ -134,9 +134,9 @@ async fn keep_voters_waiting(context: &Context, voter: &Voter) -> ! {
             latest = (vote, Instant::now());
         }
         let is_unheard = voter.metrics(|it| it.state == ServerState::Leader && it.last_quorum_acked.is_none());
-        if let Some(candidate) =
-            vote.filter(|_| latest.1.elapsed() < CAMPAIGN_MAX && (is_unheard || voter.is_campaigning()))
-        {
+        if let Some(candidate) = vote.filter(|_| {
+            latest.1.elapsed() < context.pace.stretch(CAMPAIGN_MAX) && (is_unheard || voter.is_campaigning())
+        }) {
             let others = Vec::from_iter(voter.raft.voter_ids().filter(|&node| node != context.link.id()));
             context
                 .survey_within::<()>(context.pace.heartbeat, &others, &Request::Campaigning(candidate))

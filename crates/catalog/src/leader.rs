@@ -143,7 +143,7 @@ async fn announce(context: &Context, leadership: &Leadership) -> ! {
 async fn refresh_witnesses(context: &Context, leadership: &Leadership) -> ! {
     const WAIT_MAX: Duration = Duration::from_secs(10);
     let turns = futures::stream::unfold(context.link.id(), |last| async move {
-        sleep(WITNESS_EVERY).await;
+        sleep(context.pace.stretch(WITNESS_EVERY)).await;
         let next = context.boxes_up().into_iter().min_by_key(|&node| (node <= last, node)).unwrap_or(last);
         Some((next, next))
     });

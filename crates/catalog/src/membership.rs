@@ -47,7 +47,7 @@ impl Attendance {
 
 pub async fn tend(context: &Context, voter: &Voter, leadership: &Leadership) -> ! {
     let mut attendance = Attendance::default();
-    let replace_after = context.config.replace_after;
+    let replace_after = context.pace.stretch(context.config.replace_after);
     loop {
         sleep(ROUND).await;
         if voter.log.is_failing() {

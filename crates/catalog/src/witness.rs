@@ -189,7 +189,7 @@ impl Witness {
                 match self.note(context, entry, None).await {
                     Ok(()) | Err(NoAnswer::Disputed | NoAnswer::NotLeader) => met = Some(entry.leader_id),
                     Err(_) => {
-                        sleep(RETRY).await;
+                        sleep(context.pace.stretch(RETRY)).await;
                         continue;
                     }
                 }
@@ -235,7 +235,14 @@ pub async fn secure(context: &Context, entry: LogId, is_input: bool) {
 pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>) -> Result<Finding, NoAnswer> {
     match entry.filter(|entry| entry.leader_id != leader) {
         Some(entry) => {
-            context.call_within(CALL_TIMEOUT, leader.node_id, Class::Control, &Request::Testify { leader, entry }).await
+            context
+                .call_within(
+                    context.pace.stretch(CALL_TIMEOUT),
+                    leader.node_id,
+                    Class::Control,
+                    &Request::Testify { leader, entry },
+                )
+                .await
         }
         None => Ok(Finding::Contained),
     }
@@ -243,7 +250,14 @@ pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>
 
 async fn hand_in(context: &Context, leader: NodeId, notes: &Notes) -> Result<(), NoAnswer> {
     let restore = async |committed, started| {
-        context.call_within(CALL_TIMEOUT, leader, Class::Control, &Request::Restore { committed, started }).await
+        context
+            .call_within(
+                context.pace.stretch(CALL_TIMEOUT),
+                leader,
+                Class::Control,
+                &Request::Restore { committed, started },
+            )
+            .await
     };
     for names in held_results::names(&*context.disk).await?.into_iter().collect_vec().chunks(RESULTS_PER_CALL_MAX) {
         let mut committed = Vec::new();

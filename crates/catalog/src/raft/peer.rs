@@ -103,7 +103,10 @@ impl Peer {
         let (tally, call) = self.peers.join_campaign(request.vote).ok_or(NoAnswer::NotLeader)?;
         let wait_until = async |is_reached: fn(&Tally) -> bool| {
             let mut tally = tally.subscribe();
-            let reached = context.stop.run_until_cancelled(timeout(CALL_TIMEOUT, tally.wait_for(is_reached))).await;
+            let reached = context
+                .stop
+                .run_until_cancelled(timeout(context.pace.stretch(CALL_TIMEOUT), tally.wait_for(is_reached)))
+                .await;
             reached.and_then(Result::ok).map(drop).ok_or(NoAnswer::TooFewVoters)
         };
         let (vote, own_last) = (request.vote, request.last_log_id);
