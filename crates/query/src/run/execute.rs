@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::{SessionState, TaskContext};
 
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use futures::StreamExt;
@@ -69,7 +72,7 @@ pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<
         (plan, session) = (with_null_keys_apart(plan).map_err(failed)?, &MERGING_SESSION);
     }
     let work = async {
-        let physical = physical(&plan, session).await.map_err(failed)?;
+        let physical = physical(&plan, session).await.and_then(with_pauses).map_err(failed)?;
         let mut batches = execute_stream(physical.clone(), Arc::new(context)).map_err(failed)?;
         // Operators yield now and then, even while they have nothing to give.
         let mut next = |context: &mut Context| match limits.check_cancelled() {
@@ -94,6 +97,15 @@ pub fn check(plan: &LogicalPlan) -> datafusion::common::Result<()> {
 /// The plan has been optimized whole. Doing so again could undo the order that breaks its ties.
 async fn physical(plan: &LogicalPlan, session: &SessionState) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
     DefaultPhysicalPlanner::default().create_physical_plan(plan, session).await
+}
+
+/// DataFusion yields only as it reads its input, and a few rows of that may become any number.
+fn with_pauses(plan: Arc<dyn ExecutionPlan>) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+    let pause = |node: Arc<dyn ExecutionPlan>| match node.children().len() == 2 || node.is::<UnnestExec>() {
+        true => Ok(Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)),
+        false => Ok(Transformed::no(node)),
+    };
+    Ok(plan.transform_up(pause)?.data)
 }
 
 fn block_on<T: Send>(work: impl Future<Output = T> + Send) -> T {

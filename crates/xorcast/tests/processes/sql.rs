@@ -38,6 +38,15 @@ impl Site {
         site
     }
 
+    /// What the boxes have used so far, in hundredths of a second.
+    fn cpu_ticks(&self) -> u64 {
+        let of_box = |index| {
+            let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.node(index)["pid"])).unwrap();
+            stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
+        };
+        (0..5).map(of_box).sum()
+    }
+
     /// Rows of 5 January, each with its time of day and its value.
     fn push(&self, window: &str, rows: &[(&str, u32)], options: &str) {
         let rows: String = rows.iter().map(|(time, v)| format!("m,2027-01-05 {time},{v}\n")).collect();
@@ -132,6 +141,10 @@ fn a_window_that_is_owed_makes_the_answer_provisional_and_results_can_be_read() 
     assert_eq!(site.sql("", &sum("10:15")), "v\n1\n");
     site.sql_says("", &sum("10:45"), 4, "for 2027-01-05T10:15Z");
     assert_eq!(site.sql_says("--provisional", &sum("10:45"), 0, "provisional: for 2027-01-05T10:15Z"), "v\n3\n");
+    let count = "SELECT count(*) AS n FROM r";
+    assert_eq!(site.sql("--window 2027-01-01T10:00Z --window 2027-01-05T10:00Z", count), "n\n1\n");
+    site.sql_says("--window 2027-01-05T10:01Z", count, 2, "no window starts at");
+    site.sql_says("", &format!("{count} WHERE ts >= now()"), 4, "is still open; to accept");
 
     site.write("sum.sql", "SELECT sum(v) AS total FROM r");
     site.ok("schedule set --cluster c --name s --sql sum.sql --from 2027-01-05T10:00Z");
@@ -194,13 +207,16 @@ async fn an_analyst_may_query_and_cancel_its_own_queries_only() {
         eventually("it computes", || site.ok_json(&format!("job show --cluster c --job-id {id}"))["phase"] == "output");
         site.ok(&format!("job cancel --cluster c --job-id {id}"));
     }
-    // The same for a map.
-    let endless_map =
-        format!("SELECT sum((v + a.value + b.value) % 7) FROM r, range(300000) a, range(300000) b WHERE {FIRST_HOUR}");
-    for _ in 0..5 {
-        let started = post("analyst", "/v1/queries", json!({ "sql": endless_map })).await.1;
+    // The same for a map whose few rows become very many.
+    site.push("10:15", &[("10:15:00", 1); 3_000], "");
+    let rows = format!("(SELECT v FROM r WHERE {FIRST_HOUR})");
+    let joined = format!("SELECT sum(sin(a.v * b.v + c.v)) FROM {rows} a, {rows} b, {rows} c");
+    let unnested = format!("SELECT sum(u % 7) FROM (SELECT unnest(range(300000)) u FROM {rows} a, {rows} b)");
+    for sql in [[&joined; 5], [&unnested; 5]].concat() {
+        let before = site.cpu_ticks();
+        let started = post("analyst", "/v1/queries", json!({ "sql": sql })).await.1;
         let id = serde_json::from_str::<Value>(&started).unwrap()["job"]["job_id"].as_str().unwrap().to_owned();
-        eventually("it maps", || site.ok_json(&format!("job show --cluster c --job-id {id}"))["phase"] == "map");
+        eventually("it computes", || site.cpu_ticks() > before + 50);
         site.ok(&format!("job cancel --cluster c --job-id {id}"));
     }
     let mut last = site.start_sql("", &format!("SELECT sum(v) FROM r WHERE {FIRST_HOUR}"));
