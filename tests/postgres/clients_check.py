@@ -82,7 +82,7 @@ class Psql(unittest.TestCase):
         self.assertEqual(psql("SELECT '', NULL, 'é;'; /* ; */ SELECT 1 AS a, 2 AS a"), "|NULL|é;\n1|2\n")
         self.assertEqual(psql("SHOW TABLES"), "r\nresults.my-load\n")
         self.assertIn("kwh|DECIMAL(9, 3)|YES\n", psql("DESCRIBE r"))
-        self.assertEqual(psql("SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM r"), "SET\n3\n")
+        self.assertEqual(psql("SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM public.r"), "SET\n3\n")
 
     def test_listing_tables_and_columns(self) -> None:
         for command in [r"\d", r"\dt"]:
@@ -103,11 +103,16 @@ class Psql(unittest.TestCase):
             ("SELECT * FROM r", "which windows"),
             ("DROP TABLE r", "only reads"),
             ("SET TIME ZONE 'Europe/Paris'", "always UTC"),
+            ("SET statement_timeout = soon", "whole number"),
             ("SET work_mem = 1", "no setting"),
         ]:
             self.assertRegex(psql(sql, "SELECT 7"), f"(?s)^ERROR: .*{words}.*\n7\n$")
         self.assertIn("not a valid token", psql("SELECT 1", password="wrong"))
         self.assertIn("analyst token", psql("SELECT 1", password=address("read")["password"]))
+
+    def test_a_timeout_cancels_the_job(self) -> None:
+        self.assertRegex(psql("SET statement_timeout = '1 s'", ENDLESS), "^SET\nERROR: .*statement_timeout")
+        wait_until(lambda: not is_running())
 
     def test_a_provisional_answer_needs_the_setting_and_has_a_notice(self) -> None:
         sql = "SELECT count(*) FROM r WHERE ts BETWEEN '2027-01-05 10:00' AND '2027-01-05 10:20'"
@@ -151,6 +156,7 @@ class Psycopg(unittest.TestCase):
                 for binary in [False, True]:
                     sql = "SELECT " + ", ".join([mark] * len(values))
                     self.assertEqual(connection.execute(sql, values, binary=binary).fetchall(), [values])
+            self.assertRaisesRegex(errors.NotSupportedError, "array", connection.execute, "SELECT 'a' = any(%s)", [["a"]])
             self.assertEqual(connection.execute("SELECT 1-%s, '$1'", [-1]).fetchall(), [(2, "$1")])
 
     def test_parameters_choose_the_windows_in_a_transaction(self) -> None:

@@ -9,8 +9,10 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Command, Job, JobOptions, Leadership, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp, Submission,
+    Command, Gaps, Job, JobOptions, Leadership, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp, Submission,
+    window_after,
 };
+use xorcast_ingest::check_start;
 use xorcast_model::engine::{Column, Outline, OutputFormat, RESULTS_PREFIX, Scan};
 use xorcast_model::{Digest, Window, wire};
 use xorcast_schedule::ResultColumns;
@@ -45,6 +47,12 @@ struct Study {
     results: ResultColumns,
     /// By table of results.
     result_window_s: BTreeMap<String, u32>,
+}
+
+impl Study {
+    fn open_window(&self, window_s: u32) -> Window {
+        Window::containing(self.now_unix_ms.div_euclid(1000), window_s)
+    }
 }
 
 /// The windows that a query reads.
@@ -111,6 +119,8 @@ impl Node {
     async fn pin_query(&self, who: &str, request: api::Sql) -> Result<Started> {
         let study = self.study(&request.sql, request.format).await?;
         let Choice { windows, of_results, passed_over } = self.choose_windows(&request, &study).await?;
+        let open: BTreeMap<_, _> =
+            study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
         let Study { outline: Outline { sql, columns, tables, .. }, now_unix_ms, results, .. } = study;
         // The job's `now()` must be the one that chose its windows.
         let by = Stamp { who: who.to_owned(), unix_ms: now_unix_ms };
@@ -132,14 +142,17 @@ impl Node {
         let job = match self.catalog.propose(Command::Submit(submission), self.deadline()).await {
             // The same request came through another box first, at another time.
             Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&id).await?,
-            Err(Refused(refusal @ Refusal::Incomplete(_))) => {
+            Err(Refused(Refusal::Incomplete(gaps))) => {
                 let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
-                return Err(Error::new(ErrorKind::NotNow, format!("{refusal}; {advice}")));
+                let message = format!("the input is not complete: {}; {advice}", describe(*gaps, &open));
+                return Err(Error::new(ErrorKind::NotNow, message));
             }
             applied => applied?.into_job().ok_or_else(|| Error::unavailable("the log did not return the job"))?,
         };
-        let mut notices =
-            Vec::from_iter(job.is_provisional().then(|| format!("the answer is provisional: {}", job.pin.gaps)));
+        let mut notices = Vec::from_iter(
+            job.is_provisional()
+                .then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone(), &open))),
+        );
         if !passed_over.is_empty() {
             let named: Vec<_> = passed_over.iter().take(WINDOWS_NAMED_MAX).map(Window::to_string).collect();
             let more = if passed_over.len() > named.len() { ", ..." } else { "" };
@@ -157,7 +170,7 @@ impl Node {
         if !named.is_empty() && given.is_some() {
             return Err(Error::invalid("give either windows or a range, not both"));
         } else if !named.is_empty() {
-            return Ok(Choice { windows: named, ..Choice::default() });
+            return Ok(Choice { windows: self.needed_among(named, study).await?, ..Choice::default() });
         }
         let mut choice = Choice::default();
         let mut result_ranges = Vec::new();
@@ -167,7 +180,7 @@ impl Node {
             let slack_s = if result_window_s.is_some() { 1 } else { scan.window_s };
             let bounded = scan.times_unix_s.as_ref().map(|times| windows_over(times, slack_s));
             let range = given.clone().or(bounded.clone()).ok_or_else(|| unbounded(scan))?;
-            let open = Window::containing(study.now_unix_ms.div_euclid(1000), result_window_s.unwrap_or(scan.window_s));
+            let open = study.open_window(result_window_s.unwrap_or(scan.window_s));
             if result_window_s.is_some() {
                 result_ranges.push(range.start..range.end.min(open));
                 continue;
@@ -189,6 +202,37 @@ impl Node {
         choice.passed_over.retain(|window| !choice.windows.contains(window));
         check_count(choice.windows.len()).map(|()| choice)
     }
+
+    /// As in a range, a window that has no rows and is not owed any is left out.
+    async fn needed_among(&self, named: BTreeSet<Window>, study: &Study) -> Result<BTreeSet<Window>> {
+        check_count(named.len())?;
+        let tables: BTreeMap<_, _> = study.outline.scans.iter().map(|it| (&it.table, it.window_s)).collect();
+        if !study.results.is_empty() {
+            return Ok(named);
+        }
+        let mut needed = BTreeSet::new();
+        for window in named {
+            for (&table, &window_s) in &tables {
+                let (only, open) = (window..window_after(window, 1), study.open_window(window_s));
+                let found = self.catalog.windows_needed(table.clone(), only, open, window_s, self.deadline()).await??;
+                needed.extend(found.within);
+            }
+            if !needed.contains(&window) {
+                // It has to start a window of one of the tables.
+                tables.values().map(|&window_s| check_start(window, window_s)).reduce(|a, b| a.or(b)).transpose()?;
+            }
+        }
+        Ok(needed)
+    }
+}
+
+/// Every source owes a window that is still open, and naming them all would read like so many faults.
+fn describe(mut gaps: Gaps, open: &BTreeMap<String, Window>) -> String {
+    let unclosed: Vec<_> = gaps.shortfalls.extract_if(.., |it| open.get(&it.table) == Some(&it.window)).collect();
+    let Some(window) = unclosed.first().map(|it| it.window) else { return gaps.to_string() };
+    unclosed.iter().flat_map(|it| &it.sources).for_each(|(source, _)| _ = gaps.missing_boxes.remove(&source.node));
+    let rest = gaps.to_string();
+    format!("window {window} is still open{}{rest}", if rest.is_empty() { "" } else { "; " })
 }
 
 /// Either end may be left open.

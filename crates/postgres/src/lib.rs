@@ -82,6 +82,7 @@ mod code {
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
     pub const PAST_LIMIT: &str = "54000";
     pub const NOT_NOW: &str = "55000";
+    pub const CANCELLED: &str = "57014";
     pub const SYSTEM_ERROR: &str = "58000";
 }
 

@@ -1,6 +1,7 @@
 //! What a connection remembers, and what its statements do.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGen
 use pgwire::error::PgWireResult;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use xorcast_model::engine::OutputFormat;
 use xorcast_node::http::Role;
 use xorcast_node::{Answer, api};
@@ -17,7 +19,7 @@ use xorcast_node::{Answer, api};
 use crate::held::Held;
 use crate::settings::Settings;
 use crate::statement::{Statement, Text};
-use crate::{SESSIONS_MAX, Server, catalog, code, fatal, refusal, rows};
+use crate::{SESSIONS_MAX, Server, catalog, code, error, fatal, refusal, rows};
 
 pub struct Session {
     server: Arc<Server>,
@@ -150,9 +152,12 @@ impl Session {
 
     /// The job writes Parquet, since CSV does not tell NULL from an empty text.
     async fn query(&self, who: &str, sql: String, format: &Format) -> PgWireResult<(Response, Vec<String>)> {
-        let Settings { provisional, from, to, .. } = self.settings.lock().now.clone();
+        let Settings { provisional, from, to, statement_timeout, .. } = self.settings.lock().now.clone();
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
-        let Answer { columns, notices, mut file } = self.server.node.answer(who, request).await.map_err(refusal)?;
+        let limit = if statement_timeout.is_zero() { Duration::MAX } else { statement_timeout };
+        let answer = timeout(limit, self.server.node.answer(who, request)).await;
+        let answer = answer.map_err(|_| error(code::CANCELLED, "the query was cancelled, by statement_timeout"))?;
+        let Answer { columns, notices, mut file } = answer.map_err(refusal)?;
         let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.scratch_dir)?);
         while let Some(piece) = file.pieces.try_next().await.map_err(refusal)? {
             parquet.write_all(&piece).await?;

@@ -1,6 +1,7 @@
 //! A session's settings. One that would change an answer is either obeyed or refused.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use pgwire::error::PgWireResult;
 use xorcast_model::Window;
@@ -35,6 +36,8 @@ pub struct Settings {
     pub provisional: bool,
     pub from: Option<String>,
     pub to: Option<String>,
+    /// Zero means none.
+    pub statement_timeout: Duration,
     idle: BTreeMap<String, String>,
 }
 
@@ -43,7 +46,9 @@ impl Settings {
     pub fn at_login(parameters: &HashMap<String, String>) -> PgWireResult<Self> {
         let provisional = parameters.get("database").is_some_and(|name| name == PROVISIONAL_DATABASE);
         let mut settings = Self { provisional, ..Self::default() };
-        let own = parameters.iter().filter(|(name, _)| name.starts_with("xorcast.") || IDLE.contains(&name.as_str()));
+        let own = parameters.iter().filter(|(name, _)| {
+            name.starts_with("xorcast.") || *name == "statement_timeout" || IDLE.contains(&name.as_str())
+        });
         own.into_iter().try_for_each(|(name, value)| settings.set(name, value))?;
         for option in
             parameters.get("options").into_iter().flat_map(|it| it.split_whitespace()).filter(|&it| it != "-c")
@@ -60,6 +65,7 @@ impl Settings {
             "xorcast.provisional" => if self.provisional { "on" } else { "off" }.into(),
             "xorcast.from" => self.from.clone().unwrap_or_default(),
             "xorcast.to" => self.to.clone().unwrap_or_default(),
+            "statement_timeout" => format!("{}ms", self.statement_timeout.as_millis()),
             _ if IDLE.contains(&name) => self.idle.get(name).cloned().unwrap_or_default(),
             _ => fixed(name)?[0].into(),
         })
@@ -79,6 +85,10 @@ impl Settings {
             }
             "xorcast.from" => self.from = window()?,
             "xorcast.to" => self.to = window()?,
+            "statement_timeout" => {
+                let problem = || invalid(format!("{name} is a whole number of ms, s, min or h"));
+                self.statement_timeout = duration(value).ok_or_else(problem)?;
+            }
             _ if IDLE.contains(&name) => _ = self.idle.insert(name.into(), value.into()),
             _ if fixed(name)?.iter().any(|spelling| spelling.eq_ignore_ascii_case(value)) => {}
             _ => return Err(error(code::NOT_SUPPORTED, format!("{name} is always {}", self.get(name)?))),
@@ -87,9 +97,21 @@ impl Settings {
     }
 }
 
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
+    let unit_ms = match unit.trim() {
+        "" | "ms" => 1,
+        "s" => 1_000,
+        "min" => 60_000,
+        "h" => 3_600_000,
+        _ => return None,
+    };
+    Some(Duration::from_millis(u64::from(number.parse::<u32>().ok()?) * unit_ms))
+}
+
 fn fixed(name: &str) -> PgWireResult<&'static [&'static str]> {
     let unknown = || {
-        let ours = "xorcast.provisional, xorcast.from and xorcast.to";
+        let ours = "xorcast.provisional, xorcast.from, xorcast.to and statement_timeout";
         error(code::UNDEFINED_OBJECT, format!("there is no setting {name:?}; those that can be set are {ours}"))
     };
     FIXED.iter().find(|(known, _)| *known == name).map(|(_, spellings)| *spellings).ok_or_else(unknown)

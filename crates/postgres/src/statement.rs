@@ -158,6 +158,9 @@ fn text(tokens: &[Spelled], words: &[&str]) -> PgWireResult<Text> {
                 [(Token::Word(_), _), (Token::LParen, _), (Token::SingleQuotedString(_), _), (Token::RParen, _), ..],
                 ["current_setting", _, name, ..],
             ) => (Piece::Setting((*name).to_owned()), call + 4),
+            ([_, (Token::LParen, _), (Token::Placeholder(_), _), (Token::RParen, _), ..], ["any" | "all", ..]) => {
+                return Err(error(code::NOT_SUPPORTED, "an array cannot be a parameter: write IN ($1, $2)"));
+            }
             _ => match &tokens[at] {
                 (Token::Placeholder(name), _) => {
                     let index = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok()?.checked_sub(1));

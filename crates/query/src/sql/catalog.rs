@@ -77,7 +77,8 @@ impl<'a> Catalog<'a> {
 
 impl ContextProvider for Catalog<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let whole_name = name.to_vec().join(".");
+        // PostgreSQL's clients may name its default schema.
+        let whole_name = if name.schema() == Some("public") { name.table().into() } else { name.to_vec().join(".") };
         let is_named = |table: &&Table| table.name().to_lowercase() == whole_name;
         let Some(table) = self.tables.iter().find(is_named) else {
             let known = self.tables.iter().map(Table::name).join(", ");

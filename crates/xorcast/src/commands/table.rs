@@ -41,7 +41,13 @@ pub enum Command {
     /// Print every table's definition
     List(ClusterArg),
     /// List a table's windows, newest first
-    Windows(TableArg),
+    Windows {
+        #[command(flatten)]
+        table: TableArg,
+        /// How many, from the newest. 1,000 at most
+        #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u16).range(1..=1000))]
+        limit: u16,
+    },
     /// List a table's sources, each with its last receipt and the closed windows that still wait for it
     Feeds(TableArg),
     /// Keep a window's input this long after its last file [default: a day]. Results are kept for ever
@@ -199,8 +205,12 @@ pub async fn execute(command: Command) -> Result<()> {
             let request = DismissRefusals { table, window: window.to_string() };
             Ok(cluster.client()?.post("/v1/table/dismiss", &request).await?)
         }
-        Command::Windows(TableArg { cluster, table }) => {
-            let windows: Vec<WindowTotals> = cluster.client()?.get("/v1/windows", &[("table", table)]).await?;
+        Command::Windows { table: TableArg { cluster, table }, limit } => {
+            let query = [("table", table), ("limit", limit.to_string())];
+            let windows: Vec<WindowTotals> = cluster.client()?.get("/v1/windows", &query).await?;
+            if windows.len() == usize::from(limit) {
+                eprintln!("xorcast: these are the newest {} windows: see --limit", windows.len());
+            }
             windows.iter().try_for_each(|WindowTotals { window, input, refused_files, missing_boxes }| {
                 let mut lacks = if *refused_files > 0 { format!("  {refused_files} refused") } else { String::new() };
                 if !missing_boxes.is_empty() {
