@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::stream::FuturesUnordered;
+use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -17,7 +17,7 @@ use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX, ResultFile};
 use xorcast_model::{Blob, Digest, JobError, Object, Window, wire};
 use xorcast_net::Class;
 use xorcast_schedule::ResultColumns;
-use xorcast_vault::Purpose;
+use xorcast_vault::{OBJECT_CHUNKS_MAX, Purpose};
 
 use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
@@ -25,7 +25,10 @@ use crate::{Error, ErrorKind, Node, Result};
 /// Of output. Small results share an object.
 const GROUP_BYTES: u64 = 2 << 20;
 /// What is under way when the job is suspended goes on, so it is kept to about 0.1 s of airtime.
-const GROUPS_PER_SEGMENT: usize = 3;
+const GROUPS_PER_SEGMENT: usize = 6;
+const LOOSE_BYTES_MAX: usize = 16 << 10;
+/// The leader stores loose chunks when it has this many bytes of them.
+const GATHERED_BYTES_MAX: usize = 256 << 10;
 const FETCHES_AT_ONCE_MAX: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -37,7 +40,15 @@ struct StoreResults {
     results: Vec<PinnedResult>,
 }
 
-type Stored = std::result::Result<Vec<Object>, JobError>;
+/// What a group of results has become.
+#[derive(Default, Serialize, Deserialize)]
+struct Rows {
+    objects: Vec<Object>,
+    /// These are too few to be worth an object, which costs s + 1 boxes a file each.
+    loose_chunks: Vec<Bytes>,
+}
+
+type Stored = std::result::Result<Rows, JobError>;
 
 pub(super) fn serve(node: &Node) {
     let server = node.clone();
@@ -82,7 +93,10 @@ impl StoredResults {
                 };
                 let stores: Vec<_> = groups(&results).enumerate().map(store).collect();
                 let at_once = GROUPS_PER_SEGMENT * node.link.grid().segments().len();
-                self.0.insert(table.name.clone(), stream::iter(stores).buffered(at_once).try_concat().await?);
+                self.0.insert(
+                    table.name.clone(),
+                    node.gather(job, stream::iter(stores).buffered(at_once).boxed()).await?,
+                );
             }
             let objects = &self.0[&table.name];
             spec.query.tables[index].bytes = objects.iter().map(|object| object.bytes).sum();
@@ -141,6 +155,31 @@ impl Node {
         Ok(all.iter().zip(verdicts).filter(|(_, is_read)| *is_read).map(|(result, _)| result.clone()).collect())
     }
 
+    async fn gather(
+        &self,
+        job: Digest,
+        mut groups: BoxStream<'_, Stored>,
+    ) -> std::result::Result<Vec<Object>, JobError> {
+        let mut all = Rows::default();
+        loop {
+            let next = groups.try_next().await?;
+            let is_last = next.is_none();
+            let Rows { objects, loose_chunks } = next.unwrap_or_default();
+            all.objects.extend(objects);
+            all.loose_chunks.extend(loose_chunks);
+            let is_full = all.loose_chunks.iter().map(Bytes::len).sum::<usize>() >= GATHERED_BYTES_MAX;
+            if is_full || is_last {
+                for chunks in std::mem::take(&mut all.loose_chunks).chunks(OBJECT_CHUNKS_MAX) {
+                    let put = self.vault.put(chunks.to_vec(), Purpose::Intermediate { job }).await;
+                    all.objects.push(put.map_err(|error| job_error(error.into()))?);
+                }
+            }
+            if is_last {
+                return Ok(all.objects);
+            }
+        }
+    }
+
     /// The segments take turns, and so do their keepers. If none of them can, this box fetches the outputs.
     async fn have_results_stored(
         &self,
@@ -175,7 +214,7 @@ impl Node {
     async fn store_results(
         &self,
         StoreResults { job, is_background, query, table, results }: StoreResults,
-    ) -> Result<Vec<Object>> {
+    ) -> Result<Rows> {
         let plan = self.plan(query).await?;
         let columns = plan.columns_read(&table.name);
         let fetches: Vec<_> = results.iter().map(|result| self.result_file(result, columns.clone())).collect();
@@ -184,16 +223,21 @@ impl Node {
         let mut packer = Packer::new(self.scratch.for_job(), Window::EARLIEST, sender);
         let read = move || {
             files.iter().try_for_each(|file| plan.read_result(&table, file, &mut |chunk| packer.push(chunk)))?;
-            packer.flush()
+            packer.flush().map(|()| packer.total_bytes)
         };
-        if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
-        let put = |filled: Filled| async move {
-            let blobs = Vec::from_iter(filled.into_iter().flat_map(|(_, blobs)| blobs));
-            let chunks =
-                self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?;
-            Ok::<_, Error>(self.vault.put(chunks, Purpose::Intermediate { job }).await?)
+        let bytes = if is_background { self.cpu.in_background() } else { self.cpu.clone() }.heavy(read).await?;
+        if bytes <= LOOSE_BYTES_MAX {
+            return Ok(Rows { loose_chunks: self.load(filled.concat().await).await?, ..Rows::default() });
+        }
+        let put = |filled| async move {
+            Ok::<_, Error>(self.vault.put(self.load(filled).await?, Purpose::Intermediate { job }).await?)
         };
-        filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect().await
+        Ok(Rows { objects: filled.map(put).buffered(PUTS_AT_ONCE_MAX).try_collect().await?, ..Rows::default() })
+    }
+
+    async fn load(&self, filled: Filled) -> Result<Vec<Bytes>> {
+        let blobs = Vec::from_iter(filled.into_iter().flat_map(|(_, blobs)| blobs));
+        Ok(self.cpu.brief(move || blobs.iter().map(Blob::read_all).collect::<std::io::Result<_>>()).await?)
     }
 
     /// One result, as a file that the reference run takes for its rows.
