@@ -24,7 +24,7 @@ PROGRAM = str(Path(sys.argv.pop(1)).resolve())
 FOLDER = tempfile.TemporaryDirectory()
 ROOT = Path(FOLDER.name)
 WINDOW = "ts >= '2027-01-05 10:00' AND ts < '2027-01-05 10:15'"
-ENDLESS = "SELECT sum(value % 7) FROM range(1000000000000)"
+ENDLESS = "SELECT sum((a.value + b.value) % 7) FROM range(1000000) a, range(1000000) b"
 TEN = dt.datetime(2027, 1, 5, 10, tzinfo=dt.UTC)
 
 

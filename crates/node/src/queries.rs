@@ -9,12 +9,12 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, Leadership, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp, Submission,
-    window_after,
+    Command, Gaps, Job, JobOptions, JobState, Leadership, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp,
+    Submission, window_after,
 };
 use xorcast_ingest::check_start;
 use xorcast_model::engine::{Column, Outline, OutputFormat, RESULTS_PREFIX, Scan};
-use xorcast_model::{Digest, Window, wire};
+use xorcast_model::{Digest, JobError, Window, wire};
 use xorcast_schedule::ResultColumns;
 
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
@@ -96,7 +96,12 @@ impl Node {
         loop {
             let job = self.job(id, WAIT_STEP).await?;
             if let Some(reason) = job.reason {
-                return Err(Error::new(ErrorKind::NotNow, format!("the query failed: {reason}")));
+                let kind = match self.find_job(id).await?.state {
+                    // Asking again would not help.
+                    JobState::Failed(failure) if matches!(failure.error, JobError::Query(_)) => ErrorKind::Invalid,
+                    _ => ErrorKind::NotNow,
+                };
+                return Err(Error::new(kind, format!("the query failed: {reason}")));
             } else if job.state == api::JobState::Committed {
                 return self.output(id, 0).await;
             }
@@ -255,7 +260,7 @@ fn windows_over(times_unix_s: &Range<i64>, window_s: u32) -> Range<Window> {
 fn unbounded(Scan { table, time_column, .. }: &Scan) -> Error {
     let bounds = time_column
         .iter()
-        .map(|it| format!(", or compare {it} with a time in WHERE, as in {it} >= '2027-01-05 10:00'"));
+        .map(|it| format!(", or compare {it} itself with a valid time in WHERE, as in {it} >= '2027-01-05 10:00', and leave no OR open at both ends"));
     let bounds: String = bounds.collect();
     Error::invalid(format!("the query does not say which windows of table {table:?} to read: give from and to{bounds}"))
 }

@@ -108,7 +108,7 @@ pub fn parse(sql: &str) -> Result<Parsed> {
         statements => statements?,
     };
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
-        return plan_err!("a job is one SELECT statement");
+        return plan_err!("a job is one SELECT statement; `xorcast explain` and `xorcast table` take others");
     };
     spellings.name_columns(&mut query.body);
     if let ControlFlow::Break(refusal) = query.visit(&mut Dialect::default()) {

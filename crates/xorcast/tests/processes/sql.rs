@@ -8,7 +8,7 @@ use crate::harness::{Site, eventually, expect};
 use crate::spool::File;
 
 const FIRST_HOUR: &str = "ts >= '2027-01-05 10:00' AND ts < '2027-01-05 11:00'";
-const ENDLESS: &str = "SELECT sum(value % 7) FROM range(1000000000000)";
+const ENDLESS: &str = "SELECT sum((a.value + b.value) % 7) FROM range(1000000) a, range(1000000) b";
 
 impl Site {
     fn start_sql(&self, options: &str, sql: &str) -> Child {
@@ -188,6 +188,8 @@ async fn an_analyst_may_query_and_cancel_its_own_queries_only() {
     assert_eq!(post("wrong", "/v1/sql", sum).await.0, 401);
     let (status, refusal) = post("analyst", "/v1/sql", json!({ "sql": "SELECT * FROM nothing" })).await;
     assert!(status == 400 && refusal.contains("no table nothing"), "{refusal}");
+    let failing = json!({ "sql": format!("SELECT 1 / (v - v) FROM r WHERE {FIRST_HOUR}") });
+    assert_eq!(post("analyst", "/v1/sql", failing).await.0, 400);
 
     let start = async |token: &str| {
         let started = post(token, "/v1/queries", json!({ "sql": ENDLESS, "key": "k" })).await.1;
@@ -211,8 +213,10 @@ async fn an_analyst_may_query_and_cancel_its_own_queries_only() {
     site.push("10:15", &[("10:15:00", 1); 3_000], "");
     let rows = format!("(SELECT v FROM r WHERE {FIRST_HOUR})");
     let joined = format!("SELECT sum(sin(a.v * b.v + c.v)) FROM {rows} a, {rows} b, {rows} c");
-    let unnested = format!("SELECT sum(u % 7) FROM (SELECT unnest(range(300000)) u FROM {rows} a, {rows} b)");
-    for sql in [[&joined; 5], [&unnested; 5]].concat() {
+    let looked_up =
+        format!("SELECT sum(sin(a.v * b.v + c.v)) FROM {rows} a JOIN {rows} b USING (v) JOIN {rows} c USING (v)");
+    let unnested = format!("SELECT sum(u % 7) FROM (SELECT unnest(range(3000)) u FROM {rows} a, {rows} b)");
+    for sql in [[&joined; 5], [&looked_up; 5], [&unnested; 5]].concat() {
         let before = site.cpu_ticks();
         let started = post("analyst", "/v1/queries", json!({ "sql": sql })).await.1;
         let id = serde_json::from_str::<Value>(&started).unwrap()["job"]["job_id"].as_str().unwrap().to_owned();
