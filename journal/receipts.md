@@ -89,3 +89,12 @@ A box took the median of its own clock and the first four answers, or of as few 
 promptly set a box back, and as leader it ran no window. A time now needs clocks that agree to a minute: most of those in reach, at least three
 (where the grid has four boxes) and at most five. Otherwise the box carries its last time on. Asking every box, as expiry does, would be 160,000
 calls a minute on the full grid. With 12 of 400 clocks wrong alike, five of a sample of nine are by calculation about one survey in a million.
+
+## After a forced recovery
+
+Results come back from their holders, and files and receipts do not. Two things then went wrong, both found from outside. Jobs came back in any
+order, so an earlier final passed for the newest. And the scheduler saw that the log's input differed from the last result's, ran the window on
+the old input with its old receipt, and replaced 20 rows by a final 10.
+
+Comparing rows would let the window heal by itself, but it is a guess: ten lost rows and ten new ones cancel out, and a lost withdrawal makes the
+input larger. So such a window is treated as expired, which already means that it keeps its result and waits for an operator's word.

@@ -20,7 +20,7 @@ pub struct Gaps {
     pub refused_files: Vec<RefusedFile>,
     pub left_out: BTreeSet<SegmentId>,
     pub shortfalls: Vec<WindowShortfalls>,
-    /// Windows of which some input has expired.
+    /// Windows of which some input has expired, or was given up in a forced recovery.
     pub expired: BTreeSet<Window>,
     /// Tables for which nobody vouches.
     pub sourceless: BTreeSet<String>,
@@ -75,7 +75,10 @@ impl fmt::Display for Shortfall {
 impl fmt::Display for Gaps {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const NAMED_MAX: usize = 20;
-        let expired = self.expired.iter().map(|window| format!("input of window {window} has expired"));
+        let expired = self
+            .expired
+            .iter()
+            .map(|window| format!("input of window {window} has expired, or went in a forced recovery"));
         let sourceless = self.sourceless.iter().map(|table| format!("table {table:?} has no source"));
         let segments = self.left_out.iter().map(|segment| format!("segment {} is left out", segment.0));
         let shortfalls = || self.shortfalls.iter().flat_map(|it| it.sources.iter().map(|source| (it.window, source)));
@@ -104,7 +107,7 @@ impl State {
     pub(super) fn gaps_of(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>, is_scheduled: bool) -> Gaps {
         let (mut gaps, mut room) = (Gaps::default(), SHORTFALLS_MAX);
         for (name, data) in tables.iter().filter_map(|name| self.tables.get_key_value(name)) {
-            gaps.expired.extend(windows.iter().filter(|&&window| data.tombstones.has(window)));
+            gaps.expired.extend(windows.iter().filter(|&&it| data.tombstones.has(it) || self.has_lost_input(name, it)));
             if data.table.is_lookup || !(is_scheduled || data.ledger.expects_receipts()) {
                 continue;
             }

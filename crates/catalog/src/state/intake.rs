@@ -147,6 +147,7 @@ impl State {
                         did_change = true;
                     }
                 }
+                did_change |= data.windows.contains_key(&window) && self.accept_lost_input(table, window);
                 return changed(did_change);
             }
             Intake::DeclareLost { node, source, window, before, .. } => {

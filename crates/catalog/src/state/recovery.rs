@@ -1,12 +1,13 @@
 //! Which log this is, which entries it has had, and what a forced recovery takes back into it.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::{JobError, NodeId};
+use xorcast_model::{JobError, NodeId, Window};
 
+use super::files::WindowFiles;
 use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict};
 
 /// A witness that has missed more elections than this is believed.
@@ -34,6 +35,9 @@ pub(super) struct Recovery {
     halted_by: Option<NodeId>,
     /// The index of each author's first entry, oldest first. A log from before this table begins it late.
     terms: VecDeque<(u64, Author)>,
+    /// By table, the windows of which a restored result read other input than the log has. Files, receipts or withdrawals
+    /// went with the entries that were given up, so they count as expired until an operator says that they are whole.
+    lost_input: BTreeMap<String, BTreeSet<Window>>,
 }
 
 /// A stored format: add variants at the end.
@@ -91,6 +95,29 @@ impl State {
         self.jobs.get(&job.id).and_then(|known| digests(&known)) != digests(job)
     }
 
+    pub(super) fn has_lost_input(&self, table: &str, window: Window) -> bool {
+        self.recovery.lost_input.get(table).is_some_and(|windows| windows.contains(&window))
+    }
+
+    pub(super) fn accept_lost_input(&mut self, table: &str, window: Window) -> bool {
+        self.recovery.lost_input.get_mut(table).is_some_and(|windows| windows.remove(&window))
+    }
+
+    /// Of a scheduled job that this log has not pinned. Its tables may have to be made again.
+    fn note_lost_input(&mut self, job: &Job) {
+        let is_readings = |name: &String| !job.pin.versions.contains_key(name) && !job.pin.results.contains_key(name);
+        for (name, pinned) in job.pin.tables.iter().filter(|(name, _)| is_readings(name)) {
+            let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
+            let listed = windows.iter().filter_map(|window| self.tables.get(name)?.windows.get(window));
+            let totals = listed.fold([0u64; 3], |[files, rows, bytes], WindowFiles { totals, .. }| {
+                [files + totals.files, rows.saturating_add(totals.rows), bytes.saturating_add(totals.bytes)]
+            });
+            if totals != [pinned.files, pinned.rows, pinned.bytes] {
+                self.recovery.lost_input.entry(name.clone()).or_default().extend(windows.iter().chain(&job.windows));
+            }
+        }
+    }
+
     pub(super) fn change_recovery(&mut self, change: RecoveryChange) -> Verdict {
         match change {
             RecoveryChange::Open { identity, epoch } => {
@@ -129,6 +156,9 @@ impl State {
                 );
             }
             return;
+        }
+        if job.schedule.is_some() && self.jobs.get(&job.id).is_none_or(|known| known.submitted != job.submitted) {
+            self.note_lost_input(&job);
         }
         job.pin.position = known.map_or(self.position, |(position, _)| position);
         self.objects.list(committed.output.parts.iter().map(|part| &part.object));

@@ -151,3 +151,21 @@ fn the_last_revision_is_the_result_in_whatever_order_a_forced_recovery_takes_the
         }
     }
 }
+
+#[test]
+fn a_window_is_not_final_again_on_less_input_than_a_recovered_result_read() {
+    let mut state = after([add(file(0, 1)), receipt(1)]);
+    let mut lost = state.clone();
+    run(&mut lost, scheduled("s@w"));
+    apply(&mut lost, [add(file(0, 2)), receipt(2)]);
+    run(&mut lost, scheduled("s@w.2"));
+    let restore =
+        |id| Command::Recovery(RecoveryChange::Restore { committed: vec![lost.job(id).unwrap()], started: Vec::new() });
+    let is_whole = |state: &State| state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).is_empty();
+    apply(&mut state, [restore("s@w")]);
+    assert!(is_whole(&state), "it read just what the log has");
+    apply(&mut state, [restore("s@w.2")]);
+    assert_eq!(run(&mut state, scheduled("s@w.3")), ["s@w.2", "s@w.2"]);
+    apply(&mut state, [add(file(0, 2)), receipt(2), intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })]);
+    assert_eq!(run(&mut state, scheduled("s@w.4")), ["s@w.4", "s@w.4"]);
+}

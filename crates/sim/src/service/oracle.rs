@@ -333,6 +333,10 @@ impl Service<'_> {
         self.note(format_args!("window {window} expires"));
         self.world.history.count("windows expired");
         oracle.expired.insert(window);
+        // A forced recovery calls a window expired if it may have lost some of it.
+        if !has_gone && self.world.scenario.regime == Regime::Amnesia {
+            return Ok(());
+        }
         let retention = self.plot.retention_s.map_or(FOR_EVER, Duration::from_secs);
         match had_files.and_then(|(_, grew)| Some(grew?.elapsed())).filter(|&age| age + CLOCK_SPREAD < retention) {
             Some(age) => Err((Promise::Retention, format!("window {window} expired {age:?} after its last file"))),
