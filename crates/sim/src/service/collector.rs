@@ -71,6 +71,8 @@ impl Service<'_> {
         rows.extend(
             has_overflow_row.then(|| ((OVERFLOW_KEY, world.random(|rng| rng.random())), Some(window.start_unix_s))),
         );
+        // The output is then long enough for a revision to reuse some of it.
+        rows.extend(self.rows(window, if (index, number) == (0, 1) && self.plot.keys > 1_000 { 2_000 } else { 0 }));
         let earlier = self.plot.windows.iter().rev().filter(|it| **it < window).nth(world.pick(&[0, 0, 0, 1]));
         // A pushed file belongs to one window, whatever its rows' times.
         let is_split = !self.collector(index).pushes() && !rows.is_empty();

@@ -115,6 +115,9 @@ impl Service<'_> {
                 check_copies(self.world, &job, Some(self.oracle.borrow().jobs[&job.id].at));
                 let has =
                     |figures: &BTreeMap<String, u64>, name: &str| figures.get(name).is_some_and(|&figure| figure > 0);
+                if committed.output.parts.iter().any(|part| part.object.excerpt.is_some()) {
+                    self.world.history.count("results: with parts of an earlier output");
+                }
                 if has(&committed.stats.bytes, "reused") {
                     let whose = if job.schedule.is_some() { "" } else { ", by hand" };
                     self.world.history.count(format!("results: built on rounds{whose}"));
