@@ -1,4 +1,4 @@
-"""Checks the records of `record` or `record-service` against each promise. It needs the program only for reference runs."""
+"""Checks the records of the three recorders against each promise. It needs the program only for reference runs."""
 
 import argparse
 import tempfile
@@ -11,6 +11,8 @@ from check.clients.forgeries import FORGERIES, missed_forgeries
 from check.clients.promises import PATIENCE_S, PROMISES, completes_within_s
 from check.service import promises as service_promises
 from check.service.forgeries import SERVICE_FORGERIES
+from check.standing import promises as standing_promises
+from check.standing.forgeries import STANDING_FORGERIES
 
 COMPLAINTS_SHOWN_MAX = 5
 
@@ -59,6 +61,15 @@ def summarize(evidence: Evidence) -> str | None:
     return None if raced else "no raced job committed"
 
 
+# By a kind of operation that marks the record.
+JUDGES = {
+    "standing": (standing_promises.PROMISES, standing_promises.summarize, STANDING_FORGERIES),
+    "schedule": (service_promises.PROMISES, service_promises.summarize, SERVICE_FORGERIES),
+    "grid": (PROMISES, summarize, FORGERIES),
+}
+NEED_FAULTS = (completes_within_s, service_promises.slots_are_kept, standing_promises.slots_are_kept)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
@@ -72,13 +83,12 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as folder:
         evidence = Evidence(operations, References(args.program.resolve(), Path(folder)), args.skew)
         count_operations(evidence)
-        is_service = bool(evidence.of("schedule"))
-        promises = service_promises.PROMISES if is_service else PROMISES
-        if lack := (service_promises.summarize if is_service else summarize)(evidence):
+        promises, summary, forgeries = next(judges for mark, judges in JUDGES.items() if evidence.of(mark))
+        if lack := summary(evidence):
             print(f"VOID   {lack}, so the record shows too little")
         is_sound = not lack
         for promise in promises:
-            if promise in (completes_within_s, service_promises.slots_are_kept) and not evidence.are_faults_recorded:
+            if promise in NEED_FAULTS and not evidence.are_faults_recorded:
                 print(f"-      {promise.__name__} cannot be judged without a record of the faults")
                 continue
             complaints = list(promise(evidence))
@@ -88,5 +98,5 @@ def main() -> int:
             is_sound &= not complaints
         if args.forge and is_sound:
             print()
-            is_sound &= not missed_forgeries(evidence, SERVICE_FORGERIES if is_service else FORGERIES)
+            is_sound &= not missed_forgeries(evidence, forgeries)
     return 0 if is_sound else 1

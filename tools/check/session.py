@@ -24,6 +24,10 @@ def check_service() -> None:
     record_and_judge("record-service", 150, "--segments 2 --nodes-per-segment 8 -s 3 --mbps 10 --flash-gb-per-day 1")
 
 
+def check_standing() -> None:
+    record_and_judge("record-standing", 90, "--segments 2 --nodes-per-segment 6 -s 3")
+
+
 def record_and_judge(recorder: str, seconds: int, grid: str) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)

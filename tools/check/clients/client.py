@@ -31,9 +31,12 @@ def describe_output(content: bytes) -> Json:
 
 
 def without_figures(job: Json) -> Json:
-    """The kinds of event stay, to show which paths a record has tried."""
+    """The kinds of event and of reuse stay, to show which paths a record has tried."""
     events = sorted({event["kind"] for event in job.get("timeline") or []})
     figures = ("seconds", "bytes", "counts", "timeline")
+    counts = {kind: (job.get("counts") or {}).get(kind) for kind in ("results_reused", "tasks_moved")}
+    counts |= {f"bytes_{kind}": (job.get("bytes") or {}).get(kind) for kind in ("reused", "rebuilt")}
+    events += [kind for kind, count in counts.items() if count]
     return {key: value for key, value in job.items() if key not in figures} | {"events": events}
 
 

@@ -62,7 +62,9 @@ class Evidence:
         self.contents = {content_of(op): op.sent["content"] for op in self.of("ingest")}
         self.contents |= {piece["name"]: piece for op in self.of("spool") for piece in op.sent["pieces"]}
         self.fault_counts = list(self.count_faults())
-        references.compute(filter(None, (self.question(op) for op in operations if "output" in op.got)), self.contents)
+        if self.contents:
+            questions = (self.question(op) for op in operations if "output" in op.got)
+            references.compute(filter(None, questions), self.contents)
 
     def of(self, *kinds: str) -> list[Operation]:
         return [op for op in self.operations if op.kind in kinds]

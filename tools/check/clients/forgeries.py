@@ -14,8 +14,12 @@ Forgeries = list[tuple[Forgery, Callable[[Evidence], Iterator[str]]]]
 FORGERIES: Forgeries = []
 
 
-def breaks(promise: Callable[[Evidence], Iterator[str]], among: Forgeries = FORGERIES) -> Callable[[Forgery], None]:
-    return lambda forgery: among.append((forgery, promise))
+def breaks(promise: Callable[[Evidence], Iterator[str]], among: Forgeries = FORGERIES) -> Callable[[Forgery], Forgery]:
+    def note(forgery: Forgery) -> Forgery:
+        among.append((forgery, promise))
+        return forgery
+
+    return note
 
 
 def last_result(evidence: Evidence) -> Operation:

@@ -45,6 +45,7 @@ class Plan:
     seed: int | None
     """Without one, no box is struck from here."""
     faulty: int
+    window_s: int | None
 
 
 class Crowd:
@@ -197,6 +198,7 @@ def run_step(
     parser.add_argument("--machine", default=socket.gethostname(), help="names this machine's clock")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--faults", type=int, metavar="SEED", help="break this machine's boxes too")
+    parser.add_argument("--window-seconds", type=int, help="for `record-standing`: a multiple of 5 [default: 10]")
     several = parser.add_argument_group("on several machines, each with a copy of a folder from `cluster init --hosts`")
     several.add_argument("--only-segment", type=int, nargs="*", help="`load` starts these here; none for mere clients")
     several.add_argument("--start", type=float, metavar="UNIX_S", help="a time by which all boxes will be up")
@@ -216,7 +218,7 @@ def run_step(
     if args.only_segment:
         record.perform("up", {"boxes": sorted(machine.boxes)}, machine.start_boxes)
     eventually(lambda: client.ask_for_leader()["leader"], START_S_MAX, "the grid has no leader")
-    load(client, Plan(args.start or time.time(), args.seconds, args.faults, args.faulty or s))
+    load(client, Plan(args.start or time.time(), args.seconds, args.faults, args.faulty or s, args.window_seconds))
     return 0
 
 

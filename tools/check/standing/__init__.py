@@ -1,0 +1,1 @@
+"""Standing jobs, revisions and tables of results, from outside."""
