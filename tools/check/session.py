@@ -25,7 +25,7 @@ def check_service() -> None:
 
 
 def check_standing() -> None:
-    record_and_judge("record-standing", 90, "--segments 2 --nodes-per-segment 6 -s 3")
+    record_and_judge("record-standing", 180, "--segments 2 --nodes-per-segment 6 -s 3")
 
 
 def record_and_judge(recorder: str, seconds: int, grid: str) -> None:
