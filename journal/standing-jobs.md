@@ -121,4 +121,31 @@ for rows, the owners' rows spilled and were dropped, and nearly every owner had 
 A round that loses an owner deals its keys anew, and shuffles their whole window with XOR. That takes seconds, and if the close cut it short, the rest of the round was lost with it.
 So when less time is left than twice what the window's rounds have taken so far, a round uses stand-ins as a job does.
 
+With that, and a pause between rounds that cannot outlast the window, the quarter grid's ordinary day gave its provisional result after 2.5 and 2.6 s.
+
+## The full grid's last second
+
+The quarter grid hid what grows with the number of cells. Drawing each of the 16 segments from the close to the commit showed three things.
+
+1. **Every owner waited 0.35 s for its rows, with idle processors, and then reduced for 0.4 s, with idle air.** The pulls are bound by airtime: a tenth of
+   the last files leaves each segment, and as much comes in. Fair sharing makes them all end together.
+2. **The leader's segment was the last to deliver its files, though it was not the busiest.** Copying 800 listings and receipts to 24 voters takes 0.35 s of its air.
+3. **The leader's own queue made it accuse its neighbours.** It sent each of 400 owners the stage's spec and manifest, 3 kB. Its pings waited behind those, and in one
+   window it asked for 50 stand-ins in its own healthy cell. Meanwhile boxes that were pulled from before their own request had come asked it for the same bytes again.
+
+| Change | Pin | Shares | Close to result |
+|---|---|---|---|
+| With stand-ins from overheard rows, and the first savings of CPU | 1.64, 1.75 | 1.18, 1.03 | 3.12, 3.16 |
+| More savings of CPU; puts keep their holders | 1.52, 1.56 | 0.98, 0.97 | 2.80, 2.89 |
+| Late rows first; one multicast introduces the stage to a cell; a strike needs a neighbour's later answer | 1.75, 1.56 | 0.78, 0.85 | 2.80, 2.74 |
+RELOC
+
+Each row is two windows. The leader was on another segment in each, which moves the pin by up to 0.2 s.
+
+**Late rows first.** Three of the four touched minutes get only late rows, 3% of the bytes, yet they are three quarters of the reduce. So an owner pulls twice: the slots that the history
+has already, and the rest. The first answers fit in a frame or two and are there after 0.11 s, so those minutes are reduced while the new one travels.
+
+**Pushing other segments' rows before the pin** would use the 0.3 to 0.7 s for which most segments are idle by then. But the result waits for the busiest segment, whose air is full until the pin.
+There the same 0.25 s would only move ahead of it, and it is now hidden behind the reduce. So it was calculated, and not built.
+
 ## What is left
