@@ -74,7 +74,7 @@ pub struct JobSpec {
 #[derive(Clone, Debug)]
 pub struct Series {
     pub name: Digest,
-    /// By table, the topic that its new files are broadcast under.
+    /// By table, the topic that its new files are broadcast under. Boxes overhear only these.
     pub topics: BTreeMap<String, Digest>,
     /// How many boxes the input is from. Tokens are dealt anew once that has doubled.
     pub origins: usize,

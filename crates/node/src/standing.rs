@@ -1,9 +1,9 @@
 //! Turns pinned input into a job that builds on the earlier work of its schedule and window.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::watch;
-use xorcast_catalog::PinnedInput;
+use xorcast_catalog::{File, PinnedInput};
 use xorcast_ingest::topic;
 use xorcast_job::{JobSpec, Series};
 use xorcast_model::{Digest, Window};
@@ -23,15 +23,30 @@ impl Node {
     ) -> JobSpec {
         let series = scheduled.map(|(schedule, window)| Series {
             name: series_name(schedule, window),
-            topics: input.files.keys().map(|table| (table.clone(), topic(table, window))).collect(),
+            topics: (input.files.iter())
+                .filter(|(_, files)| self.worker.can_overhear(delivery_bytes(files)))
+                .map(|(table, _)| (table.clone(), topic(table, window)))
+                .collect(),
             origins: BTreeSet::from_iter(input.files.values().flatten().map(|file| file.node)).len(),
             always_overhears: self.policy.always_overhears,
             is_hurried: false,
         });
-        let objects = |(table, files): (String, Vec<xorcast_catalog::File>)| {
-            (table, files.into_iter().flat_map(|file| file.objects).collect())
-        };
+        let objects =
+            |(table, files): (String, Vec<File>)| (table, files.into_iter().flat_map(|file| file.objects).collect());
         let tables = input.files.into_iter().map(objects).collect();
         JobSpec { key, query: input.query, tables, shuffle, is_suspended, series, earlier_output: Vec::new() }
     }
+}
+
+/// What the busiest segment hears when each of its boxes delivers one more file of its usual size.
+fn delivery_bytes(files: &[File]) -> u64 {
+    let (mut by_box, mut by_segment) = (BTreeMap::<_, (u64, u64)>::new(), BTreeMap::<_, u64>::new());
+    for file in files {
+        let (bytes, count) = by_box.entry((file.segment, file.node)).or_default();
+        (*bytes, *count) = (*bytes + file.objects.iter().map(|object| object.bytes).sum::<u64>(), *count + 1);
+    }
+    for ((segment, _), (bytes, count)) in by_box {
+        *by_segment.entry(segment).or_default() += bytes / count;
+    }
+    by_segment.into_values().max().unwrap_or(0)
 }

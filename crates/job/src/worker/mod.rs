@@ -152,6 +152,11 @@ impl Worker {
         coordinator::round(&self.0, &env, job).await.map_err(|failure| failure.into_job_error(self.0.env.link.id()))
     }
 
+    /// Whether a box could keep this much of what it hears, until a round or job takes it.
+    pub fn can_overhear(&self, bytes: u64) -> bool {
+        bytes <= overheard_bytes_max(self.0.env.resources.scratch.budget().limit_bytes()) as u64
+    }
+
     pub fn has_lost_owner(&self, series: Digest) -> bool {
         self.0.standings.has_lost_owner(series, |node| self.0.env.link.is_up(node))
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use xorcast_model::engine::{Lender, Plan, Reuse, Source, StageInfo, Step, TokenRange};
 use xorcast_model::{Digest, wire};
 
-use super::{Candidate, Standing, bytes_of, fitting};
+use super::{Candidate, Standing, bytes_of, is_worth_adding};
 use crate::Series;
 use crate::coordinator::ledger::Kept;
 use crate::coordinator::{Run, prepare};
@@ -75,7 +75,7 @@ impl Run<'_> {
         let input = self.datasets.get(source)?.objects.iter().cloned().map(entry).collect();
         let (history, new) = standing.shares.split(&input)?;
         // The lender's own rounds will catch up. But a job would shuffle what is new whole, where it might have combined it.
-        let is_near = bytes_of(&new) <= bytes_of(&history) && fitting(new.clone()).len() == new.len();
+        let is_near = bytes_of(&new) <= bytes_of(&history) && is_worth_adding(&history, &new);
         let loan = Loan { series, standing, spec, history_bytes: bytes_of(&history), new };
         (!history.is_empty() && (is_near || self.is_round)).then_some(loan)
     }
@@ -95,11 +95,7 @@ impl Run<'_> {
                 always_overhears: false,
                 is_hurried: false,
             },
-            reuse: Reuse {
-                fingerprint: standing.fingerprint,
-                has_slots: spec.has_slots,
-                is_map_light: !spec.topics.is_empty(),
-            },
+            reuse: Reuse { fingerprint: standing.fingerprint, has_slots: spec.has_slots, is_map_light: true },
             info,
             sides,
             inputs: &new,

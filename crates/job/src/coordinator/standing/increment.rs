@@ -28,6 +28,8 @@ const TICK: Duration = Duration::from_millis(20);
 /// So does a stand-in that must reduce a share whole.
 const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
 const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
+/// With more new input for each share, a stand-in costs seconds of air. It is then not asked for an owner's slow pings alone.
+const PINGED_BYTES_MAX: u64 = 3 << 20;
 /// For each cell. One may be faulty.
 const DELEGATES: usize = 2;
 
@@ -77,8 +79,9 @@ impl Increment<'_> {
         let (mut ticks, mut number) = (interval(TICK), self.outlined.cells.len() as u32);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (new_bytes, past_bytes) = (self.outlined.input_bytes(), self.history.input_bytes());
+        let pings = !is_patient && new_bytes <= PINGED_BYTES_MAX * shares.len() as u64;
         loop {
-            let keeps_pace = |node| if is_patient { link.is_up(node) } else { link.keeps_pace(node) };
+            let keeps_pace = |node| if pings { link.keeps_pace(node) } else { link.is_up(node) };
             for attempt_at in attempts.begin(began.elapsed(), keeps_pace) {
                 let (Attempt { share: index, node }, id) = (attempt_at, WaveId { attempt, number });
                 let (share, wave) =
@@ -109,8 +112,7 @@ impl Increment<'_> {
                     OptionFuture::from(wave.map(|(_, wave)| wave)).await;
                     Event::Ended(attempt_at, id, call(&caller, node, Class::Control, &request).await)
                 };
-                let watch =
-                    (!is_patient).then(|| link.straggles(node).map(move |()| Event::Straggles(attempt_at)).boxed());
+                let watch = pings.then(|| link.straggles(node).map(move |()| Event::Straggles(attempt_at)).boxed());
                 for (event, handle) in [work.boxed()].into_iter().chain(watch).map(abortable) {
                     events.push(event);
                     handles.entry(index).or_default().push(handle);

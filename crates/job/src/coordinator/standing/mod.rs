@@ -43,6 +43,8 @@ use crate::worker::overheard_bytes_max;
 const FRESH_STARTS_MAX: u32 = 4;
 /// What one increment brings each member of a cell. More would not fit in one wave.
 const NEW_BYTES_PER_MEMBER_MAX: u64 = SCHEDULED_TASK_BYTES_MAX * 2 / 3;
+/// What does not fit a wave goes without XOR, and then takes about this many times the airtime.
+const HISTORY_PER_UNFITTING_BYTE: u64 = 4;
 
 /// A series and a stage.
 type StandingId = (Digest, StageId);
@@ -123,7 +125,7 @@ impl Run<'_> {
             return Ok(Vec::new());
         };
         let Some((history, new)) = standing.shares.split(stage.inputs) else { return Ok(Vec::new()) };
-        if fitting(new.clone()).len() < new.len() {
+        if !is_worth_adding(&history, &new) {
             return Ok(Vec::new());
         }
         self.timeline.add_bytes("reused", bytes_of(&history));
@@ -226,7 +228,8 @@ impl Run<'_> {
         let (mut outputs, before) =
             (BTreeMap::new(), current.iter().chain(&stale).map(Share::result_count).sum::<u64>());
         let budget_bytes = self.env.resources.scratch.budget().limit_bytes();
-        let may_overhear = (!is_round || stage.series.always_overhears) && stage.reuse.is_map_light;
+        let spec = standing.history.as_ref().and_then(|history| history.standing.as_ref());
+        let may_overhear = (!is_round || stage.series.always_overhears) && spec.is_some_and(|it| !it.topics.is_empty());
         let overhears = may_overhear && fits_overheard(new, overheard_bytes_max(budget_bytes));
         let (mut replaced, mut touched) = (0, 0);
         for dealing in [Dealing::Overheard, Dealing::Whole].into_iter().skip(usize::from(!overhears)) {
@@ -308,6 +311,11 @@ impl Standing {
 
 fn bytes_of(manifest: &Manifest) -> u64 {
     manifest.iter().map(|entry| entry.object.bytes).sum()
+}
+
+/// Whether a job does better to add the new input in one increment than to run whole.
+fn is_worth_adding(history: &Manifest, new: &Manifest) -> bool {
+    fitting(new.clone()).len() == new.len() || bytes_of(new) * HISTORY_PER_UNFITTING_BYTE <= bytes_of(history)
 }
 
 /// As much of the new input as one increment can take.

@@ -9,6 +9,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::protocol::WaveId;
 
+/// The slots that so many of the latest tasks have touched will be needed again with the next files.
+const RECENT_TASKS: u64 = 4;
+/// They may take this many times the limit, as each round would otherwise gather them again.
+const RECENT_TIMES_LIMIT: usize = 2;
+
 /// Streams that stay for minutes, with a digest that is checked before each use.
 #[derive(Clone)]
 pub struct Rows {
@@ -83,7 +88,10 @@ impl KeptStreams {
         shelf.by_task.retain(|_, (generation, _)| *generation >= *generations.start());
         shelf.by_task.insert(task, (*generations.end(), rows));
         crate::slots::each(touched).for_each(|slot| shelf.touched_at[slot] = kept.tasks);
-        kept.shrink(|bytes| bytes.saturating_sub(self.bytes_max));
+        let recent = (0..SLOTS).filter(|&slot| shelf.touched_at[slot] + RECENT_TASKS > kept.tasks);
+        let recent_bytes: usize = recent.map(|slot| shelf.bytes(slot)).sum();
+        let bytes_max = recent_bytes.clamp(self.bytes_max, self.bytes_max.saturating_mul(RECENT_TIMES_LIMIT));
+        kept.shrink(|bytes| bytes.saturating_sub(bytes_max));
     }
 
     pub fn evict(&self, bytes: usize) -> usize {
@@ -120,5 +128,25 @@ impl Shelf {
     fn bytes(&self, slot: usize) -> usize {
         let rows = self.by_task.values().flat_map(|(_, rows)| rows[slot].iter().flatten());
         BTreeMap::from_iter(rows.map(|rows| (rows.digest, rows.blob.len()))).into_values().sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_model::Scratch;
+
+    use super::*;
+
+    #[test]
+    fn only_recently_touched_slots_may_pass_the_limit() {
+        let (kept, key, task) = (KeptStreams::new(250), Digest::default(), WaveId { attempt: 0, number: 0 });
+        let rows = |slot: usize| {
+            Vec::from_iter((slot < 6).then(|| Rows::new(Scratch::unlimited().keep(vec![1; 100]).unwrap())))
+        };
+        let slots_left = |touched| {
+            kept.put(key, task, 0..=0, std::array::from_fn(|slot| Some(rows(slot))), touched);
+            kept.get(key, &[task], 0).iter().flatten().flatten().count()
+        };
+        assert_eq!([0b111111, 1, 1, 1, 1, 0b1111].map(slots_left), [5, 5, 5, 5, 2, 4]);
     }
 }
