@@ -7,15 +7,15 @@ clock or socket. [Who is late](lateness.md) is a separate entry.
 
 `node` had five jobs, written as `impl Node` in 19 files, so any of them could reach any field of the box. In `job`, the file that
 asserts that every token counts once also guessed which tasks were late. The coordinator made its calls from inside its decisions, and a wave's
-progress was five cancellation tokens and four once-cells. None of it could be tested without a cluster.
+progress was five cancellation tokens and three once-cells. None of it could be tested without a cluster.
 
 ## Out of `node`
 
-The plan was two crates. But the spool used 16 things of `Node`, and most were the parsing, storing and listing that the API's ingest uses too.
+The plan was two crates. But the spool used 18 fields and methods of `Node`, and most were the parsing, storing and listing that the API's ingest uses too.
 
 | Option | Verdict |
 |---|---|
-| One trait with all 16 | That is `Node` under another name |
+| One trait with all 18 | That is `Node` under another name |
 | Move the API's error type to `model`, for all to share | Its conversion to an HTTP response would have to follow, or be wrapped in every handler |
 | **A third crate, `ingest`, under both the spool and the API, with its own error** | Its `Host` trait has three methods: two clocks and the placement design. The spool needs no trait |
 
