@@ -4,9 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tokio_util::task::AbortOnDropHandle;
 use xorcast_model::{NodeId, Window};
-use xorcast_net::Link;
+use xorcast_net::{Link, Watches};
 
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
 const QUIET_INTERVALS: i64 = 4;
@@ -53,8 +52,7 @@ impl Flow {
 #[derive(Default)]
 pub(crate) struct Arrivals {
     flows: BTreeMap<(String, Window), Flow>,
-    /// Pings go to a box for as long as its watch is kept.
-    watches: BTreeMap<NodeId, AbortOnDropHandle<()>>,
+    watches: Watches,
     slow: BTreeSet<NodeId>,
 }
 
@@ -70,11 +68,8 @@ impl Arrivals {
         // Only the last few are watched. Pinging hundreds would take the air that their files need.
         let few = awaited.iter().filter(|it| it.boxes.len() <= 2 * faults_max);
         let watched: BTreeSet<_> = few.flat_map(|it| it.boxes.keys().copied()).collect();
-        self.watches.retain(|node, watch| watched.contains(node) && !watch.is_finished());
-        self.slow = watched.iter().copied().filter(|&node| !link.keeps_pace(node)).collect();
-        for &node in watched.difference(&self.slow) {
-            self.watches.entry(node).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(link.straggles(node))));
-        }
+        self.watches.set(link, &watched);
+        self.slow = watched.into_iter().filter(|&node| !link.keeps_pace(node)).collect();
     }
 
     /// Whether files that were on their way when the grace ended are still coming in.
