@@ -74,6 +74,10 @@ receipt makes 96 windows final again, and "at once" would mean 960 s of reruns i
 It is worked out from the jobs' stamps in the log, so a new leader goes on where the old one stopped. The longest wait goes
 first, because newest first never reached the old end of the day.
 
+At first a rerun started only if there was room for as long as its window's last job had taken. A job that had sat through an outage then
+looked dear, and waited for a quiet spell that other schedules' cheap reruns never left: one waited nine minutes on a grid that was mostly idle. So
+nothing is estimated now. A token bucket lets any rerun start while it is in credit, and charges afterwards.
+
 ## The grace
 
 A fixed 3 s is too short on a thin link, and is wasted on a box that is slow.

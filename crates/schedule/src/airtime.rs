@@ -9,47 +9,39 @@ use xorcast_model::Window;
 use crate::RECENT_WINDOWS;
 
 const SHARE_DIVISOR: i64 = 10;
-/// The share holds over a window, but over no less than this, and no more than the next.
-const HORIZON_MS_MIN: i64 = 60_000;
-const HORIZON_MS_MAX: i64 = 3_600_000;
+/// Unused time is saved up over half of the shortest schedule's window, within these limits.
+const SAVING_MS_MIN: i64 = 30_000;
+const SAVING_MS_MAX: i64 = 1_800_000;
+/// Earlier reruns are not looked at, so none can hold the others back for longer.
+const MEMORY_MS: i64 = 3_600_000;
 const JOBS_COUNTED_MAX: usize = 2_000;
 
-/// What the reruns of all schedules' old windows have lately taken.
-pub(crate) struct Airtime {
-    now_unix_ms: i64,
-    /// When each began and ended.
-    spans: Vec<(i64, i64)>,
+/// Whether another rerun may start. The answer is the same for all schedules and windows, so none can starve another.
+pub(crate) fn has_room(state: &State, now_unix_ms: i64) -> bool {
+    let schedules = state.schedules();
+    let last_old = |(name, _): (&String, _)| Some((name.clone(), state.windows_run(name).nth(RECENT_WINDOWS)?));
+    let last_old: std::collections::BTreeMap<String, Window> = schedules.iter().filter_map(last_old).collect();
+    let is_old_rerun = |job: &Job| {
+        let (name, &window) = job.schedule.as_ref().zip(job.windows.last())?;
+        let old_from_unix_ms =
+            window.close_unix_ms(schedules.get(name)?.window_s.saturating_mul(1 + RECENT_WINDOWS as u32));
+        let is_old = window <= *last_old.get(name)? && job.submitted.unix_ms >= old_from_unix_ms;
+        Some(is_old && state.revisions(name, window).any(|it| it.pin.position < job.pin.position))
+    };
+    let scheduled = state.latest_jobs().take(JOBS_COUNTED_MAX).filter(|job| job.schedule.is_some());
+    let lately = scheduled.take_while(|job| job.submitted.unix_ms > now_unix_ms.saturating_sub(MEMORY_MS));
+    let spans = lately.filter(|job| is_old_rerun(job) == Some(true)).map(|job| span(&job, now_unix_ms)).collect();
+    let shortest_ms = schedules.values().map(|it| i64::from(it.window_s) * 1000).min().unwrap_or(0);
+    is_in_credit(spans, (shortest_ms / 2).clamp(SAVING_MS_MIN, SAVING_MS_MAX), now_unix_ms)
 }
 
-impl Airtime {
-    pub fn new(state: &State, now_unix_ms: i64) -> Self {
-        let schedules = state.schedules();
-        let last_old = |(name, _): (&String, _)| Some((name.clone(), state.windows_run(name).nth(RECENT_WINDOWS)?));
-        let last_old: std::collections::BTreeMap<String, Window> = schedules.iter().filter_map(last_old).collect();
-        let is_old_rerun = |job: &Job| {
-            let (name, &window) = job.schedule.as_ref().zip(job.windows.last())?;
-            let old_from_unix_ms =
-                window.close_unix_ms(schedules.get(name)?.window_s.saturating_mul(1 + RECENT_WINDOWS as u32));
-            let is_old = window <= *last_old.get(name)? && job.submitted.unix_ms >= old_from_unix_ms;
-            Some(is_old && state.revisions(name, window).any(|it| it.pin.position < job.pin.position))
-        };
-        let scheduled = state.latest_jobs().take(JOBS_COUNTED_MAX).filter(|job| job.schedule.is_some());
-        let lately = scheduled.take_while(|job| job.submitted.unix_ms > now_unix_ms.saturating_sub(HORIZON_MS_MAX));
-        let spans = lately.filter(|job| is_old_rerun(job) == Some(true)).map(|job| span(&job, now_unix_ms)).collect();
-        Self { now_unix_ms, spans }
-    }
-
-    /// Whether there is room for a job that takes as long as `last` did. One that is too long for the share waits until
-    /// nine times as long has been free.
-    pub fn has_room(&self, last: &Job, window_s: u32) -> bool {
-        let (began, ended) = span(last, self.now_unix_ms);
-        let cost_ms = (ended - began).min(HORIZON_MS_MAX / SHARE_DIVISOR);
-        let horizon_ms =
-            (i64::from(window_s) * 1000).max(cost_ms * SHARE_DIVISOR).clamp(HORIZON_MS_MIN, HORIZON_MS_MAX);
-        let from_unix_ms = self.now_unix_ms - (horizon_ms - cost_ms);
-        let used_ms: i64 = self.spans.iter().map(|&(began, ended)| (ended - began.max(from_unix_ms)).max(0)).sum();
-        used_ms + cost_ms <= horizon_ms / SHARE_DIVISOR
-    }
+/// A token bucket. A rerun is paid for afterwards, by the time that it took, so no estimate of its cost is needed.
+fn is_in_credit(mut spans: Vec<(i64, i64)>, saving_ms: i64, now_unix_ms: i64) -> bool {
+    spans.sort_unstable();
+    let pay = |paid_until: i64, &(began, ended): &(i64, i64)| {
+        paid_until.max(began - saving_ms) + (ended - began) * SHARE_DIVISOR
+    };
+    spans.iter().fold(i64::MIN, pay) <= now_unix_ms
 }
 
 /// A wrong clock may have stamped either end.
@@ -62,4 +54,22 @@ fn span(job: &Job, now_unix_ms: i64) -> (i64, i64) {
     };
     let began_unix_ms = job.submitted.unix_ms.min(now_unix_ms);
     (began_unix_ms, if (began_unix_ms..=now_unix_ms).contains(&ended_unix_ms) { ended_unix_ms } else { began_unix_ms })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn free_at_s(spans_s: &[(i64, i64)]) -> i64 {
+        let spans = Vec::from_iter(spans_s.iter().map(|&(began, ended)| (began * 1000, ended * 1000)));
+        (spans_s[spans_s.len() - 1].1..).find(|now_s| is_in_credit(spans.clone(), 450_000, now_s * 1000)).unwrap()
+    }
+
+    #[test]
+    fn reruns_start_at_once_until_the_savings_are_spent_and_then_get_a_tenth() {
+        assert_eq!(free_at_s(&[(0, 10), (10, 20), (20, 50)]), 50);
+        assert_eq!(free_at_s(&[(0, 50), (50, 60)]), 150);
+        assert_eq!(free_at_s(&[(0, 50), (50, 60), (150, 160)]), 250);
+        assert_eq!(free_at_s(&[(0, 100), (9_000, 9_010)]), 9_010, "an old debt is paid");
+    }
 }

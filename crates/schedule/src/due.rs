@@ -1,6 +1,5 @@
 //! Decides what the schedules need next, from the log's state, the time and the boxes' health.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -11,7 +10,7 @@ use xorcast_catalog::{
 use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
 
 use crate::RECENT_WINDOWS;
-use crate::airtime::Airtime;
+use crate::airtime;
 use crate::arrivals::{Arrivals, Awaited};
 use crate::close::{Nearness, nearness, wait_ms_max};
 use crate::history::{Ending, History, Query, SCHEDULER};
@@ -149,10 +148,7 @@ impl Outlook<'_> {
             let began_unix_ms = closed.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
             (!is_first_final(it), began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 })
         });
-        let airtime = LazyCell::new(|| Airtime::new(self.state, self.now_unix_ms));
-        let rerun = rerun.filter(|it @ (.., closed)| {
-            is_first_final(it) || airtime.has_room(&closed.history.jobs[0], of.schedule.window_s)
-        });
+        let rerun = rerun.filter(|it| is_first_final(it) || airtime::has_room(self.state, self.now_unix_ms));
         match rerun {
             Some((Reason::BecameFinal | Reason::Corrected, submission, _)) => Some(submission),
             _ if is_near_a_close => None,

@@ -520,6 +520,34 @@ async fn reruns_of_old_windows_keep_to_a_tenth_of_the_time_and_each_gets_its_tur
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_window_whose_last_job_was_held_up_is_corrected_in_its_turn() {
+    let site = Site::small().await;
+    let set_cost = |s| site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(s)));
+    let correct = async |index, round| {
+        let late = [(round, 1)];
+        site.vouch(0, index, &late).await;
+        ingest(&site.nodes[0], window(index), &format!("late {round}"), &late).await.unwrap();
+    };
+    for index in -4..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.schedule(-3).await;
+    site.job(-3, "", 60).await;
+    // Its first job, which is no rerun, takes longer than a whole window's share.
+    set_cost(50);
+    site.schedule(-4).await;
+    let first = site.job(-4, "", 900).await;
+    assert!(first.ended_unix_ms.unwrap() - first.submitted_unix_ms > 90_000);
+    set_cost(1);
+    correct(-3, 0).await;
+    sleep(Duration::from_secs(400)).await;
+    correct(-4, 0).await;
+    sleep(Duration::from_secs(400)).await;
+    let newest = site.nodes[0].result("s", Some(window(-4)), false).await.unwrap();
+    assert_ne!(newest.job.job_id, first.job_id);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_grace_is_spent_on_a_box_that_is_up_but_slow() {
     let site = Site::small().await;
     site.schedule(0).await;
