@@ -1,6 +1,8 @@
 //! Keeps a box's resident memory within its limit, whatever has taken it. glibc's allocator would otherwise hold on to all
 //! that it has ever had, and caches would not know of the memory that buffers, parsers and reduces use.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use xorcast_model::MemoryBudget;
@@ -15,10 +17,9 @@ const GROWTH_PERCENT: usize = 3;
 /// Or this long, because memory that has been freed since stays resident.
 const FULL_INTERVAL: Duration = Duration::from_millis(250);
 /// From this share on, it is looked at often.
-const WATCHED_PERCENT: usize = 68;
+const WATCHED_PERCENT: usize = 74;
 const CALM_INTERVAL: Duration = Duration::from_millis(50);
-const TIGHT_INTERVAL: Duration = Duration::from_millis(5);
-const PAGE_BYTES_MAX: usize = 64 << 10;
+const TIGHT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Larger blocks go straight back to the system. glibc would raise this to 32 MiB, and keep twice that atop each heap,
 /// where no trim reaches it.
@@ -47,15 +48,21 @@ pub fn suit_to(threads: usize) {
 pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<()> {
     let [high, low, growth, watched] =
         [HIGH_PERCENT, LOW_PERCENT, GROWTH_PERCENT, WATCHED_PERCENT].map(|percent| limit_bytes / 100 * percent);
+    let statm = Statm(File::open("/proc/self/statm")?);
     let watch = move || {
+        let resident = || statm.resident_bytes().unwrap_or(0);
+        let after_trim = || {
+            trim();
+            resident()
+        };
         let (mut least, mut relieved_at) = (0, Instant::now());
         loop {
-            let found = resident_bytes().unwrap_or(0);
+            let found = resident();
             least = least.min(found);
             if found >= high.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
-                let (began, trimmed) = (Instant::now(), trim());
+                let (began, trimmed) = (Instant::now(), after_trim());
                 let reclaimed = budget.reclaim(trimmed.saturating_sub(low));
-                (least, relieved_at) = (if reclaimed > 0 { trim() } else { trimmed }, Instant::now());
+                (least, relieved_at) = (if reclaimed > 0 { after_trim() } else { trimmed }, Instant::now());
                 budget.set_full(least >= high);
                 let mib = [found, trimmed, reclaimed, least, budget.used_bytes()].map(|bytes| bytes >> 20);
                 tracing::info!(?mib, took = ?began.elapsed(), "memory is short: found, trimmed, reclaimed, left, reserved");
@@ -66,15 +73,26 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
     std::thread::Builder::new().name("trim".into()).spawn(watch).map(drop)
 }
 
-fn resident_bytes() -> Option<usize> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.split_whitespace().next()?;
-    Some(kib.parse::<usize>().ok()? << 10)
+/// Kept open, since it is read a hundred times a second.
+struct Statm(File);
+
+impl Statm {
+    fn resident_bytes(&self) -> Option<usize> {
+        let mut line = [0; 128];
+        let length = self.0.read_at(&mut line, 0).ok()?;
+        let pages: usize = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(pages * page_bytes())
+    }
 }
 
-/// Gives the bytes that stay resident.
 #[allow(unsafe_code)]
-fn trim() -> usize {
+fn page_bytes() -> usize {
+    // SAFETY: this takes no pointers.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
+}
+
+#[allow(unsafe_code)]
+fn trim() {
     #[cfg(target_env = "gnu")]
     // SAFETY: this takes no pointers, and glibc locks its own heap.
     unsafe {
@@ -82,7 +100,6 @@ fn trim() -> usize {
     }
     // SAFETY: the callback takes no data.
     unsafe { libc::dl_iterate_phdr(Some(unmap_program_pages), std::ptr::null_mut()) };
-    resident_bytes().unwrap_or(0)
 }
 
 /// Most of the program's resident pages served only its start or a query's planning, or merely lie beside one that did.
@@ -99,8 +116,8 @@ unsafe extern "C" fn unmap_program_pages(
     };
     for segment in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0) {
         let start = (base + segment.p_vaddr) as usize;
-        let pages = start.next_multiple_of(PAGE_BYTES_MAX)
-            ..(start + segment.p_filesz as usize) / PAGE_BYTES_MAX * PAGE_BYTES_MAX;
+        let pages =
+            start.next_multiple_of(page_bytes())..(start + segment.p_filesz as usize) / page_bytes() * page_bytes();
         // SAFETY: these pages were never written, so they come back from the file as they were.
         unsafe { libc::madvise(pages.start as *mut _, pages.len(), libc::MADV_DONTNEED) };
     }
