@@ -66,7 +66,7 @@ impl Node {
             design: policy.fixed_design(),
             seed: log.seed,
             flash_copies: policy.flash_copies.unwrap_or_default(),
-            // 96 of a box's 512 MiB.
+            // 115 of a box's 512 MiB.
             memory_bytes_max: resources.scratch.budget().limit_bytes() / 5 * 3,
         };
         let vault = Vault::open(config, link.clone(), disk.clone(), cpu.clone()).await?;

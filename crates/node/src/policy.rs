@@ -27,8 +27,8 @@ pub struct Policy {
     /// segment's share is nearly full. See journal/standing-jobs.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub always_overhears: bool,
-    /// All, unless it is given. `One` halves the writes to flash, and is off because a box that then runs short of memory
-    /// makes a window take a minute. Choose it for small flash with memory to spare. See journal/flash.md.
+    /// `One`, unless it is given. `All` makes jobs over old windows three times as quick, and is off because it doubles
+    /// the writes. Choose it for large flash, where analysts read the past day often. See journal/flash.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flash_copies: Option<FlashCopies>,
 }

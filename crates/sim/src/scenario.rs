@@ -62,7 +62,7 @@ impl Scenario {
         let faults_max = if is_full || rng.random_bool(0.5) { most } else { rng.random_range(0..=most) };
         let r = pick(rng, &[None, None, Some(1), Some(2), Some(3), Some(3), Some(4)]);
         let design = r.and(pick(rng, &[None, Some(DesignKind::Subsets), Some(DesignKind::Resolvable)]));
-        let flash_copies = (seed % 2 == 1).then_some(xorcast_node::FlashCopies::One);
+        let flash_copies = seed.is_multiple_of(2).then_some(xorcast_node::FlashCopies::All);
         let policy = Policy { faults_max, r, design, flash_copies, ..Policy::default() };
         let micros = |rng: &mut SmallRng, choices| Duration::from_micros(pick(rng, choices));
         let regime = pick(rng, &[Regime::Within, Regime::Within, Regime::Storm, Regime::Storm, Regime::Beyond]);

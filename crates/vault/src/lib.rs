@@ -83,10 +83,10 @@ pub struct VaultConfig {
 pub enum FlashCopies {
     /// Writes a quarter less than `One`, but a job over an old window first rebuilds all of it. For very small flash.
     None,
-    /// Halves the writes, for boxes with small flash and memory to spare. A job over an old window runs as if r were 1.
-    One,
-    /// The default, because a box that runs short of memory for its copies makes a window's job many times slower.
+    /// Half the writes of `All`. A job over an old window runs as if r were 1.
     #[default]
+    One,
+    /// Jobs over old windows are three times as quick. For large flash, where analysts read the past day often.
     All,
 }
 

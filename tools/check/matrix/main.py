@@ -43,7 +43,9 @@ TESTS = [*map("/".join, product(CHOICES, KINDS, MOMENTS)), *SCENARIOS]
 def run_test(name: str, workload: Workload, args: argparse.Namespace, attempt: int) -> Json:
     folder = Path(tempfile.mkdtemp(prefix=f"{name.replace('/', '-')}-", dir=args.work)).resolve()
     isolate()
-    trial = Trial(workload, folder, args.grid.split(), random.Random(f"{args.seed} {name} {attempt}"))
+    # These tests find the holders by reading packs.
+    copies = ["--flash-copies", "all"] if name.startswith("holder") else []
+    trial = Trial(workload, folder, args.grid.split() + copies, random.Random(f"{args.seed} {name} {attempt}"))
     try:
         if name in SCENARIOS:
             details = SCENARIOS[name](trial)
