@@ -84,12 +84,14 @@ impl Vault {
         }
         let chunks = self.fetch_all(Class::Repair, object).await?;
         let (manifest, chunks) = self.0.cpu.heavy(move || (Manifest::of(&chunks), chunks)).await;
+        // A lookup table keeps its copies on flash, and so does input that was stored with all of them.
+        let has_full_pack = self.0.shelf.with_entry(object.id, |entry| !entry.info.is_lean) == Some(true);
         let content = Arc::new(Content {
             chunks,
             manifest,
             job: None,
             topic: None,
-            copies: Copies::Unwanted,
+            copies: if has_full_pack { Copies::OnFlash } else { Copies::Unwanted },
             is_urgent: false,
             protection,
             class: Class::Repair,
