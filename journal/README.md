@@ -48,7 +48,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | Entry | Finding |
 |---|---|
 | [Erasure shards](erasure-shards.md) | Every box works out its shard from the one broadcast, so surviving any 12 losses needs no more airtime |
-| [Flash](flash.md) | Keeping the r copies in memory halves the writes, but one window in eight then took a minute, so it is not the default |
+| [Flash](flash.md) | Keeping the r copies in memory halves the writes, and is safe once they spill and are not dropped. Old windows pay for it |
 | [Confirmed copies](confirmed-copies.md) | A listed copy is not a copy. Generations make it cheap to ask the boxes |
 | [The replicated log](replicated-log.md) | A box cannot detect an old disk, so every restarted voter catches up before it votes |
 | [The log's identity](log-identity.md) | If only voters know what was committed, old disks can give an ID two outputs. So every box is a witness |
@@ -67,7 +67,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 
 | Entry | Finding |
 |---|---|
-| [The memory budget](memory-budget.md) | Staying under 512 MiB took small indexes, one parse at a time, and trimming the heap |
+| [The memory budget](memory-budget.md) | Staying under 512 MiB took small indexes, one parse at a time, and caches that yield to the resident size |
 | [The allocator](allocator.md) | mimalloc saves no CPU in all, and holds about twice the memory of glibc |
 | [The local cluster](local-cluster.md) | It needs no daemon and no search for ports. Clients hedge in place of timing out |
 | [Overload](overload.md) | 400 boxes run on one machine if the input is paced, and no timeout answers load with more load |

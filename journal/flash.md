@@ -1,9 +1,10 @@
 # Fewer writes to flash
 
-**Chosen:** one object for all of a file's late rows. Keeping the r copies in memory, with shards and one whole copy on flash, is a setting. It
-was meant to be the default, and [lost that on the full grid](#on-the-full-grid). [docs/storage.md](../docs/storage.md) has today's rules.
+**Chosen:** the r copies stay in memory, with shards and one whole copy on flash. That [lost on the full grid](#on-the-full-grid) at first, and became the
+default [once copies could spill](#making-it-the-default). A file's late rows share one object and [one listing](#listing-them-once), and a revision
+[stores only what changed](#revisions). [docs/storage.md](../docs/storage.md) has today's rules.
 
-Every figure is from one segment of 25 boxes at 200 Mbit/s with s=12, r=5 and k=10, with the answer checked. The machine's load was
+Unless a section says otherwise, every figure is from one segment of 25 boxes at 200 Mbit/s with s=12, r=5 and k=10, with the answer checked. The machine's load was
 200 to 600 on 32 cores, so bytes mean something and seconds little. Each is one run unless it gives a range.
 
 ## Copies
@@ -38,7 +39,7 @@ The standing clock with 12 faults, on two sets of 16 machines at once, with the 
 The slow window was its cluster's fourth. Its job reused nothing from the rounds, and spent 19 s of airtime on rebuilding. That fits boxes that had dropped their
 copies, but I did not trace it. Copies then had 120 MiB and not the 96 that were meant, since their limit followed the scratch space, which had grown. That is
 mended and not measured again. Three budgets that know nothing of each other are the deeper cause: copies, standing caches and scratch should be one, with one order
-of eviction. Until then, halving the writes is not worth a window that takes a minute.
+of eviction.
 
 ### How it works
 
@@ -65,7 +66,36 @@ of copies a box, and a tenth of that at ten times the data.
 
 **The memory is not free.** On the standing clock, at the busiest segment's load, the largest box had 402 MiB with all copies on flash, and 440
 to 470 with one. The first rule dropped all copies at 90% of the budget. In one window of three that level was reached, 9 s of airtime went into
-fetching, and the result took 20 s. Closed windows now go first, at 80%, and the rest only at 95%. That has not been measured yet.
+fetching, and the result took 20 s. Closed windows now go first, at 80%, and the rest only at 95%. That is the rule that failed on the full grid.
+
+### Making it the default
+
+The mistake was to treat copies as a cache that may be dropped. To drop one costs the job airtime. To write it costs only what `all` pays anyway. So a box that is short of memory now
+moves them to a spill file, and `one` is at worst as wearing as `all`. [The memory budget](memory-budget.md#one-budget) says when.
+
+These runs had a quiet machine of 8 cores, and two segments, of which one had 165 million rows (k=11):
+
+| | `all` | `one` | Floor for `one` |
+|---|---|---|---|
+| Close to result, 2 faults on the segment | 1.86, 2.16, 2.13 s | 2.55, 2.10, 2.31, 2.14 s | |
+| The busiest box's writes for a window | 113.5 MB | 55.0 MB | 50.9 MB |
+| Largest box | 354 MiB | 461 MiB | |
+| A job after a power cut, or over an old window | 5.6 and 7.5 s | 17.6 and 17.7 s | 16 s |
+| That with 2 of the segment's boxes faulty | | 27.5 and 29.1 s | 17 s |
+| That with 12 | | 71 and 88 s | 24 s |
+
+The last two rows miss their floors by far. A missing box's batches are rebuilt several times over, since tasks that grow impatient ask different boxes: 1.3 GB for 0.2. A cell should agree on one rebuilder for a batch.
+
+**Wrong guess: that the full grid's further 10 MB were spills.** 400 boxes with almost no rows wrote 2.6 MB each for a window, and the busiest 15.4. That is a voter's log:
+1.6 MB of entries, twice that in snapshots, and a page for each fsync.
+
+| Way to win back 3 MB or more | Verdict |
+|---|---|
+| Space the log's fsyncs | They would have to be 30 ms apart to gain, and the close waits for three of them |
+| Snapshots half as often | 1.6 MB, for 35 MB more of a voter's memory |
+| k=12, with one spare keeper | 2.9 MB, but every file would survive one loss fewer |
+| `none` for all | 14.5 MB, and old windows take twice as long again |
+| **`none` for voters, where they are at most an eighth of a cell** | 14.5 MB on just the boxes that need it. Each adds 0.6 s of airtime to an old window's job (calculated) |
 
 ## Late rows
 
@@ -88,12 +118,40 @@ lagged. It also showed the survey asking about the shared object once for each w
 - An excerpt's digest is worked out from the whole's and its place, so it is not stored, and jobs know an excerpt by its content like any object.
 - Listed in full, the 96 parts make an entry of about 16 kB, sent to 25 voters: half the file's own bytes. Each part is now its difference
   from the one before, under 5 bytes.
-- Past 25,000 listings the log packs its windows, and each such file would have unpacked and packed them all. Excerpts are now added in layers.
 - A repair restores the whole object. A pack with one excerpt would be confirmed under the shared ID, and pass for a keeper of the others.
 
-**Not solved:** the log's state still grows with files × windows. If every file of 400 boxes did this all day there would be 55 million
-listings, which no voter can hold, and a rerun would read half a million excerpts. That needs late rows to be merged, by cell and window, after
-they are acknowledged. Reruns are not batched here either.
+### Listing them once
+
+Each window still kept a listing of its own for each file, in compressed layers. A day of 100 boxes is 14 million of those, at about 70 bytes (calculated), and every survey walked them all. Now a table keeps a file
+once, by box and in blocks of 32, with a column for each number that a window adds. A window that expires is only noted, since rewriting every block would stall the log for seconds.
+
+| A day of 100 boxes (`state_size`) | A voter's memory | Snapshot | Applying a file | Pinning a window |
+|---|---|---|---|---|
+| No late rows | 39 MB | 19 MB | 0.05 ms | 4 ms |
+| Every file has rows for 96 old windows | 80 MB | 55 MB | 0.85 ms, with making it | 0.7 s |
+
+That is 2.6 bytes of snapshot for each file and window, or 0.6% of the rows' own bytes. The first version spent nearly all its time in the check for a namesake, which unpacked each of
+its 96 windows. A packed window now remembers hashes of its names.
+
+A rerun is a job over an old window, of about 18 s. On a tenth of the time all 96 get their turn in 4.7 hours (calculated). Faulty boxes make that longer: at 28 s it is 7.5 hours.
+
+**Not solved:** 400 such boxes. Their day would take a voter 270 MB, and a rerun's 576,000 excerpts the leader more than that. Smaller numbers would not mend the second. Late rows would have to be merged, by cell and
+window, into objects that jobs read in place of the excerpts.
+
+## Revisions
+
+A revision of the main job changes a few feeders, and stored all 36,001 lines again on 15 boxes, for ever.
+
+| Way | Verdict |
+|---|---|
+| An object for each part | A dozen boxes' feeders touch nearly every one of ten parts, and a hundred parts are a hundred packs |
+| Store a diff | Every reader, and every tool that checks copies, would have to apply it |
+| **Short frames, cut by content, and excerpts of the earlier object** | Chosen. Excerpts were there for late rows, and an added line moves no later cut |
+
+The earlier frames' digests are in their object's manifest, which is read while the output is written. So nothing is kept on the leader, and it works after an election. The log compresses a
+job that has excerpts, since each repeats its object's keepers.
+
+The confirmation before the commit also asked about an object that had been put a moment before. That round trip is gone from a window's first result.
 
 ## Small files
 

@@ -86,3 +86,41 @@ took 6.1 CPU-seconds against 6.4, and 173 MiB against 140 (medians of three).
 All 45 queries then agreed with DuckDB, and peaked at 482 MiB. That one is a semi-join on 24 keys, which takes 58 s
 against DuckDB's 3 of CPU: its right side is filtered to a few rows, but the planner knows only its table's size and shuffles both.
 Ingesting a minute of 150,000 meters peaks at 246 MiB, against 140. It has not been tried beside the heaviest queries.
+
+## One budget
+
+With standing jobs, one box reached 594 MiB when all 12 faults fell on its segment, and 621 with copies in memory. Scratch, three standing caches and the copies each had a
+limit, and the parser, the link and rebuilt chunks had none that the others knew of. At 95% a box could only drop its copies, and with all copies on flash it could do nothing.
+
+**The 594 was not reproduced.** Two segments, one as heavy as the full grid's busiest and with all 12 faults, peaked at 396 MiB even when the job ran whole. So the fix
+is for the kind. A heap profile of that run (jemalloc's, sampled) gave this for the fullest box, in MiB:
+
+| Map output, mostly caches | Parsing one file | A wave's streams | Messages on their way in | All else | The program's pages |
+|---|---|---|---|---|---|
+| 108, and up to 173 later | 84 | 20 | 17 | 38 | About 90, outside the heap |
+
+| Way | Verdict |
+|---|---|
+| Charge every buffer to the budget | Not built. It needs a reservation in the parser, the link, the log and DataFusion, and would still miss what the allocator keeps. That was 70 to 150 MiB at each trim |
+| One limit for blobs and copies together | Not built. A sort could then keep all of it, beside its reduce and its waves, and a kept blob cannot be evicted |
+| **The resident size is the budget, and caches register with it** | Chosen, as a kernel treats its page cache. Whatever takes the memory, the caches give way in one order |
+
+A reservation that does not fit now evicts map output and overheard files first. Before, only a one-off job did, and it evicted them all.
+
+Endless trimming came from a box that sat just under the mark: it trimmed at every 3% of growth. Now there are two marks, and caches shrink to the lower. A trim
+also unmaps the program's read-only pages, most of which served only the start or lay beside one that did. That frees nothing for the machine until the kernel wants it, but those pages no longer
+count against the caches.
+
+| Standing clock at the busiest segment's load, copies in memory | Windows | Largest box, MiB | Trims, all boxes | Left after a trim |
+|---|---|---|---|---|
+| Marks of 87% and 78%, 160 MiB of scratch, 12 faults on the segment | 3 | 455 | 12, of which 2 dropped idle copies | 306 to 419 |
+| Marks of 90% and 84%, 192 MiB of scratch, the program's pages too, 2 faults | 4 | 461 | 1 | 289 |
+| That with 12 faults on the segment, and four threads a box | 2 | 465 | Over 40 | 266 to 352 |
+| One thread and 2 faults, with a limit of 352 MiB | 2 | 328 | 53 | Up to 246 |
+
+A trim took 10 to 35 ms with one thread. With 200 threads on 8 cores it took 20 to 300 ms, and once 1.7 s. At 352 MiB the limit held, and the price was time and
+writes: 2.8 and 11 s, and up to 157 MB. A job that rebuilt 1.4 GB from shards peaked at 376 MiB.
+
+Reading `/proc/self/status` a hundred times a second was a twentieth of a full segment's CPU at the close, trims included. The watcher now keeps `statm` open.
+
+**Not measured:** a voter with a day's state, which is 104 MB, on the busiest segment. By the last column it should still fit, without much room. Its caches would yield.
