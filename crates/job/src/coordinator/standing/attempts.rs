@@ -122,8 +122,8 @@ impl Attempts {
         }
     }
 
-    /// Its attempts go on, and may still win. False if that is no news.
-    pub fn doubt(&mut self, node: NodeId) -> bool {
+    /// Has others stand in for the box. Its attempts go on, and may still win. False if it was a straggler already.
+    pub fn hedge(&mut self, node: NodeId) -> bool {
         for (_, progress) in &mut self.shares {
             if let Progress::Open { running, .. } = progress {
                 running.iter_mut().filter(|it| it.0 == node).for_each(|it| it.2 = false);
@@ -190,7 +190,7 @@ mod tests {
         let (mut attempts, begun) = four_shares(true);
         assert!(begun[..3].iter().all(|&attempt| attempts.succeed(attempt, ms(100))));
         assert_eq!((attempts.late(ms(200)), attempts.late(ms(201))), (vec![], vec![NodeId(3)]));
-        assert!(attempts.doubt(NodeId(3)));
+        assert!(attempts.hedge(NodeId(3)));
         let hedge = attempts.begin(ms(201), |node| node != NodeId(0));
         assert_eq!(hedge, [Attempt { share: 3, node: NodeId(1) }]);
         assert!(attempts.succeed(begun[3], ms(210)) && !attempts.succeed(hedge[0], ms(300)) && attempts.is_over());

@@ -125,12 +125,12 @@ impl Increment<'_> {
             let event = tokio::select! { biased;
                 Some(event) = events.next() => event.ok(),
                 _ = ticks.tick() => {
-                    attempts.late(began.elapsed()).into_iter().for_each(|node| _ = attempts.doubt(node));
+                    attempts.late(began.elapsed()).into_iter().for_each(|node| _ = attempts.hedge(node));
                     None
                 }
             };
             match event {
-                Some(Event::Straggles(Attempt { node, .. })) => _ = attempts.doubt(node),
+                Some(Event::Straggles(Attempt { node, .. })) => _ = attempts.hedge(node),
                 Some(Event::Ended(ended, id, Ok(updated))) if attempts.succeed(ended, began.elapsed()) => {
                     handles.remove(&ended.share).into_iter().flatten().for_each(|handle| handle.abort());
                     timeline.add_task(&updated.traffic);
