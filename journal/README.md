@@ -14,6 +14,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [Idle air](idle-air.md) | Pulling during the map and cheap verdicts on stragglers help. Shrinking the last waves does not |
 | [Sorting](sorting.md) | Storing large results during the shuffle starves it, so they wait for its end |
 | [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. CPU then limits, not airtime |
+| [CPU at the close](cpu-at-the-close.md) | Fresh pages cost ingest more than arithmetic. The reduce is bound by its work for each run, not for each row |
 
 ## Files and SQL
 
