@@ -66,12 +66,14 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
         if has_rival(&|rival| rival.0 >= own.0) {
             continue;
         }
+        tracing::debug!(silence = ?context.silence(), "canvassing");
         let tally = canvass(context, voter).await;
         // Two that began at once have heard of each other by now, and the lesser drops out.
         if has_rival(&|rival| rival > own) || !is_leaderless(context, voter) {
             continue;
         }
         if tally.is_granted() {
+            tracing::info!(silence = ?context.silence(), "standing for election");
             _ = voter.raft.trigger().elect(false).await;
         } else if tally.lacks_only_a_mandate() {
             context.clearance_wanted.notify_waiters();

@@ -89,6 +89,11 @@ impl Context {
         !self.patience_left().is_zero() && self.silence.lock().awaited() == Some(node)
     }
 
+    /// Of the box that it waits for.
+    pub fn silence(&self) -> Duration {
+        self.silence.lock().length(Instant::now())
+    }
+
     pub fn patience_left(&self) -> Duration {
         let silence = self.silence.lock();
         silence.patience_left(silence.awaited().is_some_and(|node| !self.link.is_up(node)), Instant::now())

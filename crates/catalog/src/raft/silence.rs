@@ -48,6 +48,9 @@ impl Silence {
         // A longer one was an outage, and says nothing about the next heartbeat.
         let ended = Some(self.length(now)).filter(|&it| it < self.heartbeat.mul_f64(PATIENCE_MAX));
         if self.last.replace(from) == Some(from) {
+            if ended > Some(self.longest[1].max(self.heartbeat * 3)) {
+                tracing::debug!(%from, ?ended, "the longest silence lately");
+            }
             self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
         }
         self.requests_open += 1;
@@ -66,7 +69,7 @@ impl Silence {
         learned.clamp(least, most).saturating_sub(self.length(now))
     }
 
-    fn length(&self, now: Instant) -> Duration {
+    pub fn length(&self, now: Instant) -> Duration {
         if self.requests_open > 0 { Duration::ZERO } else { now - self.since }
     }
 }
