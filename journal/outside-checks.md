@@ -343,3 +343,59 @@ the delivery that must be final. They were written from the design, by someone w
 
 The example collector hard-links its outbox into the spool, because a copy would double what the flash is given. Its further receipts
 repeat the earlier lines, because one with the same name replaces a receipt that a stopped box has not yet taken.
+
+## Standing jobs, from outside
+
+The service check could not have seen a fault in the rounds. Its one schedule groups by file, so it has no slots, and its collectors send no
+corrections. `record-standing` was written from the manual by someone who had written none of the engine.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Which files did a provisional result read? | Name the file in every row of the output, as the other recorders do. Or ask `/v1/job/input` | Ask. The file would have to be in the key, and that is not the main job. The list is not trusted: it must agree with what was written, vouched for and acknowledged, and DuckDB's answer on it with the bytes |
+| How does a window of 20 s get 15 slots? | Real windows give four closes an hour. Or a second timestamp that runs faster | Both: short windows group by the second timestamp, and one run has windows of 70 s on the real one |
+| How does the power fail just at a close? | A command from outside is seconds late | The machine's boxes are frozen by signal 0 to 0.5 s after the close, and the power is cut while they are frozen. Unsynced writes are lost all the same |
+
+## Turning the manual's caveats into wrong results
+
+Each caveat and limit was tried on a small cluster, as a user who follows the manual. Five gave way.
+
+| Found | Cause | Now |
+|---|---|---|
+| A final result had 300 of 900 rows, with the example collector as shipped | Its outbox forgets file by file. `--resend` then wrote the receipt of a half-forgotten window anew, from what was left | A receipt keeps its lines |
+| A final result had 5 of 1,800,005 rows, and nothing had been lost | A further receipt replaced the first while the box was down, and was taken before the older files beside it. With small files the first try missed it, because they were all listed before the job began | [The receipt waits](receipts.md#a-further-receipt-that-replaces-the-first) |
+| After a forced recovery, a window's third final result was served, though its fifth was in the log | Jobs came back in any order, and the last was taken by its place in the log | The highest revision counts |
+| After a forced recovery, a new final result of 10 rows replaced one of 20 | The result came back, but not its last file or receipt, so the window ran again | Its input counts as lost |
+| Whole windows stayed provisional for nine minutes, the last two on an idle grid | A rerun was priced by its last job's time, which included an outage. It then needed nine times as long with no rerun of any schedule, and held up all behind it. The first script passed, since with windows of 900 s the outage must last over 90 s | Reruns are charged afterwards |
+
+These held:
+
+- Text, NULL rows, floats and clashing names pass unchanged through `results.NAME`. A roll-up and a lookback report late rows, and are no longer served after a withdrawal beneath them.
+- Of 66 awkward bounds in `WHERE`, 28 gave the answer of reading every window, and 38 were refused.
+- 23 queries with awkward keys gave the reference bytes in 69 jobs, as schedules or beside them. 17 of the jobs built on kept rows.
+- A file whose first window has expired counts once in its second. A withdrawn one stays out. A dropped table's receipts vouch for nothing.
+- A source is remembered when its files expire or are withdrawn, and when its spool is gone. Links, odd names and folders that appear while the box is down all owe a receipt.
+- `declare-lost` excuses neither the open window, nor a file that a later receipt names. `withdraw` refuses a name that two files have.
+- With old disks on the voters, or on all boxes but one, the log waits. It cannot be founded again, even after every box is wiped.
+
+### The three short finals that remain
+
+[The argument](receipts.md#three-short-finals-that-no-rule-closes) is that a right delivery looks the same to every box. It holds for the three cases as it states them.
+It did not hold for a neighbour of the first, where the files were still in the spool. That is the second row above.
+
+| Case | Verdict |
+|---|---|
+| A further receipt omits files that were lost | It breaks the contract, by which a receipt names every file of its window. But "receipts add up" invites it, so the manual must keep saying so in bold |
+| A collector is installed while its box is down | Within the rule that a box counts until it says that it has no folder. The grid could tell that it does not know, by counting every box that is down. So this is a choice between two promises, and not an impossibility |
+| Plain CSV is cut in its last cell, and pushed | No reader can know, and with a receipt it cannot happen. Without one the result is wrong and the command says nothing. Only `require_line_end`, which is off by default, refuses it |
+
+### A review of the simulator's oracle
+
+No check was loosened without cause when rounds were struck and queries began to fail on part of a window.
+
+| Change | Verdict |
+|---|---|
+| A window may end provisional if every source was stopped | Right by the rule. It is allowed only by the simulator's own record of the operator, the whole input is still required, and a final result there now fails |
+| A job may fail if the reference run does, and its window needs no result | As strict: a commit is then a violation. The reason for the failure is not compared |
+| An operator sometimes declares lost a source that has sent its receipt | A new case. It slightly thins an old check, since any `declare-lost` excuses that source's window from the test for named files |
+
+Its collectors always name every file in a further receipt, so it could not have found the replaced receipt.
