@@ -182,7 +182,7 @@ impl JobBook {
 }
 
 /// Of a scheduled job, which is called `NAME@WINDOW`, then `NAME@WINDOW.2` and so on.
-fn revision(id: &str) -> u64 {
+pub(super) fn revision(id: &str) -> u64 {
     id.rsplit_once('.').and_then(|(_, number)| number.parse().ok()).unwrap_or(1)
 }
 

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, NodeId, Window};
 
 use super::files::WindowFiles;
-use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Stamp, State, Submission, Verdict};
+use super::job_book::revision;
+use super::ranges::window_after;
+use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Schedule, Stamp, State, Submission, Verdict};
 
 /// A witness that has missed more elections than this is believed.
 const TERMS_MAX: usize = 4_096;
@@ -166,10 +168,41 @@ impl State {
         self.jobs.put(job);
     }
 
+    fn slot_of(&self, id: &str) -> Option<(&Schedule, Window)> {
+        let (name, rest) = id.rsplit_once('@')?;
+        Some((self.schedules.get(name)?, rest.split('.').next()?.parse().ok()?))
+    }
+
+    /// Whether a later revision may have committed and been lost, and no operator has called its window whole since.
+    pub(super) fn may_have_lost_successor(&self, job: &Job) -> bool {
+        let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) else { return false };
+        let is_lost = |id: &str| self.jobs.get(id).is_some_and(|it| it.windows.is_empty());
+        job.pin.tables.keys().any(|table| self.has_lost_input(table, window)) && {
+            let prefix = format!("{schedule}@{window}.");
+            let mut revisions = self.jobs.ids_from(&prefix).take_while(|id| id.starts_with(&prefix));
+            revisions.any(|id| revision(id) > revision(&job.id) && is_lost(id))
+        }
+    }
+
     /// Takes the ID with a job that no one can submit again.
     fn retire_id(&mut self, id: String) {
         if self.jobs.get(&id).is_none() {
             self.position += 1;
+            // A scheduled job is made only for new input.
+            if let Some((schedule, window)) = self.slot_of(&id) {
+                let windows = |name| {
+                    self.windows_read(
+                        name,
+                        &[window].into(),
+                        Some(&(window..window_after(window, schedule.window_s.into()))),
+                    )
+                };
+                let readings =
+                    schedule.tables.iter().filter(|&name| self.tables.get(name).is_some_and(|it| !it.table.is_lookup));
+                for (name, windows) in Vec::from_iter(readings.map(|name| (name.clone(), windows(name)))) {
+                    self.recovery.lost_input.entry(name).or_default().extend(windows);
+                }
+            }
             let failed = JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 });
             let submission =
                 Submission { id: id.clone(), by: recovery_stamp(0), provisional: true, ..Submission::default() };

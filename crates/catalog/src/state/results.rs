@@ -39,10 +39,12 @@ impl State {
             results.extend(replaces(job, results.last().copied()).then_some(&**job));
         }
         let last = *results.last()?;
-        if !(only_final && last.is_provisional()) {
+        if !only_final {
             return Some(last);
         }
-        results.into_iter().rfind(|job| !job.is_provisional()).filter(|job| !self.is_taken_back(job, last))
+        let job = results.into_iter().rfind(|job| !job.is_provisional())?;
+        let is_taken_back = last.is_provisional() && self.is_taken_back(job, last);
+        (!is_taken_back && !self.may_have_lost_successor(job)).then_some(job)
     }
 
     /// Once the window has expired, nothing tells which file was withdrawn, so any counts.

@@ -169,3 +169,15 @@ fn a_window_is_not_final_again_on_less_input_than_a_recovered_result_read() {
     apply(&mut state, [add(file(0, 2)), receipt(2), intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })]);
     assert_eq!(run(&mut state, scheduled("s@w.4")), ["s@w.4", "s@w.4"]);
 }
+
+#[test]
+fn a_final_result_is_withheld_while_a_later_one_may_have_been_lost() {
+    let mut state = after([add(file(0, 1)), receipt(1), set("s", None)]);
+    let id = format!("s@{WINDOW}");
+    assert_eq!(run(&mut state, scheduled(&id))[1], id);
+    let started = vec![format!("{id}.2")];
+    apply(&mut state, [Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started })]);
+    assert_eq!([true, false].map(|only_final| state.results("s", None, only_final, 1).len()), [0, 1]);
+    apply(&mut state, [intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })]);
+    assert_eq!(state.results("s", None, true, 1)[0].id, id);
+}
