@@ -87,8 +87,30 @@ lost task followed 9, listed taken for stored 9, an expired part not listed 7, t
 Three were caught by none. A box was never down before it had been asked about its folder, and a push seldom came long before the
 spool's copy, so the plot now plays both on purpose. The third, keeping a share that missed an update, was mostly undone by the
 next line, which drops the shares of owners that are down. The planted bug now removes both. The three are now caught by 1, 2 and 1 of
-100 seeds. `withdrawn-returns` and `receipt-excused` were caught by none of 100, and `history-cut-short` has not been run. The
-catalog's and the processes' tests cover those three rules.
+100 seeds. `withdrawn-returns` and `receipt-excused` were caught by none of 100, for the same reason: each needs two rare acts on one file. Now a
+collector sends a file again after half of the withdrawals, and the operator sometimes tries `declare-lost` on a file that a receipt left out.
+They are caught by 9 of 40 seeds and 1 of 120. `history-cut-short` had only never been run: 1 of 40.
+
+Each rule of standing jobs now has a planted bug. A run stopped at the first 40 seeds that caught it.
+
+| Rule | Planted bug | Seeds that catch it |
+|---|---|---|
+| Only the pin defines the input | `withdrawn-file-stays` | 11 of 40 |
+| A token's streams cover the pinned chunks once | `share-updated-twice`, `lost-task-followed`, `unheard-file-skipped` | 23, 2 and 12 of 40 |
+| A result is reused only on proof | `silence-is-proof`, `touched-slot-not-reduced`, `stale-share-kept` | 10, 14 and 1 of 40 |
+| A file is known by its listing, not by its object | `repaired-file-counts-twice` | 1 of 80 |
+| Fingerprints cover the plan and the lookup versions | `plan-not-in-fingerprint`, `lookup-not-in-fingerprint` | 1 of 200, 10 of 40 |
+| An error on part of the input decides nothing | `error-is-empty` | 6 of 40 |
+| What is kept has a digest | `kept-rows-unchecked`, which also plants the damage | 24 of 40 |
+| Reused parts of an output are confirmed before the commit | `output-not-confirmed` | 2 of 200 |
+
+Two of those rules had never been exercised at all. No toy query could fail on some rows and succeed on more, so one key now overflows unless it has an
+even number of rows. And no toy output was long enough for a revision to reuse a part. With long outputs the last bug still passed 240 seeds, so the
+plot now takes a pack from a running box just before a correction.
+
+Blows had been aimed at rounds by guessing when one was due, 73 times in 200 seeds. In a fifth of the seeds the enemy now hears each round's first
+call, and strikes within 50 ms: 408 rounds in 200 seeds, and 47 more in which the regime left no box to strike. Every committed output is read
+and compared, but for those that more than s lost disks took first.
 
 ### The first start of 400 spools
 
@@ -104,4 +126,5 @@ heartbeats. So it is 16 s now: the spools are empty after 14.6 s, and the waitin
 At 63415d5, on four machines of 8 cores. All 10,000 seeds of the plain simulation passed, in two minutes. Of the service's seeds 20,000 to 29,999, one failed, in four minutes.
 
 In seed 23050 the operator stops a table's only source. One window then never becomes final, and says that the table has no source. That is a result that is withheld,
-not a wrong one. Whether the rule or the check is at fault has not been settled.
+not a wrong one. The rule is right, since nobody vouches for such a table, and the check was at fault. It now wants a provisional result of all the rows
+there, and only if the operator has tried to stop every collector. One seed in twenty ends by retiring all sources, and `sourceless-is-final` is caught by 2 of 40.

@@ -30,7 +30,8 @@ pub const TARGETS: [Target; 16] = [
     Target { name: "link", run: |it| _ = fuzz_protocol::run(it), seeds: fuzz_protocol::seeds, memory_mib_max: 512 },
     Target { name: "emulator", run: fuzz_emulator::run, seeds: fuzz_emulator::seeds, memory_mib_max: 1 },
     Target { name: "pack", run: xorcast_vault::fuzz::run, seeds: xorcast_vault::fuzz::seeds, memory_mib_max: 4 },
-    Target { name: "log", run: xorcast_catalog::fuzz::run, seeds: log::seeds, memory_mib_max: 4 },
+    // One command may name all 65,536 boxes that a grid can have, and each gets a ledger.
+    Target { name: "log", run: xorcast_catalog::fuzz::run, seeds: log::seeds, memory_mib_max: 256 },
     Target { name: "raft", run: |it| _ = cluster::run(Subject::Log, it), seeds: cluster::seeds, memory_mib_max: 64 },
     // A garbled count can make each of six boxes set 12 MiB aside for every task of its waves.
     Target { name: "job", run: |it| _ = cluster::run(Subject::Jobs, it), seeds: cluster::seeds, memory_mib_max: 512 },

@@ -165,7 +165,7 @@ async fn read_output(world: &World<'_>, node: NodeId, job: &api::Job, patience: 
 pub fn check_copies(world: &World<'_>, job: &xorcast_catalog::Job, began: Option<Instant>) {
     let wanted = 2.max(world.scenario.s() + 1);
     for part in job.output().iter().flat_map(|output| &output.parts) {
-        let name = format!("packs/{:016x}", part.object.id.0);
+        let name = pack_name(&part.object);
         let has_copy = |node: &NodeId| {
             let is_excused = world.faults.borrow().disk_last_lost.get(node).is_some_and(|&at| Some(at) >= began);
             is_excused || world.disks[node].files().iter().any(|it| it.name == name)
@@ -175,6 +175,10 @@ pub fn check_copies(world: &World<'_>, job: &xorcast_catalog::Job, began: Option
             world.history.broke(Promise::Durable, format!("a committed output is on {copies} disks, not {wanted}"));
         }
     }
+}
+
+pub fn pack_name(object: &xorcast_model::Object) -> String {
+    format!("packs/{:016x}", object.id.0)
 }
 
 pub async fn cancel(world: &World<'_>, id: &str) {

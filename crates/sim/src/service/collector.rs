@@ -48,11 +48,15 @@ impl Service<'_> {
         let correction = async {
             if self.dares(0.1) {
                 sleep_until(self.plot.close(window) + lag + world.up_to(2 * self.plot.window_length())).await;
-                let file = self.write(index, self.rows(window, 3));
-                tokio::join!(biased; self.send_untidily(index, file, 0), self.vouch(index, window));
+                self.correct(index, window).await;
             }
         };
         tokio::join!(biased; join_all((1..=count).map(file)), receipt, correction);
+    }
+
+    pub(super) async fn correct(&self, index: CollectorIndex, window: Window) {
+        let file = self.write(index, self.rows(window, 3));
+        tokio::join!(biased; self.send_untidily(index, file, 0), self.vouch(index, window));
     }
 
     fn rows(&self, window: Window, count: usize) -> Vec<TimedRow> {

@@ -7,10 +7,11 @@ use futures::future::join_all;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use xorcast_model::NodeId;
+use xorcast_model::{NodeId, Window};
 
 use super::Service;
-use super::plot::TABLE;
+use super::plot::{SCHEDULE, TABLE};
+use crate::clients::pack_name;
 use crate::nemesis::{self, Fault, Images};
 use crate::{Regime, script};
 
@@ -104,6 +105,18 @@ impl Service<'_> {
         nemesis::relieve(world, Fault::Crash, &all).await;
         self.revive_the_log().await;
         self.set_up().await;
+    }
+
+    /// From a box that keeps running, so that only asking it would tell. False if no further loss is allowed.
+    pub(super) async fn lose_a_copy_of_a_result(&self, window: Window) -> bool {
+        let result = self.oracle.borrow().state.results(SCHEDULE, Some(window), false, 1).pop();
+        let part = result.as_ref().and_then(|job| job.output()?.parts.first());
+        let has_room = self.world.faults.borrow().lost().len() < self.world.scenario.s();
+        let Some(object) = part.map(|part| &part.object).filter(|_| has_room) else { return false };
+        let keeper = self.world.pick(&object.placement.keepers).node;
+        self.note(format_args!("{keeper} loses a pack of the result of {window}"));
+        self.world.history.count("fault: LostPack");
+        self.world.disks[&keeper].mount().remove(&pack_name(object)).await.is_ok()
     }
 
     pub(super) async fn set_a_clock_wrong(&self, node: NodeId) {

@@ -153,6 +153,10 @@ impl Service<'_> {
         let collectors = self.plot.collectors.iter().enumerate();
         let living: Vec<_> = collectors.filter(|(_, it)| !dead.contains(&it.source.node)).map(|it| it.0).collect();
         self.settle(&living, &dead).await;
+        if world.chance(0.3) && living.contains(&0) && self.lose_a_copy_of_a_result(windows[0]).await {
+            self.correct(0, windows[0]).await;
+            self.settle(&living, &dead).await;
+        }
         if world.chance(0.05) {
             self.retire_all_sources().await;
             self.settle(&living, &dead).await;
