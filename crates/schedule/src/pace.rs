@@ -21,6 +21,8 @@ pub(crate) struct Pace {
     /// What the last round took, and how much was new to it.
     last_ms: i64,
     last_bytes: u64,
+    /// The same of the round to which most was new.
+    largest: Option<(i64, u64)>,
     /// Of all its rounds, which is the most that shuffling everything again would take.
     total_ms: i64,
     failures: u32,
@@ -60,8 +62,12 @@ impl Pace {
 
     /// A round that the close cuts short is wasted, and its traffic delays the last files.
     fn expected_ms(&self, outlook: &Outlook) -> i64 {
-        let growth = outlook.bytes.saturating_sub(self.covered.1) as f64 / self.last_bytes.max(1) as f64;
-        (self.last_ms as f64 * growth.clamp(0.25, 4.0)) as i64
+        let scaled = |(ms, bytes): (i64, u64)| {
+            let growth = outlook.bytes.saturating_sub(self.covered.1) as f64 / bytes.max(1) as f64;
+            (ms as f64 * growth.clamp(0.25, 4.0)) as i64
+        };
+        // A small round is mostly fixed cost, and by itself would make a large one seem far too long.
+        scaled((self.last_ms, self.last_bytes)).min(self.largest.map_or(i64::MAX, scaled))
     }
 
     /// Halving towards the close, so that little is left for the job whenever the last files come.
@@ -76,6 +82,9 @@ impl Pace {
         self.last_ms = took.as_millis() as i64 / if self.covered.1 == 0 { 2 } else { 1 };
         self.total_ms += took.as_millis() as i64;
         self.last_bytes = outlook.bytes.saturating_sub(self.covered.1);
+        if has_more.is_some() && self.largest.is_none_or(|(_, bytes)| bytes <= self.last_bytes) {
+            self.largest = Some((self.last_ms, self.last_bytes));
+        }
         if has_more == Some(false) {
             self.covered = (outlook.changed_at, outlook.bytes);
         }
@@ -93,6 +102,15 @@ mod tests {
     fn outlook(files: u64) -> Outlook {
         let (close_unix_ms, window_ms) = (900_000, 900_000);
         Outlook { changed_at: files, bytes: files << 20, boxes: 4, has_lost_owner: false, close_unix_ms, window_ms }
+    }
+
+    #[test]
+    fn a_slow_round_over_a_few_files_does_not_cost_the_rest_theirs() {
+        let mut pace = Pace::default();
+        for (files, began_unix_ms, took_s) in [(100, 780_000, 16), (200, 810_000, 8), (210, 850_000, 11)] {
+            pace.note(&outlook(files), began_unix_ms, Duration::from_secs(took_s), Some(false));
+        }
+        assert_eq!([862_000, 875_000, 895_000].map(|now| pace.is_due(&outlook(300), now)), [false, true, false]);
     }
 
     #[test]

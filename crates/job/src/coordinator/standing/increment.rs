@@ -28,7 +28,8 @@ const TICK: Duration = Duration::from_millis(20);
 /// So does a stand-in that must reduce a share whole.
 const JOB_TOLERANCE: Tolerance = Tolerance { factor: 1.5, grace: Duration::from_millis(100) };
 const ROUND_TOLERANCE: Tolerance = Tolerance { factor: 3.0, grace: Duration::from_secs(1) };
-/// With more new input for each share, a stand-in costs seconds of air. It is then not asked for an owner's slow pings alone.
+/// With more new input for each share, a stand-in, or an owner that has no part in the wave, costs seconds of air. Slow pings
+/// alone then decide neither.
 const PINGED_BYTES_MAX: u64 = 3 << 20;
 /// For each cell. One may be faulty.
 const DELEGATES: usize = 2;
@@ -79,7 +80,7 @@ impl Increment<'_> {
         let (mut ticks, mut number) = (interval(TICK), self.outlined.cells.len() as u32);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (new_bytes, past_bytes) = (self.outlined.input_bytes(), self.history.input_bytes());
-        let pings = !is_patient && new_bytes <= PINGED_BYTES_MAX * shares.len() as u64;
+        let pings = !is_patient && !self.is_large(shares);
         loop {
             let keeps_pace = |node| if pings { link.keeps_pace(node) } else { link.is_up(node) };
             for attempt_at in attempts.begin(began.elapsed(), keeps_pace) {
@@ -188,6 +189,10 @@ impl Increment<'_> {
         standing.flat_map(|it| &it.layer_slots).fold(0, |all, slots| all | slots)
     }
 
+    fn is_large(&self, shares: &[Share]) -> bool {
+        self.outlined.input_bytes() > PINGED_BYTES_MAX * shares.len() as u64
+    }
+
     fn assignment(&self, share: &Share) -> Assignment {
         let home = self.history.cells.iter().find(|cell| cell.member(share.owner).is_some());
         let neighbours = home.map(|home| home.cell.members.clone()).unwrap_or_default();
@@ -206,8 +211,8 @@ impl Increment<'_> {
     fn waves(&self, shares: &[Share], stage: StageRef, attempt: u32) -> BTreeMap<usize, (WaveId, Wave)> {
         let (link, mut waves) = (&self.worker.env.link, BTreeMap::new());
         let Some(shuffle) = self.shuffle else { return waves };
-        let usable: Vec<_> =
-            self.outlined.cells.iter().map(|cell| cell.members_where(|node| link.keeps_pace(node))).collect();
+        let is_usable = |node| if self.is_large(shares) { link.is_up(node) } else { link.keeps_pace(node) };
+        let usable: Vec<_> = self.outlined.cells.iter().map(|cell| cell.members_where(is_usable)).collect();
         let growth = self.outlined.input_bytes() as f64 / self.history.input_bytes().max(1) as f64;
         for (cell, outline) in (0..).zip(&self.outlined.cells).filter(|(_, outline)| outline.input_bytes > 0) {
             let mut tasks = BTreeMap::new();
