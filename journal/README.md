@@ -15,6 +15,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [Sorting](sorting.md) | Storing large results during the shuffle starves it, so they wait for its end |
 | [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. CPU then limits, not airtime |
 | [CPU at the close](cpu-at-the-close.md) | Fresh pages cost ingest more than arithmetic. The reduce is bound by its work for each run, not for each row |
+| [Borrowing](borrowing.md) | A query that is planned from another's map can reduce its kept rows, so ten schedules cost the airtime of one |
 
 ## Files and SQL
 
