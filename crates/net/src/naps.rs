@@ -13,6 +13,8 @@ const NAP: Duration = Duration::from_millis(15);
 const NAP_MAX: Duration = Duration::from_millis(60);
 /// Each look is followed by this many, so a box that nobody asks about sleeps.
 const NAPS: u32 = 20;
+/// How long a box says that it has stalled.
+pub(crate) const STALL_MEMORY: Duration = NAP.saturating_mul(NAPS);
 
 #[derive(Clone, Default)]
 pub(crate) struct Naps(Arc<Mutex<State>>);
@@ -47,7 +49,7 @@ impl Naps {
             tokio::spawn(self.clone().take());
         }
         Look {
-            has_stalled: state.is_stalling() || state.stalled_at.is_some_and(|at| at.elapsed() < NAP * NAPS),
+            has_stalled: state.is_stalling() || state.stalled_at.is_some_and(|at| at.elapsed() < STALL_MEMORY),
             stalls_in_a_row: state.stalls_in_a_row + u32::from(state.is_stalling()),
         }
     }

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use xorcast_model::{NodeId, SegmentId, wire};
 
 use crate::lateness::Records;
-use crate::naps::Naps;
+use crate::naps::{Naps, STALL_MEMORY};
 use crate::{Class, Link, Service};
 
 pub(crate) const PING: Service = Service(8);
@@ -115,6 +115,16 @@ impl Link {
             paces.watches.extend(watch.downgrade().map(|weak| (node, weak)));
             watch
         })
+    }
+
+    /// Resolves once the box has straggled twice, so far apart that one stall of a busy box is not the cause of both.
+    pub fn keeps_straggling(&self, node: NodeId) -> impl Future<Output = ()> + Send + use<> {
+        let link = self.clone();
+        async move {
+            link.straggles(node).await;
+            sleep(STALL_MEMORY).await;
+            link.straggles(node).await;
+        }
     }
 
     /// Up, and not lately found straggling.

@@ -4,8 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tokio_util::task::AbortOnDropHandle;
 use xorcast_model::{NodeId, Window};
-use xorcast_net::{Link, Watches};
+use xorcast_net::Link;
 
 /// Files are still flowing until none has come for this many of their usual intervals, or for the next, if that is more.
 const QUIET_INTERVALS: i64 = 4;
@@ -52,8 +53,8 @@ impl Flow {
 #[derive(Default)]
 pub(crate) struct Arrivals {
     flows: BTreeMap<(String, Window), Flow>,
-    watches: Watches,
-    slow: BTreeSet<NodeId>,
+    /// Each ends once its box is found slow.
+    watches: BTreeMap<NodeId, AbortOnDropHandle<()>>,
 }
 
 impl Arrivals {
@@ -68,8 +69,11 @@ impl Arrivals {
         // Only the last few are watched. Pinging hundreds would take the air that their files need.
         let few = awaited.iter().filter(|it| it.boxes.len() <= 2 * faults_max);
         let watched: BTreeSet<_> = few.flat_map(|it| it.boxes.keys().copied()).collect();
-        self.watches.set(link, &watched);
-        self.slow = watched.into_iter().filter(|&node| !link.keeps_pace(node)).collect();
+        self.watches.retain(|node, _| watched.contains(node));
+        for node in watched {
+            let watch = || AbortOnDropHandle::new(tokio::spawn(link.keeps_straggling(node)));
+            self.watches.entry(node).or_insert_with(watch);
+        }
     }
 
     /// Whether files that were on their way when the grace ended are still coming in.
@@ -78,7 +82,7 @@ impl Arrivals {
     }
 
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.slow.contains(&node)
+        self.watches.get(&node).is_some_and(AbortOnDropHandle::is_finished)
     }
 }
 
