@@ -57,6 +57,12 @@ pub struct MapOutput {
 }
 
 impl MapOutput {
+    /// Whether [`Self::from_chunks`] would only copy the bodies of this chunk's runs.
+    pub fn copies(schema: &SchemaRef, chunk: &Bytes, columns: &[usize], time_grain: Option<TimeGrain>) -> Result<bool> {
+        let kinds = Kind::all(schema);
+        Ok(read_heads(&kinds, chunk, &mask(kinds.len(), columns.iter().copied()))?.layout.settles(columns, time_grain))
+    }
+
     /// Maps chunks as they are, but for dropping columns. Where a run's head settles its key, its body is only copied.
     pub fn from_chunks(
         input: usize,

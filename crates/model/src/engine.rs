@@ -372,6 +372,11 @@ pub trait Stage: Send + Sync {
     /// Maps some chunks of `inputs[input]`: a few megabytes at most.
     fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>>;
 
+    /// About how many of these bytes `map` must decode row by row, which costs a hundred times as much as to pass them on.
+    fn bytes_to_decode(&self, _input: usize, _chunks: &[Bytes]) -> Result<usize> {
+        Ok(0)
+    }
+
     /// Appends the rows of `mapped` whose tokens lie in `ranges`, which are sorted and disjoint. It appends nothing if
     /// there are none. XOR needs the same bytes from every box that mapped the same chunks.
     fn stream(&self, mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec<u8>) -> Result<()> {

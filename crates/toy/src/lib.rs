@@ -280,6 +280,10 @@ impl Stage for ToyPlan {
         Ok(Arc::new(MappedRows { rows: rows.into_iter().map(|row| (token(row.0), row)).collect(), _kept }))
     }
 
+    fn bytes_to_decode(&self, _: usize, chunks: &[Bytes]) -> Result<usize> {
+        Ok(chunks.iter().filter(|_| self.verb == "filter").map(Bytes::len).sum())
+    }
+
     fn stream_slots(
         &self,
         mapped: &[&dyn Mapped],

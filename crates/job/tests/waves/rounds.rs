@@ -334,3 +334,16 @@ async fn a_later_schedule_gives_up_its_own_rounds_for_a_lender() {
     let stats = open.cluster.check(0, "group", spec).await;
     assert_eq!((counted(&stats, "reused"), counted(&stats, "cross_segment")), (3 * 16 * ROWS_PER_FILE as u64 * 12, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_files_that_every_box_would_have_to_decode_are_shuffled_in_their_cell() {
+    for (deliveries, is_shuffled) in [(1, false), (4, true)] {
+        let mut open = Open::start(SETUP, "filter").await;
+        open.fill().await;
+        open.round().await;
+        open.deliver((0..deliveries).flat_map(|_| 0..16), 800).await;
+        let stats = open.job().await;
+        let in_cell = counted(&stats, "shuffle_sent") + counted(&stats, "pulled_in_cell");
+        assert!(counted(&stats, "reused") > 0 && (in_cell > 0) == is_shuffled, "{deliveries}: {stats:?}");
+    }
+}

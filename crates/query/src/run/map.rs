@@ -224,6 +224,23 @@ impl Input {
         self.map_into(&mut parts, &joined, limits).map(|()| parts)
     }
 
+    /// Judges by a few of the chunks.
+    pub fn bytes_to_decode(&self, chunks: &[Bytes]) -> Result<usize> {
+        let bytes = chunks.iter().map(Bytes::len).sum();
+        let Way::PassThrough(pass) = &self.way else { return Ok(bytes) };
+        let (mut tried, mut decoded) = (0, 0);
+        let mut judge = |chunk: Bytes| {
+            (tried, decoded) = (tried + 1, decoded + usize::from(!pass.copies(&chunk)?));
+            Ok(())
+        };
+        let sample = chunks.iter().step_by(CHUNKS_PER_TRIED_CHUNK).cloned().collect_vec();
+        match &self.joiner {
+            Some(joiner) => joiner.run(&sample, &mut judge)?,
+            None => sample.into_iter().try_for_each(judge)?,
+        }
+        Ok(bytes / tried.max(1) * decoded)
+    }
+
     fn map_into(&self, parts: &mut PartsWriter<'_>, chunks: &[Bytes], limits: Limits) -> Result<()> {
         let sieved = self.unfiltered.as_ref().map(|(sieve, pass)| sieve.apply(&pass.stored, chunks)).transpose()?;
         let chunks = sieved.as_deref().unwrap_or(chunks);

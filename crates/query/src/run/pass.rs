@@ -42,6 +42,10 @@ impl PassThrough {
         }))
     }
 
+    pub fn copies(&self, chunk: &Bytes) -> Result<bool> {
+        MapOutput::copies(&self.stored, chunk, &self.key.columns, self.key.time_grain)
+    }
+
     pub fn map(&self, input: usize, chunks: &[Bytes], scratch: &Scratch) -> Result<MapOutput> {
         let HeadColumns { columns, time_grain } = &self.key;
         let key = Key { columns, time_grain: *time_grain, tokens: &|batch| self.tokenizer.tokens(batch) };

@@ -69,6 +69,10 @@ impl Stage for SqlStage {
         Ok(Arc::new(parts.finish()?))
     }
 
+    fn bytes_to_decode(&self, input: usize, chunks: &[Bytes]) -> Result<usize> {
+        self.inputs[input].bytes_to_decode(chunks)
+    }
+
     fn stream_slots(
         &self,
         mapped: &[&dyn Mapped],

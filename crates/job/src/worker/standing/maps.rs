@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,6 +11,8 @@ use xorcast_model::engine::{EngineError, Mapped, SLOTS, Slots, Stage};
 use xorcast_model::{Cpu, Digest};
 
 pub const OVERHEARD_OBJECTS_MAX: usize = 512;
+/// Between two rounds. Every box of a cell would decode the same rows, and beyond this a coded wave is quicker.
+const DECODED_BYTES_MAX: usize = 1 << 20;
 
 /// The output of one call of the map.
 #[derive(Clone)]
@@ -109,6 +111,8 @@ pub type ObjectKey = (Digest, u16, Digest);
 /// can give another cell all of them. The newest stay after a round has covered them, for when it must stand in for a neighbour.
 pub struct Overheard {
     bytes_max: usize,
+    /// Since the last round.
+    decoded_bytes: Arc<AtomicUsize>,
     /// Oldest first.
     objects: Mutex<VecDeque<(ObjectKey, Arc<Heard>)>>,
 }
@@ -118,12 +122,14 @@ pub struct Heard {
     is_covered: AtomicBool,
     /// Until they are mapped.
     chunks: Mutex<Vec<Bytes>>,
-    mapping: OnceCell<Mapping>,
+    /// `None` if it would have cost too much.
+    mapping: OnceCell<Option<Mapping>>,
+    decoded_bytes: Arc<AtomicUsize>,
 }
 
 impl Overheard {
     pub fn new(bytes_max: usize) -> Self {
-        Self { bytes_max, objects: Mutex::default() }
+        Self { bytes_max, decoded_bytes: Arc::default(), objects: Mutex::default() }
     }
 
     pub fn add(&self, key: ObjectKey, chunks: Vec<Bytes>) -> Arc<Heard> {
@@ -133,6 +139,7 @@ impl Overheard {
             is_covered: AtomicBool::new(false),
             chunks: Mutex::new(chunks),
             mapping: OnceCell::new(),
+            decoded_bytes: self.decoded_bytes.clone(),
         });
         let mut objects = self.objects.lock();
         if let Some((_, known)) = objects.iter().find(|(known, _)| *known == key) {
@@ -147,10 +154,12 @@ impl Overheard {
     }
 
     pub fn get(&self, key: ObjectKey) -> Option<Arc<Heard>> {
-        self.objects.lock().iter().find(|(known, _)| *known == key).map(|(_, heard)| heard.clone())
+        let heard = self.objects.lock().iter().find(|(known, _)| *known == key).map(|(_, heard)| heard.clone());
+        heard.filter(|heard| heard.mapping.get().is_none_or(Option::is_some))
     }
 
     pub fn cover(&self, is_covered: impl Fn(&ObjectKey) -> bool) {
+        self.decoded_bytes.store(0, Relaxed);
         let objects = self.objects.lock();
         objects.iter().filter(|(key, _)| is_covered(key)).for_each(|(_, heard)| heard.is_covered.store(true, Relaxed));
     }
@@ -172,7 +181,7 @@ impl Overheard {
 
 impl Heard {
     pub fn mapped(&self) -> Option<Mapping> {
-        self.mapping.get().cloned()
+        self.mapping.get().cloned()?
     }
 
     pub async fn map(
@@ -183,11 +192,16 @@ impl Heard {
         has_slots: bool,
     ) -> Result<Mapping, EngineError> {
         let map = async || {
-            let chunks = self.chunks.lock().clone();
-            cpu.heavy(move || Mapping::weighed(stage.map(input.into(), &chunks)?, has_slots)).await
+            let (chunks, decoded_bytes) = (self.chunks.lock().clone(), self.decoded_bytes.clone());
+            let map = move || {
+                let bytes = stage.bytes_to_decode(input.into(), &chunks)?;
+                let is_cheap = bytes == 0 || decoded_bytes.fetch_add(bytes, Relaxed) + bytes <= DECODED_BYTES_MAX;
+                is_cheap.then(|| Mapping::weighed(stage.map(input.into(), &chunks)?, has_slots)).transpose()
+            };
+            cpu.heavy(map).await
         };
         let mapping = self.mapping.get_or_try_init(map).await?.clone();
         self.chunks.lock().clear();
-        Ok(mapping)
+        mapping.ok_or_else(|| EngineError::Local("a file is too costly for every box to map".into()))
     }
 }
