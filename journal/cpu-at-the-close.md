@@ -64,9 +64,9 @@ the choice and portable vectors without unsafe code. Most loops are plain Rust t
 | A table of recent groups, in place of guessing the next one | The same time. Taken out |
 | Comparing eight rows with the next eight groups at once | 15% slower in that step, probably as each load overlaps the store before it. Not kept |
 | Skipping rows whose partition the group has already met | 1.5% of the reduce, for 20 lines. Not kept |
-| Listing the rows that change group, and later marking them from the last to the first | Each was slower than the hash map that it replaced. The second read fresh pages backwards. Marks from the first on are kept, but gain little |
+| A hash table of our own for grouping rows, tried without a branch so that cache misses overlap | Encoding took 153 ns, against 145 with the ordinary map. Two other forms were slower still (e4b03c3). Taken out |
 
-**Wrong guess: that the reduce was held back by SSE2.** Its arithmetic is now a small part. Nearly half of its time is spent for each run: finding it,
+**Wrong guess: that the reduce was held back by SSE2.** Its arithmetic is now a small part. By the profile, nearly half of its time is spent for each run: finding it,
 opening its columns, numbering its names and ordering it. Half of all runs are one or two late readings. No other function has over 6%.
 
 ## Not built
