@@ -37,6 +37,7 @@ Nanoseconds a row, on a machine whose cores were all busy. Programs ran in turn,
 | Rice codes are placed in turn, and all else is done for 16 values at once (2e9feb8) | Decode | 18.0 | 14.1 |
 | That, with vector sums, bounds, selection and filter, and a search in place of a merge for late rows | Reduce, mean of 32 | 56 | 45 |
 | The averages' errors are kept for writing, and four codes share a store | Encode | 157 | 150 |
+| One choice of vector unit for a whole run, lanes that grow by whole vectors, and short blocks read one value at a time | Decode, mean of 15 | 15.0 | 13.7 |
 | Shards by table look-ups in a vector unit, not by doubling | CPU-seconds at the close | 0.16 | 0.05 |
 
 All of these give the same chunks, byte for byte, which was the check at each step. The reader was also compared with its

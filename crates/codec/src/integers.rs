@@ -244,7 +244,8 @@ fn read_by_mode(simd: impl Simd, bits: &mut BitReader<'_>, mode: u64, values: &m
     match mode {
         STEPS => {
             let step = bits.signed();
-            read_exceptions(bits, base, step, &mut values[1..])
+            values.iter_mut().zip(0..).for_each(|(value, at)| *value = base.wrapping_add(step.wrapping_mul(at)));
+            apply_exceptions(bits, &mut values[1..])
         }
         SMOOTH => {
             let plan = smooth::Plan::read(bits)?;
@@ -282,26 +283,24 @@ fn read_packed(source: &mut BitReader<'_>, least: i64, values: &mut [i64]) {
     *source = bits;
 }
 
-/// Fills the `values` that follow `value`, each a `step` on but for the exceptions.
+/// `values` go by their usual step. Each exception moves all from its place on.
 #[inline(always)]
-pub fn read_exceptions(bits: &mut BitReader<'_>, mut value: i64, step: i64, values: &mut [i64]) -> Decoded<()> {
+pub fn apply_exceptions(bits: &mut BitReader<'_>, values: &mut [i64]) -> Decoded<()> {
+    if bits.peek() & 1 == 1 {
+        // That is a count of none.
+        bits.skip(1);
+        return Ok(());
+    }
     let (mut exceptions, mut count) = ([0_u8; BLOCK_LEN_MAX], 0);
     bits.positions(values.len(), |at| {
         exceptions[count] = at as u8;
         count += 1;
     })?;
-    let (mut start, len) = (0, values.len());
-    let mut climb = |value: &mut i64, end: usize| {
-        for slot in &mut values[start..end] {
-            *value = value.wrapping_add(step);
-            *slot = *value;
-        }
-        start = end;
-    };
-    for &at in &exceptions[..count] {
-        climb(&mut value, at.into());
-        value = value.wrapping_sub(unzigzag(bits.number().wrapping_add(1)));
+    let mut lag = 0_i64;
+    for (index, &at) in exceptions[..count].iter().enumerate() {
+        lag = lag.wrapping_add(unzigzag(bits.number().wrapping_add(1)));
+        let end = exceptions[..count].get(index + 1).map_or(values.len(), |&next| next.into());
+        values[at.into()..end].iter_mut().for_each(|value| *value = value.wrapping_sub(lag));
     }
-    climb(&mut value, len);
     Ok(())
 }

@@ -84,6 +84,9 @@ impl Default for Lane {
 }
 
 impl Lane {
+    /// Decoding may write so many rows past those that it keeps, so reserve them too.
+    pub const SLACK_ROWS: usize = 16;
+
     /// Whether [`Lane::values`] are this type's values, in its order. `UInt64` is not: its upper half is negative.
     pub fn is_integer(data_type: &DataType) -> bool {
         matches!(Kind::of(data_type), Kind::Integer | Kind::Time { .. }) && *data_type != DataType::UInt64

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, Simd, dispatch};
 
 use crate::arrays::Rows;
 use crate::bits::BitReader;
@@ -77,7 +77,8 @@ impl Runs {
     }
 
     /// Appends a run's rows to the lanes that are `wanted`, and returns how many there are.
-    fn decode(&self, run: usize, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
+    #[inline(always)]
+    fn decode(&self, simd: impl Simd, run: usize, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
         let (rows, mut bits) = self.open(run)?;
         // A column is found only by reading those before it, but those after the last that is wanted are left unread.
         let needed = wanted.iter().rposition(|&is_wanted| is_wanted).map_or(0, |last| last + 1);
@@ -90,19 +91,18 @@ impl Runs {
                 }
             } else if !wanted[index] || column.templates.is_some() {
                 block::with_spare_lane(|stored| {
-                    terse::read(&mut bits, forms, column.stored_kind(), rows, stored)?;
+                    read_block(&mut bits, forms, column.stored_kind(), rows, stored)?;
                     let templates = column.templates.as_ref().filter(|_| wanted[index]);
                     templates.map_or(Ok(()), |templates| templates.render(stored, 0..rows, lane))
                 })?;
             } else {
-                terse::read(&mut bits, forms, column.kind, rows, lane)?;
+                terse::read(simd, &mut bits, forms, column.kind, rows, lane)?;
                 if let Role::Clock(clock) = column.role {
                     // NULL times have runs of their own, in period 0.
                     let base = self.heads[index].values[run].wrapping_mul(clock.period);
-                    let times = &mut lane.values[start..];
-                    dispatch!(Level::new(), _ => for at in times {
+                    for at in &mut lane.values[start..] {
                         *at = base.wrapping_add(at.wrapping_mul(clock.tick));
-                    });
+                    }
                 }
             }
         }
@@ -113,7 +113,13 @@ impl Runs {
     /// Appends several runs, and returns how many rows they have.
     pub fn decode_many(&self, runs: Range<usize>, wanted: &[bool], lanes: &mut [Lane]) -> Decoded<usize> {
         if !self.layout.is_flat {
-            return runs.map(|run| self.decode(run, wanted, lanes)).sum();
+            let mut rows = 0;
+            return dispatch!(Level::new(), simd => {
+                for run in runs {
+                    rows += self.decode(simd, run, wanted, lanes)?;
+                }
+                Ok(rows)
+            });
         }
         for (index, lane) in lanes.iter_mut().enumerate().filter(|&(index, _)| wanted[index]) {
             self.decode_heads(index, runs.clone(), lane)?;
@@ -150,7 +156,7 @@ impl Runs {
             for (index, column) in self.layout.bodies().take_while(|&(index, _)| index < needed) {
                 lanes[index].clear();
                 spans[index][0] = bits;
-                terse::read(
+                read_block(
                     &mut bits,
                     Forms::of(self.layout.is_terse, column, rows),
                     column.stored_kind(),
@@ -172,6 +178,10 @@ impl Runs {
         }
         Ok(Self { layout, heads, bodies: writer.out.finish().into(), ends })
     }
+}
+
+fn read_block(bits: &mut BitReader<'_>, forms: Forms, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
+    dispatch!(Level::new(), simd => terse::read(simd, bits, forms, kind, len, lane))
 }
 
 /// Marks the listed columns out of `count`.

@@ -15,6 +15,8 @@ pub const SHIFT_MAX: u32 = STEP_BITS_MAX - JUMP_QUOTIENT;
 /// Up to here three codes fit one load, and the average of a whole block fits 32 bits.
 const SMALL_SHIFT_MAX: u32 = STEP_BITS_MAX / 3 - JUMP_QUOTIENT;
 const READ_AT_ONCE: usize = 64;
+/// Fewer are read sooner one by one.
+const VECTOR_LEN_MIN: usize = 16;
 
 /// In 256ths, the weight of each new value in the average, by how many have come since a jump.
 type Gains = [i32; BLOCK_LEN_MAX];
@@ -174,7 +176,9 @@ pub fn read(simd: impl Simd, source: &mut BitReader<'_>, plan: Plan, first: i64,
     let mut average = Average::new(gains, first);
     loop {
         let (count, expected) = match shift {
-            ..=SMALL_SHIFT_MAX => read_small_codes(simd, &mut bits, shift, &average, values),
+            ..=SMALL_SHIFT_MAX if values.len() >= VECTOR_LEN_MIN => {
+                read_small_codes(simd, &mut bits, shift, &average, values)
+            }
             _ => read_codes(&mut bits, shift, &average, values),
         };
         let Some((value, rest)) = values[count..].split_first_mut() else { break };

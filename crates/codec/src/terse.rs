@@ -1,7 +1,7 @@
 //! The blocks of a body. A run of ten readings is nearly half openings and first values, so in a *terse* layout the usual
 //! blocks of integers have short forms. Any other block follows an escape, as it is.
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::Simd;
 
 use crate::bits::BitReader;
 use crate::block::{self, BlockWriter};
@@ -83,34 +83,54 @@ pub fn write(writer: &mut BlockWriter, forms: Forms, kind: Kind, lane: &Lane) {
 
 /// Appends `len` rows to `lane`.
 #[inline(always)]
-pub fn read(bits: &mut BitReader<'_>, forms: Forms, kind: Kind, len: usize, lane: &mut Lane) -> Decoded<()> {
-    let (word, start) = (bits.peek(), lane.len());
+pub fn read(
+    simd: impl Simd,
+    bits: &mut BitReader<'_>,
+    forms: Forms,
+    kind: Kind,
+    len: usize,
+    lane: &mut Lane,
+) -> Decoded<()> {
+    let word = bits.peek();
     match forms {
         Forms::Ticks(first_bits) if word & 1 == 1 => {
             bits.skip(1);
             let first = bits.take(first_bits) as i64;
-            lane.values.resize(start + len, first);
-            match &mut lane.values[start + 1..] {
-                [] => Ok(()),
-                later => dispatch!(Level::new(), _ => integers::read_exceptions(bits, first, 1, later)),
+            let values = append(
+                lane,
+                len,
+                #[inline(always)]
+                |at| first.wrapping_add(at as i64),
+            );
+            if len > 1 {
+                integers::apply_exceptions(bits, &mut values[1..])?;
             }
         }
         Forms::Values if word & 1 == 1 => {
             bits.skip(2);
             let plan = smooth::Plan { memory: 1 + (word >> 1 & 1) as usize, shift: bits.take(SHIFT_BITS) as u32 };
             let first = bits.signed();
-            lane.values.resize(start + len, first);
-            dispatch!(Level::new(), simd => smooth::read(simd, bits, plan, first, &mut lane.values[start + 1..]));
-            Ok(())
+            smooth::read(simd, bits, plan, first, &mut append(lane, len, |_| first)[1..]);
         }
         Forms::Values if word & 2 == 2 => {
             bits.skip(2);
-            lane.values.resize(start + len, 0);
-            Ok(())
+            append(lane, len, |_| 0);
         }
         _ => {
             bits.skip(forms.escape_bits());
-            block::read(bits, kind, len, lane)
+            block::read(bits, kind, len, lane)?;
         }
     }
+    Ok(())
+}
+
+/// Writing whole vectors and cutting back takes fewer branches than writing a run's own length.
+#[inline(always)]
+fn append(lane: &mut Lane, len: usize, value: impl Fn(usize) -> i64) -> &mut [i64] {
+    let start = lane.len();
+    for first in (0..len).step_by(Lane::SLACK_ROWS) {
+        lane.values.extend_from_slice(&std::array::from_fn::<_, { Lane::SLACK_ROWS }, _>(|at| value(first + at)));
+    }
+    lane.values.truncate(start + len);
+    &mut lane.values[start..]
 }

@@ -136,7 +136,7 @@ impl Runs {
         let runs = ids.iter().map(place).collect_vec();
         let mut lanes = vec![Lane::default(); self.schema.fields().len()];
         for column in self.columns.iter().filter(|column| column.head.is_none()) {
-            lanes[column.index].values.reserve(end as usize);
+            lanes[column.index].values.reserve(end as usize + Lane::SLACK_ROWS);
         }
         self.set.prefetch(ids.iter().map(|&id| id as usize));
         for &id in ids {
