@@ -14,7 +14,7 @@ use xorcast_net::{Class, Lateness};
 use crate::keeper::{Ask, Item, Piece, Refusal};
 use crate::pack::{ChunkInfo, Manifest};
 use crate::plan::{self, Holding};
-use crate::{Vault, VaultError, shard};
+use crate::{OBJECT_CHUNKS_MAX, Vault, VaultError, shard};
 
 /// How long a box may lag, beyond what its peers and the segment's speed explain, before others are asked too.
 const HEDGE_WAIT_MIN: Duration = Duration::from_millis(300);
@@ -83,14 +83,16 @@ impl Vault {
     }
 
     pub async fn fetch_all(&self, class: Class, object: &Object) -> Result<Vec<Bytes>, VaultError> {
-        self.fetch_as(class, object, &Vec::from_iter(0..object.chunks)).await
+        self.fetch_as(class, object, &Vec::from_iter((0..object.chunks).take(OBJECT_CHUNKS_MAX + 1))).await
     }
 
     /// `fetch`, with its airtime counted under `class`.
     async fn fetch_as(&self, class: Class, object: &Object, indexes: &[u32]) -> Result<Vec<Bytes>, VaultError> {
         let whole = object.whole();
+        // No object has more, so a description that is garbled costs no memory.
+        let chunks = whole.chunks.min(OBJECT_CHUNKS_MAX as u32);
         let in_whole = |&index: &u32| {
-            let number = object.locate(index).map(|(_, number)| number).filter(|&number| number < whole.chunks);
+            let number = object.locate(index).map(|(_, number)| number).filter(|&number| number < chunks);
             number.ok_or(VaultError::NoSuchChunk { index, chunks: object.chunks })
         };
         let (indexes, object) = (indexes.iter().map(in_whole).collect::<Result<Vec<_>, _>>()?, &*whole);
