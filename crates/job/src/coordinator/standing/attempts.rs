@@ -89,8 +89,7 @@ impl Attempts {
             match Some(assigned.owner).filter(is_fit).or_else(idlest) {
                 Some(node) => {
                     *loads.entry(node).or_default() += if node == assigned.owner { 0 } else { assigned.bytes + 1 };
-                    // An owner is never counted on, so every share gets a twin from the start.
-                    running.push((node, now, node != assigned.owner || !self.has_stand_ins));
+                    running.push((node, now, true));
                     tried.push(node);
                     begun.push(Attempt { share, node });
                 }

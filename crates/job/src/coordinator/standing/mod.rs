@@ -240,7 +240,7 @@ impl Run<'_> {
                 outlined: Arc::new(outline(self.env, self.work(stage), new, Some(spec), dealing)),
                 history,
                 is_round,
-                has_stand_ins: !is_round,
+                has_stand_ins: !is_round || stage.series.is_hurried,
                 shuffle: (dealing == Dealing::Whole && !standing.maps_once).then_some(self.job.shuffle),
                 maps_once: standing.maps_once && dealing == Dealing::Whole,
                 are_results_large: standing.shares.are_results_large,
