@@ -79,15 +79,12 @@ impl Node {
         let peers: Vec<_> = grid.nodes().filter(|&node| node != self.link.id() && self.link.is_up(node)).collect();
         let (start, mut times) = (Instant::now(), vec![(self.clock)()]);
         let answers = self.link.multicall(&peers, TIME, Class::Control, wire::encode(&()));
-        let mut answers = std::pin::pin!(answers.take_until(sleep(AGREEMENT_WAIT_MAX)));
+        let wait = AGREEMENT_WAIT_MAX.mul_f64(self.link.slowness());
+        let mut answers = std::pin::pin!(answers.take_until(sleep(wait)));
         loop {
             if let Some(unix_ms) = agreed(&mut times, grid.members.len() / 2 + 1) {
                 // Otherwise this box was paused, and the answers are old.
-                return if start.elapsed() <= AGREEMENT_WAIT_MAX {
-                    Ok(unix_ms)
-                } else {
-                    Err(Error::unavailable("paused"))
-                };
+                return if start.elapsed() <= wait { Ok(unix_ms) } else { Err(Error::unavailable("paused")) };
             }
             let (_, answer) = answers.next().await.ok_or_else(|| Error::unavailable("most clocks do not agree"))?;
             times.extend(answer.ok().and_then(|answer| wire::decode::<i64>(&answer).ok()));

@@ -14,7 +14,7 @@ fn the_first_seeds_keep_every_promise() {
 
 #[test]
 fn four_hundred_spools_can_start_at_once_on_a_thin_link() {
-    [(5_000_000, true), (2_000_000, true), (2_000_000, false)].into_par_iter().for_each(start_four_hundred_spools);
+    [(5_000_000, true), (1_000_000, true), (1_000_000, false)].into_par_iter().for_each(start_four_hundred_spools);
 }
 
 fn start_four_hundred_spools((bits_per_second, is_table_late): (u64, bool)) {

@@ -45,10 +45,11 @@ pub async fn tell_of_change(link: &Link, table: &str) {
 async fn keep_calling(link: &Link, lead: Leadership) {
     let mut interval = INTERVAL_MIN;
     loop {
-        sleep(interval).await;
+        let pause = interval.mul_f64(link.slowness());
+        sleep(pause).await;
         let mut is_waiting = false;
         for table in lead.state(|state| state.tables()) {
-            is_waiting |= call(link, &lead, table.name, interval * 2).await.unwrap_or(true);
+            is_waiting |= call(link, &lead, table.name, pause * 2).await.unwrap_or(true);
         }
         interval = if is_waiting { INTERVAL_MAX.min(interval * 2) } else { INTERVAL_MIN };
     }

@@ -21,6 +21,8 @@ const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
 /// From the start of a put. An answer to the question would be as old by the time that the last had come.
 const PUT_CONFIRMS_FOR: Duration = Duration::from_millis(300);
 const AUDIT_WAIT: Duration = Duration::from_secs(5);
+/// On a thin link, more at once would hold up the log's heartbeats.
+const ROLL_CALLS_MAX: usize = 32;
 /// How often a wait looks whether its box is down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 const AUDIT_CALLS_MAX: usize = 128;
@@ -116,7 +118,8 @@ impl Vault {
             Some((node, generation?))
         };
         let nodes: Vec<_> = self.0.link.grid().nodes().collect();
-        future::join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+        let calls: Vec<_> = nodes.into_iter().map(ask).collect();
+        stream::iter(calls).buffer_unordered(ROLL_CALLS_MAX).filter_map(future::ready).collect().await
     }
 
     /// Asks keepers whether they still have these packs. A keeper reads each header once in a run. Damage inside a

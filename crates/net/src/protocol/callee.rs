@@ -11,6 +11,7 @@ use super::context::{Context, Event};
 use super::courier::{Arrival, Change};
 use super::frame::{CallId, Fragment, Frame, MessageId, ReplyHead, RequestHead};
 use super::outgoing::Message;
+use super::sending::Manner;
 use crate::{CallError, Class, Incarnation, Service};
 
 /// Beyond this many running handlers, new requests are ignored, and their callers send them again.
@@ -154,7 +155,14 @@ impl Callee {
         context.events.push(Event::Answered(id));
         let head: ReplyHead = reply.as_ref().map(|_| ()).map_err(|&error| error);
         let message = Message { head: wire::encode(&head), body: reply.unwrap_or_default() };
-        context.sending.start(MessageId::reply(id.call), served.class, message, &[id.from], false, &context.courier);
+        context.sending.start(
+            MessageId::reply(id.call),
+            served.class,
+            message,
+            &[id.from],
+            Manner::default(),
+            &context.courier,
+        );
         context.sending.repeat_or_insist(MessageId::reply(id.call), id.from, served.acknowledged, &mut context.courier);
     }
 

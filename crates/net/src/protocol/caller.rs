@@ -12,10 +12,13 @@ use super::courier::{Arrival, Change};
 use super::frame::{CallId, FRAGMENT_BYTES, FULL_FRAME_BYTES, Fragment, Frame, MessageId, ReplyHead, RequestHead};
 use super::header::Audience;
 use super::outgoing::Message;
+use super::sending::Manner;
 use crate::{CallError, Class, Service};
 
 /// The roster must fit the first fragment.
 const ROSTER_MAX: usize = 200;
+/// On a thin link, calls to this many boxes would hold up heartbeats for seconds. No cell or set of voters is as large.
+const SURVEY_BOXES_MIN: usize = 65;
 /// How long a multicast waits to learn the incarnations of its receivers. Those still unknown then get unicast.
 const GREETING_TIME_MAX: Duration = Duration::from_millis(100);
 const GREETING_INTERVAL: Duration = Duration::from_millis(25);
@@ -95,7 +98,7 @@ impl Caller {
             class,
             Message { head, body: order.request.clone() },
             callees,
-            doubtful,
+            Manner { doubtful, is_survey: order.peers.len() >= SURVEY_BOXES_MIN },
             courier,
         );
         self.calls

@@ -24,6 +24,8 @@ pub enum Lane {
     /// One after another, since every receiver must find room for all that the segment's boxes have begun.
     Multicast,
     Spray,
+    /// Control calls to much of the grid at once. They share the control lane, behind all else in it.
+    Survey,
 }
 
 /// The two lanes of a pair take turns. The pairs get equal bytes, or a spray would take a whole slot for each short call.
@@ -33,6 +35,8 @@ const PAIRS: [[Lane; 2]; 2] = [[Lane::Credit, Lane::Bulk], [Lane::Multicast, Lan
 #[derive(Default)]
 pub struct Schedule {
     lanes: [VecDeque<Work>; 6],
+    /// How many at the front of the control lane are no surveys.
+    before_surveys: usize,
     /// For each pair, which lane went last.
     turns: [usize; 2],
     /// What each pair has had since both have had work.
@@ -43,16 +47,24 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn push(&mut self, lane: Lane, work: Work) {
-        self.lanes[lane as usize].push_back(work);
+        match lane {
+            Lane::Control => {
+                self.lanes[lane as usize].insert(self.before_surveys, work);
+                self.before_surveys += 1;
+            }
+            Lane::Survey => self.lanes[Lane::Control as usize].push_back(work),
+            _ => self.lanes[lane as usize].push_back(work),
+        }
     }
 
-    /// Ahead of the rest of its lane.
+    /// Ahead of the rest of its lane, which is one of bulk.
     pub fn push_first(&mut self, lane: Lane, work: Work) {
         self.lanes[lane as usize].push_front(work);
     }
 
     pub fn pop(&mut self) -> Option<Work> {
         self.serving = None;
+        self.before_surveys = self.before_surveys.saturating_sub(1);
         self.lanes[Lane::Control as usize].pop_front().or_else(|| self.pop_bulk())
     }
 

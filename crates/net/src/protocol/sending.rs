@@ -45,6 +45,14 @@ const RECEIPT_BYTES_MAX: usize = 16;
 /// A message and its receiver, which is `None` for multicast.
 pub type OutgoingKey = (MessageId, Option<NodeId>);
 
+#[derive(Default)]
+pub struct Manner {
+    /// The box is first asked if it is there.
+    pub doubtful: bool,
+    /// The same goes to much of the grid.
+    pub is_survey: bool,
+}
+
 /// One receiver of a message. The leg of a request lasts until the reply, to watch over the callee.
 #[derive(Default)]
 struct Leg {
@@ -63,6 +71,7 @@ struct Transfer {
     remote: bool,
     /// A short reply is not acknowledged. If it is lost, the caller's poll asks for it again.
     unacknowledged: bool,
+    is_survey: bool,
     scheduled: bool,
     timer: Option<Time>,
     /// The real time of the first frame.
@@ -151,14 +160,14 @@ pub struct Sending {
 }
 
 impl Sending {
-    /// Starts a message to one box, or to several of our segment. If `doubtful`, the box is first asked if it is there.
+    /// Starts a message to one box, or to several of our segment.
     pub fn start(
         &mut self,
         id: MessageId,
         class: Class,
         message: Message,
         to: &[NodeId],
-        doubtful: bool,
+        Manner { doubtful, is_survey }: Manner,
         courier: &Courier,
     ) {
         let (key, remote) = ((id, (to.len() == 1).then_some(to[0])), !courier.is_local(to[0]));
@@ -172,8 +181,16 @@ impl Sending {
         let legs = to.iter().map(|&node| (node, Leg { poll_at, polls, ..Leg::default() })).collect();
         let unacknowledged = id.is_reply() && message.len() <= FRAGMENT_BYTES;
         let outgoing = Outgoing::new(id, class, message, limit);
-        let transfer =
-            Transfer { outgoing, legs, remote, unacknowledged, scheduled: false, timer: None, started_at: None };
+        let transfer = Transfer {
+            outgoing,
+            legs,
+            remote,
+            unacknowledged,
+            is_survey,
+            scheduled: false,
+            timer: None,
+            started_at: None,
+        };
         self.transfers.insert(key, transfer);
         self.settle(key);
     }
@@ -203,6 +220,7 @@ impl Sending {
         } else if !transfer.scheduled && transfer.outgoing.backlog_bytes() > 0 {
             transfer.scheduled = true;
             let lane = match key.1 {
+                _ if transfer.is_urgent() && transfer.is_survey => Lane::Survey,
                 _ if transfer.is_urgent() => Lane::Control,
                 Some(_) if transfer.remote && (key.0.is_reply() || transfer.outgoing.has_started()) => Lane::Awaited,
                 None if transfer.outgoing.len > SHORT_MESSAGE_BYTES_MAX => Lane::Multicast,

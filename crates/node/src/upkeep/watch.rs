@@ -126,7 +126,7 @@ impl Watcher<'_> {
             let due = self.absences.next_limit(began).into_iter().fold(routine, Instant::min);
             let cause = async {
                 loop {
-                    sleep(ROLL_CALL_INTERVAL).await;
+                    sleep(ROLL_CALL_INTERVAL.mul_f64(link.slowness())).await;
                     if vault.roll_call(Look::Memory).await != confirmed.generations || link.grid() != grid {
                         return copies.latest.send_modify(|it| it.iter_mut().for_each(|it| it.is_outdated = true));
                     }
