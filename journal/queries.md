@@ -16,7 +16,18 @@ that refresh every ten seconds would flush the 20,000 entries in under three hou
 
 **Cancelling did not stop the work.** The first tests passed, since the log said "cancelled". But the step that writes the
 output had no flag to look at, so each cancelled endless query kept one of the leader's threads. It has one now, and a test
-cancels more queries than a box has threads. A map, and the side inputs of a stage, still run to their end.
+cancels more queries than a box has threads. That test was weaker than it looked, since its "endless" series ends at ten million rows.
+
+A model that had read only the manual then cancelled a triple cross join, and later queries took 30 to 60 s until a restart. There were three causes:
+
+| Cause | Mended by |
+|---|---|
+| Maps and side inputs had no flag | One that is set when no running or suspended stage has their output any more. Standing stages share their maps, and have none |
+| DataFusion yields only at its leaves, and 3,000 rows there became 10^10 | A point to yield above each join and `unnest` |
+| A lookup join does not run in DataFusion | A look at the flag for each chunk that it gives |
+
+Four boxes used 3 to 4 cores two seconds after the cancel, and now use a tenth of one. One call of a function still runs to its end, and `range(300000)`
+for each row of a batch takes many seconds.
 
 ## Late rows
 
@@ -84,21 +95,14 @@ listing whose box last looked before the change, and the box reads the file agai
 
 ## Times
 
-A local grid of 2 x 8 boxes had a day of 1,600 meters, one reading a minute: 2.3 million rows in 1,536 files. Each figure is
-the median of nine, with the range, in milliseconds. Every answer was compared with DuckDB's. The first three columns
-include starting the client.
+[The manual](../docs/performance.md#queries) has today's figures. The first were taken at a load average of 600 on 32 cores, with 2.3 million rows. They said only
+that no interface stands out, and that 96 small results took as long as their readings: 0.5 s each. On a quiet machine and with results of their real size,
+the results took six times as long as the readings. [Results as tables](results-tables.md#on-a-quiet-machine) has what was done about that.
 
-| Query | `xorcast sql` | curl | psql | psycopg, connected |
-|---|---|---|---|---|
-| `SELECT 1` | 113 (97-177) | 80 (65-242) | 99 (65-133) | 64 (41-74) |
-| One meter at one time | 172 (141-310) | 167 (125-286) | 167 (126-252) | 172 (107-225) |
-| Sums by feeder over 96 windows | 714 (285-1,103) | 505 (324-657) | 372 (289-748) | 533 (258-972) |
-| Hourly sums from 96 results | 564 (451-1,183) | 633 (324-1,605) | 540 (291-1,881) | 573 (386-2,015) |
+The interfaces differ by up to 40 ms on small queries, or by 100 ms in one series. A point lookup reads its whole window, so it will take longer as windows grow.
 
-The machine's 32 cores had a load average of about 600 from other work, so these are upper bounds. A second run, at a load
-of 900, gave medians of 87-194, 151-193, 546-696 and 890-1,353 ms for the four rows, and 3.5 s at worst.
+## The OpenAPI document
 
-No interface stands out from the noise. The command line's three requests cost it 30 to 70 ms on `SELECT 1`. What does stand out
-is that 96 small results take as long as the 2.3 million rows behind them. The likely cause, not yet measured, is that the
-leader fetches every result and stores it as chunks again for each query. A point lookup reads its whole window, so it will
-take longer as windows grow. Neither has been worked on.
+It was a private TOML dialect that repeated every type and role by hand. Now each request is declared once, which routes it, guards it and describes it.
+`schemars` describes the types, and a handler's signature says which they are. `utoipa` would have the path and the types written again in an
+attribute, and `aide`, which reads signatures as we do, was an alpha in its newest release.

@@ -24,10 +24,26 @@ The machine had a load of 130 to 340 from other work, which moved the times more
 | And only the columns that are read are stored, on each segment in turn | 3.2 at best, 9.9 at the median, 24 at worst (13 runs) | About 15 MB |
 
 I had expected the second step to halve the time. But five of an output's six copies lay on the leader's segment, so its broadcasts
-still shared one channel. What is left is about 12 CPU-seconds a query. These times should be taken again on a quiet machine.
+still shared one channel. What is left is about 12 CPU-seconds a query.
 
-Not built: skipping results by the bounds on `window_start`. A lookback reads all its windows, so the recipe for last week reads
-169 small hourly results and not 676 large ones.
+### On a quiet machine
+
+`tools/query_bench.py`, on 8 cores. The first and last rows are medians of nine through the command line, and the second has two runs.
+
+| Seconds | One feeder's day | Every feeder's day |
+|---|---|---|
+| As above | 2.0 | 1.9 |
+| Unread columns are not copied, and a filter is applied as the result is parsed | 0.8 to 0.9 | 1.7 to 1.8 |
+| And a few rows go to the leader, which stores them together; six groups at once on a segment, not three | 0.53 | 1.46 |
+
+The machine had bad spells, in which the same query took up to twice as long. Only tests that cannot fail, and that stand straight above the table, are applied.
+A row stays if any use of the table may want it. Tests of `window_start` alone are tried before a result is fetched, so today beside last week reads two
+results and not 673. The recipe for last week takes its bounds from a subquery, and still reads all 169.
+
+I had expected the parser to be the cost of the second row. It was a fifth: each result's 15 rows were an object, with a file on eight boxes.
+
+Every feeder's day now costs 21 MB on each segment, which is 0.85 s of air, and the job behind it only 0.16 s. The rows are stored so as to survive s faults, though they
+could be made again. The next step is to map a result on the box that parses it, and to store only the sums. That is not built.
 
 ## Rules that close off loops
 

@@ -4,7 +4,7 @@
     query_bench.py PROGRAM DIR
 
 The first run fills DIR with a day of readings and the main job's 96 results, and later runs use them again.
-Needs duckdb, curl and psql.
+Needs duckdb, curl, psql and 20 GB of disk.
 """
 
 import csv
@@ -123,6 +123,8 @@ def main() -> None:
         with duckdb.connect(ROOT / "twin.duckdb") as db:
             if is_new:
                 fill(db)
+            # A grid that has just started or been filled has work of its own.
+            time.sleep(30)
             measure(db)
     finally:
         xorcast("cluster", "down")
