@@ -273,7 +273,13 @@ impl<'a> Gatherer<'a> {
             self.wanted.bytes.min(SCHEDULED_TASK_BYTES_MAX) as f64 * part.len() as f64 / batches.len() as f64;
         let carrying = if Some(cell) == self.wanted.own_cell || self.wanted.is_large() { expected_bytes } else { 0.0 };
         let base = PATIENCE.max(PATIENCE_BEFORE_REBUILDING.mul_f64(shares.min(1.0)));
-        (base + self.stage.env.link.transfer_time(server, carrying as u64)) * (1 << tried.len().min(6))
+        // All spares rebuild at once, over one segment.
+        let lost = batches.all().filter(|&batch| batches.holders(batch) & self.wanted.usable[usize::from(cell)] == 0);
+        let lost = if irreplaceable == 0 { 0 } else { lost.count() as u64 };
+        let (link, lost_bytes) =
+            (&self.stage.env.link, self.stage.outline(cell).input_bytes * lost / batches.len() as u64);
+        let rebuilding = link.airtime(link.grid().segment_of(server), lost_bytes) * USUAL_TIMES_WAITED;
+        (base + rebuilding + link.transfer_time(server, carrying as u64)) * (1 << tried.len().min(6))
     }
 
     fn note_page(&self) {

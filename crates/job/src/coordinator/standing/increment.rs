@@ -80,7 +80,8 @@ impl Increment<'_> {
         let (mut ticks, mut number) = (interval(TICK), self.outlined.cells.len() as u32);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (new_bytes, past_bytes) = (self.outlined.input_bytes(), self.history.input_bytes());
-        let pings = !is_patient && !self.is_large(shares);
+        // A stand-in has no part in a wave, and would pull all of its rows.
+        let pings = !is_patient && !self.is_large(shares) && self.shuffle.is_none();
         loop {
             let keeps_pace = |node| if pings { link.keeps_pace(node) } else { link.is_up(node) };
             for attempt_at in attempts.begin(began.elapsed(), keeps_pace) {
@@ -139,17 +140,19 @@ impl Increment<'_> {
                 }
                 Some(Event::Ended(_, _, Err(failure @ Failure::Job(JobError::Query(_))))) => return Err(failure),
                 Some(Event::Ended(ended, _, Err(failure))) if attempts.is_open(ended.share) => {
-                    timeline.note(
-                        "task_failed",
-                        vec![ended.node],
-                        failure.clone().into_job_error(ended.node).to_string(),
-                    );
                     match failure {
                         // What this box could not get, a stand-in could not either.
                         Failure::Job(_) if self.outlined.cells[0].dealing == Dealing::Overheard => {
                             attempts.give_up(ended.share)
                         }
-                        _ => attempts.fail(ended),
+                        failure => {
+                            timeline.note(
+                                "task_failed",
+                                vec![ended.node],
+                                failure.into_job_error(ended.node).to_string(),
+                            );
+                            attempts.fail(ended);
+                        }
                     }
                 }
                 _ => {}
