@@ -138,9 +138,10 @@ The quarter grid hid what grows with the number of cells. Drawing each of the 16
 | With stand-ins from overheard rows, and the first savings of CPU | 1.64, 1.75 | 1.18, 1.03 | 3.12, 3.16 |
 | More savings of CPU; puts keep their holders | 1.52, 1.56 | 0.98, 0.97 | 2.80, 2.89 |
 | Late rows first; one multicast introduces the stage to a cell; a strike needs a neighbour's later answer | 1.75, 1.56 | 0.78, 0.85 | 2.80, 2.74 |
-RELOC
+| The leader moves to a quiet segment | 1.49, 1.66 | 0.80, 0.86 | 2.65, 2.89 |
 
-Each row is two windows. The leader was on another segment in each, which moves the pin by up to 0.2 s.
+Each row is two windows. The leader was on another segment in each, which moves the pin by up to 0.2 s. The move itself does not show in so few:
+the pin then waited for two slower machines. It took the busiest air after the close from 1.96 to 1.67 s, and that of the whole window from 27.9 to 24.6 s.
 
 **Late rows first.** Three of the four touched minutes get only late rows, 3% of the bytes, yet they are three quarters of the reduce. So an owner pulls twice: the slots that the history
 has already, and the rest. The first answers fit in a frame or two and are there after 0.11 s, so those minutes are reduced while the new one travels.

@@ -81,6 +81,9 @@ pub struct Args {
     /// Strike only boxes of the segment with the most input
     #[arg(long)]
     pub busiest: bool,
+    /// On the standing clock: strike only boxes with these names
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "busiest")]
+    pub among: Vec<String>,
     /// On the standing clock: make the leader one of the faulty boxes
     #[arg(long)]
     pub strike_leader: bool,

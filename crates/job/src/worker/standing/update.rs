@@ -78,6 +78,7 @@ async fn update(worker: &Arc<Shared>, stage: &Arc<StageState>, request: &Update,
         rows.iter_mut().for_each(|rows| rows.extend(new.clone()));
     }
     let has_past = began.elapsed();
+    let bytes: usize = slots::each(wanted).flat_map(|slot| rows[slot].iter().flatten()).map(|it| it.blob.len()).sum();
     let output = match request.reduce {
         Reduce::Touched { .. } => reduce_slots(worker, stage, &request.ranges, &rows, wanted).await?,
         Reduce::Whole => {
@@ -87,7 +88,7 @@ async fn update(worker: &Arc<Shared>, stage: &Arc<StageState>, request: &Update,
         }
         Reduce::Nothing => ShareOutput::TooLarge,
     };
-    tracing::debug!(standing.is_round, slots, ?has_new, ?has_past, took = ?began.elapsed(), traffic.rebuilt, "updated");
+    tracing::debug!(standing.is_round, slots, bytes, ?has_new, ?has_past, took = ?began.elapsed(), traffic.rebuilt, "updated");
     Ok(Part { rows, gathered: touched | lacking, updated: Updated { touched, output, traffic } })
 }
 

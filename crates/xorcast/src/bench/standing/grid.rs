@@ -150,7 +150,8 @@ impl<'a> Grid<'a> {
         let open_s = SET_UP_S - landing_s(args, files.max(3) - 1);
         let close = Close { unix_s: (self.meeting.met_unix_ms() as f64 / 1e3 + open_s).ceil() as i64 };
         let busiest = inputs.iter().max_by_key(|input| input.bytes).map(|input| input.segment);
-        let targets = faults::targets(&self.cluster, busiest.filter(|_| args.busiest));
+        let mut targets = faults::targets(&self.cluster, busiest.filter(|_| args.busiest));
+        targets.retain(|node| args.among.is_empty() || args.among.contains(node));
         ensure!(args.faults < targets.len(), "{} faults need more than {} boxes", args.faults, targets.len());
         Ok(Plan { name, close, targets, seed: args.seed_of_run(window) })
     }
