@@ -12,6 +12,8 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [Waves](waves.md) | Small whole shuffles, and pulls for whatever they miss, take the place of a mechanism for each fault |
 | [Latency and load](latency-and-load.md) | Load follows the formula to 3%. Starting at once and waiting for all boxes both lose |
 | [Idle air](idle-air.md) | Pulling during the map and cheap verdicts on stragglers help. Shrinking the last waves does not |
+| [Who is late](lateness.md) | One record and one rule in the link, with pings to the last few boxes, take half a second off a job with faults |
+| [Fixed durations](timers.md) | Every timer from the close to the commit, and why it is there |
 | [Sorting](sorting.md) | Storing large results during the shuffle starves it, so they wait for its end |
 | [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. CPU then limits, not airtime |
 | [CPU at the close](cpu-at-the-close.md) | Fresh pages cost ingest more than arithmetic. The reduce is bound by its work for each run, not for each row |
@@ -69,6 +71,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 
 | Entry | Finding |
 |---|---|
+| [Crates and state machines](structure.md) | The spool needed a crate under it, not a wide trait. A stage is decided without a clock or a socket |
 | [The memory budget](memory-budget.md) | Staying under 512 MiB took small indexes, one parse at a time, and caches that yield to the resident size |
 | [The allocator](allocator.md) | mimalloc saves no CPU in all, and holds about twice the memory of glibc |
 | [The local cluster](local-cluster.md) | It needs no daemon and no search for ports. Clients hedge in place of timing out |

@@ -52,7 +52,8 @@ On the standing clock, with one segment and 6e7 rows, from the close to the resu
 
 The leader used to look every 500 ms, and wait for ten long naps. It now naps all the time, and hands over after three. Neither run had a needless hand-over.
 But on a machine that also ran the fault matrix, the lead changed hands needlessly about four times in two and a half minutes: watching five voters for 180 ms does not always
-show that all are overloaded.
+show that all are overloaded. On a grid that is short of processors this was worse: each hand-over dropped the round that had caused the stall, and no
+round ever ended. So hand-overs now stop for five minutes after four short terms in a row.
 
 ## What keeps a rule of its own
 
