@@ -80,6 +80,8 @@ These runs had a quiet machine of 8 cores, and two segments, of which one had 16
 | Close to result, 2 faults on the segment | 1.86, 2.16, 2.13 s | 2.55, 2.10, 2.31, 2.14 s | |
 | The busiest box's writes for a window | 113.5 MB | 55.0 MB | 50.9 MB |
 | Largest box | 354 MiB | 461 MiB | |
+| An ordinary day with 4 faulty: the first result | 1.92, 1.77, 1.99 s | 2.11, 1.82, 1.81 s | |
+| Then the final one, from their return | 2.06, 2.31, 2.13 s | 2.12, 2.57, 2.34 s | |
 | A job after a power cut, or over an old window | 5.6 and 7.5 s | 17.6 and 17.7 s | 16 s |
 | That with 2 of the segment's boxes faulty | | 27.5 and 29.1 s | 17 s |
 | That with 12 | | 71 and 88 s | 24 s |
@@ -132,6 +134,8 @@ once, by box and in blocks of 32, with a column for each number that a window ad
 
 That is 2.6 bytes of snapshot for each file and window, or 0.6% of the rows' own bytes. The first version spent nearly all its time in the check for a namesake, which unpacked each of
 its 96 windows. A packed window now remembers hashes of its names.
+
+The ingest itself, on a quiet machine, then took 1.05 times the airtime and 1.12 times the flash.
 
 A rerun is a job over an old window, of about 18 s. On a tenth of the time all 96 get their turn in 4.7 hours (calculated). Faulty boxes make that longer: at 28 s it is 7.5 hours.
 

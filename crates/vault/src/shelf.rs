@@ -257,6 +257,14 @@ impl Shelf {
         Some(index)
     }
 
+    pub fn forget_indexes(&self) {
+        let state = &mut *self.state.lock();
+        for (id, _) in std::mem::take(&mut state.cached) {
+            state.entries.entry(id).and_modify(|entry| entry.index = None);
+        }
+        state.cached_chunks = 0;
+    }
+
     /// It blocks.
     pub fn reader(&self, id: ObjectId) -> Option<Reader> {
         self.disk.clone().reader(self.with_entry(id, |entry| entry.info)?.name()).ok()

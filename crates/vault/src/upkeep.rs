@@ -142,6 +142,8 @@ impl Vault {
         older_than: Duration,
         condemn: impl AsyncFnOnce(Vec<PackInfo>) -> Vec<ObjectId>,
     ) -> u64 {
+        // Or the cache would fill over weeks with outputs that were read once, and with the places of packs that are gone.
+        self.0.shelf.forget_indexes();
         let mut orphans = self.packs();
         orphans.retain(|pack| {
             let is_orphan = !is_referenced(pack);
