@@ -88,6 +88,9 @@ These runs had a quiet machine of 8 cores, and two segments, of which one had 16
 
 The last two rows miss their floors by far. A missing box's batches are rebuilt several times over, since tasks that grow impatient ask different boxes: 1.3 GB for 0.2. A cell should agree on one rebuilder for a batch.
 
+Three boxes of a segment that were away for three minutes caused no writes at all, where 0.3.0 wrote 40% of what was stored. Nine caused 24%, because the margin
+was then under half of s, and repair waits only two minutes for that.
+
 **Wrong guess: that the full grid's further 10 MB were spills.** 400 boxes with almost no rows wrote 2.6 MB each for a window, and the busiest 15.4. That is a voter's log:
 1.6 MB of entries, twice that in snapshots, and a page for each fsync.
 
