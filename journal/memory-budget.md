@@ -116,6 +116,7 @@ count against the caches.
 | Marks of 87% and 78%, 160 MiB of scratch, 12 faults on the segment | 3 | 455 | 12, of which 2 dropped idle copies | 306 to 419 |
 | Marks of 90% and 84%, 192 MiB of scratch, the program's pages too, 2 faults | 4 | 461 | 1 | 289 |
 | That with 12 faults on the segment, and four threads a box | 2 | 465 | Over 40 | 266 to 352 |
+| One thread and 2 faults, with 2.4 times the rows | 1 | 472 | 237 | Up to 402 |
 | One thread and 2 faults, with a limit of 352 MiB | 2 | 328 | 53 | Up to 246 |
 
 A trim took 10 to 35 ms with one thread. With 200 threads on 8 cores it took 20 to 300 ms, and once 1.7 s. At 352 MiB the limit held, and the price was time and

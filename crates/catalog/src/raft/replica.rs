@@ -10,7 +10,7 @@ use xorcast_model::wire;
 use super::SnapshotMeta;
 use crate::state::Verdict;
 use crate::state::v1::StoredState;
-use crate::{Applied, Command, State, Submission, v1};
+use crate::{Applied, Command, ScheduleChange, State, Submission, v1};
 
 /// Older snapshots start with 0 or 1, so neither program takes the other's for its own.
 const VERSION_3: [u8; 2] = [0xff, 3];
@@ -53,18 +53,24 @@ impl Replica {
             }
             Command::Intake { intake, .. } if intake.is_idempotent() => return self.state.apply(command),
             Command::Submit(Submission { id, .. }) | Command::SubmitV1(v1::Submission { id, .. }) => Some(id.clone()),
+            Command::Schedules(ScheduleChange::Submit { submission, .. }) => Some(submission.id.clone()),
             Command::Commit { job, .. } | Command::Fail { job, .. } | Command::Cancel { job, .. } => Some(job.clone()),
             _ => None,
         };
         if !self.verdicts.contains_key(&id) {
             let verdict = self.state.apply(command);
-            self.verdicts.insert(id, verdict.map(|it| if job.is_some() { Applied::Changed } else { it }));
+            self.verdicts.insert(
+                id,
+                verdict.map(|it| if matches!(it, Applied::Job(_)) && job.is_some() { Applied::Changed } else { it }),
+            );
             self.verdict_order.push_back(id);
         }
         let verdict = self.verdicts[&id].clone();
         if self.verdict_order.len() > REMEMBERED_PROPOSALS_MAX {
             self.verdict_order.pop_front().and_then(|oldest| self.verdicts.remove(&oldest));
         }
-        verdict.map(|it| job.and_then(|id| self.state.job(&id)).map_or(it, |job| Applied::Job(Box::new(job))))
+        // A job is looked up again, so that thousands are not kept twice.
+        let job = job.filter(|_| verdict == Ok(Applied::Changed)).and_then(|id| self.state.job(&id));
+        verdict.map(|it| job.map_or(it, |job| Applied::Job(Box::new(job))))
     }
 }
