@@ -7,6 +7,7 @@ use futures::future::join_all;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use xorcast_catalog::Role;
 use xorcast_model::{NodeId, Window};
 
 use super::Service;
@@ -69,10 +70,15 @@ impl Service<'_> {
     /// So that it cannot say whether it has a folder.
     pub(super) async fn keep_a_box_off_at_first(&self) {
         let world = self.world;
-        if world.scenario.s() > 0 && world.scenario.regime != Regime::Amnesia && world.chance(0.1) {
-            let victim = [world.any_box()];
+        if world.scenario.s() > 0 && world.scenario.regime != Regime::Amnesia && world.chance(0.15) {
+            let victim = [world.pick(&Vec::from_iter(&self.plot.collectors)).source.node];
             nemesis::inflict(world, Fault::Crash, &victim, false, &Images::new());
-            sleep_until(self.plot.close(self.plot.windows[0]) + world.up_to(self.plot.window_length())).await;
+            sleep_until(
+                self.plot.close(self.plot.windows[0])
+                    + world.up_to(self.plot.window_length())
+                    + self.plot.window_length() * world.pick(&[0, 1]),
+            )
+            .await;
             nemesis::relieve(world, Fault::Crash, &victim).await;
         }
     }
@@ -123,6 +129,9 @@ impl Service<'_> {
         if self.world.chance(0.5) {
             self.some_time().await;
         }
+        // Only the leader's clock could expire anything.
+        let leader = self.world.with_role(Role::Leader).pop().filter(|_| self.world.chance(0.5));
+        let node = leader.unwrap_or(node);
         let error_ms = self.world.pick(&[-1, 1]) * self.world.pick(&[10 * MINUTE_MS, 3 * DAY_MS, 800 * DAY_MS]);
         self.note(format_args!("the clock of {node} jumps by {} s", error_ms / 1000));
         self.world.history.count("fault: WildClock");
@@ -144,7 +153,7 @@ impl Service<'_> {
             join_all(struck.iter().map(|node| nemesis::relieve(world, Fault::Crash, std::slice::from_ref(node)))).await;
         } else {
             // They might now outvote the sane ones.
-            self.plot.wild_clocks.iter().for_each(|node| world.premises[node].set_clock_error(0));
+            world.premises.values().for_each(|premises| premises.set_clock_error(0));
         }
         script::recover_from_outage(world).await;
         dead
