@@ -89,7 +89,9 @@ fn apply(commands: impl Iterator<Item = Command>) -> State {
             let input = contents(state, &job.id);
             let pinned = contents(&before, &job.id);
             assert!(
-                input == pinned || input.is_none() && (!now.is_running() || replaces),
+                input == pinned
+                    || input.is_none() && !now.is_running()
+                    || replaces && input.is_none() != pinned.is_none(),
                 "{command:?}: {pinned:?} became {input:?}"
             );
         }

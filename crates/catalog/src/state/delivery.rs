@@ -124,10 +124,11 @@ impl State {
         if !ascends || parts.iter().any(|(_, file)| (file.node, file.content) != (source.node, delivery.blake3)) {
             return Err(Refusal::Invalid("the parts of a delivery must be of one file, in order".into()));
         }
+        // A file that 0.3.0 listed is under its BLAKE3, even if a receipt has named its SHA-256 since.
         let known = data
             .ledger
             .of(source.node)
-            .and_then(|ledger| ledger.content(delivery.sha256).or(ledger.content(delivery.blake3)));
+            .and_then(|ledger| ledger.content(delivery.blake3).or(ledger.content(delivery.sha256)));
         let is_withdrawn = known.as_ref().is_some_and(|content| content.progress == Progress::Withdrawn);
         if is_withdrawn && source.name != Source::INGEST {
             return Err(Refusal::Withdrawn);
@@ -141,7 +142,8 @@ impl State {
             }
             let listed = data.file(*window, file.node, &file.name);
             // A listing that the ledger does not know as this file's would be overwritten, under the jobs that pinned it.
-            let is_known = known.as_ref().is_some_and(|content| content.windows.contains(window));
+            let is_known =
+                known.as_ref().is_some_and(|content| content.windows.contains(window) && content.is_listed_as(file));
             if listed.is_some_and(|listed| listed.content != file.content || !is_known) {
                 return Err(Refusal::FileDiffers { node: file.node, window: *window, name: file.name.clone() });
             }

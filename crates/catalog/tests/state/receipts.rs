@@ -302,3 +302,12 @@ fn a_file_that_an_earlier_release_listed_counts_once_and_can_be_named_when_it_co
     assert!(lacks_after(&mut state, receipt(WINDOW, &[1])).contains("a file that no receipt names"));
     assert_eq!((lacks_after(&mut state, spool(1, &[WINDOW, NEXT])), rows(&state)), (String::new(), vec![5, 5]));
 }
+
+#[test]
+fn a_file_that_the_last_release_listed_can_be_pushed_again_after_its_receipt() {
+    let mut state = after([Command::AddFile { table: TABLE.into(), window: WINDOW, file: file(0, 1), unix_ms: 0 }]);
+    let files = vec![(Digest::of(&file(0, 1).content.0), "1.csv".into())];
+    let receipt = Intake::Receipt { source: Source::new(BOX, Source::INGEST), window: WINDOW, window_s: 900, files };
+    assert!(lacks_after(&mut state, intake(receipt)).contains("has not delivered"));
+    assert_eq!((lacks_after(&mut state, add(file(0, 1))), rows(&state)), (String::new(), vec![5]));
+}
