@@ -26,11 +26,14 @@ all rows sorted. Patching was not built. Reducing again costs the busiest segmen
 
 **Rows for the own cell: coded in rounds, overheard at the close.** A coded increment of one minute's files took 1.0 to 1.1 s on the quarter grid. The same
 files, overheard, took 0.63 s. Overhearing costs every box a map of its whole segment's input, about 1 CPU-second for each minute of a segment. Coded rounds
-take 3.2 s of the busiest segment's 22 s of airtime in a window. `always_overhears` would save that. It is tested, but was not timed at full size.
+take 3.2 s of the busiest segment's 22 s of airtime in a window. With `always_overhears` the quarter grid's busiest segment took 17.9 s a window in place of 21.0, all
+boxes a tenth less CPU, and the close the same time: 2.12 and 2.19 s against 2.10 and 2.20. So on this workload it is the better design. Coded rounds stay the default because they work whatever the
+query and the files, and because they are what rebuilds lost state, which so gets used every minute.
 
-**A late owner gets a stand-in, not a twin.** Two owners from the start would double the reduce, on machines whose processors are already the limit. It was not built.
+**A late owner gets a stand-in, not a twin.** Two owners from the start double the reduce, on machines whose processors are already the limit. Commit 06a1dd0 has it.
+On the quarter grid with 12 faults, the shares took 0.85 and 1.06 s against 0.60 and 0.61, and the busiest segment 15.0 CPU-seconds against 11.6. With a processor for each box the gap would be smaller.
 
-**Other segments' rows are pulled.** Pushing them, merged for each pair of cells, was not built. Pulls take 0.2 to 0.35 s on the full grid, so it is the next thing to try.
+**Other segments' rows are pulled.** Pushing them, merged for each pair of cells, was not built. [Below](#the-full-grids-last-second) is why.
 
 ## Following the bottleneck
 
@@ -148,5 +151,18 @@ has already, and the rest. The first answers fit in a frame or two and are there
 
 **Pushing other segments' rows before the pin** would use the 0.3 to 0.7 s for which most segments are idle by then. But the result waits for the busiest segment, whose air is full until the pin.
 There the same 0.25 s would only move ahead of it, and it is now hidden behind the reduce. So it was calculated, and not built.
+
+## Files that the design had not met
+
+An outside comparison with one-off jobs, on one segment of 25 boxes with 1e8 rows, found three cliffs.
+
+- **Overhearing is cheap only if the map passes runs on as they are.** That was judged from the plan. But it depends on the file too: in a backlog with a few rows of each minute,
+  a run's head does not settle its minute. Every box then decoded every file, 200 CPU-seconds in all, and the window took 26 s against 8.5 as a one-off job. A box now asks the engine
+  first, and decodes at most 1 MiB between two rounds. Beyond that the job takes a coded wave. That gave 11 to 13 s against 9 to 11.
+- **Busy is not slow.** In that wave every owner was short of processor, and 57 stand-ins were asked, each of which pulled its rows without XOR. Pings now ask for a stand-in only where it is cheap.
+- **A provisional job can cost the final one time.** One stall of 60 ms made a box slow, and if it was the last to deliver, the grace ended. On busy machines that cost a second in 4 of 16 windows.
+  A box must now straggle twice, 0.3 s apart, with no file delivered between.
+
+With 2,000 boxes on too few processors, every leader stalled under its first round and handed over, 30 times in 140 s, so no round ever ended. Hand-overs now stop after five in half a minute.
 
 ## What is left

@@ -2,7 +2,7 @@
 //!
 //! All of this is guesswork. It decides when a job starts, and never what its result is called.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_model::{NodeId, Window};
@@ -53,8 +53,8 @@ impl Flow {
 #[derive(Default)]
 pub(crate) struct Arrivals {
     flows: BTreeMap<(String, Window), Flow>,
-    /// Each ends once its box is found slow.
-    watches: BTreeMap<NodeId, AbortOnDropHandle<()>>,
+    /// Each ends once its box is found slow, and has the files that the box owed when it began.
+    watches: BTreeMap<NodeId, (u32, AbortOnDropHandle<()>)>,
 }
 
 impl Arrivals {
@@ -68,10 +68,13 @@ impl Arrivals {
         }
         // Only the last few are watched. Pinging hundreds would take the air that their files need.
         let few = awaited.iter().filter(|it| it.boxes.len() <= 2 * faults_max);
-        let watched: BTreeSet<_> = few.flat_map(|it| it.boxes.keys().copied()).collect();
-        self.watches.retain(|node, _| watched.contains(node));
-        for node in watched {
-            let watch = || AbortOnDropHandle::new(tokio::spawn(link.keeps_straggling(node)));
+        let watched: BTreeMap<_, _> = few.flat_map(|it| it.boxes.clone()).collect();
+        // A box that was only busy is judged anew when it has delivered a file, or when the verdict is old.
+        self.watches.retain(|&node, (owed, watch)| {
+            watched.get(&node).is_some_and(|files| files >= owed) && !(watch.is_finished() && link.keeps_pace(node))
+        });
+        for (node, files) in watched {
+            let watch = || (files, AbortOnDropHandle::new(tokio::spawn(link.keeps_straggling(node))));
             self.watches.entry(node).or_insert_with(watch);
         }
     }
@@ -82,7 +85,7 @@ impl Arrivals {
     }
 
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.watches.get(&node).is_some_and(AbortOnDropHandle::is_finished)
+        self.watches.get(&node).is_some_and(|(_, watch)| watch.is_finished())
     }
 }
 

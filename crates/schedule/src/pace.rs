@@ -118,7 +118,7 @@ mod tests {
         let mut pace = Pace::default();
         pace.note(&outlook(10), 800_000, Duration::from_secs(4), Some(false));
         pace.note(&outlook(12), 886_000, Duration::from_secs(6), Some(false));
-        assert_eq!([892_000, 893_000, 898_000].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
+        assert_eq!([892_000, 893_000, 899_600].map(|now| pace.is_due(&outlook(13), now)), [false, true, false]);
     }
 
     #[test]
