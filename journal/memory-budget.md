@@ -122,6 +122,9 @@ count against the caches.
 A trim took 10 to 35 ms with one thread. With 200 threads on 8 cores it took 20 to 300 ms, and once 1.7 s. At 352 MiB the limit held, and the price was time and
 writes: 2.8 and 11 s, and up to 157 MB. A job that rebuilt 1.4 GB from shards peaked at 376 MiB.
 
+With copies in memory, the close then took 2.13 s against 2.00 (medians of nine), and a tenth more CPU. The likely cause is a trim shortly before it, after which the parser and the reduce
+fault their pages in again. So the program's pages now go first, and the heap is trimmed only if that is not enough. What that gains was not measured by itself.
+
 Reading `/proc/self/status` a hundred times a second was a twentieth of a full segment's CPU at the close, trims included. The watcher now keeps `statm` open.
 
 **Not measured:** a voter with a day's state, which is 104 MB, on the busiest segment. By the last column it should still fit, without much room. Its caches would yield.

@@ -51,8 +51,12 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
     let statm = Statm(File::open("/proc/self/statm")?);
     let watch = move || {
         let resident = || statm.resident_bytes().unwrap_or(0);
+        // The cheaper step comes first, and often makes room enough: a page of the heap that comes back must be cleared.
         let after_trim = || {
-            trim();
+            unmap_program();
+            if resident() > low {
+                trim();
+            }
             resident()
         };
         let (mut least, mut relieved_at) = (0, Instant::now());
@@ -98,6 +102,10 @@ fn trim() {
     unsafe {
         libc::malloc_trim(0);
     }
+}
+
+#[allow(unsafe_code)]
+fn unmap_program() {
     // SAFETY: the callback takes no data.
     unsafe { libc::dl_iterate_phdr(Some(unmap_program_pages), std::ptr::null_mut()) };
 }
