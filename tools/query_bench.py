@@ -65,7 +65,7 @@ def fill(db: duckdb.DuckDBPyConnection) -> None:
             draft.rename(spool / file)
             draft.write_text(receipt)
             draft.rename(spool / f"{name_of(window)}.receipt")
-    while any(CLUSTER.glob("spool/*/readings/[!.]*")):
+    while any(path.is_file() for path in CLUSTER.glob("spool/**/*")):
         time.sleep(1)
     xorcast("schedule", "set", "--name", "load", "--sql", EXAMPLES / "feeder_load.sql", "--from", name_of(windows[0]))
     for window in windows:
