@@ -111,6 +111,37 @@ with `tools/cables.py`. "Now" also has the changes to the log that were made in 
 | A box loses 30% each way | Not named in 40 s | Named by `status` and `doctor` in 14 s |
 | A tunnel of 1,400 bytes | No result in 40 s | The right result, and `doctor` gives the MTU |
 
+## 400 spools that start together
+
+Each of 16 x 25 boxes gets a file of 100 rows and its receipt at one moment, on one virtual machine of 8 cores. That is too few for 400 boxes, and its
+load reached 800. One run each, and a job over the window then gave the right sum.
+
+| Share | The grid starts | Every spool is empty | Changes of leader |
+|---|---|---|---|
+| 10 Mbit/s | 4 s | 19 s | 3 |
+| 5 Mbit/s | 5 s | 17 s | 2 |
+| 2 Mbit/s | 10 s | 39 s | 0 |
+| 1 Mbit/s | 21 s | 105 s | 1 |
+
+I take the changes of leader at 5 and 10 Mbit/s for a lack of processors, but have not shown that. An earlier build had none at those shares.
+On 2 x 25 boxes of the same machine, none of 50 ingests at once failed, and the leader stayed. They took 31 s for 10.4 MB as stored at 2 Mbit/s, and 10 to 20 s for
+20.8 MB at 20 Mbit/s with 35% loss, in three runs each.
+
+At 1 Mbit/s the spools at first never emptied. The simulator had missed that, because its spools waited for their table, and their retries were already spread out.
+It now also starts them together. Each row below adds to those above it.
+
+| Change | Simulated seeds that end in time | Real processes, in 300 s |
+|---|---|---|
+| None | | Stuck after 30 s, with the leader's segment full. Requests gave up after 10 s in its queue, and joined it again |
+| A request's deadline stretches with the log's pace | 0 of 1 | Stuck, with four changes of leader |
+| So do the log's other waits, such as that before a voter is replaced | 3 of 4, twice | Stuck in both runs, with five |
+| The leader calls the roll less often on a thin link | 6 of 8 | |
+| **Calls to 65 boxes or more go behind other control traffic, and copies are confirmed 32 boxes at a time** | 8 of 8, in 59 to 81 s | Empty in all three runs |
+
+I first blamed the polls of 400 waiting callers. But in the seeds that stuck, the leader's segment was three quarters idle. Counting calls by service showed
+that the leader sent about 100 frames a second, and that its heartbeats waited in one queue behind its calls to every box: for copies, for spool folders
+and for the time. A read needs a round of heartbeats, so none was answered. The voters then elected another box, which began with the same calls.
+
 ## The tail of short calls
 
 A step of a job ends with the slowest of 25 or 400 calls, so at 1% loss nearly every step waited for a timer. The table has the milliseconds for one box to
