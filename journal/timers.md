@@ -2,8 +2,8 @@
 
 **There are 98, from the close to the commit.** Of these, 14 are intervals at which something is looked at. Nearly all the rest concern something that has failed or is late,
 so a window without faults spends very few. 0.3.0 had about 40 in its jobs, pulls and puts alone, and those three now have 46: the count has
-not fallen, because the standing path and the pings brought their own. What has changed is that most are now floors or graces on top of a measured time,
-and that [pings](lateness.md) usually end a wait before its timer does.
+not fallen, because the standing path and the pings brought their own. What has changed is that over half of the 46 are floors or graces on top of a measured time,
+and that [pings](lateness.md) can end a wait before its timer does.
 
 Counted is each constant or literal duration that the path can wait for, or that bounds such a wait, in the standing job and in the one-off job that it falls back to.
 Left out are rounds and reruns, upkeep, leases, the first start, and the link's own polls and roll calls, which find a box down in 0.6 s ([the network](../docs/network.md#health)).
