@@ -1,7 +1,7 @@
 # The CPU between a window's close and its result
 
 **Chosen:** vector code that is picked at run time, packed columns for sorting, and a map that does less for each run. One
-segment of 25 boxes on 8 cores went from 18.8 CPU-seconds and 2.7 s to 12.9 and 1.9 s. The aim was half the CPU, and was missed.
+segment of 25 boxes on 8 cores went from 18.8 CPU-seconds and 2.7 s to about 13 and 2.0 s. The aim was half the CPU, and was missed.
 
 ## The problem
 
@@ -19,6 +19,9 @@ CPU-seconds. There were no faults, and the rounds' protocol also changed between
 | After the pin: the rest | 1.0 | 0.7 |
 | Seconds to the pin | 2.08, 1.92 | 1.47, 1.38 |
 | Seconds to the result | 2.81, 2.56 | 1.97, 1.90 |
+
+The last build, without the profiler, took 2.08, 2.03 and 1.90 s, and 13.6 CPU-seconds at the median. The machine's own speed drifted by more than
+the difference from the second column.
 
 The air now sets the time to the pin: it is busy from 0.1 s on, and the cores are partly idle from 1 s on. So CPU that is saved
 before the pin no longer saves time, and all that is saved after it does.
@@ -54,8 +57,8 @@ rendering names and weighing had taken about 0.5 CPU-seconds at the close. Bodie
 **Run-time choice, not a build for one processor.** Boxes differ, and one program must run on all. `fearless_simd` gives both
 the choice and portable vectors without unsafe code. Most loops are plain Rust that it compiles once for each unit. Its NEON code has not been timed.
 
-**Ingest against 0.3.0.** `reference` counted 22.8 million rows of CSV on one core of a machine that ran nothing else, five times in turn. 0.3.0 took 8.9, 8.6,
-8.0, 7.7 and 6.6 CPU-seconds, and this 3.8, 4.1, 3.5, 2.7 and 2.7.
+**Ingest against 0.3.0.** `reference` counted 22.8 million rows of CSV on one core of a machine that ran nothing else, five times in turn. 0.3.0 took 9.4, 9.1,
+9.3, 8.4 and 9.3 CPU-seconds, and the last build 4.4, 4.1, 3.9, 4.3 and 4.1.
 
 ## What did not help
 
@@ -95,6 +98,9 @@ version 2 have [short forms](../docs/formats.md#short-forms) for the usual ones.
 | Short forms | 2.319 | 3.330 | 4.050 | 1.49 |
 | The choice of mode counts what the short form saves | 2.318 | 3.306 | 4.016 | 1.48 |
 | Times take steps of one wherever most do | 2.316 | 3.284 | 4.013 | 1.47 |
+
+On one segment the broadcasts then took 1.50 times the airtime, down from 1.60. A whole window with its rounds took 1.62 times, and flash still 1.71 times,
+so **both aims of 1.5 are missed**. The reduce takes about 145 ns a row on such runs, against 60, and there joining a meter's runs between rounds would pay.
 
 Decoding takes the same time. Rows without a clock stay in version 1, so that a lost lookup table, loaded again, still gives the objects that the log lists.
 One that has series and a time column, and was stored by 0.3.0, does not, and must be loaded as a new version.

@@ -20,7 +20,7 @@ bits of a token are already the minute. So a box reduces each touched minute of 
 for nearly every feeder, since late rows reach three minutes back. Finer results would save under 1% of the rows (595 of 600 groups).
 
 **Reduce again, not patch.** The main job has exact percentiles and a first-row rule, which a partial state cannot patch without keeping
-all rows sorted. Patching was not built. Reducing again costs the busiest segment about 3.5 CPU-seconds, and patching could save three quarters of that.
+all rows sorted. Patching was not built, and [later work on the CPU](cpu-at-the-close.md#not-built) says why. Reducing again costs the busiest segment about 3.5 CPU-seconds, and patching could save three quarters of that.
 
 **Proof of absence.** A slot's result stands only if every batch of the new input was asked, and had no row for it. The census is lossy and is never used for this.
 
