@@ -386,7 +386,7 @@ It did not hold for a neighbour of the first, where the files were still in the 
 |---|---|
 | A further receipt omits files that were lost | It breaks the contract, by which a receipt names every file of its window. But "receipts add up" invites it, so the manual must keep saying so in bold |
 | A collector is installed while its box is down | Within the rule that a box counts until it says that it has no folder. The grid could tell that it does not know, by counting every box that is down. So this is a choice between two promises, and not an impossibility |
-| Plain CSV is cut in its last cell, and pushed | No reader can know, and with a receipt it cannot happen. Without one the result is wrong and the command says nothing. Only `require_line_end`, which is off by default, refuses it |
+| Plain CSV is cut in its last cell, and pushed | No reader can know, and a receipt from the whole file catches it. Without one the result is wrong and the command says nothing. Only `require_line_end`, which is off by default, refuses it |
 
 ### A review of the simulator's oracle
 
