@@ -1,0 +1,166 @@
+//! The messages of rounds, and of jobs that build on them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xorcast_model::engine::{Slots, StageId, TokenRange};
+use xorcast_model::{Digest, NodeId};
+
+use super::{StageRef, TaskOutput, TaskTraffic, WaveId};
+
+/// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandingSpec {
+    /// The same for all its rounds and jobs.
+    pub key: Digest,
+    pub generation: u32,
+    /// Otherwise all tokens count as slot 0.
+    pub has_slots: bool,
+    pub is_round: bool,
+    /// In a stage of new files only: the stage of all that came before. Unless that is a lender's, only it
+    /// has the query and the side inputs.
+    pub history: Option<Digest>,
+    /// In the stage of a history: the inputs whose further files are to be mapped as they are overheard.
+    pub topics: Vec<(u16, Digest)>,
+    /// Also there: for each layer, the slots outside which it has no rows.
+    pub layer_slots: Vec<Slots>,
+}
+
+impl StandingSpec {
+    pub fn slots(&self) -> Slots {
+        if self.has_slots { Slots::MAX } else { 1 }
+    }
+}
+
+/// Asks a box to keep what the coordinator knows of a standing stage, in case it is lost.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub label: CheckpointLabel,
+    pub content: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointLabel {
+    /// The series and the stage.
+    pub id: (Digest, StageId),
+    /// As in its [`StandingSpec`].
+    pub key: Digest,
+    pub generation: u32,
+    /// Of the content.
+    pub digest: Digest,
+}
+
+/// The caller now coordinates all standing stages, and asks which checkpoints a box has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOver;
+
+/// By the key of its standing stage.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchCheckpoint(pub Digest);
+
+/// Asks a member for its whole cell's rows of some layers of a history, as far as it has kept what it overheard.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PullOverheard {
+    pub stage: StageRef,
+    pub cell: u16,
+    pub ranges: Vec<TokenRange>,
+    pub slots: Slots,
+    pub layers: Vec<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct OverheardRows {
+    /// Sealed.
+    pub stream: Bytes,
+    /// It has no row of these, and every row of the others.
+    pub lacking_layers: Vec<u32>,
+}
+
+/// A task of a round whose box has kept its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Founded {
+    pub owner: NodeId,
+    pub id: WaveId,
+    pub ranges: Vec<TokenRange>,
+    pub bytes: u64,
+    /// It has no rows in the others.
+    pub touched: Slots,
+    pub output: ShareOutput,
+}
+
+/// Asks a member to multicast [`Introduce`] in its cell. It answers without waiting for the others.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IntroduceToCell(pub Introduce);
+
+/// Spares a member asking the coordinator for a stage's spec, and for its own cell's manifest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Introduce {
+    pub coordinator: NodeId,
+    pub spec: Bytes,
+    pub cell: u16,
+    pub manifest: Bytes,
+}
+
+/// Asks a box to bring a share of the tokens up to date with a stage of new files.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub stage: StageRef,
+    /// What the box keeps afterwards goes by this.
+    pub id: WaveId,
+    /// The wave that has brought it its own cell's rows. It is over.
+    pub wave: Option<WaveId>,
+    pub ranges: Vec<TokenRange>,
+    /// Its earlier tasks, which together have exactly these tokens' history.
+    pub follows: Vec<WaveId>,
+    /// No task will follow one that is older.
+    pub oldest_generation: u32,
+    pub reduce: Reduce,
+    /// These have few new rows and much to reduce, so that is done while the rows of the others travel.
+    pub early_slots: Slots,
+    /// Estimates.
+    pub new_bytes: u64,
+    pub past_bytes: u64,
+    pub maps_once: bool,
+    pub stragglers: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Reduce {
+    /// Each slot that has new rows, and these.
+    Touched {
+        and: Slots,
+    },
+    /// All slots at once, as an ordinary task does.
+    Whole,
+    Nothing,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Updated {
+    /// The new files have no rows of its tokens in the others.
+    pub touched: Slots,
+    pub output: ShareOutput,
+    pub traffic: TaskTraffic,
+}
+
+impl Updated {
+    /// With that of other slots of the same share.
+    pub fn and(self, other: Self) -> Self {
+        let output = match (self.output, other.output) {
+            (ShareOutput::BySlot(ours), ShareOutput::BySlot(theirs)) => ShareOutput::BySlot([ours, theirs].concat()),
+            (ShareOutput::TooLarge, _) | (_, ShareOutput::TooLarge) => ShareOutput::TooLarge,
+            _ => ShareOutput::Unknown,
+        };
+        Self { touched: self.touched | other.touched, output, traffic: self.traffic + other.traffic }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShareOutput {
+    /// The chunks of each slot that was reduced. The other slots have no new rows.
+    BySlot(Vec<(u8, Vec<Bytes>)>),
+    Whole(Box<TaskOutput>),
+    /// Too large for the coordinator to keep.
+    TooLarge,
+    /// The reduce failed on the input so far.
+    Unknown,
+}
