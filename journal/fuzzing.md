@@ -62,3 +62,34 @@ after the recovery vanished when one of them next led.
 
 After the fixes, 12,000 garbled scripts of `job` and 14,000 of `raft` passed. So did 16,000 and 14,000 without garbling, before
 and after. Boxes still trust each other: one that has the key and lies can spoil a result or the log.
+
+## The decoders of 0.4.0
+
+Five targets are new, and `log` and `pack` have seeds for the new commands, lean packs and excerpts. It took about twelve core-hours on virtual
+machines, with overflow checks on. Lines covered were not measured this time.
+
+| Target | Millions of inputs | Since its last fix |
+|---|---|---|
+| `receipt` | 6.6 | All |
+| `notes` | 6.7 | 6.7 |
+| `log` | 0.7 | 0.47 |
+| `pack` | 7.0 | All |
+| `lookup` | 0.24 | All |
+| `postgres` | 3.3 | 2.6 |
+| `file`, `chunk`, `stream`, `rows`, `link` | 1.3, 1.2, 1.9, 0.1, 0.09 | All |
+| `rounds`, `job`, `raft`: unguided scripts, half of them garbled, without overflow checks | 0.032, 0.043, 0.023 | `job`: 0.027 |
+
+| Target | Finding | Harm | Now |
+|---|---|---|---|
+| `receipt` | Lines that end in CR were one line, so only the first file was waited for | A short final, if another of its files was lost | They are lines |
+| `postgres` | The tokenizer reads the inside of `/*! */` as SQL, with places that are not its own. A parameter was spliced into a quoted string | A value became SQL, in a statement that has such a hint | Any hint is refused |
+| `log` | A delivery with a new SHA-256, but a listed name and BLAKE3, overwrote a pinned listing | None without a box that hashes wrongly | Refused |
+| `notes` | A snapshot of 0.3.0 with a right digest and a garbled window panicked | None unless damage passes the digest | An error |
+| `job` | A garbled count of a million chunks made a box take 874 MB | As for the counts above | Bounded |
+| `log` | A remainder by a window length of 0. By reading, it is the read `windows_needed`; no trace was taken | None: that length comes from a table's definition, which refuses 0 | Not mended |
+
+The first mend of the overwritten listing was itself wrong. It looked the file up by its SHA-256, and so would have refused a file that 0.3.0 had listed, if its
+receipt came first. The next run's finding led us to read it again.
+
+Two alarms were the target's own. A command that names 65,536 boxes rightly takes memory for each. And a lost file that is stored again in other
+bytes rightly fails a job that had pinned it.

@@ -108,6 +108,9 @@ Two of those rules had never been exercised at all. No toy query could fail on s
 even number of rows. And no toy output was long enough for a revision to reuse a part. With long outputs the last bug still passed 240 seeds, so the
 plot now takes a pack from a running box just before a correction.
 
+All 50 planted bugs were then run, and each was caught. `own-clock-expires` and `silent-box-not-counted` passed 240 seeds until half of the wild clocks went to
+the leader, and the first absence to a box with a collector: 1 of 80 and 1 of 120. `log-terms-not-skipped` still takes 1,000 seeds.
+
 Blows had been aimed at rounds by guessing when one was due, 73 times in 200 seeds. In a fifth of the seeds the enemy now hears each round's first
 call, and strikes within 50 ms: 408 rounds in 200 seeds, and 47 more in which the regime left no box to strike. Every committed output is read
 and compared, but for those that more than s lost disks took first.
