@@ -141,6 +141,26 @@ A first result lacked about 9 boxes, and said so. It lacked 252 after the first 
 What rises is [the records of results](#what-grows), and bounded tables that refill after the power cuts. The mean
 box's resident heap, which includes what the allocator keeps for later, went from 12 to 14 MB over the afternoon and had not stopped.
 
+## Days with standing schedules
+
+These ran on virtual machines of 8 cores, each with 100 boxes. Windows took 12 s and had three files a box, so that rounds ran. The retention was 20 windows, frames were lost at 1%, and all
+five events fell. The power cut killed every box, but kept unsynced writes.
+
+**The first failed** (400 boxes, d62d627). All 517 results were right, but five minutes after the day's end 33 of its 96 windows had no final result. With a dozen boxes always away, a window is often
+two windows old when its last box delivers. Its final result then counted as a rerun, and waited for the reruns' tenth of the time. Expiry rightly waited too, so a voter's allocated floor rose by 10 MB
+over the afternoon, and every disk by 0.55 MB. A window's first final result no longer waits for the share (4899536). With real windows it would have taken a long outage to meet this.
+
+The report had a fault of its own. Every box now has a witness file in the log's folder, so all counted as voters, and the median voter was a box that does not vote. It hid the 10 MB. A voter is now
+a box with a snapshot.
+
+**The second just failed** (100 boxes and 8 faulty, 4899536). All 481 results were right, and all 96 windows became final, the slowest after 52 s. But the allocated floor rose by 0.13 MB where 0.1 is allowed, and on
+voters by 1.10 against 1.02. Sampled heap profiles of 16 boxes, and reading, found two tables that had a bound but filled for too long:
+
+| What | Bound | Change |
+|---|---|---|
+| The verdicts of scheduled submissions held the whole job: about 2.5 kB a result on a voter, and in each snapshot | 4,096 proposals | The job is looked up again, as for other submissions |
+| The cache of packs' indexes kept outputs that were read once, and the places of packs that were gone | 12 MB | Each sweep empties it |
+
 ## Tried and dropped
 
 - **Auditing only the box that came back.** Each restart makes all 25 keepers of its objects read their packs' headers. Asking
