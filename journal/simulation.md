@@ -131,3 +131,18 @@ At 63415d5, on four machines of 8 cores. All 10,000 seeds of the plain simulatio
 In seed 23050 the operator stops a table's only source. One window then never becomes final, and says that the table has no source. That is a result that is withheld,
 not a wrong one. The rule is right, since nobody vouches for such a table, and the check was at fault. It now wants a provisional result of all the rows
 there, and only if the operator has tried to stop every collector. One seed in twenty ends by retiring all sources, and `sourceless-is-final` is caught by 2 of 40.
+
+## Ten thousand more, with every round struck
+
+At afb6d6c, seeds 100,000 to 109,999, on four machines of 8 cores. All 10,000 plain seeds passed, with 43,614 committed jobs. In service 130,526 outputs
+were compared and 18,703 rounds struck, and no output differed. **Six seeds failed, and none of them is mended.** Their causes were read from the
+events, and not confirmed by a change.
+
+| Seeds | What the check says | What the events show |
+|---|---|---|
+| 101423, 102597 | Final, without a file that a receipt names | The box has been down from the start, so the log knows only its table's folder, and not the source folder inside. The operator declares `.` lost, which is all that the box is known to owe. Either that word should cover only `.`, or the check should take it to cover the box |
+| 104323 | Final, with two rows of another window | A spooled file is withdrawn, and then pushed whole. It was struck off, so the spool's receipt names it and does not wait for the spool's copy |
+| 100580, 105214 | A window waits for ever for a file | Both receipts name an empty file that was acknowledged. It seems to be forgotten with the window in which it arrived, before its receipt comes. Nobody sends it again |
+| 108642 | A spool is not empty after 360 s | It seems to be a spool without leases, where each pass takes 90 s. Holding receipts back may have added a pass |
+
+Before the last changes to the plot, 9,000 service seeds had passed. The first two seeds come from aiming the first absence at a box with a collector.
