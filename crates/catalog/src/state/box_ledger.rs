@@ -308,6 +308,19 @@ impl BoxLedger {
         }
     }
 
+    /// A push has listed a file after all. It has not split the rows, so a spool's receipt waits for the spool's copy again.
+    pub fn await_again(&mut self, sha256: Digest, name: &str) {
+        let Some(content) = self.content(sha256) else { return };
+        let source = &mut self.sources[usize::from(content.source)];
+        let is_spool = source.is_spool();
+        for (&window, account) in source.accounts.iter_mut().filter(|_| is_spool) {
+            let is_named = account.has_receipt && Some(window) <= content.named_through;
+            if account.struck_off.remove(&sha256) && is_named && !content.settles(window, true) {
+                account.awaited.insert(sha256, vec![name.to_owned()]);
+            }
+        }
+    }
+
     /// An operator vouches for what the sources have delivered of one window, or of all before a time. False if there
     /// is no such source.
     pub fn give_up(&mut self, name: Option<&str>, only: Option<Window>, before: Window) -> bool {

@@ -112,6 +112,16 @@ impl State {
     pub(super) fn take_in(&mut self, table: &str, intake: Intake) -> Verdict {
         let data = self.windowed_mut(table)?;
         let not_feeding = |node| Refusal::NotFeeding { table: table.to_owned(), node };
+        // A box that is only presumed to feed stands for all its folders, which a word about one must not give up.
+        if let Intake::DeclareLost { node, source: Some(source), .. }
+        | Intake::StopFeeding { node, source: Some(source), .. } = &intake
+            && source == Source::SPOOL
+            && data.ledger.of(*node).is_some_and(|ledger| ledger.unheard() == Some(true))
+        {
+            return Err(Refusal::Invalid(format!(
+                "{node} has not yet said which sources it has. Leave out the source, to give up all of them"
+            )));
+        }
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid } => {
                 data.check_sources(node, &folders)?;

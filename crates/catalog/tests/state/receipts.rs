@@ -311,3 +311,26 @@ fn a_file_that_the_last_release_listed_can_be_pushed_again_after_its_receipt() {
     assert!(lacks_after(&mut state, intake(receipt)).contains("has not delivered"));
     assert_eq!((lacks_after(&mut state, add(file(0, 1))), rows(&state)), (String::new(), vec![5]));
 }
+
+#[test]
+fn a_withdrawn_file_that_is_pushed_does_not_stand_in_for_the_spools_copy() {
+    let (pushed, named) = (add(file(0, 2)), receipt(WINDOW, &[2]));
+    for last in [[pushed.clone(), named.clone()], [named, pushed]] {
+        let mut state = after([spool(2, &[WINDOW, NEXT]), withdraw("2.csv")].into_iter().chain(last));
+        assert!(lacks(&state).starts_with("n000 has not delivered"), "{}", lacks(&state));
+        assert_eq!(lacks_after(&mut state, spool(2, &[WINDOW, NEXT])), "");
+    }
+}
+
+#[test]
+fn a_word_about_one_source_does_not_give_up_a_box_whose_sources_are_unknown() {
+    let mut state = after([open(1, &[], true), receipt_of(Source::new(NodeId(1), Source::SPOOL), WINDOW, &[])]);
+    let (node, by, own) = (BOX, Stamp::default(), Some(Source::SPOOL.to_owned()));
+    let lost =
+        |source| intake(Intake::DeclareLost { node, source, window: Some(WINDOW), before: NEXT, by: by.clone() });
+    for command in [lost(own.clone()), intake(Intake::StopFeeding { node, source: own, by: by.clone() })] {
+        assert!(state.apply(command).unwrap_err().to_string().contains("has not yet said which sources it has"));
+    }
+    assert_eq!(lacks(&state), "n000 has sent no receipt");
+    assert_eq!(lacks_after(&mut state, lost(None)), "");
+}
