@@ -18,6 +18,8 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. CPU then limits, not airtime |
 | [CPU at the close](cpu-at-the-close.md) | Fresh pages cost ingest more than arithmetic. The reduce is bound by its work for each run, not for each row |
 | [Borrowing](borrowing.md) | A query that is planned from another's map can reduce its kept rows, so ten schedules cost the airtime of one |
+| [Left-out members](left-out-members.md) | A put that goes on without a busy box splits a cell's batches, and every job pays. Only urgent puts may |
+| [Larger loads](larger-loads.md) | Ten times the rows broke four limits that suited the usual load. With many boxes, pulls grow faster than the work |
 
 ## Files and SQL
 

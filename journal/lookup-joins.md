@@ -72,3 +72,15 @@ As a schedule, `xorcast bench --clock standing --workload lookup --segments 2 --
 | Largest box | 199 MiB | 222 MiB |
 
 The lookup's cost is made up for by the column that no longer has to be parsed.
+
+On the quarter grid, on four machines with 12 faults, in turn. Each figure is the median of its windows.
+
+| | Windows | From the close | CPU s from the close | CPU s in the window | Airtime after ingest |
+|---|---|---|---|---|---|
+| Feeder in the readings | 2 | 3.3 s | 60 | 824 | 5.7 s |
+| Lookup | 2 | 5.4 s | 98 | 995 | 6.5 s |
+| Feeder in the readings, with the later changes to the codec and the close | 3 | 2.4 s | 44 | 619 | 5.4 s |
+| Lookup, likewise | 3 | 2.9 s | 54 | 802 | 6.1 s |
+
+The join itself did not change between those, and the second row's slowness was not traced. The gap that is left is overhearing: each of a segment's 25 boxes joins all 140,000 runs of a minute, at 370 ns
+each with warm caches. The box that parses a file could join it once, but the stored file would then depend on a version of the lookup. That was not built.
