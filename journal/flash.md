@@ -160,6 +160,8 @@ job that has excerpts, since each repeats its object's keepers.
 
 The confirmation before the commit also asked about an object that had been put a moment before. That round trip is gone from a window's first result.
 
+A test revises three lines of 40,000, and stores under a fifth. The saving on the main job's real revisions, and the time of its output phase, were not measured.
+
 ## Small files
 
 | 126 million rows | Airtime, ingest | Airtime, control | Flash, all boxes |

@@ -161,6 +161,24 @@ voters by 1.10 against 1.02. Sampled heap profiles of 16 boxes, and reading, fou
 | The verdicts of scheduled submissions held the whole job: about 2.5 kB a result on a voter, and in each snapshot | 4,096 proposals | The job is looked up again, as for other submissions |
 | The cache of packs' indexes kept outputs that were read once, and the places of packs that were gone | 12 MB | Each sweep empties it |
 
+**The third failed on one level** (400 boxes, afb6d6c, which differs from 86ff7cb only by a file that was split). All 412 results were right, and all 96 windows became final. One of its four
+machines was overloaded, and its collectors ran 21 s behind at the median. So most first results lacked about 70 boxes, and said so, and the times mean little: 3.6 s to the first result at the median, and 70 s to the final one.
+
+| Level | The fullest box's peak, windows 49 to 67 | 77 to 95 | Rise of the median floor: voters, others |
+|---|---|---|---|
+| Resident memory, MB | 167 | 175 | |
+| Of it heap, MB | 70 | 73 | |
+| Allocated memory, MB | 44 | 46 | 0.45, **0.30** where 0.1 is allowed |
+| Open files | 34 | 35 | 0, 0 |
+| Log and snapshot, MB | 11.7 | 11.8 | Snapshot 0.00 |
+| Disk without kept results, MB | 0.9 | 1.0 | 0.01, 0.01 |
+
+The median box that does not vote went from 3.9 to 4.4 MB allocated over the afternoon, and the cause was not found. Copies in memory are new since the second day, and on the first day that floor did not rise. One voter's floor rose
+by 6 MB. The report does not say whether it led, so the leader's level is shown only by the peaks.
+
+Window 31 missed its turn as a recent window after the power cut, and had its first result only after 233 s. An old window's first result waits for other windows' first final ones, and does not start near a close, which
+leaves it little room between windows of 12 s. Letting it go before them was not tried.
+
 ## Tried and dropped
 
 - **Auditing only the box that came back.** Each restart makes all 25 keepers of its objects read their packs' headers. Asking
