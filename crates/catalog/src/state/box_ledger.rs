@@ -13,6 +13,8 @@ use super::{Refusal, Rejection, Shortfall, Source};
 const SOURCES_PER_BOX_MAX: usize = 256;
 /// Forgetting one loses only its reason: a receipt still waits for the file.
 const REJECTIONS_MAX: usize = 1_000;
+/// Of those that no kept window accounts for. Forgetting one makes a receipt that names it wait until it comes again.
+const FILES_WITHOUT_ROWS_MAX: usize = 256;
 const AWAITED_NAMES_MAX: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -351,16 +353,26 @@ impl BoxLedger {
         }
     }
 
-    /// Forgets the windows that are not `is_kept`, and the files that only they concern.
+    /// Forgets the windows that are not `is_kept`, and the files that only they concern. A file without rows does not
+    /// show which window's receipt will name it, so the newest of those stay.
     pub fn retain_windows(&mut self, is_kept: impl Fn(Window) -> bool) {
         self.sources.iter_mut().for_each(|source| source.accounts.retain(|&window, _| is_kept(window)));
         self.rejections.retain(|(.., rejection)| rejection.windows.iter().any(|&window| is_kept(window)));
         let awaited = self.sources.iter().flat_map(|it| it.accounts.values().flat_map(|it| it.awaited.keys()));
         let awaited: BTreeSet<_> = awaited.collect();
+        let mut without_rows = Vec::new();
         self.contents.retain(|sha256, content| {
             content.retain_windows(&is_kept);
-            !content.windows.is_empty() || content.named_through.is_some_and(&is_kept) || awaited.contains(sha256)
+            let stays =
+                !content.windows.is_empty() || content.named_through.is_some_and(&is_kept) || awaited.contains(sha256);
+            without_rows
+                .extend((!stays && content.progress == Progress::Acknowledged).then(|| (*sha256, content.clone())));
+            stays
         });
+        without_rows.sort_by_key(|(_, content)| content.named_through);
+        for (sha256, content) in without_rows.into_iter().rev().take(FILES_WITHOUT_ROWS_MAX) {
+            self.contents.set(sha256, Some(content));
+        }
     }
 
     /// Enters a listing of 0.3.0, under the only digest that it has.

@@ -17,7 +17,7 @@ pub struct Delivery {
     pub sha256: Digest,
     pub blake3: Digest,
     pub window_s: u32,
-    /// A file without rows is remembered for as long as this window is.
+    /// A file without rows is remembered for at least as long as this window is.
     pub arrived_in: Window,
     /// The file's rows, by window. A pushed file has one part.
     #[serde(with = "super::delivered_parts")]
@@ -180,7 +180,7 @@ impl State {
             listings.partition(|(at, file)| content.is_split || (*at == window && file.name == name));
         gone.iter().for_each(|(window, file)| self.retire(table, *window, node, &file.name));
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
-        ledger.strike_off(window, sha256);
+        gone.iter().for_each(|&(window, _)| ledger.strike_off(window, sha256));
         ledger.update(sha256, content.source, |content| {
             let last = content.windows.iter().copied().max();
             content.windows = kept.iter().map(|&(at, _)| at).collect();

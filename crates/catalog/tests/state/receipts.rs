@@ -278,6 +278,18 @@ fn a_file_without_rows_is_remembered_while_older_windows_expire() {
 }
 
 #[test]
+fn the_newest_files_without_rows_outlast_the_windows_in_which_they_came() {
+    let empty = |id, start_unix_s| {
+        let arrived_in = Window { start_unix_s };
+        intake(Intake::Deliver(Delivery { parts: Vec::new(), arrived_in, ..spooled(Source::SPOOL, id, &[NEXT]) }))
+    };
+    let (oldest, early, late) = (empty(2, -900), (3..258).map(|id| empty(id, 0)), empty(258, NEXT.start_unix_s));
+    let mut state = after(early.chain([oldest, late, expire(0), expire(3_000_000), spool(1, &[WINDOW])]));
+    assert_eq!(rows(&state), [5]);
+    assert_eq!(lacks_after(&mut state, receipt(WINDOW, &Vec::from_iter(1..=258))), "n000 has not delivered \"2.csv\"");
+}
+
+#[test]
 fn a_lookup_version_stays_while_a_window_that_read_it_may_run_again() {
     let load = |id| Command::LoadLookup { table: "names".into(), files: vec![file(0, id)], by: Stamp::default() };
     let tables = [TABLE.into(), "names".into()].into();
@@ -333,4 +345,13 @@ fn a_word_about_one_source_does_not_give_up_a_box_whose_sources_are_unknown() {
     }
     assert_eq!(lacks(&state), "n000 has sent no receipt");
     assert_eq!(lacks_after(&mut state, lost(None)), "");
+}
+
+#[test]
+fn a_file_that_is_withdrawn_by_one_window_and_pushed_into_another_does_not_make_that_one_final() {
+    let withdraw = intake(Intake::Withdraw { node: BOX, window: NEXT, file: "2.csv".into(), by: Stamp::default() });
+    let mut state = after([spool(2, &[WINDOW, NEXT]), receipt(WINDOW, &[2]), withdraw]);
+    assert_eq!(lacks(&state), "");
+    assert_eq!(lacks_after(&mut state, add(file(0, 2))), "n000 has not delivered \"2.csv\"");
+    assert_eq!(lacks_after(&mut state, spool(2, &[WINDOW, NEXT])), "");
 }
