@@ -142,7 +142,21 @@ events, and not confirmed by a change.
 |---|---|---|
 | 101423, 102597 | Final, without a file that a receipt names | The box has been down from the start, so the log knows only its table's folder, and not the source folder inside. The operator declares `.` lost, which is all that the box is known to owe. Either that word should cover only `.`, or the check should take it to cover the box |
 | 104323 | Final, with two rows of another window | A spooled file is withdrawn, and then pushed whole. It was struck off, so the spool's receipt names it and does not wait for the spool's copy |
-| 100580, 105214 | A window waits for ever for a file | Both receipts name an empty file that was acknowledged. It seems to be forgotten with the window in which it arrived, before its receipt comes. Nobody sends it again |
-| 108642 | A spool is not empty after 360 s | It seems to be a spool without leases, where each pass takes 90 s. Holding receipts back may have added a pass |
+| 100580, 105214 | A window waits for ever for a file | Both receipts name an empty file that was acknowledged, and forgotten when the window in which it arrived expired. Mended: see below |
+| 108642 | A spool is not empty after 360 s | The simulated collector sent a file again that had just been taken. Mended: see below |
 
 Before the last changes to the plot, 9,000 service seeds had passed. The first two seeds come from aiming the first absence at a box with a collector.
+
+### The empty file, the fourth pass, and a second look at the checks
+
+A file without rows does not show which window it is for. We first kept it while any window up to its arrival was kept. That mended 105214, where it came
+late, but not 100580, where it was dated to the window before its own. So no window decides now: each box's newest 256 such files stay, whatever expires.
+We did not excuse the digest of no bytes, since a file with a header alone has the same trouble. A receipt that names an older one waits until it is sent again.
+
+In 108642 we had blamed the holding back of receipts, wrongly. A spool without leases takes 90 s a pass, and its two collectors take turns, which makes three.
+The simulated collector learnt of removals up to 0.4 s late, and so sent a file again that had just left. That made a fourth. It now looks first, and
+the run ends after 294 s, with the limit unchanged.
+
+The check of an expired window's age had been waived in all of Amnesia if the window was still there. It is now waived only after a forced recovery, and for a
+window that has had a scheduled job. Reading the mend for 104323 found one more wrong final: a file of two windows, withdrawn by one and pushed into the other.
+A withdrawal now strikes the file off in all its windows. The simulated operators had not hit that in these seeds.

@@ -96,6 +96,10 @@ impl History {
         *self.outcome.borrow_mut().counts.entry(what.into()).or_default() += 1;
     }
 
+    pub fn has_counted(&self, what: &str) -> bool {
+        self.outcome.borrow().counts.contains_key(what)
+    }
+
     pub fn broke(&self, promise: Promise, what: String) {
         self.note(format_args!("BROKEN {promise:?}: {what}"));
         self.outcome.borrow_mut().violation.get_or_insert(Violation { promise, what });

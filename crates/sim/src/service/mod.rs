@@ -168,6 +168,8 @@ impl Service<'_> {
         let (world, windows) = (self.world, &self.plot.windows);
         let (deadline, mut share) = (Instant::now() + MENDING_LIMIT, world.pick(&[0.0, 0.2]));
         loop {
+            // Or a file that has only just been taken would be sent again, which costs a spool without leases 90 s.
+            self.judge(self.note_removals());
             let owed = join_all(living.iter().map(|&index| self.resend(index, share))).await;
             join_all(windows.iter().map(|&window| self.mend(window, dead))).await;
             let is_behind = world.premises.iter().any(|(node, it)| !dead.contains(node) && it.spool.is_behind());

@@ -336,8 +336,11 @@ impl Service<'_> {
         self.note(format_args!("window {window} expires"));
         self.world.history.count("windows expired");
         oracle.expired.insert(window);
-        // A forced recovery calls a window expired if it may have lost some of it.
-        if !has_gone && self.world.scenario.regime == Regime::Amnesia {
+        // A forced recovery calls a window expired if it restores a scheduled result of other input than the log has.
+        let is_scheduled = |it: &Pinned| it.job.schedule.is_some() && it.job.windows.contains(&window);
+        let may_have_recovered =
+            self.world.scenario.regime == Regime::Amnesia && self.world.history.has_counted("forced recoveries");
+        if !has_gone && may_have_recovered && oracle.jobs.values().any(is_scheduled) {
             return Ok(());
         }
         let retention = self.plot.retention_s.map_or(FOR_EVER, Duration::from_secs);
@@ -348,7 +351,7 @@ impl Service<'_> {
     }
 
     /// A file that leaves a spool has been acknowledged, unless all its rows were set aside.
-    fn note_removals(&self) -> Check {
+    pub(super) fn note_removals(&self) -> Check {
         for node in self.world.scenario.grid.nodes() {
             for removal in self.spool(node).take_removals() {
                 match removal.path.extension().is_some_and(|ending| ending == "receipt") {
