@@ -355,6 +355,37 @@ corrections. `record-standing` was written from the manual by someone who had wr
 | How does a window of 20 s get 15 slots? | Real windows give four closes an hour. Or a second timestamp that runs faster | Both: short windows group by the second timestamp, and one run has windows of 70 s on the real one |
 | How does the power fail just at a close? | A command from outside is seconds late | The machine's boxes are frozen by signal 0 to 0.5 s after the close, and the power is cut while they are frozen. Unsynced writes are lost all the same |
 
+### The runs before 0.4.0
+
+Each grid had 4 x 8 boxes with s = 12, a segment on each of four machines with 4 cores. The recorders struck boxes throughout, and wiped four in each
+standing run. The links were real, and so were the power cuts: of all machines, once just after a close, and of single ones.
+
+| Run | Further faults | Results | On rounds, with a stand-in, over results | Broken |
+|---|---|---|---|---|
+| Standing, 30 windows of 20 s, before the fixes below | 3 partitions, lossy links, 6 power cuts, 3 of them the leader's at a close | 858 | 409, 58, 84 | `every_window_ends_whole`, for 14 of 130 |
+| Standing, 6 windows of 70 s, the same program | 2 partitions, 3 power cuts, and one machine back on old disks | 160 | 76, 14, 19 | Nothing |
+| Clients, beside that | The same, without the old disks | 335 | | Nothing |
+| Standing, 30 windows of 20 s, commit 86ff7cb | 3 partitions, lossy links, 8 power cuts, 2 of them the leader's at a close | 817 | 422, 61, 88 | `every_window_ends_whole`, for 6 of 130 |
+| Clients, beside that | The same. Its load ended before the last 6 power cuts | 382 | | Nothing |
+
+Every result had DuckDB's bytes. No acknowledged file was lost, no ID had two outputs, and no short result was final. On the last program, the
+12 closes that were within s had their first results after 1.6 s at the median, and 6.0 s at worst. The windows are small, about 100,000 rows, so these
+runs say nothing about memory or eviction.
+
+With each program, a job was also committed, the power cut, and all 25 voters put back on old disks. The log waited and named its witnesses. After a
+forced recovery, the ID gave its old bytes, though other input had been sent since.
+
+**What is still broken is a matter of time.** `verify` gives old windows 300 s to take in their corrections, and that limit was not changed.
+The first program starved one schedule's reruns. The last moves all of them, oldest first, but had not come to the last six. Each of those
+was rightly called provisional. Reruns get a tenth of the time by design, and less in fact, for two reasons:
+
+- Reruns of several schedules run side by side, and each is charged in full. Four that took 2.1 s together were charged 4.7 s.
+- A rerun that sits through an outage is charged for it. After a pause of 100 s, a correction was still waiting when the trial ended 160 s later. By calculation it
+  waits 450 s, and never over an hour.
+
+One aim failed. To have the leader on the machine whose power was to go, the others paused any leader of theirs before the close. That worked in one try of four.
+Asking who leads, and then cutting that machine, always did.
+
 ## Turning the manual's caveats into wrong results
 
 Each caveat and limit was tried on a small cluster, as a user who follows the manual. Five gave way.
@@ -364,10 +395,10 @@ Each caveat and limit was tried on a small cluster, as a user who follows the ma
 | A final result had 300 of 900 rows, with the example collector as shipped | Its outbox forgets file by file. `--resend` then wrote the receipt of a half-forgotten window anew, from what was left | A receipt keeps its lines |
 | A final result had 5 of 1,800,005 rows, and nothing had been lost | A further receipt replaced the first while the box was down, and was taken before the older files beside it. With small files the first try missed it, because they were all listed before the job began | [The receipt waits](receipts.md#a-further-receipt-that-replaces-the-first) |
 | After a forced recovery, a window's third final result was served, though its fifth was in the log | Jobs came back in any order, and the last was taken by its place in the log | The highest revision counts |
-| After a forced recovery, a new final result of 10 rows replaced one of 20 | The result came back, but not its last file or receipt, so the window ran again | Its input counts as lost |
-| Whole windows stayed provisional for nine minutes, the last two on an idle grid | A rerun was priced by its last job's time, which included an outage. It then needed nine times as long with no rerun of any schedule, and held up all behind it. The first script passed, since with windows of 900 s the outage must last over 90 s | Reruns are charged afterwards |
+| After a forced recovery, a new final result of 10 rows replaced one of 20 | The result came back, but not its last file or receipt, so the window ran again | Its input counts as lost. The first fix missed a revision whose output was lost too |
+| Whole windows stayed provisional for nine minutes, the last two on an idle grid | A rerun was priced by its last job's time, which included an outage. It then needed nine times as long with no rerun of any schedule, and held up all behind it. The first script passed, since with windows of 900 s the outage must last over 90 s | A first final result does not wait, and reruns are charged afterwards |
 
-These held:
+Each was tried again on commit 86ff7cb, and held. These held from the start:
 
 - Text, NULL rows, floats and clashing names pass unchanged through `results.NAME`. A roll-up and a lookback report late rows, and are no longer served after a withdrawal beneath them.
 - Of 66 awkward bounds in `WHERE`, 28 gave the answer of reading every window, and 38 were refused.
