@@ -15,7 +15,8 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [Who is late](lateness.md) | One record and one rule in the link, with pings to the last few boxes, take half a second off a job with faults |
 | [Fixed durations](timers.md) | Every timer from the close to the commit, and why it is there |
 | [Sorting](sorting.md) | Storing large results during the shuffle starves it, so they wait for its end |
-| [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. CPU then limits, not airtime |
+| [Standing jobs](standing-jobs.md) | Most of a window's work can be done before its close, as caches under the one job path. Boxes that keep what they overhear make stand-ins cheap |
+| [The slowest window](slowest-window.md) | Of 202 windows, the slowest had a split vote, or a machine that was slow as a whole |
 | [CPU at the close](cpu-at-the-close.md) | Fresh pages cost ingest more than arithmetic. The reduce is bound by its work for each run, not for each row |
 | [Borrowing](borrowing.md) | A query that is planned from another's map can reduce its kept rows, so ten schedules cost the airtime of one |
 | [Left-out members](left-out-members.md) | A put that goes on without a busy box splits a cell's batches, and every job pays. Only urgent puts may |

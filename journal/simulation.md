@@ -135,13 +135,12 @@ there, and only if the operator has tried to stop every collector. One seed in t
 ## Ten thousand more, with every round struck
 
 At afb6d6c, seeds 100,000 to 109,999, on four machines of 8 cores. All 10,000 plain seeds passed, with 43,614 committed jobs. In service 130,526 outputs
-were compared and 18,703 rounds struck, and no output differed. **Six seeds failed, and none of them is mended.** Their causes were read from the
-events, and not confirmed by a change.
+were compared and 18,703 rounds struck, and no output differed. **Six seeds failed.** Three of them were wrong final results, each after an operator's command.
 
 | Seeds | What the check says | What the events show |
 |---|---|---|
-| 101423, 102597 | Final, without a file that a receipt names | The box has been down from the start, so the log knows only its table's folder, and not the source folder inside. The operator declares `.` lost, which is all that the box is known to owe. Either that word should cover only `.`, or the check should take it to cover the box |
-| 104323 | Final, with two rows of another window | A spooled file is withdrawn, and then pushed whole. It was struck off, so the spool's receipt names it and does not wait for the spool's copy |
+| 101423, 102597 | Final, without a file that a receipt names | The box has been down from the start, so the log knows only its table's folder, and not the source folder inside. The operator declares `.` lost, which is all that the box is known to owe. But that also gave up the folder inside. Mended: such a box can only be given up whole |
+| 104323 | Final, with two rows of another window | A spooled file is withdrawn, and then pushed whole. It was struck off, so the spool's receipt names it and does not wait for the spool's copy. Mended: a push that lists the file makes the receipt wait again |
 | 100580, 105214 | A window waits for ever for a file | Both receipts name an empty file that was acknowledged, and forgotten when the window in which it arrived expired. Mended: see below |
 | 108642 | A spool is not empty after 360 s | The simulated collector sent a file again that had just been taken. Mended: see below |
 

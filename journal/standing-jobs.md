@@ -165,4 +165,15 @@ An outside comparison with one-off jobs, on one segment of 25 boxes with 1e8 row
 
 With 2,000 boxes on too few processors, every leader stalled under its first round and handed over, 30 times in 140 s, so no round ever ended. Hand-overs now stop after five in half a minute.
 
+With all of a window's files at the close, four windows took 15.0 to 21.4 s, and four one-off jobs 15.1 to 17.7 s. The medians are alike. In three of the four a provisional job still ran first,
+when the grace ended with a few boxes at work.
+
+Of 175 queries of the tests and recipes, on 2 x 4 boxes with 4e6 readings, a scheduled job took 0.47 of the one-off's time at the median. Those that looked slower were timed again alone. The worst was then 1.09, and
+1.2 for one revision whose one-off itself varied from 0.5 to 1.3 s. One feeder with 40% of the rows gave 0.29, one feeder-minute with 40% gave 0.89, and the backlog 0.93.
+
 ## What is left
+
+- Three quarters of the reduce at the close is for minutes that get only late rows. [Patching them](cpu-at-the-close.md) would save about 0.25 s.
+- From the pin to the owners' first rows is 0.2 s: a log entry, the plan, 400 requests from one core, and a round of pulls. The output takes 0.18 s more.
+- Every owner asks every cell twice, so pulls grow with boxes times cells. [That stops 2,000 boxes](larger-loads.md).
+- A checkpoint is sent whole after each round, though only four minutes of it change.
