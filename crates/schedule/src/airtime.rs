@@ -1,10 +1,11 @@
 //! Holds the reruns of old windows to a share of the grid's time.
 //!
 //! A few late rows in every file change every window of the day, and every receipt makes them all final again. A job uses
-//! the air only while it runs, so its time bounds its airtime.
+//! the air only while it works, so the time in which any rerun works bounds their airtime.
 
 use xorcast_catalog::{Job, JobState, State};
-use xorcast_model::Window;
+use xorcast_job::Phase;
+use xorcast_model::{JobError, Window};
 
 use crate::RECENT_WINDOWS;
 
@@ -15,6 +16,8 @@ const SAVING_MS_MAX: i64 = 1_800_000;
 /// Earlier reruns are not looked at, so none can hold the others back for longer.
 const MEMORY_MS: i64 = 3_600_000;
 const JOBS_COUNTED_MAX: usize = 2_000;
+/// Statistics are slow to unpack, and a job that took less than this cannot have waited for long.
+const STATISTICS_READ_FROM_MS: i64 = 1_000;
 
 /// Whether another rerun may start. The answer is the same for all schedules and windows, so none can starve another.
 pub(crate) fn has_room(state: &State, now_unix_ms: i64) -> bool {
@@ -30,30 +33,46 @@ pub(crate) fn has_room(state: &State, now_unix_ms: i64) -> bool {
     };
     let scheduled = state.latest_jobs().take(JOBS_COUNTED_MAX).filter(|job| job.schedule.is_some());
     let lately = scheduled.take_while(|job| job.submitted.unix_ms > now_unix_ms.saturating_sub(MEMORY_MS));
-    let spans = lately.filter(|job| is_old_rerun(job) == Some(true)).map(|job| span(&job, now_unix_ms)).collect();
+    let reruns = lately.filter(|job| is_old_rerun(job) == Some(true));
+    let spans = reruns.filter_map(|job| working_span(state, &job, now_unix_ms)).collect();
     let shortest_ms = schedules.values().map(|it| i64::from(it.window_s) * 1000).min().unwrap_or(0);
     is_in_credit(spans, (shortest_ms / 2).clamp(SAVING_MS_MIN, SAVING_MS_MAX), now_unix_ms)
 }
 
-/// A token bucket. A rerun is paid for afterwards, by the time that it took, so no estimate of its cost is needed.
+/// A token bucket. A rerun is paid for afterwards, so no estimate of its cost is needed. Time in which several worked is paid once.
 fn is_in_credit(mut spans: Vec<(i64, i64)>, saving_ms: i64, now_unix_ms: i64) -> bool {
     spans.sort_unstable();
-    let pay = |paid_until: i64, &(began, ended): &(i64, i64)| {
-        paid_until.max(began - saving_ms) + (ended - began) * SHARE_DIVISOR
-    };
-    spans.iter().fold(i64::MIN, pay) <= now_unix_ms
+    let (mut paid_until, mut charged_until) = (i64::MIN, i64::MIN);
+    for (began, ended) in spans {
+        let began = began.max(charged_until);
+        charged_until = ended.max(began);
+        paid_until = paid_until.max(began - saving_ms) + (charged_until - began) * SHARE_DIVISOR;
+    }
+    paid_until <= now_unix_ms
 }
 
-/// A wrong clock may have stamped either end.
-fn span(job: &Job, now_unix_ms: i64) -> (i64, i64) {
+/// When a job worked, as far as the log shows. One that a fault ended mostly waited, and the job that replaces it pays.
+fn working_span(state: &State, job: &Job, now_unix_ms: i64) -> Option<(i64, i64)> {
     let ended_unix_ms = match &job.state {
         JobState::Running(_) => now_unix_ms,
         JobState::Committed(it) => it.unix_ms,
-        JobState::Failed(it) => it.unix_ms,
-        JobState::Cancelled(it) => it.by.unix_ms,
+        JobState::Failed(it) if matches!(it.error, JobError::Query(_)) => it.unix_ms,
+        JobState::Failed(_) | JobState::Cancelled(_) => return None,
     };
-    let began_unix_ms = job.submitted.unix_ms.min(now_unix_ms);
-    (began_unix_ms, if (began_unix_ms..=now_unix_ms).contains(&ended_unix_ms) { ended_unix_ms } else { began_unix_ms })
+    // A wrong clock may have stamped either end.
+    if !(job.submitted.unix_ms..=now_unix_ms).contains(&ended_unix_ms) {
+        return None;
+    }
+    let took_ms = ended_unix_ms - job.submitted.unix_ms;
+    let worked_ms = (took_ms >= STATISTICS_READ_FROM_MS).then(|| worked_ms(state, &job.id)).flatten();
+    Some((ended_unix_ms - worked_ms.map_or(took_ms, |it| it.min(took_ms)), ended_unix_ms))
+}
+
+/// By the report of the try that committed. That leaves out the queue, suspensions, and the tries that a fault ended.
+fn worked_ms(state: &State, id: &str) -> Option<i64> {
+    let JobState::Committed(committed) = state.job(id)?.state else { return None };
+    let phases = committed.stats.seconds.into_iter().filter(|(phase, _)| phase != Phase::Suspended.name());
+    phases.map(|(_, seconds)| (seconds * 1000.0) as i64).reduce(i64::saturating_add)
 }
 
 #[cfg(test)]
@@ -71,5 +90,12 @@ mod tests {
         assert_eq!(free_at_s(&[(0, 50), (50, 60)]), 150);
         assert_eq!(free_at_s(&[(0, 50), (50, 60), (150, 160)]), 250);
         assert_eq!(free_at_s(&[(0, 100), (9_000, 9_010)]), 9_010, "an old debt is paid");
+    }
+
+    #[test]
+    fn time_in_which_several_reruns_work_is_paid_once() {
+        let alone = free_at_s(&[(0, 60)]);
+        assert_eq!(free_at_s(&[(0, 60); 4]), alone);
+        assert_eq!(free_at_s(&[(0, 40), (10, 20), (30, 60)]), alone);
     }
 }

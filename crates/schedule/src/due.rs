@@ -123,8 +123,9 @@ impl Outlook<'_> {
         Vec::from_iter(self.older_submission(of, older, is_near_a_close, cut_off))
     }
 
-    /// A rerun that gives a final result goes first, then what is owed, newest first. Reruns keep to their share of the
-    /// airtime, and the window that has waited longest is next, so that each gets its turn however often others change.
+    /// A window that has no result goes first, newest first. Then comes a rerun that gives a final result, and then whatever
+    /// else is owed. Reruns keep to their share of the airtime, and the window that has waited longest is next, so that each
+    /// gets its turn however often others change.
     /// A window's first final result does not wait for the share: there is only one, and its input cannot expire before it.
     fn older_submission(
         &self,
@@ -139,6 +140,11 @@ impl Outlook<'_> {
         let due = closed_windows
             .filter_map(|closed| self.submission(&closed, cut_off).map(|(reason, it)| (reason, it, closed)));
         let (owed, reruns): (Vec<_>, Vec<_>) = due.partition(|(reason, ..)| *reason == Reason::Owed);
+        // Windows whose jobs keep failing would take turns in front of all others.
+        let is_untried = |history: &History| history.jobs.iter().all(|job| history.ending(job) == Ending::Interrupted);
+        if let Some((_, submission, _)) = owed.iter().find(|(.., it)| !is_near_a_close && is_untried(&it.history)) {
+            return Some(submission.clone());
+        }
         let handicap_ms = REFRESH_HANDICAP_WINDOWS * i64::from(of.schedule.window_s) * 1000;
         let is_first_final = |(reason, _, closed): &(Reason, Submission, ClosedWindow)| {
             let is_final_result = |job: &Job| job.output().is_some() && !job.is_provisional();

@@ -115,3 +115,50 @@ async fn first_final_results_do_not_wait_for_the_share_of_reruns() {
     let busy_ms: i64 = finals.iter().map(|job| job.ended_unix_ms.unwrap() - job.submitted_unix_ms).sum();
     assert!(finals.len() == 14 && busy_ms > 150_000, "{} in {busy_ms} ms, and the share is 90 s", finals.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_without_a_result_goes_before_the_final_results_of_others() {
+    let site = Site::small().await;
+    for index in -6..0 {
+        site.deliver(0..4, index).await;
+    }
+    site.schedule(-5).await;
+    site.job(-5, "", 60).await;
+    site.nodes[0].remove_schedule("test", "s".into()).await.unwrap();
+    for index in -5..-2 {
+        site.deliver(4..5, index).await;
+    }
+    site.until_after_close(60_000).await;
+    site.schedule(-6).await;
+    let first = site.job(-6, "", 60).await;
+    for index in -5..-2 {
+        let last = site.job(index, ".2", 60).await;
+        assert!(!last.provisional && last.position > first.position, "window {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_is_not_charged_for_an_outage() {
+    let site = Site::small().await;
+    let correct = async |index| {
+        site.vouch(0, index, &[(7, 1)]).await;
+        ingest(&site.nodes[0], window(index), "late", &[(7, 1)]).await.unwrap();
+    };
+    for index in -5..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.schedule(-5).await;
+    site.job(-5, "", 60).await;
+    site.until_after_close(60_000).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(1)));
+    correct(-5).await;
+    sleep(Duration::from_millis(500)).await;
+    (0..5).for_each(|node| site.network.cut(NodeId(node)));
+    sleep(Duration::from_secs(200)).await;
+    (0..5).for_each(|node| site.network.heal(NodeId(node)));
+    sleep(Duration::from_secs(30)).await;
+    let held_up = site.job(-5, ".2", 60).await;
+    assert!(held_up.ended_unix_ms.unwrap() - held_up.submitted_unix_ms > 200_000);
+    correct(-4).await;
+    assert!(!site.job(-4, ".2", 20).await.provisional);
+}
