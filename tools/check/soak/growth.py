@@ -65,7 +65,23 @@ def show_levels(notes: list[Json], day: Json) -> list[str]:
         return ["the levels were not read all afternoon"]
     added = results[min(evening)] - results[min(noon)]
     print(f"from noon to evening, with {added} more results:")
-    return [failure for level in LEVELS for failure in judge(level, noon, evening, added)]
+    failures = [failure for level in LEVELS for failure in judge(level, noon, evening, added)]
+    show_leader(noon, evening)
+    return failures
+
+
+def show_leader(noon: Readings, evening: Readings) -> None:
+    """The lead moves, so each reading is of whichever box had it then."""
+    spans = [
+        {number: {name: row for name, row in boxes.items() if row.get("leads")} for number, boxes in span.items()}
+        for span in (noon, evening)
+    ]
+    names = (" ".join(sorted({name for boxes in span.values() for name in boxes})) or "not read" for span in spans)
+    print("the leader, which was {} at noon and {} in the evening:".format(*names))
+    for level in LEVELS:
+        before, after = (figures(span, level) for span in spans)
+        if before and after:
+            print(f"  {level.name}: floor {min(before):g} to {min(after):g}, peak {max(before):g} to {max(after):g}")
 
 
 def figures(readings: Readings, level: Level, name: str | None = None) -> list[float]:
@@ -84,22 +100,23 @@ def judge(level: Level, noon: Readings, evening: Readings, added: int) -> list[s
         rises = floor_rises(level, noon, evening)
         failures += [] if rises.get(True) else [f"no voter could be judged by {level.name}"]
         for is_voter, of_boxes in sorted(rises.items()):
-            who, rise = ("voter" if is_voter else "other box", statistics.median(of_boxes))
+            who, rise = ("voter" if is_voter else "other box", statistics.median(of_boxes.values()))
+            most, name = max((rise, name) for name, rise in of_boxes.items())
             allowed = level.slack + is_voter * (records + level.voter_slack)
-            line += f"; median {who}'s floor {rise:+.3f} (at most {allowed:.3f}), highest {max(of_boxes):+.3f}"
+            line += f"; median {who}'s floor {rise:+.3f} (at most {allowed:.3f}), highest {most:+.3f} ({name})"
             failures += [f"the median {who}'s {level.name} rose by {rise:.3f}"] if rise > allowed else []
     print(line)
     return failures
 
 
-def floor_rises(level: Level, noon: Readings, evening: Readings) -> dict[bool, list[float]]:
+def floor_rises(level: Level, noon: Readings, evening: Readings) -> dict[bool, dict[str, float]]:
     """For boxes with a snapshot of the log, and for others. A restart would hide a process's leak, so those boxes are left out."""
-    rises = defaultdict(list)
+    rises: dict[bool, dict[str, float]] = defaultdict(dict)
     for name in {name for boxes in noon.values() for name in boxes}:
         rows = [boxes[name] for boxes in (noon | evening).values() if name in boxes]
         roles = {"snapshot MB" in row for row in rows}
         has_restarted = level.is_of_process and len({row["pid"] for row in rows}) > 1
         before, after = figures(noon, level, name), figures(evening, level, name)
         if before and after and len(roles) == 1 and not has_restarted:
-            rises[roles.pop()].append(min(after) - min(before))
+            rises[roles.pop()][name] = min(after) - min(before)
     return rises

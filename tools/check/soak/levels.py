@@ -63,6 +63,7 @@ def of_process(cluster: Cluster, box: Box) -> Json:
         levels["open files"] = len(list((process / "fd").iterdir()))
         metrics = cluster.ask(box.name, "GET", "/metrics", wait_s=SCRAPE_S_MAX).body
         levels["allocated MB"] = round(int(re.findall(rb"\nxorcast_heap_bytes (\d+)", metrics)[0]) / 1e6, 3)
+        levels["leads"] = b"\nxorcast_is_leader 1" in metrics
     return levels
 
 
