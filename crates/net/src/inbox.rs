@@ -14,6 +14,8 @@ use crate::protocol::{Header, Time};
 const BULK_WAIT_MAX: Duration = Duration::from_millis(50);
 /// For each of the two queues: 4 MB, or 175 ms at 200 Mbit/s.
 const FRAMES_MAX: usize = 2900;
+/// The room that a longer backlog took is given back once it has been worked off.
+const IDLE_ROOM_FRAMES: usize = 128;
 
 #[derive(Default)]
 pub struct Inbox {
@@ -35,6 +37,10 @@ impl Inbox {
     }
 
     pub fn pop(&mut self, now: Time) -> Option<Bytes> {
+        if self.is_empty() {
+            self.control.shrink_to(IDLE_ROOM_FRAMES);
+            self.bulk.shrink_to(IDLE_ROOM_FRAMES);
+        }
         let bulk_is_next = match (self.control.front(), self.bulk.front()) {
             (Some((control, _)), Some((bulk, read_at, _))) => bulk < control && now < *read_at + BULK_WAIT_MAX,
             (control, _) => control.is_none(),

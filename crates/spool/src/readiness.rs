@@ -17,6 +17,8 @@ use crate::folder::Entry;
 const QUIET: Duration = Duration::from_secs(1);
 /// The same, where the system will not say whether the file is open. Longer than a collector takes over a file.
 const BLIND_QUIET: Duration = Duration::from_secs(90);
+/// A file that an earlier receipt named waits to be quiet, like any other.
+const RECEIPTS_KEPT_MAX: usize = 16;
 
 pub(crate) enum Verdict {
     Whole,
@@ -29,8 +31,8 @@ pub(crate) enum Verdict {
 #[derive(Default)]
 pub(crate) struct Readiness {
     seen: BTreeMap<PathBuf, Sighting>,
-    /// From the latest receipts.
-    named: VecDeque<(Digest, String)>,
+    /// The latest, oldest first.
+    receipts: VecDeque<Receipt>,
 }
 
 struct Sighting {
@@ -52,8 +54,12 @@ impl Readiness {
     }
 
     pub fn note(&mut self, receipt: Receipt) {
-        self.named.extend(receipt.0);
-        self.named.drain(..self.named.len().saturating_sub(RECEIPT_FILES_MAX));
+        self.receipts.push_back(receipt);
+        while self.receipts.len() > RECEIPTS_KEPT_MAX
+            || self.receipts.iter().map(|it| it.0.len()).sum::<usize>() > RECEIPT_FILES_MAX
+        {
+            self.receipts.pop_front();
+        }
         self.seen.values_mut().for_each(|sighting| sighting.was_hashed = false);
     }
 
@@ -70,7 +76,7 @@ impl Readiness {
         if entry.is_claimed || now - sighting.since >= quiet || disk.was_renamed_in(&path) {
             return Verdict::Whole;
         }
-        let named = self.named.iter().filter(|(_, name)| OsStr::new(name) == entry.name);
+        let named = self.receipts.iter().flat_map(|it| &it.0).filter(|(_, name)| OsStr::new(name) == entry.name);
         match Vec::from_iter(named.map(|&(sha256, _)| sha256)) {
             digests if digests.is_empty() || std::mem::replace(&mut sighting.was_hashed, true) => Verdict::Wait,
             digests => Verdict::WholeIfNamed(digests),

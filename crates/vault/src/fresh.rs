@@ -75,6 +75,10 @@ impl Topic {
     fn is_needed(&self, now: Instant) -> bool {
         now < self.open_until || (self.read.is_none() && now < self.written + UNREAD_PATIENCE)
     }
+
+    fn last_used(&self) -> Instant {
+        self.read.map_or(self.written, |read| read.max(self.written))
+    }
 }
 
 pub struct FreshCopies {
@@ -104,7 +108,7 @@ impl FreshCopies {
         self.remove(id);
         while self.bytes + bytes > self.bytes_max {
             let spare = self.topics.iter().filter(|(name, it)| **name != topic && !it.is_needed(now));
-            let Some((_, stalest)) = spare.min_by_key(|(_, it)| it.read.max(Some(it.written))) else { return false };
+            let Some((_, stalest)) = spare.min_by_key(|(_, it)| it.last_used()) else { return false };
             // Part of a window is of little use, and would hold its memory until the next close.
             stalest.objects.clone().into_iter().for_each(|id| _ = self.remove(id));
         }
@@ -149,11 +153,19 @@ impl FreshCopies {
     /// Drops closed windows, but for the one that was used last: its job may be running. Gives the memory freed.
     pub fn drop_idle(&mut self, now: Instant) -> usize {
         let mut closed = Vec::from_iter(self.topics.values().filter(|topic| now >= topic.open_until));
-        closed.sort_by_key(|topic| topic.read.max(Some(topic.written)));
+        closed.sort_by_key(|topic| topic.last_used());
         let is_any_open = closed.len() < self.topics.len();
         closed.pop_if(|last| !is_any_open || last.read.is_none_or(|read| now < read + IN_USE_TIME));
         let idle = Vec::from_iter(closed.into_iter().flat_map(|topic| topic.objects.clone()));
         idle.into_iter().map(|id| self.remove(id)).sum()
+    }
+
+    /// Drops the closed windows that have been neither read nor added to for this long.
+    pub fn drop_stale(&mut self, unused_for: Duration, now: Instant) {
+        let stale = self.topics.values().filter(|it| !it.is_needed(now) && now - it.last_used() > unused_for);
+        for id in Vec::from_iter(stale.flat_map(|topic| topic.objects.clone())) {
+            self.remove(id);
+        }
     }
 
     /// The blocks that are in memory, each window's oldest first, until they come to so many bytes.
@@ -207,5 +219,17 @@ mod tests {
         assert!(!add(copies, 7, 1, Duration::ZERO, start + 14 * MINUTE), "nor does a backlog drop the open one");
         assert!(add(copies, 8, 5, 14 * MINUTE, start + 16 * MINUTE));
         assert_eq!(held(copies), [8], "a closed window goes whole");
+    }
+
+    #[test]
+    fn a_closed_window_that_nobody_uses_goes_though_there_is_room() {
+        let (copies, start) = (&mut FreshCopies::new(35_000), Instant::now());
+        assert!(add(copies, 1, 1, Duration::ZERO, start) && add(copies, 2, 2, Duration::ZERO, start));
+        assert!(add(copies, 3, 3, 60 * MINUTE, start));
+        assert!(copies.find(ObjectId(2), DIGEST, 4, start + 20 * MINUTE).is_some());
+        copies.drop_stale(30 * MINUTE, start + 40 * MINUTE);
+        assert_eq!([1, 2, 3].map(|id| copies.has(ObjectId(id))), [false, true, true]);
+        copies.drop_stale(30 * MINUTE, start + 70 * MINUTE);
+        assert_eq!((copies.bytes, copies.topics.len()), (0, 0));
     }
 }

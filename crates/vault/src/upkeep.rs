@@ -18,6 +18,8 @@ use crate::spread::Spread;
 use crate::{PackInfo, RESTORE, Vault, VaultError, margin};
 
 const RESTORE_WAIT_MAX: Duration = Duration::from_secs(150);
+/// Half an hour as a rule, which is how long a window is among the newest two.
+const SWEEPS_THAT_UNUSED_COPIES_LAST: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protection {
@@ -144,6 +146,8 @@ impl Vault {
     ) -> u64 {
         // Or the cache would fill over weeks with outputs that were read once, and with the places of packs that are gone.
         self.0.shelf.forget_indexes();
+        // Where windows are small, copies would otherwise pile up in memory for the whole retention.
+        self.0.shelf.policy.memory().drop_stale(older_than * SWEEPS_THAT_UNUSED_COPIES_LAST, Instant::now());
         let mut orphans = self.packs();
         orphans.retain(|pack| {
             let is_orphan = !is_referenced(pack);

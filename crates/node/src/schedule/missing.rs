@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use xorcast_catalog::{Coverage, Job};
 use xorcast_model::{NodeId, Window};
 
@@ -25,7 +27,21 @@ type Tally = BTreeMap<String, u64>;
 
 /// Those of the results that were asked about last. A result never changes.
 #[derive(Default)]
-pub(crate) struct Tallies(Mutex<VecDeque<(String, Coverage, Arc<Tally>)>>);
+pub(crate) struct Tallies(Mutex<VecDeque<KeptTally>>);
+
+struct KeptTally {
+    job_id: String,
+    coverage: Coverage,
+    tally: Arc<Tally>,
+    used_at: Instant,
+}
+
+impl Tallies {
+    /// Or every box that was once asked would keep them for ever.
+    pub fn forget_unused(&self, unused_for: Duration) {
+        self.0.lock().retain(|it| it.used_at.elapsed() <= unused_for);
+    }
+}
 
 impl Node {
     pub async fn missing(&self, job_id: &str) -> Result<api::Missing> {
@@ -76,8 +92,10 @@ impl Node {
     }
 
     async fn tally_of(&self, job: &Job, coverage: &Coverage) -> Result<Arc<Tally>> {
-        if let Some((.., tally)) = self.tallies.0.lock().iter().find(|(id, by, _)| *id == job.id && by == coverage) {
-            return Ok(tally.clone());
+        if let Some(kept) = self.tallies.0.lock().iter_mut().find(|it| it.job_id == job.id && it.coverage == *coverage)
+        {
+            kept.used_at = Instant::now();
+            return Ok(kept.tally.clone());
         }
         let file = self.output(&job.id, 0).await?;
         if file.bytes > OUTPUT_BYTES_MAX {
@@ -87,7 +105,8 @@ impl Node {
         let tally = Arc::new(self.cpu.brief(move || tally(&pieces.concat(), &columns)).await?);
         let mut kept = self.tallies.0.lock();
         kept.truncate(TALLIES_KEPT_MAX - 1);
-        kept.push_front((job.id.clone(), coverage.clone(), tally.clone()));
+        let (job_id, coverage) = (job.id.clone(), coverage.clone());
+        kept.push_front(KeptTally { job_id, coverage, tally: tally.clone(), used_at: Instant::now() });
         Ok(tally)
     }
 }

@@ -18,6 +18,8 @@ const JOB_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const SWEEPS_PER_RETENTION: u32 = 8;
 const SWEEP_INTERVAL_MIN: Duration = Duration::from_secs(10);
+/// So that a forecaster who asks after every window finds them.
+const SWEEPS_THAT_UNUSED_TALLIES_LAST: u32 = 2;
 /// How soon a box notices a retention so short that it calls for more frequent sweeps.
 const RETENTION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// Without it, each restart would have the log condemn, and remember, the objects that had just expired.
@@ -69,6 +71,7 @@ pub(super) async fn remove_orphans(node: Node, disk: Arc<dyn Disk>) {
     let mut share = f64::from(node.link.id().0.reverse_bits()) / f64::from(1 << u16::BITS);
     loop {
         let interval = wait(&node, std::mem::replace(&mut share, 1.0)).await;
+        node.tallies.forget_unused(interval * SWEEPS_THAT_UNUSED_TALLIES_LAST);
         if let Err(error) = sweeper.sweep(&node, interval).await {
             tracing::debug!(%error, "skipped a sweep");
         }
