@@ -3,6 +3,11 @@
 mod alter;
 mod api;
 mod audit;
+mod bugs_front;
+mod bugs_log;
+mod bugs_sql;
+mod bugs_state;
+mod bugs_storage;
 mod commands;
 mod corpus;
 mod deployment;

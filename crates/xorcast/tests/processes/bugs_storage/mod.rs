@@ -1,0 +1,1 @@
+//! Regression tests on real processes.
