@@ -13,8 +13,6 @@ A corpus file is a list of cases:
 Run this after adding or changing a query. It needs the duckdb and pytz packages.
 """
 
-import csv
-import io
 import math
 import random
 import re
@@ -132,12 +130,17 @@ def text(value: object) -> str:
             return str(value)
 
 
+def cell(value: object) -> str:
+    """Empty text has quotes, which tell it from NULL."""
+    plain = text(value)
+    if value == "" or re.search('[,"\r\n]', plain):
+        return '"' + plain.replace('"', '""') + '"'
+    return plain
+
+
 def as_csv(header: list[str], rows: list[Row]) -> str:
-    out = io.StringIO()
-    csv.writer(out, lineterminator="\n").writerows(
-        [header, *([text(value) for value in row] for row in rows)]
-    )
-    return out.getvalue()
+    lines = [",".join(map(cell, header)), *(",".join(map(cell, row)) for row in rows)]
+    return "".join((line or '""') + "\n" for line in lines)
 
 
 def load(db: duckdb.DuckDBPyConnection) -> None:

@@ -109,6 +109,17 @@ pub struct QueryTable {
     pub bytes: u64,
 }
 
+/// What reading a file as a table would not say by itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileNotes {
+    /// The file's columns that the table does not have.
+    pub unread_columns: Vec<String>,
+    /// It has a column that the table may have gained since the file first came.
+    pub has_optional_column: bool,
+    /// Its last line, if that has no end, and a cut there would have changed a value.
+    pub open_last_line: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TableInfo {
     pub name: String,
@@ -196,6 +207,11 @@ pub trait Engine: Send + Sync {
     /// The definition after that statement. It reads the chunks of all earlier ones.
     fn alter_table(&self, definition: &str, _statement: &str) -> Result<String> {
         Ok(definition.to_owned())
+    }
+
+    /// What the sender of a file should know before it is read.
+    fn examine_file(&self, _definition: &str, _path: &Path, _name: &str) -> Result<FileNotes> {
+        Ok(FileNotes::default())
     }
 
     /// Turns a file into chunks, each a fair sample of the keys near it, and returns the number of rows. After an

@@ -150,7 +150,7 @@ impl Session {
         Ok((change(&mut self.settings.lock())?, Vec::new()))
     }
 
-    /// The job writes Parquet, since CSV does not tell NULL from an empty text.
+    /// The job writes Parquet, which keeps each value in its type.
     async fn query(&self, who: &str, sql: String, format: &Format) -> PgWireResult<(Response, Vec<String>)> {
         let Settings { provisional, from, to, statement_timeout, .. } = self.settings.lock().now.clone();
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };

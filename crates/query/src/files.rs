@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, read_chunk};
@@ -88,27 +87,14 @@ pub fn read_by_window(
 pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     let schema = table.schema();
     let all = Vec::from_iter(0..schema.fields().len());
-    let mut writer = ParquetWriter::new(&marked_utc(&RecordBatch::new_empty(schema.clone())).schema())?;
+    let mut writer = ParquetWriter::new(&schema)?;
     writer.mark_as_stored(table);
     let mut file = Vec::new();
     for chunk in chunks {
-        file.extend(writer.write(&marked_utc(&read_chunk(&schema, chunk, &all)?))?);
+        file.extend(writer.write(&read_chunk(&schema, chunk, &all)?)?);
     }
     file.extend(writer.finish()?);
     Ok(file.into())
-}
-
-/// Other programs would take unmarked times for local ones.
-fn marked_utc(batch: &RecordBatch) -> RecordBatch {
-    let columns = batch.columns().iter().map(|column| match column.data_type() {
-        DataType::Timestamp(..) => {
-            Arc::new(column.as_primitive::<TimestampMicrosecondType>().clone().with_timezone("UTC"))
-        }
-        _ => column.clone(),
-    });
-    let names = batch.schema_ref().fields().iter().map(|field| field.name());
-    RecordBatch::try_from_iter_with_nullable(names.zip(columns).map(|(name, column)| (name, column, true)))
-        .expect("the columns have one length")
 }
 
 fn canonical(batch: RecordBatch) -> Result<RecordBatch> {

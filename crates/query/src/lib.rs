@@ -25,7 +25,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xorcast_model::Window;
 use xorcast_model::engine::{
-    Engine, EngineError, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
+    Engine, EngineError, FileNotes, Outline, Plan, Query, Result, ResultFile, Sink, TableInfo, TimedSink,
 };
 use xorcast_table::{Alteration, Table};
 
@@ -58,6 +58,10 @@ impl Engine for SqlEngine {
         let new = Alteration::parse(statement)?.apply(&old)?;
         xorcast_codec::check_widening(&new.schema(), old.schema().fields().len())?;
         Ok(new.definition().to_owned())
+    }
+
+    fn examine_file(&self, definition: &str, path: &Path, name: &str) -> Result<FileNotes> {
+        Table::parse(definition)?.examine(path, name)
     }
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> Result<u64> {

@@ -9,7 +9,6 @@ use xorcast_model::engine::{EngineError, Result};
 
 use crate::Table;
 use crate::definition::{canonical, field, identifier, match_key, statements};
-use crate::options::Options;
 
 pub struct Alteration {
     pub table: String,
@@ -44,13 +43,10 @@ impl Alteration {
 }
 
 impl Table {
-    /// Whether this is that table, perhaps with columns added.
+    /// Whether this is that table, perhaps with columns added. Options only say how files are read, and do not count.
     pub(crate) fn descends_from(&self, definition: &str) -> bool {
         Self::parse(definition).is_ok_and(|earlier| {
-            let (schema, width) = (self.schema(), earlier.schema().fields().len());
-            let (optional, time_column) = (earlier.options.optional, earlier.options.time_column);
-            let options = Options { optional, time_column, ..self.options.clone() };
-            schema.fields().get(..width).is_some_and(|fields| canonical(self.name(), fields, &options) == definition)
+            earlier.name() == self.name() && self.schema().fields().starts_with(earlier.schema().fields())
         })
     }
 }

@@ -62,7 +62,7 @@ impl Table {
 
     /// For a table that will only ever have one file, so that no other can have a repeated hour's other pass.
     pub fn of_one_file(&self) -> Self {
-        let options = Options { is_single_pass: self.options.maps_one_way(), ..self.options.clone() };
+        let options = Options { is_only_file: self.options.maps_one_way(), ..self.options.clone() };
         Self { definition: canonical(&self.name, self.schema.fields(), &options), options, ..self.clone() }
     }
 

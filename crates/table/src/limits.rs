@@ -15,3 +15,7 @@ pub const FOOTER_LINES_MAX: usize = 100;
 pub const REPEATED_HOUR_ENTRIES_MAX: usize = 1 << 20;
 /// The header is one of this many first lines.
 pub const HEADER_LINES_MAX: usize = 100;
+/// The text in a Parquet row.
+pub const PARQUET_ROW_BYTES_MAX: u64 = 15 << 20;
+/// A Parquet page, once inflated. Most writers aim at 1 MiB, and DuckDB at up to 100.
+pub const PARQUET_PAGE_BYTES_MAX: u64 = 128 << 20;

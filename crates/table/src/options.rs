@@ -30,6 +30,8 @@ pub(crate) struct Options {
     pub repeated_hour: Option<RepeatedHour>,
     /// The input has a repeated hour only once, so a file need not show which pass it holds.
     pub is_single_pass: bool,
+    /// The table has one file, which so has all that the source recorded.
+    pub is_only_file: bool,
     pub skipped_hour: Option<SkippedHour>,
     /// The columns that tell one series of readings from another, as match keys.
     pub series: Vec<String>,
@@ -197,6 +199,7 @@ impl Options {
             }
             "repeated_hour" => self.repeated_hour = Choice::parse(value)?,
             "single_pass" => self.is_single_pass = flag()?,
+            "only_file" => self.is_only_file = flag()?,
             "skipped_hour" => self.skipped_hour = Choice::parse(value)?,
             "optional" => self.optional.push(match_key(&words()?)),
             "series" => self.series.push(match_key(&words()?)),
@@ -223,10 +226,10 @@ impl Options {
             "window_seconds" => self.window_s = Some(seconds()?).filter(|&seconds| seconds != DEFAULT_WINDOW_S),
             _ => {
                 return Err("unknown; the options are null, timestamp_format, date_format, time_format, time_zone, \
-                            repeated_hour, single_pass, skipped_hour, series, sub_microsecond, timestamp_columns, \
-                            interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, header, comment, \
-                            footer, require_line_end, trust_last_line, optional, lookup, time_column and \
-                            window_seconds"
+                            repeated_hour, single_pass, only_file, skipped_hour, series, sub_microsecond, \
+                            timestamp_columns, interval_end_seconds, decimal_mark, thousands_mark, delimiter, encoding, \
+                            header, comment, footer, require_line_end, trust_last_line, optional, lookup, time_column \
+                            and window_seconds"
                     .into());
             }
         }
@@ -255,6 +258,7 @@ impl Options {
             ("interval_end_seconds", self.interval_end_s.map(|seconds| seconds.to_string())),
             ("header", Choice::word(self.header)),
             ("single_pass", self.is_single_pass.then(|| "true".into())),
+            ("only_file", self.is_only_file.then(|| "true".into())),
             ("trust_last_line", self.trusts_last_line.then(|| "true".into())),
         ];
         let lists = [

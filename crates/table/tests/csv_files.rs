@@ -234,3 +234,50 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_byte_order_mark_goes_before_the_declared_encoding() {
+    let table = format!("{TABLE} WITH (encoding = 'windows-1252')");
+    assert_eq!(read(&table, format!("\u{feff}{CLEAN}")).as_deref(), Ok(ROWS));
+    assert_eq!(read(&table, gzip(&format!("\u{feff}{CLEAN}"))).as_deref(), Ok(ROWS));
+}
+
+#[test]
+fn bytes_that_the_encoding_lacks_are_refused() {
+    assert_refused(&format!("{TABLE} WITH (encoding = 'shift_jis')"), b"meter_id,kw\nA\xfd,1\n", "not Shift_JIS");
+    let wide: Vec<u8> = "\u{feff}kw,meter_id\n1,North\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_refused(TABLE, &wide[..wide.len() - 3], "not UTF-16LE");
+}
+
+#[test]
+fn compressed_files_are_judged_by_their_own_end_marks() {
+    assert_eq!(read(TABLE, [gzip(CLEAN), vec![0; 20_000]].concat()).as_deref(), Ok(ROWS));
+    assert_refused(TABLE, [gzip(CLEAN), vec![0; 512], gzip(CLEAN)].concat(), "damaged");
+    assert_eq!(read(TABLE, gzip(CLEAN.trim_end())).as_deref(), Ok(ROWS));
+    let frame = zstd::encode_all(CLEAN.as_bytes(), 1).unwrap();
+    let announcement = [&b"\x50\x2a\x4d\x18\x04\0\0\0"[..], &(frame.len() as u32).to_le_bytes()].concat();
+    assert_eq!(read(TABLE, [&announcement[..], &frame].concat()).as_deref(), Ok(ROWS));
+    assert_refused(TABLE, [&announcement[..], &frame, &announcement].concat(), "cut short");
+    assert_refused(TABLE, b"\x28\xb5\x2f\xfd\0\xa8\x09\0\0x", "compress it without --long");
+}
+
+#[test]
+fn a_comma_after_four_digits_is_a_decimal_mark() {
+    assert_eq!(read(TABLE, "meter_id;kw\nA;12345,678\n").as_deref(), Ok("A,12345.678\n"));
+}
+
+#[test]
+fn a_file_is_examined_for_unread_columns_and_an_open_last_line() {
+    let examine = |options: &str, bytes: &[u8]| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        Table::parse(&format!("CREATE TABLE t {TABLE} {options}")).unwrap().examine(file.path(), "in").unwrap()
+    };
+    assert_eq!(examine("", b",meter_id,Power Factor,kw\n0,A,1,2\n").unread_columns, ["power_factor"]);
+    let open = "meter_id,kw\nA,1\nB,9";
+    assert_eq!(examine("", open.as_bytes()).open_last_line.as_deref(), Some("line 3"));
+    assert_eq!(examine("WITH (trust_last_line = true)", open.as_bytes()).open_last_line, None);
+    for whole in [&gzip(open)[..], b"meter_id,kw\nB,\"9\"", b"meter_id,kw,note\nB,9,x", b"meter_id,kw"] {
+        assert_eq!(examine("", whole).open_last_line, None);
+    }
+}

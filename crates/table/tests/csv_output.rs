@@ -27,7 +27,7 @@ fn quotes_appear_only_where_needed_and_null_is_nothing() {
     let mut out = csv_header(&batch.schema());
     write_csv_rows(&batch.slice(0, 1), &mut out).unwrap();
     write_csv_rows(&batch.slice(1, 5), &mut out).unwrap();
-    assert_eq!(String::from_utf8(out).unwrap(), "\"f(a, b)\",n\na b,-1\n\"a,b\",\n\"5\"\"\",\n\"x\ry\",\n,\n,\n");
+    assert_eq!(String::from_utf8(out).unwrap(), "\"f(a, b)\",n\na b,-1\n\"a,b\",\n\"5\"\"\",\n\"x\ry\",\n\"\",\n,\n");
     assert_eq!(text(NullArray::new(1)), "\"\"", "a lone NULL is not an empty line");
 }
 

@@ -92,7 +92,7 @@ fn a_file_that_may_be_the_other_pass_is_refused() {
         assert_refused(&table, file(AUTUMN, "00:30,A 01:00,A 02:00,A 01:00,B"), "declare single_pass = true");
     }
     assert_eq!(times("repeated_hour = 'later', single_pass = true", AUTUMN, "01:00,A 01:00,B"), "06:00 06:00");
-    assert_eq!(times("repeated_hour = 'later', lookup = true", AUTUMN, "01:00,A 01:00,A"), "06:00 06:00");
+    assert_eq!(times("repeated_hour = 'later', lookup = true", AUTUMN, "01:00,A 01:00,B"), "06:00 06:00");
 }
 
 #[test]
@@ -164,4 +164,71 @@ fn a_date_and_a_time_in_separate_columns_make_the_timestamp() {
     assert_refused(&table("null = ''"), "date,time,n\n2027-01-05,,1\n", "is not a valid TIME");
     let hours = table("header = 'none', time_format = '%H', time_zone = 'Asia/Tokyo'");
     assert_eq!(read(&hours, "2027-01-05,24,1\n").as_deref(), Ok("2027-01-05T15:00:00Z,1\n"));
+}
+
+#[test]
+fn a_lookup_table_does_not_merge_the_passes() {
+    let table = new_york("repeated_hour = 'earlier', lookup = true");
+    assert_refused(&table, file(AUTUMN, "00:45 01:30 01:30"), "the file has it twice");
+}
+
+#[test]
+fn an_only_file_is_refused_if_it_shows_the_other_pass() {
+    let options = "repeated_hour = 'earlier', only_file = true";
+    assert_refused(&new_york(options), file(AUTUMN, "01:00 01:30 02:00"), "may be either pass");
+    assert_eq!(times(options, AUTUMN, "01:00 01:30"), "05:00 05:30");
+    assert_eq!(times(options, AUTUMN, "00:30 01:30 02:00"), "04:30 05:30 07:00");
+}
+
+#[test]
+fn an_echoed_or_swapped_row_is_not_taken_for_the_change() {
+    for rows in ["00:45 01:00 01:15 01:15 01:30", "01:00 01:00 01:01", "01:00 01:02 01:01 01:03", "00:59 01:00 01:00"] {
+        assert_refused(&new_york(IN_ORDER), file(AUTUMN, rows), "order cannot tell");
+    }
+    assert_refused(&new_york(IN_ORDER), file(AUTUMN, "01:15 01:00 00:45"), "not in order");
+}
+
+#[test]
+fn a_long_interval_starts_where_the_one_before_ended() {
+    let starts = |seconds: u32, ends: &[&str]| {
+        let text = format!("ts,id,kw\n{}", ends.iter().map(|end| format!("2026-{end},A,1\n")).collect::<String>());
+        let rows = read(&new_york(&format!("interval_end_seconds = {seconds}")), text).unwrap();
+        rows.lines().map(|row| &row[5..16]).collect::<Vec<_>>().join(" ")
+    };
+    let days = ["03-07 24:00", "03-08 24:00", "03-09 24:00", "11-01 24:00", "11-02 24:00"];
+    assert_eq!(starts(86_400, &days), "03-07T05:00 03-08T05:00 03-09T04:00 11-01T04:00 11-02T05:00");
+    assert_eq!(starts(86_400, &["03-08 06:00", "03-09 06:00"]), "03-07T11:00 03-08T10:00");
+    assert_eq!(starts(21_600, &["03-08 06:00", "03-08 12:00", "11-01 06:00"]), "03-08T05:00 03-08T10:00 11-01T04:00");
+    assert_eq!(starts(7_200, &["03-08 02:00", "03-08 04:00"]), "03-08T05:00 03-08T07:00");
+    // These meters keep UTC.
+    assert_eq!(starts(86_400, &["03-09 00:00Z"]), "03-08T00:00");
+    assert_eq!(starts(86_400, &["03-09 01:00"]), "03-08T05:00");
+}
+
+#[test]
+fn a_zero_at_the_end_of_the_skipped_hour_is_a_filler_only_beside_the_same_intervals_reading() {
+    let options = "interval_end_seconds = 900, skipped_hour = 'filler'";
+    assert_eq!(times(options, SPRING, "01:45,A,0 03:00,A,0 03:15,A,0"), "06:30 06:45 07:00");
+    assert_eq!(times(options, SPRING, "02:00,A,1 02:45,A,0 03:00,A,0 03:00,B,0 03:15,A,1"), "06:45 06:45 07:00");
+    assert_eq!(times(options, SPRING, "02:45,A,0 03:00,A,0"), "");
+    assert_refused(&new_york(options), file(SPRING, "03:00,A,0 02:00,A,1"), "may be a filler");
+}
+
+#[test]
+fn numbers_that_touch_keep_their_widths() {
+    let table = |kind: &str, pattern: &str| format!("(v {kind}) WITH ({}_format = '{pattern}')", kind.to_lowercase());
+    assert_eq!(
+        read(&table("TIME", "%H%M"), "v\n0\n15\n130\n2400\n").as_deref(),
+        Ok("00:00:00\n00:15:00\n01:30:00\n24:00:00\n")
+    );
+    assert_eq!(read(&table("TIME", "%H%M%S"), "v\n13000\n").as_deref(), Ok("01:30:00\n"));
+    assert_eq!(read(&table("DATE", "%d%m%y"), "v\n10127\n").as_deref(), Ok("2027-01-01\n"));
+    assert_refused(&table("DATE", "%Y%m%d"), "v\n2027115\n", "is not a valid DATE");
+    assert_refused(&table("TIMESTAMP", "%d.%m.%Y %H%M"), "v\n5.1.2027 130\n", "is not a valid TIMESTAMP");
+}
+
+#[test]
+fn an_offset_on_the_date_is_not_dropped() {
+    let table = "(ts TIMESTAMP) WITH (timestamp_columns = ('date', 'time'))";
+    assert_refused(table, "date,time\n2027-01-05T00:00+01:00,10:00\n", "has an offset");
 }

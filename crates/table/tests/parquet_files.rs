@@ -20,8 +20,9 @@ fn file(batches: impl IntoIterator<Item = RecordBatch>) -> Vec<u8> {
     [written, writer.finish().unwrap()].concat()
 }
 
+/// As other programs write it.
 fn one_column(array: impl arrow::array::Array + 'static) -> Vec<u8> {
-    file([RecordBatch::try_from_iter([("V", Arc::new(array) as ArrayRef)]).unwrap()])
+    common::parquet([("V", Arc::new(array) as ArrayRef)])
 }
 
 /// Built afresh for each range, so that a range without NULLs has no bitmap.
@@ -60,7 +61,8 @@ fn columns_are_matched_by_name() {
     assert_eq!(read("(B BOOLEAN, n INT)", &bytes).as_deref(), Ok("True,0\n"));
     assert_refused("(x INT)", &bytes, "no column is named \"x\"");
     assert_eq!(read("(n INT)", file([rows(0..0, &DataType::Utf8)])).as_deref(), Ok(""));
-    assert_eq!(read("(v VARCHAR)", one_column(DurationSecondArray::from(vec![8]))).as_deref(), Ok("0:00:08\n"));
+    let durations = RecordBatch::try_from_iter([("v", Arc::new(DurationSecondArray::from(vec![8])) as ArrayRef)]);
+    assert_eq!(read("(v VARCHAR)", file(durations)).as_deref(), Ok("0:00:08\n"));
 }
 
 #[test]
@@ -198,6 +200,7 @@ fn a_tables_options_are_not_applied_to_its_own_stored_rows() {
     let mut writer = ParquetWriter::new(&rows.schema()).unwrap();
     writer.mark_as_stored(&Table::parse(&format!("CREATE TABLE t {table}")).unwrap());
     let stored = [writer.write(&rows).unwrap(), writer.finish().unwrap()].concat();
+    assert_eq!(read(&table.replace("60,", "60, only_file = true,"), &stored), read(table, &stored));
     assert_eq!(read(table, stored).as_deref(), Ok("1970-01-01T00:01:00Z,\"=\"\"7\"\"\"\n"));
     assert_eq!(read(table, file([rows])).as_deref(), Ok("1970-01-01T00:00:00Z,7\n"));
 }

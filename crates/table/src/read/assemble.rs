@@ -1,28 +1,26 @@
 //! Makes a table's rows from converted columns. The rules that need a whole row, or the rows before it, are here.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{Array, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{filter, take};
-use arrow::datatypes::{Field, SchemaRef, TimestampMicrosecondType};
+use arrow::datatypes::{Field, SchemaRef};
 use itertools::Itertools;
 
 use super::column::{BadCell, Cells, Column, Converted, Quoting};
+use super::interval_end::IntervalEnd;
 use super::local_time::LocalTimes;
 use super::markers::Markers;
 use super::number::Numbers;
 use super::rows::Span;
-use super::{Fault, advice, time};
+use super::{Fault, advice};
 use crate::options::{Options, SkippedHour};
-use crate::{SECOND_US, Table, excerpt};
+use crate::{Table, excerpt};
 
 pub struct Assembler {
     schema: SchemaRef,
     /// What each column is converted to, and its null markers.
     columns: Vec<(Field, Markers)>,
     local_times: Option<LocalTimes>,
-    /// The column whose times mark the ends of intervals, and their length.
-    interval_end: Option<(usize, i64)>,
+    interval_end: Option<IntervalEnd>,
 }
 
 /// A bad cell, and the table's column that it is in.
@@ -43,7 +41,7 @@ impl Assembler {
         Self {
             columns: columns.collect(),
             local_times: LocalTimes::new(table),
-            interval_end: table.time_column().zip(options.interval_end_s.map(|it| i64::from(it) * SECOND_US)),
+            interval_end: IntervalEnd::new(table),
             schema,
         }
     }
@@ -57,6 +55,7 @@ impl Assembler {
     }
 
     pub fn assemble(&mut self, columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
+        let was_local = self.interval_end.as_ref().map(|it| columns[it.column].is_local.clone());
         let (mut arrays, dropped) = match &mut self.local_times {
             Some(local_times) => local_times.settle(columns)?,
             None => (columns.into_iter().map(|column| column.array).collect(), Vec::new()),
@@ -70,8 +69,8 @@ impl Assembler {
                 return Err(BadValue { column, cell: BadCell { row, problem: advice::MISSING.into() } });
             }
         }
-        if let Some((column, length_us)) = self.interval_end {
-            arrays[column] = interval_starts(&arrays[column], length_us).map_err(|cell| BadValue { column, cell })?;
+        if let Some((interval @ &IntervalEnd { column, .. }, was_local)) = self.interval_end.as_ref().zip(was_local) {
+            arrays[column] = interval.starts(&arrays[column], &was_local).map_err(|cell| BadValue { column, cell })?;
         }
         if !dropped.is_empty() {
             let kept: BooleanArray = (0..arrays[0].len()).map(|row| Some(is_kept(&row))).collect();
@@ -85,16 +84,6 @@ impl Assembler {
         let unsettled = self.local_times.as_ref().and_then(LocalTimes::unsettled);
         unsettled.map_or(Ok(()), |(column, problem)| Err(Fault::at(self.column_name(column), problem)))
     }
-}
-
-fn interval_starts(ends: &ArrayRef, length_us: i64) -> Result<ArrayRef, BadCell> {
-    let ends = ends.as_primitive::<TimestampMicrosecondType>();
-    let is_too_early = |end_us: i64| time::in_range(end_us - length_us).is_err();
-    if let Some(row) = ends.iter().position(|end_us| end_us.is_some_and(is_too_early)) {
-        return Err(BadCell { row, problem: "its interval starts before the year 1".into() });
-    }
-    let starts = ends.unary::<_, TimestampMicrosecondType>(|end_us| end_us.wrapping_sub(length_us));
-    Ok(Arc::new(starts.with_data_type(ends.data_type().clone())))
 }
 
 /// Every column, or the bad cell in the earliest row.

@@ -12,7 +12,7 @@ use arrow::datatypes::{
 use fearless_simd::{Level, dispatch};
 use rustc_hash::FxBuildHasher;
 
-use super::advice::{MISSING, NOT_UTF8, explain};
+use super::advice::{MISSING, NOT_UTF8, ZERO_BYTE, explain};
 use super::markers::Markers;
 use super::number::{Numbers, Shape};
 use super::rows::{self, Span};
@@ -141,7 +141,7 @@ impl<'a> Column<'a> {
     pub fn convert_with_times(&self, times_of_day: Cells<'a>) -> Result<Converted, BadCell> {
         let Self { field, options, .. } = *self;
         let times = Times::new(options);
-        let mut day_of = remembered(|cell| times.date(cell));
+        let mut day_of = remembered(|cell| times.date_with_offset(cell));
         let (mut readings, mut null_rows) = (Vec::new(), Vec::new());
         let pairs = self.cells.iter().map(rows::content).zip(times_of_day.iter().map(rows::content));
         for (row, (date, time)) in pairs.enumerate() {
@@ -156,9 +156,13 @@ impl<'a> Column<'a> {
                 let reading = times.reading(&joined(), &options.timestamp_format);
                 Some(reading.map_err(|misfit| bad(misfit, &joined(), field.data_type()))?)
             } else {
-                let day = day_of(date).map_err(|misfit| bad(misfit, date, &DataType::Date32))?;
+                let (day, offset_s) = day_of(date).map_err(|misfit| bad(misfit, date, &DataType::Date32))?;
                 let reading = times.time_with_offset(time);
                 let reading = reading.map_err(|misfit| bad(misfit, time, &Time64MicrosecondType::DATA_TYPE))?;
+                if reading.offset_s.is_none() && options.time_zone.is_none() && offset_s.is_some_and(|it| it != 0) {
+                    let problem = "has an offset, which may not hold all day; put it on the time, or declare time_zone";
+                    return Err(BadCell { row, problem: format!("{} {problem}", excerpt(date)) });
+                }
                 Some(Reading { clock_us: i64::from(day) * DAY_US + reading.clock_us, ..reading })
             };
             let reading = reading.filter(|&reading| !self.markers.has_timestamp(reading));
@@ -290,19 +294,25 @@ impl<'a> Column<'a> {
         }
         bytes.truncate(offsets[offsets.len() - 1] as usize);
         let nulls = self.nulls(&null_rows)?;
-        let has_zero = memchr::memchr(0, &bytes).is_some();
+        let is_damaged = memchr::memchr(0, &bytes).is_some() || self.was_undecodable(&bytes);
         match StringArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls) {
-            Ok(array) if !has_zero => Ok(Arc::new(array)),
+            Ok(array) if !is_damaged => Ok(Arc::new(array)),
             _ => Err(self.first_binary_cell()),
         }
     }
 
+    /// The decoder gives this character for bytes that its encoding does not have.
+    fn was_undecodable(&self, text: &[u8]) -> bool {
+        self.options.encoding.is_some() && memchr::memmem::find(text, "\u{fffd}".as_bytes()).is_some()
+    }
+
     fn first_binary_cell(&self) -> BadCell {
-        let is_binary = |(_, cell): &(usize, &[u8])| cell.contains(&0) || str::from_utf8(cell).is_err();
-        let (row, cell) = self.cells.iter().enumerate().find(is_binary).unwrap_or_default();
-        let problem = match cell.contains(&0) {
-            true => "has a zero byte, so the file is damaged",
-            false => NOT_UTF8,
+        let is_binary = |cell: &[u8]| cell.contains(&0) || str::from_utf8(cell).is_err() || self.was_undecodable(cell);
+        let (row, cell) = self.cells.iter().enumerate().find(|(_, cell)| is_binary(cell)).unwrap_or_default();
+        let problem = match self.options.encoding {
+            _ if cell.contains(&0) => ZERO_BYTE.into(),
+            Some(encoding) => format!("has bytes that are not {}, or is cut short; check encoding", encoding.name()),
+            None => NOT_UTF8.into(),
         };
         BadCell { row, problem: format!("{} {problem}", excerpt(cell)) }
     }

@@ -1,21 +1,22 @@
 //! Reads CSV a block at a time: first all the block's cells are found, then each column is converted in one loop.
 
-use std::io::Read;
+mod ends;
+mod hidden_rows;
+
 use std::ops::ControlFlow;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::DataType;
-use itertools::Itertools;
 
 use super::assemble::{self, Assembler, BadValue};
 use super::blocks::Text;
-use super::column::{Cells, Column, Converted, Quoting};
+use super::column::{BadCell, Cells, Column, Converted, Quoting};
 use super::header::{self, Header};
 use super::number::{self, Numbers};
 use super::origin::Origin;
 use super::rows::{self, Span};
-use super::sieve::{self, Misfit, Sieve};
-use super::{Fault, advice, ending};
+use super::sieve::{Misfit, Sieve};
+use super::text::Decoded;
+use super::{Fault, advice};
 use crate::limits::FOOTER_LINES_MAX;
 use crate::options::{Headless, Options};
 use crate::{Table, excerpt};
@@ -24,15 +25,21 @@ pub struct CsvFile {
     text: Text,
     /// The table's, and the decimal mark once the file has shown it.
     options: Options,
-    header: Header,
+    pub header: Header,
     sieve: Sieve,
     assembler: Assembler,
     cells: Vec<Span>,
+    pub is_compressed: bool,
+    /// What is wrong with the last row so far, should its part end with it.
+    odd_ending: Option<ends::OddEnding>,
+    /// The last line, if it has no end, and a cut there would have changed a value. It is known once all is read.
+    pub open_last_line: Option<String>,
 }
 
 impl CsvFile {
-    pub fn open(table: &Table, source: Box<dyn Read + Send>, name: &str) -> Result<Self, Fault> {
-        let mut text = Text::new(source);
+    pub fn open(table: &Table, source: Decoded, name: &str) -> Result<Self, Fault> {
+        let Decoded { text, encoding, is_compressed } = source;
+        let mut text = Text::new(text);
         let header = loop {
             text.read_block()?;
             if let Some(header) = header::find(table, text.ready(), text.is_all_read, name)? {
@@ -45,49 +52,15 @@ impl CsvFile {
         }
         let has_header = header.headless != Some(Headless::Absent);
         let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
-        let (options, assembler) = (table.options.clone(), Assembler::new(table));
-        let mut file = Self { text, options, header, sieve, assembler, cells: Vec::new() };
+        let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
+        let (cells, odd_ending, open_last_line) = Default::default();
+        let mut file =
+            Self { text, options, header, sieve, assembler, cells, is_compressed, odd_ending, open_last_line };
         if has_header {
             file.note_titles()?;
         }
-        file.text.discard(if has_header { end } else { start } as usize);
+        file.text.discard(if has_header { end } else { start } as usize)?;
         Ok(file)
-    }
-
-    /// Lines above the header are skipped, so none of them may be a row. Nor may a header whose names are ignored.
-    fn note_titles(&mut self) -> Result<(), Fault> {
-        let (text, header) = (&self.text.bytes, &self.header);
-        let titles = &text[..header.span.start as usize];
-        for start in header::line_starts(titles) {
-            let Some(row) = header::row_at(titles, start, header.delimiter) else { continue };
-            let (line, first_cell) = (&text[start..row[row.len() - 1].end as usize], row[0].of(text));
-            if sieve::begins_with_any(line, &self.options.comments) {
-                continue;
-            }
-            if self.is_data(&row) {
-                return Err(Fault::at(self.text.line_at(start as u32), "a row of data stands above the header"));
-            }
-            if header.keys[0].is_empty() && first_cell.starts_with(b"#") {
-                self.sieve.add_annotation(first_cell);
-            } else if row.len() != header.keys.len() || self.convert(&row).is_err() {
-                self.sieve.add_title(line);
-            }
-        }
-        let names = header::row_at(text, header.span.start as usize, header.delimiter).unwrap_or_default();
-        if header.headless.is_some() && self.is_data(&names) {
-            let problem = "it is a row of data, not a header to ignore; declare header = 'none'";
-            return Err(Fault::at(self.text.line_at(header.span.start), problem));
-        }
-        Ok(())
-    }
-
-    /// Whether a line fits the table, and has more than text.
-    fn is_data(&self, row: &[Span]) -> bool {
-        let is_typed = |(Converted { array, .. }, origin): (&Converted, &Origin)| {
-            array.is_valid(0) && *array.data_type() != DataType::Utf8 && !matches!(origin, Origin::Folder(_))
-        };
-        row.len() == self.header.keys.len()
-            && self.convert(row).is_ok_and(|columns| columns.iter().zip(&self.header.origins).any(is_typed))
     }
 
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
@@ -96,16 +69,15 @@ impl CsvFile {
             if self.options.decimal_mark.is_none() && !self.cells.is_empty() {
                 self.options.decimal_mark = self.decimal_mark_shown();
             }
-            if self.text.is_all_read && used == self.text.bytes.len() {
-                self.check_ending()?;
-            }
+            self.check_swallowed_rows()?;
+            self.check_ends(self.text.is_all_read && used == self.text.bytes.len())?;
             let batch = self.convert(&self.cells).and_then(|columns| self.assembler.assemble(columns));
             let batch = batch.map_err(|bad| self.refuse(bad))?;
             self.check_footer()?;
             if let Some(fault) = misfit {
                 return Err(fault);
             }
-            self.text.discard(used);
+            self.text.discard(used)?;
             if !self.text.is_all_read {
                 self.text.read_block()?;
             } else if !self.text.bytes.is_empty() {
@@ -129,7 +101,9 @@ impl CsvFile {
         let plain = self.sieve.plain_rows(header.delimiter);
         let start = plain.map_or(start, |plain| plain.scan(text, start, &mut self.cells));
         let used = rows::scan(text, start, header.delimiter, &mut self.cells, |cells, first| {
-            let Err(misfit) = self.sieve.sift(text, header, cells, first) else { return ControlFlow::Continue(()) };
+            let Err(misfit) = self.sieve.sift(&self.text.bytes, header, cells, first) else {
+                return ControlFlow::Continue(());
+            };
             stop = Some((misfit, cells[first], cells.len() - first));
             cells.truncate(first);
             ControlFlow::Break(())
@@ -148,6 +122,7 @@ impl CsvFile {
                     self.skipping_advice(first_cell)
                 ),
                 Misfit::LongFooter => format!("the footer is over the limit of {FOOTER_LINES_MAX} lines"),
+                Misfit::StrayQuote => advice::STRAY_QUOTE.into(),
             };
             Fault::at(self.text.line_at(first_cell.start), problem)
         });
@@ -173,48 +148,13 @@ impl CsvFile {
         number::decimal_mark_shown(cells.filter(|cell| !is_marker(cell)))
     }
 
-    fn check_ending(&self) -> Result<(), Fault> {
-        const CUT: &str =
-            "the file stops in the middle of a line, so it looks cut short; if it is whole, end that line";
-        let (text, width) = (&self.text, self.header.keys.len());
-        let last_row = &self.cells[self.cells.len().saturating_sub(width)..];
-        let stops_in_row = last_row.last().is_some_and(|span| span.end as usize + 1 == text.bytes.len());
-        let is_read = self.header.origins.iter().any(|origin| origin.positions().contains(&(width - 1)));
-        let looks_cut = || ending::looks_cut(&self.column(&self.cells, width - 1).iter().collect_vec(), is_read);
-        let last_line = || text.line_at(text.bytes.len() as u32 - 1);
-        if text.is_end_added && self.options.requires_line_end {
-            return Err(Fault::at(last_line(), CUT));
-        }
-        if text.is_end_added && stops_in_row && !self.options.trusts_last_line && looks_cut() {
-            let cures = format!(", or declare trust_last_line = true{}", self.footer_advice(last_row));
-            return Err(Fault::at(last_line(), format!("{CUT}{cures}")));
-        }
-        let first_column = self.column(&self.cells, 0).iter();
-        if ending::looks_like_total(last_row.iter().map(|span| span.of(&text.bytes)), first_column) {
-            let problem = "the last row looks like a total, which would be counted twice";
-            let cure = advice::skipping(last_row[0].of(&text.bytes));
-            return Err(Fault::at(text.line_at(last_row[0].start), format!("{problem}{cure}")));
-        }
-        let prose = &self.cells[self.cells.len() - width * ending::prose_rows(&text.bytes, &self.cells, width)..];
-        if let Some(first_cell) = prose.first().filter(|cell| self.follows_blank_line(**cell)) {
-            let problem = "it stands apart and has only words, which would be counted as a row";
-            let cure = advice::skipping(first_cell.of(&text.bytes));
-            return Err(Fault::at(text.line_at(first_cell.start), format!("{problem}{cure}")));
-        }
-        Ok(())
-    }
-
-    fn check_footer(&mut self) -> Result<(), Fault> {
-        let cells = std::mem::take(&mut self.sieve.footer_cells);
-        match cells.chunks_exact(self.header.keys.len()).find(|row| self.is_data(row)) {
-            Some(row) => Err(Fault::at(self.text.line_at(row[0].start), "a row of data stands below the footer")),
-            None => Ok(()),
-        }
-    }
-
     fn convert(&self, spans: &[Span]) -> Result<Vec<Converted>, BadValue> {
-        let (options, numbers) = (&self.options, Numbers::new(&self.options));
-        let columns = self.assembler.columns().zip(&self.header.origins).map(|((field, markers), origin)| {
+        assemble::all_or_first_bad(self.columns(spans, Numbers::new(&self.options)))
+    }
+
+    fn columns(&self, spans: &[Span], numbers: Numbers) -> impl Iterator<Item = Result<Converted, BadCell>> {
+        let options = &self.options;
+        self.assembler.columns().zip(&self.header.origins).map(move |((field, markers), origin)| {
             let column = |position| Column { cells: self.column(spans, position), field, options, numbers, markers };
             match origin {
                 Origin::Column(position) => column(*position).convert(),
@@ -223,8 +163,7 @@ impl CsvFile {
                     assemble::constant(value, spans.len() / self.header.keys.len(), field, markers, options)
                 }
             }
-        });
-        assemble::all_or_first_bad(columns)
+        })
     }
 
     fn refuse(&self, BadValue { column, cell }: BadValue) -> Fault {

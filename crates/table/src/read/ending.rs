@@ -26,17 +26,28 @@ pub fn looks_cut(last_column: &[&[u8]], is_read: bool) -> bool {
     !last.ends_with(b"\"") && widths.len() >= WITNESSES_MIN && widths.iter().all_equal() && width(last) < widths[0]
 }
 
-/// A spreadsheet's sum: the only row that starts with the word, and with gaps where nothing could be summed.
-pub fn looks_like_total<'a>(
-    mut last_row: impl Iterator<Item = &'a [u8]>,
-    first_column: impl Iterator<Item = &'a [u8]>,
-) -> bool {
-    let is_word = |cell: &[u8]| {
-        ["total", "totals", "grand total", "sum"].iter().any(|word| word.as_bytes().eq_ignore_ascii_case(content(cell)))
+/// A spreadsheet's sum starts with the word, and has gaps where nothing could be summed.
+pub fn looks_like_total<'a>(mut row: impl Iterator<Item = &'a [u8]>) -> bool {
+    row.next().is_some_and(is_total) && row.any(|cell| content(cell).is_empty())
+}
+
+pub fn is_total(cell: &[u8]) -> bool {
+    let text = content(cell);
+    let text = text.strip_suffix(b":").unwrap_or(text).trim_ascii();
+    ["total", "totals", "grand total", "sum"].iter().any(|word| word.as_bytes().eq_ignore_ascii_case(text))
+}
+
+/// Whether a line of text alone is a title or a note, and not a row that has no reading. It has more than one cell.
+pub fn looks_like_title<'a>(row: impl Iterator<Item = &'a [u8]>) -> bool {
+    let filled = row.map(content).filter(|cell| !cell.is_empty()).collect_vec();
+    let is_id = |cell: &[u8]| {
+        cell.iter().any(u8::is_ascii_digit) && cell.iter().all(|byte| byte.is_ascii_alphanumeric() || *byte == b'_')
     };
-    last_row.next().is_some_and(is_word)
-        && last_row.any(|cell| content(cell).is_empty())
-        && first_column.filter(|cell| is_word(cell)).count() == 1
+    match filled[..] {
+        [] => true,
+        [only] => !is_id(only),
+        [first, ..] => is_words(first) || first.ends_with(b":") || first.starts_with(b"#"),
+    }
 }
 
 pub fn is_words(cell: &[u8]) -> bool {

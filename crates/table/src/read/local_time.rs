@@ -14,7 +14,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::assemble::BadValue;
 use super::column::{BadCell, Converted};
-use super::one_pass::{Doubt, OnePass, Series};
+use super::one_pass::{Doubt, Evidence, OnePass, Series};
 use super::time;
 use crate::definition::match_key;
 use crate::limits::REPEATED_HOUR_ENTRIES_MAX;
@@ -43,13 +43,34 @@ pub struct LocalTimes {
     one_pass: Option<OnePass>,
     /// By column, night and series, where a repeated hour is read in order.
     passes: BTreeMap<(usize, i64, Series), Pass>,
+    /// By series, its last instant shortly before a repeated hour that is read in order.
+    last_before: BTreeMap<Series, i64>,
+    /// By the day of a change to summer time and by series, the clock that stamped the interval which ends there.
+    spring_ends: BTreeMap<(i64, Series), SpringEnd>,
 }
 
 /// How far a series has come through a repeated hour.
 struct Pass {
     clock_us: i64,
     instant_us: i64,
-    has_gone_back: bool,
+    change: Option<Change>,
+    /// The longest time between two of its rows, from the last before the hour on, but for the change.
+    step_us: Option<i64>,
+}
+
+/// Where a series' clock went back.
+#[derive(Clone, Copy)]
+struct Change {
+    /// The time between the rows on its two sides.
+    gap_us: i64,
+    length_us: i64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SpringEnd {
+    OldClock,
+    /// With a reading of 0, which could also have been a filler.
+    NewClock,
 }
 
 struct Cell<'a> {
@@ -85,9 +106,15 @@ impl LocalTimes {
             series_columns,
             recent: [None; 64],
             previous_us: None,
-            one_pass: (options.maps_one_way() && !options.is_lookup)
-                .then(|| OnePass::new(is_earlier, options.is_single_pass)),
+            // A lookup table's rows are no series of readings, so none has a row to show its pass by.
+            one_pass: options.maps_one_way().then(|| match options.is_single_pass || options.is_lookup {
+                true => OnePass::new(is_earlier, Evidence::Declared),
+                false if options.is_only_file => OnePass::new(is_earlier, Evidence::OnlyFile),
+                false => OnePass::new(is_earlier, Evidence::Needed),
+            }),
             passes: BTreeMap::new(),
+            last_before: BTreeMap::new(),
+            spring_ends: BTreeMap::new(),
         })
     }
 
@@ -134,11 +161,11 @@ impl LocalTimes {
             };
             return Some((self.main_column, format!("\"{}\" {}", clock(clock_us), self.happened_twice(&problem))));
         }
-        let (&(column, ..), pass) = self.passes.iter().find(|(_, pass)| !pass.has_gone_back)?;
+        let (&(column, ..), pass) = self.passes.iter().find(|(_, pass)| !pass.shows_both())?;
         let problem = format!(
-            "\"{}\" happened twice in {}, but its series has only one pass of that hour, so order cannot tell which; \
-             write UTC offsets in the file or, if other columns than the meter's ID vary, name that ID in \
-             series = ('meter_id')",
+            "\"{}\" happened twice in {}, but its series has only one pass of that hour, or a long gap between the two, \
+             so order cannot tell which; write UTC offsets in the file or, if other columns than the meter's ID vary, \
+             name that ID in series = ('meter_id')",
             clock(pass.clock_us),
             self.zone
         );
@@ -153,7 +180,20 @@ impl LocalTimes {
             // An interval that ends just as the clocks change may be stamped by the old clock or by the new.
             let by_old_clock = self.instants(cell.clock_us - 1).map(|instant_us| instant_us + 1);
             instants = match (by_old_clock, instants) {
-                (LocalResult::None, _) if self.drops(cell, SkippedHour::Filler) => return Ok(None),
+                (LocalResult::None, LocalResult::Single(at_us))
+                    if self.is_spare_end(cell, at_us, SpringEnd::NewClock)? =>
+                {
+                    return Ok(None);
+                }
+                (LocalResult::Single(at_us), LocalResult::None)
+                    if self.is_spare_end(cell, at_us, SpringEnd::OldClock)? =>
+                {
+                    return Ok(None);
+                }
+                (LocalResult::None, LocalResult::None) if self.drops(cell, SkippedHour::Filler) => {
+                    self.note_filler(cell);
+                    return Ok(None);
+                }
                 (LocalResult::None, by_new_clock) => by_new_clock,
                 (_, both @ LocalResult::Ambiguous(..)) if self.repeated_hour == Some(RepeatedHour::InOrder) => both,
                 _ => by_old_clock,
@@ -163,7 +203,9 @@ impl LocalTimes {
             LocalResult::Single(instant_us) => {
                 if is_main {
                     self.previous_us = Some(instant_us);
+                    self.check_not_back_before(cell, instant_us)?;
                     self.note_if_anchor(cell, instant_us);
+                    self.note_if_last_before(cell, instant_us);
                 }
                 Ok(Some(instant_us))
             }
@@ -172,14 +214,71 @@ impl LocalTimes {
         }
     }
 
-    /// Whether the clocks go back within a day of this row, on the side where it shows the declared pass.
+    /// The interval that ends as the clocks go forward has two stamps. If a series has both, the one without a reading is a filler.
+    fn is_spare_end(&mut self, cell: &Cell, instant_us: i64, stamp: SpringEnd) -> Result<bool, String> {
+        let key = (instant_us.div_euclid(DAY_US), cell.series(&self.series_columns));
+        let (seen, is_nothing) = (self.spring_ends.get(&key).copied(), self.drops(cell, SkippedHour::Filler));
+        let is_empty = self.reading_columns.iter().all(|&column| cell.arrays[column].is_null(cell.row));
+        match (stamp, seen) {
+            _ if !self.has_fillers() => Ok(false),
+            (SpringEnd::NewClock, _) if !is_nothing => Ok(false),
+            (SpringEnd::NewClock, _) if is_empty || seen == Some(SpringEnd::OldClock) => Ok(true),
+            (SpringEnd::OldClock, Some(SpringEnd::NewClock)) if is_nothing => Ok(true),
+            (SpringEnd::OldClock, Some(SpringEnd::NewClock)) => Err("ends the same interval as an earlier row, which \
+                reads 0 and may be a filler; put the oldest rows first, or leave fillers empty"
+                .into()),
+            _ if self.spring_ends.len() >= REPEATED_HOUR_ENTRIES_MAX => Err(too_many()),
+            _ => {
+                self.spring_ends.insert(key, stamp);
+                Ok(false)
+            }
+        }
+    }
+
+    /// A series that has fillers for the skipped hour goes by the old clock to its end.
+    fn note_filler(&mut self, cell: &Cell) {
+        if self.spring_ends.len() < REPEATED_HOUR_ENTRIES_MAX {
+            let key = (self.by_old_clock(cell.clock_us).div_euclid(DAY_US), cell.series(&self.series_columns));
+            self.spring_ends.entry(key).or_insert(SpringEnd::OldClock);
+        }
+    }
+
+    fn by_old_clock(&self, clock_us: i64) -> i64 {
+        let offset_before = self.zone.offset_from_utc_datetime(&clock(clock_us - DAY_US)).fix();
+        clock_us - i64::from(offset_before.local_minus_utc()) * SECOND_US
+    }
+
+    /// Notes a row within a day of a night when the clocks go back, since its side of that hour tells of the series' pass.
     fn note_if_anchor(&mut self, cell: &Cell, instant_us: i64) {
-        let across_us = self.one_pass.as_ref().and_then(|it| time::in_range(cell.clock_us - it.outward_us).ok());
-        let Some(across) = across_us.map(|clock_us| self.instants(clock_us)) else { return };
-        let is_long_day =
-            [across.earliest(), across.latest()].iter().flatten().any(|it| (it - instant_us).abs() > DAY_US);
-        if let Some(one_pass) = self.one_pass.as_mut().filter(|_| is_long_day) {
-            one_pass.add_anchor(cell.series(&self.series_columns), cell.clock_us);
+        let Some(outward_us) = self.one_pass.as_ref().map(|it| it.outward_us) else { return };
+        for side_us in [outward_us, -outward_us] {
+            let Ok(across) = time::in_range(cell.clock_us - side_us).map(|it| self.instants(it)) else { continue };
+            let is_long_day =
+                [across.earliest(), across.latest()].iter().flatten().any(|it| (it - instant_us).abs() > DAY_US);
+            if let Some(one_pass) = self.one_pass.as_mut().filter(|_| is_long_day) {
+                one_pass.add_anchor(cell.series(&self.series_columns), cell.clock_us, side_us);
+            }
+        }
+    }
+
+    /// A series that returns to the hour before has its newest rows first.
+    fn check_not_back_before(&mut self, cell: &Cell, instant_us: i64) -> Result<(), String> {
+        if self.passes.is_empty() {
+            return Ok(());
+        }
+        match self.passes.get(&(cell.column, night(cell.clock_us), cell.series(&self.series_columns))) {
+            Some(pass) if instant_us < pass.instant_us => Err(format!("follows the repeated hour, so {}", disorder())),
+            _ => Ok(()),
+        }
+    }
+
+    fn note_if_last_before(&mut self, cell: &Cell, instant_us: i64) {
+        const SOON_US: i64 = 3_600 * SECOND_US;
+        if self.repeated_hour == Some(RepeatedHour::InOrder)
+            && self.last_before.len() < REPEATED_HOUR_ENTRIES_MAX
+            && matches!(self.instants(cell.clock_us + SOON_US), LocalResult::Ambiguous(..))
+        {
+            self.last_before.insert(cell.series(&self.series_columns), instant_us);
         }
     }
 
@@ -197,16 +296,18 @@ impl LocalTimes {
     /// Whether a table that drops rows drops this one under `rule`.
     fn drops(&self, cell: &Cell, rule: SkippedHour) -> bool {
         let is_nothing = |&column: &usize| cell.text(column).parse().map_or(true, |value: f64| value == 0.0);
+        self.has_fillers() && (rule == SkippedHour::Drop || self.reading_columns.iter().all(is_nothing))
+    }
+
+    fn has_fillers(&self) -> bool {
         matches!(self.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop))
-            && (rule == SkippedHour::Drop || self.reading_columns.iter().all(is_nothing))
     }
 
     fn skipped(&self, cell: &Cell) -> Result<Option<i64>, String> {
         let cure = match self.skipped_hour {
             None => "declare skipped_hour = 'filler' if the file has rows without readings for that hour",
             Some(rule) if rule == SkippedHour::Shift || cell.column != self.main_column => {
-                let offset_before = self.zone.offset_from_utc_datetime(&clock(cell.clock_us - DAY_US)).fix();
-                return Ok(Some(cell.clock_us - i64::from(offset_before.local_minus_utc()) * SECOND_US));
+                return Ok(Some(self.by_old_clock(cell.clock_us)));
             }
             Some(rule) if self.drops(cell, rule) => return Ok(None),
             Some(_) => "as this row has a reading, declare skipped_hour = 'drop' or 'shift'",
@@ -225,9 +326,7 @@ impl LocalTimes {
                          passes in order, or 'earlier' or 'later' if it has only that one"
                     .into())
             }
-            Some(_) if entries >= REPEATED_HOUR_ENTRIES_MAX => Err(format!(
-                "the file is over the limit of {REPEATED_HOUR_ENTRIES_MAX} such rows, so split it or write UTC offsets"
-            )),
+            Some(_) if entries >= REPEATED_HOUR_ENTRIES_MAX => Err(too_many()),
             Some(RepeatedHour::InOrder) => self.in_order(cell, earlier_us, later_us),
             Some(_) if !is_new => Err(twice()),
             Some(RepeatedHour::Earlier) => Ok(earlier_us),
@@ -242,20 +341,35 @@ impl LocalTimes {
 
     /// Within each pass a series' clock only goes forward, so the one place where it does not is the change.
     fn in_order(&mut self, cell: &Cell, earlier_us: i64, later_us: i64) -> Result<i64, String> {
-        let disorder = || format!("the rows of its series are not in order of time; {OFFSETS_OR_SERIES}");
         let clock_us = cell.clock_us;
-        // Some zones repeat the hour around midnight, and none the one around noon.
-        let key = (cell.column, (clock_us + DAY_US / 2).div_euclid(DAY_US), cell.series(&self.series_columns));
+        let key = (cell.column, night(clock_us), cell.series(&self.series_columns));
         let Some(pass) = self.passes.get_mut(&key) else {
             if cell.column == self.main_column && self.previous_us.is_some_and(|previous_us| previous_us > later_us) {
                 return Err(disorder());
             }
-            self.passes.insert(key, Pass { clock_us, instant_us: earlier_us, has_gone_back: false });
+            let before = self.last_before.get(&key.2).filter(|_| cell.column == self.main_column);
+            let step_us = before.map(|before_us| earlier_us - before_us).filter(|&step_us| step_us > 0);
+            self.passes.insert(key, Pass { clock_us, instant_us: earlier_us, change: None, step_us });
             return Ok(earlier_us);
         };
         let instant_us = [earlier_us, later_us].into_iter().find(|&it| it > pass.instant_us).ok_or_else(disorder)?;
-        *pass = Pass { clock_us, instant_us, has_gone_back: instant_us == later_us };
+        let (has_gone_back, gap_us) = (instant_us == later_us, instant_us - pass.instant_us);
+        if has_gone_back && pass.change.is_none() {
+            pass.change = Some(Change { gap_us, length_us: later_us - earlier_us });
+        } else {
+            pass.step_us = pass.step_us.max(Some(gap_us));
+        }
+        *pass = Pass { clock_us, instant_us, ..*pass };
         Ok(instant_us)
+    }
+}
+
+impl Pass {
+    /// A row that is sent twice, or two that are swapped, would look like the change too. But they would leave a gap of
+    /// about an hour in a series whose steps are much shorter.
+    fn shows_both(&self) -> bool {
+        let fits = |it: Change| self.step_us.is_none_or(|step_us| it.gap_us <= (it.length_us / 2).max(step_us * 3 / 2));
+        self.change.is_some_and(fits)
     }
 }
 
@@ -272,6 +386,19 @@ impl Cell<'_> {
     }
 }
 
+/// Some zones repeat the hour around midnight, and none the one around noon.
+fn night(clock_us: i64) -> i64 {
+    (clock_us + DAY_US / 2).div_euclid(DAY_US)
+}
+
+fn disorder() -> String {
+    format!("the rows of its series are not in order of time; {OFFSETS_OR_SERIES}")
+}
+
+fn too_many() -> String {
+    format!("the file is over the limit of {REPEATED_HOUR_ENTRIES_MAX} such rows, so split it or write UTC offsets")
+}
+
 fn twice() -> String {
     format!(
         "the file has it twice, and both passes would get the same time; declare repeated_hour = 'in_order', \
@@ -279,6 +406,6 @@ fn twice() -> String {
     )
 }
 
-fn clock(clock_us: i64) -> NaiveDateTime {
+pub fn clock(clock_us: i64) -> NaiveDateTime {
     DateTime::from_timestamp_micros(clock_us).expect("times are within a day of the years 1 to 9999").naive_utc()
 }

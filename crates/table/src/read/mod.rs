@@ -7,27 +7,29 @@ mod column;
 mod csv;
 mod ending;
 mod header;
+mod interval_end;
 mod local_time;
 mod markers;
 mod number;
 mod one_pass;
 mod origin;
 mod parquet;
+mod parquet_batches;
 mod parquet_column;
 mod plain_rows;
 mod rows;
 mod sieve;
+mod text;
 mod time;
 
 use std::fmt::Display;
 use std::fs::File;
-use std::io::{self, Cursor, Read};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use encoding_rs_io::DecodeReaderBytesBuilder;
-use flate2::read::MultiGzDecoder;
-use xorcast_model::engine::{self, EngineError};
+use xorcast_model::engine::{self, EngineError, FileNotes};
 
 use crate::Table;
 use crate::limits::FILE_BYTES_MAX;
@@ -50,6 +52,31 @@ impl Table {
         let source = open(self, path, name).map_err(|fault| fault.in_file(name))?;
         Ok(Reader { name: name.into(), source: Some(source) })
     }
+
+    /// Reads only the header, unless it is plain CSV whose last byte is no line end.
+    pub fn examine(&self, path: &Path, name: &str) -> engine::Result<FileNotes> {
+        let examine = || {
+            let (keys, origins, doubt) = match open(self, path, name)? {
+                Source::Parquet(file) => (file.keys, file.origins, None),
+                Source::Csv(mut file) => {
+                    if !file.is_compressed && !self.options.trusts_last_line && !ends_in_line_end(path)? {
+                        while file.next_batch()?.is_some() {}
+                    }
+                    (file.header.keys, file.header.origins, file.open_last_line)
+                }
+            };
+            let unread_columns = origin::unread(&keys, &origins);
+            let has_optional_column = origin::has_optional(self, &origins);
+            Ok(FileNotes { unread_columns, has_optional_column, open_last_line: doubt })
+        };
+        examine().map_err(|fault: Fault| fault.in_file(name))
+    }
+}
+
+fn ends_in_line_end(path: &Path) -> io::Result<bool> {
+    let (file, mut last) = (File::open(path)?, [0]);
+    file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+    Ok(matches!(&last, b"\n" | b"\r"))
 }
 
 impl Iterator for Reader {
@@ -72,25 +99,17 @@ fn open(table: &Table, path: &Path, name: &str) -> Result<Source, Fault> {
     check_size(file.metadata()?.len())?;
     let mut magic = Vec::new();
     file.by_ref().take(4).read_to_end(&mut magic)?;
-    let whole = |file| Cursor::new(magic.clone()).chain(file);
-    let bytes: Box<dyn Read + Send> = match magic.as_slice() {
-        b"PAR1" => return Ok(Source::Parquet(Box::new(parquet::ParquetFile::open(table, file, name)?))),
-        b"PARE" => return Err(Fault::whole("it is encrypted Parquet; write it without encryption")),
-        [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(whole(file))),
-        // The second is a skippable frame, which parallel compressors put first.
-        [0x28, 0xb5, 0x2f, 0xfd] | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => Box::new(zstd::Decoder::new(whole(file))?),
+    match magic.as_slice() {
+        b"PAR1" => Ok(Source::Parquet(Box::new(parquet::ParquetFile::open(table, file, name)?))),
+        b"PARE" => Err(Fault::whole("it is encrypted Parquet; write it without encryption")),
         b"PK\x03\x04" | [0xd0, 0xcf, 0x11, 0xe0] => {
-            return Err(Fault::whole("it is a spreadsheet or a zip archive; save or unpack it as CSV"));
+            Err(Fault::whole("it is a spreadsheet or a zip archive; save or unpack it as CSV"))
         }
-        _ => Box::new(whole(file)),
-    };
-    let text = DecodeReaderBytesBuilder::new()
-        .encoding(table.options.encoding)
-        .bom_override(true)
-        .utf8_passthru(true)
-        .strip_bom(true)
-        .build(bytes);
-    Ok(Source::Csv(Box::new(csv::CsvFile::open(table, Box::new(text), name)?)))
+        _ => {
+            let decoded = text::decode(magic, file, table.options.encoding)?;
+            Ok(Source::Csv(Box::new(csv::CsvFile::open(table, decoded, name)?)))
+        }
+    }
 }
 
 fn check_size(bytes: u64) -> Result<(), Fault> {
@@ -135,7 +154,7 @@ impl From<io::Error> for Fault {
                 Self::whole(error)
             }
             _ if error.raw_os_error().is_some() => Self::Disk(error),
-            _ => Self::damaged("it cannot be decompressed"),
+            _ => text::undecodable(&error),
         }
     }
 }

@@ -228,7 +228,7 @@ fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// A point, if a number has one. A comma, if a number has one that cannot be grouping: `0,523` or `240,1`.
+/// A point, if a number has one. A comma, if a number has one that cannot be grouping: `0,523`, `240,1` or `1234,567`.
 pub fn decimal_mark_shown<'a>(cells: impl Iterator<Item = &'a [u8]>) -> Option<char> {
     let mut shown = None;
     for cell in cells.map(rows::content).filter(|cell| cell.last().is_some_and(u8::is_ascii_digit)) {
@@ -237,7 +237,7 @@ pub fn decimal_mark_shown<'a>(cells: impl Iterator<Item = &'a [u8]>) -> Option<c
         }
         let mut parts = cell.strip_prefix(b"-").unwrap_or(cell).split(|&byte| byte == b',');
         if let (Some(whole), Some(fraction), None) = (parts.next(), parts.next(), parts.next())
-            && (whole == b"0" || fraction.len() != 3)
+            && (whole.starts_with(b"0") || whole.len() > 3 || fraction.len() != 3)
         {
             shown = Some(',');
         }

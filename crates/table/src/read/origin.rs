@@ -1,11 +1,15 @@
 //! Where in a file each of a table's columns comes from.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 
 use crate::definition::match_key;
-use crate::{Table, excerpt};
+use crate::{Table, excerpt, visible};
 
+const UNREAD_NAMED_MAX: usize = 100;
+const NAME_CHARS_MAX: usize = 100;
 /// How Hive and Spark name the folder of rows that have no value.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
@@ -48,6 +52,22 @@ pub fn keys_in_order(table: &Table) -> Vec<String> {
         keys.splice(time_column..=time_column, parts.iter().cloned());
     }
     keys.into_iter().unique().collect()
+}
+
+/// The names of the file's columns that the table does not read. One without a name is a data frame's index, or padding.
+pub fn unread(keys: &[String], origins: &[Origin]) -> Vec<String> {
+    let read = BTreeSet::from_iter(origins.iter().flat_map(Origin::positions));
+    let unread = keys.iter().enumerate().filter(|(position, key)| !read.contains(position) && !key.is_empty());
+    unread.map(|(_, key)| key.chars().take(NAME_CHARS_MAX).map(visible).collect()).take(UNREAD_NAMED_MAX).collect()
+}
+
+/// Whether the file gives a column that the table may have gained since the file first came.
+pub fn has_optional(table: &Table, origins: &[Origin]) -> bool {
+    let schema = table.schema();
+    schema.fields().iter().zip(origins).any(|(field, origin)| {
+        let is_absent = matches!(origin, Origin::Folder(value) if value.is_empty());
+        !is_absent && table.options.optional.contains(&match_key(field.name()))
+    })
 }
 
 /// Why a file's columns are not the table's.

@@ -5,34 +5,32 @@ use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::{DataType, TimeUnit};
 use itertools::Itertools;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::ParquetMetaData;
 
 use super::assemble::{self, Assembler, BadValue};
 use super::origin::{self, Origin};
+use super::parquet_batches::{Batches, LARGE_PAGE};
 use super::parquet_column::{self, Target};
 use super::{Fault, check_size};
 use crate::definition::{match_key, type_name};
+use crate::limits::PARQUET_PAGE_BYTES_MAX;
 use crate::{STORED_ROWS_KEY, Table, excerpt};
 
-const BATCH_ROWS_MAX: u64 = 8192;
-const BATCH_BYTES: u64 = 1 << 20;
-
 pub struct ParquetFile {
-    batches: ParquetRecordBatchReader,
+    batches: Batches,
     /// The INT96 columns once more. No Arrow unit holds both their range and their precision, so `batches` has them in
     /// nanoseconds, which may wrap round, and this in milliseconds.
-    int96_batches: Option<ParquetRecordBatchReader>,
+    int96_batches: Option<Batches>,
     table: Table,
     assembler: Assembler,
-    origins: Vec<Origin>,
+    /// The match key of each of the file's columns.
+    pub keys: Vec<String>,
+    pub origins: Vec<Origin>,
     /// The file's columns that are read, in its order.
     columns: Vec<(usize, Storage)>,
     /// The file is an export of this table's stored rows.
@@ -64,35 +62,31 @@ impl ParquetFile {
         let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
         let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;
         for (field, origin) in table.schema().fields().iter().zip(&origins) {
-            if origin.positions().iter().any(|&root| fields[root].data_type().is_nested()) {
-                let problem = format!("it holds lists or records, not {}", type_name(field.data_type()));
+            // The library would leave out an interval's months.
+            let is_odd = |kind: &DataType| kind.is_nested() || matches!(kind, DataType::Interval(_));
+            if origin.positions().iter().any(|&root| is_odd(fields[root].data_type())) {
+                let problem = format!("it holds lists or records or intervals, not {}", type_name(field.data_type()));
                 return Err(Fault::at(format!("column {}", excerpt(field.name().as_bytes())), problem));
             }
         }
         let rows_promised = row_count(metadata)?;
         let sizes = metadata.row_groups().iter().map(|group| group.total_byte_size().unsigned_abs());
-        let bytes = sizes.fold(0, u64::saturating_add);
-        check_size(bytes)?;
-        let row_bytes = bytes / rows_promised.unsigned_abs().max(1) + 1;
-        let batch_rows = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX) as usize;
-        let reader = |found: ArrowReaderMetadata, roots: Vec<usize>| {
-            let mask = ProjectionMask::roots(found.parquet_schema(), roots);
-            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, found);
-            guarded("its footer", || builder.with_projection(mask).with_batch_size(batch_rows).build())
-        };
+        check_size(sizes.fold(0, u64::saturating_add))?;
         let roots = origins.iter().flat_map(Origin::positions).sorted().dedup().collect_vec();
         let columns = roots.iter().map(|&root| (root, storage(&found, root))).collect_vec();
         let int96_roots = columns.iter().filter(|it| it.1 == Storage::Int96).map(|it| it.0).collect_vec();
-        let int96_batches = match int96_roots.is_empty() {
-            true => None,
-            false => Some(reader(in_milliseconds(&found, &int96_roots)?, int96_roots)?),
-        };
-        let (batches, assembler) = (reader(found, roots)?, Assembler::new(&table));
+        let (file, milliseconds) = (Arc::new(file), DataType::Timestamp(TimeUnit::Millisecond, None));
+        let in_milliseconds = |root| int96_roots.contains(&root).then(|| milliseconds.clone());
+        let int96_batches = (!int96_roots.is_empty())
+            .then(|| Batches::new(&file, &found, &int96_roots, in_milliseconds))
+            .transpose()?;
+        let (batches, assembler) = (Batches::new(&file, &found, &roots, |_| None)?, Assembler::new(&table));
         Ok(Self {
             batches,
             int96_batches,
             table,
             assembler,
+            keys,
             origins,
             columns,
             is_stored,
@@ -103,42 +97,41 @@ impl ParquetFile {
     }
 
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
-        let next = |batches: &mut ParquetRecordBatchReader| guarded("a page", || batches.next().transpose());
-        let Some(batch) = next(&mut self.batches)? else {
+        let Some(batch) = self.batches.next()? else {
             if self.rows_read as i64 != self.rows_promised {
                 return Err(wrong_row_count(self.rows_promised, self.rows_read));
             }
             return self.assembler.finish().map(|()| None);
         };
-        let int96 = self.int96_batches.as_mut().map(next).transpose()?.flatten();
+        let int96 = self.int96_batches.as_mut().map(|it| it.next_exactly(batch[0].len())).transpose()?;
         let rows = self.convert(&batch, int96).map_err(|BadValue { column, cell }| {
             let place = format!("row {}, {}", self.rows_read + cell.row + 1, self.assembler.column_name(column));
             Fault::at(place, cell.problem)
         })?;
-        self.rows_read += batch.num_rows();
+        self.rows_read += batch[0].len();
         Ok(Some(rows))
     }
 
-    fn convert(&mut self, batch: &RecordBatch, int96: Option<RecordBatch>) -> Result<RecordBatch, BadValue> {
+    fn convert(&mut self, batch: &[ArrayRef], int96: Option<Vec<ArrayRef>>) -> Result<RecordBatch, BadValue> {
         let options = &self.table.options;
         let array = |root: usize| {
             let before = || self.columns.iter().take_while(|(other, _)| *other < root);
-            let (array, storage) = (batch.column(before().count()), self.columns[before().count()].1);
+            let (array, storage) = (&batch[before().count()], self.columns[before().count()].1);
             match (storage, &int96) {
                 (Storage::Uuid, _) => Ok(parquet_column::uuids(array)),
                 (Storage::Int96, Some(int96)) => {
-                    let milliseconds = int96.column(before().filter(|it| it.1 == Storage::Int96).count());
+                    let milliseconds = &int96[before().filter(|it| it.1 == Storage::Int96).count()];
                     parquet_column::int96_times(milliseconds, array, self.is_int96_local, options)
                 }
                 _ => Ok(array.clone()),
             }
         };
         let columns = self.assembler.columns().zip(&self.origins).map(|((field, markers), origin)| {
-            let target = Target { field, options, markers, keeps_guards: self.is_stored };
+            let target = Target { field, options, markers, is_stored: self.is_stored };
             match origin {
                 Origin::Column(root) => target.convert(&array(*root)?),
                 Origin::DateAndTime(date, time) => target.convert_date_and_time(&array(*date)?, &array(*time)?),
-                Origin::Folder(value) => assemble::constant(value, batch.num_rows(), field, markers, options),
+                Origin::Folder(value) => assemble::constant(value, batch[0].len(), field, markers, options),
             }
         });
         let columns = assemble::all_or_first_bad(columns)?;
@@ -175,17 +168,8 @@ fn storage(found: &ArrowReaderMetadata, root: usize) -> Storage {
     }
 }
 
-fn in_milliseconds(found: &ArrowReaderMetadata, roots: &[usize]) -> Result<ArrowReaderMetadata, Fault> {
-    let fields = found.schema().fields().iter().enumerate().map(|(root, field)| match roots.contains(&root) {
-        true => Field::clone(field).with_data_type(DataType::Timestamp(TimeUnit::Millisecond, None)),
-        false => Field::clone(field),
-    });
-    let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields.collect_vec())));
-    guarded("its footer", || ArrowReaderMetadata::try_new(found.metadata().clone(), options))
-}
-
 /// The Parquet library panics on some damaged files, and its errors differ only in their text.
-fn guarded<T, E: Display>(part: &str, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Fault> {
+pub fn guarded<T, E: Display>(part: &str, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Fault> {
     let cause = match catch_unwind(AssertUnwindSafe(decode)) {
         Ok(Ok(decoded)) => return Ok(decoded),
         Ok(Err(error)) => error.to_string(),
@@ -193,6 +177,9 @@ fn guarded<T, E: Display>(part: &str, decode: impl FnOnce() -> Result<T, E>) -> 
     };
     Err(match cause.to_lowercase() {
         cause if cause.contains("checksum") => Fault::whole("it is damaged: a page fails its checksum"),
+        cause if cause.contains(LARGE_PAGE) => {
+            Fault::whole(format!("{LARGE_PAGE} of {} MiB; write smaller pages", PARQUET_PAGE_BYTES_MAX >> 20))
+        }
         cause if cause.contains("utf-8") => Fault::whole("it is damaged: it has text that is not UTF-8"),
         cause if cause.contains("nyi:") => {
             Fault::whole("it uses a compression or an encoding that is not supported; write it with Snappy or zstd")

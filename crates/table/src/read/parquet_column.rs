@@ -10,13 +10,15 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Field, Float64Type, Int64Type, Time64MicrosecondType, TimeUnit,
 };
 use arrow::util::display::{ArrayFormatter, FormatOptions, array_value_to_string};
+use itertools::Itertools;
 
-use super::advice::explain;
+use super::advice::{ZERO_BYTE, explain};
 use super::column::{BadCell, Cells, Column, Converted, Misfit, Quoting};
 use super::markers::Markers;
 use super::number::Numbers;
 use super::rows::{self, Span};
 use super::time::{self, Reading};
+use crate::definition::type_name;
 use crate::options::Options;
 use crate::{CHECKED_CAST, DAY_US, SECOND_US, excerpt};
 
@@ -25,8 +27,8 @@ pub struct Target<'a> {
     pub field: &'a Field,
     pub options: &'a Options,
     pub markers: &'a Markers,
-    /// Text such as `="5400"` is left as it is.
-    pub keeps_guards: bool,
+    /// These are a table's stored rows, whose text is left as it is.
+    pub is_stored: bool,
 }
 
 impl Target<'_> {
@@ -34,8 +36,12 @@ impl Target<'_> {
         let array = &decoded(array)?;
         match (array.data_type(), self.field.data_type()) {
             (DataType::Timestamp(unit, zone), DataType::Timestamp(..)) => self.timestamps(array, *unit, zone.is_some()),
-            (DataType::Utf8, DataType::Utf8) => Ok(self.texts(array).into()),
+            (DataType::Utf8, DataType::Utf8) => self.texts(array).map(Converted::from),
             (from, DataType::Utf8) if from.is_numeric() => self.numbers_as_text(array).map(Converted::from),
+            // Its shortest text would be another double.
+            (DataType::Float32, DataType::Float64) => self.convert(&doubles(array)),
+            (from, to) if from.is_floating() && (to.is_integer() || to.is_decimal()) => self.exact_numbers(array),
+            (from, to) if from != to && from.is_numeric() && to.is_floating() => self.nearest_floats(array),
             (DataType::Decimal128(..), DataType::Decimal128(precision, _))
                 if array.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision).is_err() =>
             {
@@ -63,23 +69,79 @@ impl Target<'_> {
         self.column(&dates, &options, Numbers::PLAIN).convert_with_times(times.cells())
     }
 
-    fn texts(&self, array: &ArrayRef) -> ArrayRef {
+    fn texts(&self, array: &ArrayRef) -> Result<ArrayRef, BadCell> {
         let texts = array.as_string::<i32>();
-        let has_guards = !self.keeps_guards && memchr::memmem::find(texts.value_data(), b"=\"").is_some();
-        if self.markers.is_empty() && !has_guards {
-            return array.clone();
+        if self.is_stored {
+            return Ok(array.clone());
         }
-        let values = texts.iter().map(|text| {
-            let text = text?;
+        let has_guards = memchr::memmem::find(texts.value_data(), b"=\"").is_some();
+        let has_zeros = memchr::memchr(0, texts.value_data()).is_some();
+        if self.markers.is_empty() && !has_guards && !has_zeros && !texts.iter().contains(&Some("")) {
+            return Ok(array.clone());
+        }
+        let values = texts.iter().map(Option::unwrap_or_default).enumerate().map(|(row, text)| {
             let text = rows::unguarded(text.as_bytes()).map_or(text, |inner| &text[2..][..inner.len()]);
-            (!self.markers.has_text(text.as_bytes())).then_some(text)
+            if text.contains('\0') {
+                return Err(BadCell { row, problem: format!("{} {ZERO_BYTE}", excerpt(text.as_bytes())) });
+            }
+            Ok(Some(text).filter(|text| !text.is_empty() && !self.markers.has_text(text.as_bytes())))
         });
-        Arc::new(values.collect::<StringArray>())
+        Ok(Arc::new(values.collect::<Result<StringArray, _>>()?))
+    }
+
+    /// A float's shortest text is what was meant by 0.1, but pads a long number with zeros. So a value that fits is kept.
+    fn exact_numbers(&self, array: &ArrayRef) -> Result<Converted, BadCell> {
+        let places = if let DataType::Decimal128(_, scale) = self.field.data_type() { *scale as usize } else { 0 };
+        let (floats, is_narrow) = (doubles(array), *array.data_type() == DataType::Float32);
+        let (floats, shortest) = (floats.as_primitive::<Float64Type>(), Printed::new(array)?);
+        let digits_kept = if is_narrow { f32::DIGITS } else { f64::DIGITS } as usize;
+        let mut printed = Printed::default();
+        for (value, cell) in floats.iter().zip(shortest.cells().iter()) {
+            let digits = cell.iter().take_while(|&&byte| byte != b'e').filter(|byte| byte.is_ascii_digit());
+            let is_long = digits.skip_while(|&&digit| digit == b'0').count() > digits_kept;
+            match value {
+                Some(value)
+                    if (is_long || value.fract() == 0.0) && (value * 2f64.powi(places as i32)).fract() == 0.0 =>
+                {
+                    printed.push(&format!("{value:.places$}"));
+                }
+                _ => printed.push(&String::from_utf8_lossy(cell)),
+            }
+        }
+        let numbers = if is_narrow { Numbers::OF_REALS } else { Numbers::PLAIN };
+        let converted = self.column(&printed, self.options, numbers).convert()?;
+        let has_lost_digits =
+            |&row: &usize| converted.array.is_valid(row) && floats.value(row).abs() >= exact_max(array);
+        match (0..array.len()).find(has_lost_digits).filter(|_| places == 0) {
+            Some(row) => {
+                Err(shortest
+                    .refuse(row, "is stored as a float, which has lost its last digits; write it as an integer"))
+            }
+            None => Ok(converted),
+        }
+    }
+
+    /// A fraction becomes the nearest float, as in CSV. A whole number may be an ID or a count, and must stay itself.
+    fn nearest_floats(&self, array: &ArrayRef) -> Result<Converted, BadCell> {
+        let (converted, printed) = (self.through_text(array)?, Printed::new(array)?);
+        let floats = doubles(&converted.array);
+        let has_changed = |(float, cell): (Option<f64>, &[u8])| {
+            let is_whole =
+                !cell.contains(&b'e') && !cell.iter().skip_while(|&&it| it != b'.').skip(1).any(|&it| it != b'0');
+            let whole = is_whole.then(|| Numbers::PLAIN.integer::<i128>(cell).ok()).flatten();
+            float.zip(whole).is_some_and(|(float, whole)| float as i128 != whole)
+        };
+        match floats.as_primitive::<Float64Type>().iter().zip(printed.cells().iter()).position(has_changed) {
+            Some(row) => {
+                Err(printed.refuse(row, &format!("has more digits than {} holds", type_name(self.field.data_type()))))
+            }
+            None => Ok(converted),
+        }
     }
 
     /// Data frames turn a column of IDs into floats when one is missing, so a whole float has no fraction as text.
     fn numbers_as_text(&self, array: &ArrayRef) -> Result<ArrayRef, BadCell> {
-        let exact_max = 2f64.powi(if *array.data_type() == DataType::Float32 { 24 } else { 53 });
+        let exact_max = exact_max(array);
         let floats = cast(array, &DataType::Float64).ok().filter(|_| array.data_type().is_floating());
         let (printed, markers) = (Printed::new(array)?, Markers::new(self.options, array.data_type()));
         let texts = printed.cells().iter().enumerate().map(|(row, cell)| {
@@ -137,7 +199,6 @@ impl Target<'_> {
         }
         let numbers = match array.data_type() {
             DataType::Utf8 => Numbers::new(&options),
-            DataType::Float32 => Numbers::OF_REALS,
             _ => Numbers::PLAIN,
         };
         self.column(&Printed::new(array)?, &options, numbers).convert()
@@ -149,6 +210,7 @@ impl Target<'_> {
 }
 
 /// An array's values as cells.
+#[derive(Default)]
 struct Printed {
     text: String,
     spans: Vec<Span>,
@@ -175,9 +237,28 @@ impl Printed {
         Ok(Self { text, spans })
     }
 
+    fn push(&mut self, cell: &str) {
+        let start = self.text.len() as u32;
+        self.text.push_str(cell);
+        self.spans.push(Span { start, end: self.text.len() as u32 });
+    }
+
+    fn refuse(&self, row: usize, problem: &str) -> BadCell {
+        BadCell { row, problem: format!("{} {problem}", excerpt(self.spans[row].of(self.text.as_bytes()))) }
+    }
+
     fn cells(&self) -> Cells<'_> {
         Cells { text: self.text.as_bytes(), spans: &self.spans, position: 0, width: 1, quoting: Quoting::Csv }
     }
+}
+
+/// From here on, floats of this width leave out some whole numbers.
+fn exact_max(floats: &ArrayRef) -> f64 {
+    2f64.powi(if *floats.data_type() == DataType::Float32 { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS } as i32)
+}
+
+fn doubles(floats: &ArrayRef) -> ArrayRef {
+    cast(floats, &DataType::Float64).expect("the wider float holds every value")
 }
 
 fn day_length(unit: TimeUnit) -> i64 {
@@ -262,7 +343,6 @@ fn has_impossible_date_or_time(array: &ArrayRef) -> bool {
 fn is_lossless(from: &DataType, to: &DataType) -> bool {
     match (from, to) {
         (DataType::Decimal128(_, from_scale), DataType::Decimal128(_, to_scale)) => from_scale <= to_scale,
-        (DataType::Float32, DataType::Float64) => true,
         _ => from == to || (from.is_integer() && (to.is_integer() || matches!(to, DataType::Decimal128(..)))),
     }
 }

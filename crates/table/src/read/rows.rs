@@ -86,6 +86,12 @@ pub fn between_quotes(cell: &[u8]) -> Option<&[u8]> {
     cell.trim_ascii().strip_prefix(b"\"")?.strip_suffix(b"\"")
 }
 
+/// Whether a cell that begins with a quote has another that neither closes it nor is doubled.
+pub fn has_stray_quote(cell: &[u8]) -> bool {
+    let has_odd_run = |inner: &[u8]| inner.split(|&byte| byte != b'"').any(|run| run.len() % 2 == 1);
+    between_quotes(cell).is_none_or(has_odd_run)
+}
+
 /// What stands in `="5400"`, which portals write so that a spreadsheet keeps an ID's digits.
 pub fn unguarded(value: &[u8]) -> Option<&[u8]> {
     value.strip_prefix(b"=\"")?.strip_suffix(b"\"").filter(|inner| !inner.contains(&b'"'))

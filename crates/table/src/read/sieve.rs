@@ -3,7 +3,7 @@
 use super::header::{self, Header};
 use super::plain_rows::PlainRows;
 use super::rows::{self, Span};
-use crate::limits::FOOTER_LINES_MAX;
+use crate::limits::{FOOTER_LINES_MAX, HEADER_LINES_MAX};
 use crate::options::Options;
 
 pub struct Sieve {
@@ -15,6 +15,9 @@ pub struct Sieve {
     row_width: Option<usize>,
     /// Lines above the header that cannot be rows. Joined files have them again.
     titles: Vec<Vec<u8>>,
+    /// Titles that could also be rows without a reading, as when a spreadsheet has padded them.
+    padded_titles: Vec<Vec<u8>>,
+    header_line: Vec<u8>,
     /// The first cells of InfluxDB's lines above a header, such as `#datatype`. They differ from block to block.
     annotations: Vec<Vec<u8>>,
     comments: Vec<String>,
@@ -23,12 +26,15 @@ pub struct Sieve {
     footer_lines: usize,
     /// The cells of lines below the footer's first that are as wide as rows, for the caller to check and clear.
     pub footer_cells: Vec<Span>,
+    /// For each repeated header, the number of cells before it. The caller checks and clears them.
+    pub part_ends: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
 pub enum Misfit {
     Width,
     LongFooter,
+    StrayQuote,
 }
 
 impl Sieve {
@@ -41,17 +47,29 @@ impl Sieve {
             plain_width: 0,
             row_width: None,
             titles: Vec::new(),
+            padded_titles: Vec::new(),
+            header_line: header_line.to_vec(),
             annotations: Vec::new(),
             comments: options.comments.clone(),
             footers: options.footers.clone(),
             footer_lines: 0,
             footer_cells: Vec::new(),
+            part_ends: Vec::new(),
         }
     }
 
     pub fn add_title(&mut self, line: &[u8]) {
         self.is_suspect[usize::from(line[0])] = true;
         self.titles.push(line.to_vec());
+    }
+
+    pub fn add_padded_title(&mut self, line: &[u8]) {
+        self.is_suspect[usize::from(line[0])] = true;
+        self.padded_titles.push(line.to_vec());
+    }
+
+    pub fn has_padded_titles(&self) -> bool {
+        !self.padded_titles.is_empty()
     }
 
     pub fn add_annotation(&mut self, first_cell: &[u8]) {
@@ -91,11 +109,18 @@ impl Sieve {
         let padding = Span { start: end, end };
         if filled == named && row.iter().zip(&header.keys).all(|(cell, key)| is_name(cell.of(text), key)) {
             self.footer_lines = 0;
-        } else if filled == 0 || self.is_remark(line, row[0].of(text)) {
+            self.part_ends.push(first);
+        } else if filled == 0
+            || self.is_remark(line, row[0].of(text))
+            || self.is_padded_title(line, &text[end as usize..])
+        {
         } else if self.footer_lines > 0 || begins_with_any(line, &self.footers) {
             self.footer_lines += 1;
             if self.footer_lines > FOOTER_LINES_MAX {
                 return Err(Misfit::LongFooter);
+            }
+            if row.iter().map(|cell| cell.of(text)).any(|cell| spans_lines(cell) && rows::has_stray_quote(cell)) {
+                return Err(Misfit::StrayQuote);
             }
             if has_row_width(self.row_width.unwrap_or(width)) && !begins_with_any(line, &self.footers) {
                 self.footer_cells.extend(row.iter().copied().chain(std::iter::repeat(padding)).take(width));
@@ -117,8 +142,21 @@ impl Sieve {
             || self.annotations.iter().any(|annotation| annotation == first_cell)
             || self.titles.iter().any(|title| title == line);
         // A quote that a comment leaves open would take rows with it.
-        is_remark && memchr::memchr2(b'\n', b'\r', line).is_none()
+        is_remark && !spans_lines(line)
     }
+
+    /// Only if the header follows it, with nothing but titles and blank lines between.
+    fn is_padded_title(&self, line: &[u8], below: &[u8]) -> bool {
+        let is_padded = |line: &[u8]| self.padded_titles.iter().any(|title| title == line);
+        let is_skipped =
+            |line: &[u8]| is_padded(line) || self.is_remark(line, line) || !line.iter().any(u8::is_ascii_alphanumeric);
+        let mut lines = below.split(|byte| matches!(byte, b'\n' | b'\r')).take(2 * HEADER_LINES_MAX);
+        is_padded(line) && lines.find(|line| !is_skipped(line)) == Some(&self.header_line)
+    }
+}
+
+pub fn spans_lines(text: &[u8]) -> bool {
+    memchr::memchr2(b'\n', b'\r', text).is_some()
 }
 
 pub fn begins_with_any(line: &[u8], starts: &[String]) -> bool {

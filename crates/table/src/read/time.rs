@@ -1,6 +1,8 @@
 //! Reads dates and times: ISO 8601, or a declared pattern. The order of day and month is never guessed.
 
-use chrono::format::{Item, Numeric, Parsed, parse, parse_and_remainder};
+use std::borrow::Cow;
+
+use chrono::format::{Item, Numeric, Pad, Parsed, parse, parse_and_remainder};
 use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
 
 use super::column::Misfit;
@@ -77,9 +79,17 @@ impl<'a> Times<'a> {
     }
 
     pub fn date(&self, cell: &[u8]) -> Result<i32, Misfit> {
+        self.date_with_offset(cell).map(|(day, _)| day)
+    }
+
+    pub fn date_with_offset(&self, cell: &[u8]) -> Result<(i32, Option<i32>), Misfit> {
         // Spreadsheets and data frames write a date as its midnight.
-        let Reading { clock_us, .. } = self.reading(cell, &self.options.date_format)?;
-        if in_range(clock_us)? % DAY_US == 0 { Ok((clock_us / DAY_US) as i32) } else { Err(Misfit::TooPrecise) }
+        let Reading { clock_us, offset_s } = self.reading(cell, &self.options.date_format)?;
+        if in_range(clock_us)? % DAY_US == 0 {
+            Ok(((clock_us / DAY_US) as i32, offset_s))
+        } else {
+            Err(Misfit::TooPrecise)
+        }
     }
 
     /// From 00:00 to 24:00.
@@ -138,6 +148,7 @@ struct Fields {
 
 impl Fields {
     fn parse(cell: &str, format: &TimeFormat) -> Result<Self, Misfit> {
+        let cell = &*with_leading_zeros(cell, &format.items).ok_or(Misfit::Malformed)?;
         let mut parsed = Parsed::new();
         match parse(&mut parsed, cell, format.items.iter()) {
             Ok(()) => Ok(Self { parsed, is_end_of_day: false }),
@@ -167,6 +178,42 @@ impl Fields {
                 + whole_microseconds(nanoseconds.into(), 1000, finer)?),
         }
     }
+}
+
+/// Where a pattern's numbers touch, only their widths tell them apart, and chrono would take one digit for the last.
+/// Gives `None` if digits are missing. A time or date that is one number may have lost its leading zeros, and gets them back.
+fn with_leading_zeros<'a>(cell: &'a str, items: &[Item]) -> Option<Cow<'a, str>> {
+    let width = |item: &Item| match item {
+        Item::Numeric(Numeric::Year | Numeric::IsoYear, _) => Some(4),
+        Item::Numeric(Numeric::Ordinal, _) => Some(3),
+        Item::Numeric(Numeric::Quarter | Numeric::NumDaysFromSun | Numeric::WeekdayFromMon, _) => Some(1),
+        Item::Numeric(Numeric::Nanosecond | Numeric::Timestamp, _) => None,
+        Item::Numeric(..) => Some(2),
+        _ => None,
+    };
+    let (mut cell, mut done) = (Cow::Borrowed(cell), 0);
+    for run in items.chunk_by(|a, b| width(a).and(width(b)).is_some()) {
+        if run.len() > 1 {
+            let rest = parse_and_remainder(&mut Parsed::new(), &cell, items[..done].iter()).map(str::trim_start);
+            let Ok(rest) = rest else { return Some(cell) };
+            let digits = rest.bytes().take_while(u8::is_ascii_digit).count();
+            let missing = run.iter().filter_map(width).sum::<usize>().saturating_sub(digits);
+            let is_padded = |item: &Item| !matches!(item, Item::Numeric(_, Pad::None));
+            let is_one_number = run.len() == items.len() && digits == cell.len() && run.iter().all(is_padded);
+            let is_date = matches!(run[0], Item::Numeric(Numeric::Day | Numeric::Month, _));
+            let is_time = matches!(run[0], Item::Numeric(Numeric::Hour, _)) && run.len() <= 3;
+            match missing {
+                0 => {}
+                // No day or month is 0, so a date has lost one zero at most. `15` is 00:15.
+                _ if is_one_number && digits > 0 && ((is_date && missing == 1) || is_time) => {
+                    cell = Cow::Owned("0".repeat(missing) + &cell);
+                }
+                _ => return None,
+            }
+        }
+        done += run.len();
+    }
+    Some(cell)
 }
 
 /// A count since 1970, whose fraction has `places_us` places down to the microsecond.

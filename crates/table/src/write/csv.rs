@@ -45,7 +45,10 @@ pub fn write_csv_rows(batch: &RecordBatch, out: &mut Vec<u8>) -> Result<()> {
                 print(row, out).ok_or_else(|| {
                     unwritable(format!("column {:?} has a value out of range", batch.schema_ref().field(index).name()))
                 })?;
-                if *may_need_quotes {
+                if out.len() == start {
+                    // So that empty text is not read back as NULL.
+                    out.extend_from_slice(b"\"\"");
+                } else if *may_need_quotes {
                     quote_if_needed(out, start);
                 }
             }

@@ -1,9 +1,12 @@
 //! The output formats. Their bytes depend only on the rows and their order.
 
 mod csv;
+mod csv_records;
 mod parquet;
 mod read_back;
 mod text;
+
+use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
 use xorcast_model::engine::EngineError;
@@ -26,6 +29,16 @@ pub(crate) fn plain_type(data_type: &DataType) -> DataType {
         DataType::Date64 => DataType::Date32,
         other => other.clone(),
     }
+}
+
+/// A name whose `key` is taken gets a number: `n`, `n_1`, `n_2`.
+fn distinct_names<'a>(names: impl Iterator<Item = &'a str>, reserved: &[&str], key: fn(&str) -> String) -> Vec<String> {
+    let mut taken = BTreeSet::from_iter(reserved.iter().map(|name| key(name)));
+    let free = |name: &str| {
+        let mut names = [name.to_owned()].into_iter().chain((1..).map(|number| format!("{name}_{number}")));
+        names.find(|name| taken.insert(key(name))).expect("the numbers do not end")
+    };
+    names.map(free).collect()
 }
 
 fn unwritable(error: impl std::fmt::Display) -> EngineError {

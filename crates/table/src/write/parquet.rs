@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, StringBuilder};
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::compute::{cast_with_options, concat_batches};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::{Compression, ZstdLevel};
@@ -12,7 +12,7 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use xorcast_model::engine::Result;
 
-use super::{plain_type, text, unwritable};
+use super::{distinct_names, plain_type, text, unwritable};
 use crate::{CHECKED_CAST, STORED_ROWS_KEY, Table};
 
 /// The encoder cuts pages where its input is cut, so it always gets this many rows at once.
@@ -30,7 +30,9 @@ pub struct ParquetWriter {
 
 impl ParquetWriter {
     pub fn new(schema: &Schema) -> Result<Self> {
-        let fields = schema.fields().iter().map(|field| Field::new(field.name(), stored_type(field.data_type()), true));
+        let names = distinct_names(schema.fields().iter().map(|field| field.name().as_str()), &[], str::to_owned);
+        let types = schema.fields().iter().map(|field| stored_type(field.data_type()).unwrap_or(DataType::Utf8));
+        let fields = names.into_iter().zip(types).map(|(name, data_type)| Field::new(name, data_type, true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let properties = WriterProperties::builder()
             .set_created_by("xorcast".into())
@@ -79,14 +81,22 @@ impl ParquetWriter {
     }
 }
 
-/// Parquet has no durations and counts no whole seconds.
-fn stored_type(data_type: &DataType) -> DataType {
-    match plain_type(data_type) {
-        DataType::Interval(_) | DataType::Duration(_) | DataType::Union(..) => DataType::Utf8,
-        DataType::Timestamp(TimeUnit::Second, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone),
+/// Parquet counts no whole seconds, and takes unmarked times for local ones. Gives `None` for what it cannot hold.
+fn stored_type(data_type: &DataType) -> Option<DataType> {
+    let inner = |field: &FieldRef| Some(Arc::new(Field::clone(field).with_data_type(stored_type(field.data_type())?)));
+    Some(match plain_type(data_type) {
+        DataType::Interval(_) | DataType::Duration(_) | DataType::Union(..) => return None,
+        DataType::Timestamp(unit, zone) => {
+            DataType::Timestamp(unit.max(TimeUnit::Millisecond), zone.or_else(|| Some("UTC".into())))
+        }
         DataType::Time32(TimeUnit::Second) => DataType::Time32(TimeUnit::Millisecond),
+        DataType::List(item) => DataType::List(inner(&item)?),
+        DataType::LargeList(item) => DataType::LargeList(inner(&item)?),
+        DataType::FixedSizeList(item, length) => DataType::FixedSizeList(inner(&item)?, length),
+        DataType::Map(entries, is_sorted) => DataType::Map(inner(&entries)?, is_sorted),
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect::<Option<_>>()?),
         other => other,
-    }
+    })
 }
 
 fn stored(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
@@ -94,13 +104,5 @@ fn stored(array: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     if *field.data_type() != DataType::Utf8 || *array.data_type() == DataType::Utf8 {
         return cast_with_options(&array, field.data_type(), &CHECKED_CAST).map_err(unwritable);
     }
-    let (mut print, mut texts) = (text::printer(&array)?, StringBuilder::new());
-    for row in 0..array.len() {
-        let mut text = Vec::new();
-        if array.is_valid(row) {
-            print(row, &mut text).ok_or_else(|| unwritable(format!("column {:?} is out of range", field.name())))?;
-        }
-        texts.append_option(array.is_valid(row).then(|| String::from_utf8_lossy(&text)));
-    }
-    Ok(Arc::new(texts.finish()))
+    text::texts(&array, field.name())
 }

@@ -3,12 +3,12 @@
 //! The file is one of ours, so none of the guesses and repairs of [`crate::read`] apply: a row that looks like a header,
 //! or whose cells are all empty, is a row.
 
-use std::collections::BTreeSet;
-use std::io::Read;
+use std::io::{BufReader, Read};
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, StringBuilder, TimestampMicrosecondArray, new_null_array,
+    Array, ArrayRef, AsArray, BooleanArray, RecordBatch, StringArray, StringBuilder, TimestampMicrosecondArray,
+    new_null_array,
 };
 use arrow::compute::cast_with_options;
 use arrow::datatypes::{DataType, Schema, TimeUnit};
@@ -17,7 +17,8 @@ use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use xorcast_model::engine::{EngineError, OutputFormat, Result, ResultFile};
 
-use super::plain_type;
+use super::csv_records::Records;
+use super::{distinct_names, plain_type, text};
 use crate::definition::{match_key, quoted, type_name};
 use crate::{CHECKED_CAST, SECOND_US, Table};
 
@@ -33,14 +34,8 @@ pub fn result_columns(output: &Schema) -> Vec<String> {
     own.chain([format!("{WINDOW_START} TIMESTAMP NOT NULL"), format!("{PROVISIONAL} BOOLEAN NOT NULL")]).collect()
 }
 
-/// A name that is taken gets a number: `n`, `n_1`, `n_2`.
 fn column_names<'a>(header: impl Iterator<Item = &'a str>) -> Vec<String> {
-    let mut taken = BTreeSet::from([WINDOW_START, PROVISIONAL, ""].map(str::to_owned));
-    let free = |name: &str| {
-        let mut names = [name.to_owned()].into_iter().chain((1..).map(|number| format!("{name}_{number}")));
-        names.find(|name| taken.insert(match_key(name))).expect("the numbers do not end")
-    };
-    header.map(free).collect()
+    distinct_names(header, &[WINDOW_START, PROVISIONAL, ""], match_key)
 }
 
 /// A value of a type that no table has, such as an interval or a list, is its text.
@@ -73,7 +68,7 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                 }
                 (PROVISIONAL, _) => Arc::new(BooleanArray::from(vec![file.is_provisional; rows])),
                 (_, None) => new_null_array(field.data_type(), rows),
-                (name, Some(index)) => exact_cast(&arrays[index], field.data_type())
+                (name, Some(index)) => exact_cast(&arrays[index], name, field.data_type())
                     .map_err(|problem| unreadable(&format!("column {name:?}: {problem}")))?,
             })
         });
@@ -81,24 +76,22 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
     };
     match file.format {
         OutputFormat::Csv => {
-            let mut reader = csv::Reader::from_reader(Pieces { rest: file.pieces.iter(), piece: Bytes::new() });
-            let failed = |error: csv::Error| match error.is_io_error() {
-                true => EngineError::Local(error.to_string()),
-                false => unreadable(&error),
-            };
-            let names = column_names(reader.headers().map_err(failed)?.iter());
+            let mut records = Records::new(BufReader::new(Pieces { rest: file.pieces.iter(), piece: Bytes::new() }));
+            let mut header = Vec::new();
+            records.read(|_, name| header.push(name.unwrap_or_default().to_owned()))?;
+            let names = column_names(header.iter().map(String::as_str));
             let is_read = |name: &String| {
                 let position = table.schema().fields().iter().position(|it| match_key(it.name()) == match_key(name));
                 position.is_some_and(is_wanted)
             };
             let (places, names): (Vec<_>, Vec<_>) = names.into_iter().enumerate().filter(|(_, it)| is_read(it)).unzip();
-            let (mut columns, mut row) =
-                (names.iter().map(|_| StringBuilder::new()).collect_vec(), csv::StringRecord::new());
+            let mut columns = names.iter().map(|_| StringBuilder::new()).collect_vec();
             loop {
                 let mut rows = 0;
-                while rows < BATCH_ROWS && reader.read_record(&mut row).map_err(failed)? {
-                    let cells = places.iter().map(|&place| row.get(place).filter(|cell| !cell.is_empty()));
-                    columns.iter_mut().zip(cells).for_each(|(column, cell)| column.append_option(cell));
+                let mut take = |place, cell: Option<&str>| {
+                    places.binary_search(&place).iter().for_each(|&column| columns[column].append_option(cell));
+                };
+                while rows < BATCH_ROWS && records.read(&mut take)? {
                     rows += 1;
                 }
                 if rows == 0 {
@@ -120,22 +113,50 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
     }
 }
 
-/// Arrow would round a value that an earlier query wrote with more digits, or with a time of day.
-fn exact_cast(array: &ArrayRef, to: &DataType) -> std::result::Result<ArrayRef, String> {
-    let cast = |array: &ArrayRef, to| cast_with_options(array, to, &CHECKED_CAST).map_err(|error| error.to_string());
-    let result = cast(array, to)?;
-    let is_exact = match (array.as_string_opt::<i32>(), to) {
-        (Some(texts), DataType::Decimal128(_, scale)) => texts.iter().flatten().all(|text| {
+/// Arrow would round a value that an earlier query wrote with more digits, or with a time of day. Values of another type
+/// go through their text, so that both formats give the same.
+fn exact_cast(array: &ArrayRef, name: &str, to: &DataType) -> std::result::Result<ArrayRef, String> {
+    let cast = |array: &dyn Array, to| cast_with_options(array, to, &CHECKED_CAST).map_err(|error| error.to_string());
+    let is_instant = |data_type: &DataType| matches!(data_type, DataType::Timestamp(TimeUnit::Microsecond, _));
+    if array.data_type() == to || (is_instant(array.data_type()) && is_instant(to)) {
+        return cast(array, to);
+    }
+    let print = |array: &ArrayRef| text::texts(array, name).map_err(|error| error.to_string());
+    let printed = if *array.data_type() == DataType::Utf8 { array.clone() } else { print(array)? };
+    let texts = printed.as_string::<i32>();
+    let result = match to.is_integer() {
+        true => cast(&texts.iter().map(|text| text.map(without_zero_fraction)).collect::<StringArray>(), to)?,
+        false => cast(texts, to)?,
+    };
+    let is_exact = match to {
+        DataType::Decimal128(_, scale) => texts.iter().flatten().all(|text| {
             let fraction = text.split_once('.').map_or("", |(_, digits)| digits.trim_end_matches('0'));
             fraction.len() <= *scale as usize && !text.contains('e')
         }),
-        (Some(texts), DataType::Date32) => texts.iter().flatten().all(|text| !text.contains('T')),
-        (Some(_), _) | (None, DataType::Utf8) => true,
-        (None, _) => {
-            array.data_type() == to || array.data_type().is_null() || *cast(&result, array.data_type())? == **array
+        DataType::Date32 => texts.iter().flatten().all(|text| !text.contains('T')),
+        DataType::Float32 | DataType::Float64 => {
+            let again = print(&result)?;
+            texts
+                .iter()
+                .flatten()
+                .zip(again.as_string::<i32>().iter().flatten())
+                .all(|(old, new)| is_same_number(old, new))
         }
+        _ => true,
     };
     if is_exact { Ok(result) } else { Err(format!("a value does not fit {}; backfill the window", type_name(to))) }
+}
+
+fn without_zero_fraction(number: &str) -> &str {
+    number.split_once('.').filter(|(_, fraction)| fraction.bytes().all(|digit| digit == b'0')).map_or(number, |it| it.0)
+}
+
+fn is_same_number(written: &str, float: &str) -> bool {
+    written == float
+        || match (without_zero_fraction(written).parse::<i128>(), float.parse::<f64>()) {
+            (Ok(whole), Ok(float)) => whole == float as i128,
+            (_, float) => float == written.parse(),
+        }
 }
 
 struct Pieces<'a> {

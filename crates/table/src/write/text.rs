@@ -1,8 +1,9 @@
 //! The text of each type of value.
 
 use std::io::Write;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{
     DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
@@ -105,6 +106,21 @@ pub fn printer(array: &ArrayRef) -> Result<Printer<'_>> {
             })
         }
     })
+}
+
+/// Each value as CSV has it. `array` has a [`super::plain_type`].
+pub fn texts(array: &ArrayRef, name: &str) -> Result<ArrayRef> {
+    let (mut print, mut texts, mut text) = (printer(array)?, StringBuilder::new(), Vec::new());
+    let nulls = array.logical_nulls();
+    for row in 0..array.len() {
+        let is_valid = nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+        text.clear();
+        if is_valid {
+            print(row, &mut text).ok_or_else(|| unwritable(format!("column {name:?} is out of range")))?;
+        }
+        texts.append_option(is_valid.then(|| String::from_utf8_lossy(&text)));
+    }
+    Ok(Arc::new(texts.finish()))
 }
 
 fn decimal(units: i128, scale: usize, out: &mut Vec<u8>) {

@@ -22,3 +22,11 @@ pub fn assert_refused(table: &str, bytes: impl AsRef<[u8]>, words: &str) {
     let message = read(table, bytes).unwrap_err();
     assert!(message.contains(words), "{message:?} lacks {words:?}");
 }
+
+#[allow(dead_code, reason = "only some of the tests read Parquet")]
+pub fn parquet<N: AsRef<str>>(columns: impl IntoIterator<Item = (N, arrow::array::ArrayRef)>) -> Vec<u8> {
+    let batch = arrow::array::RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}

@@ -1,0 +1,83 @@
+//! No line of a CSV file that could be a row is dropped, and no other line becomes one, without a refusal.
+
+mod common;
+
+use common::{assert_refused, read};
+
+const READINGS: &str = "(meter VARCHAR, site VARCHAR, kw INTEGER)";
+const REGISTER: &str = "(meter VARCHAR, feeder VARCHAR)";
+const HEADER: &str = "meter,site,kw\n";
+
+#[test]
+fn odd_quotes_in_a_column_that_is_not_read_swallow_no_rows() {
+    for (first, last) in [(r#""6\" duct""#, r#""4\" duct""#), (r#""see below"#, r#"4" duct"#), ("\"", "\"")] {
+        let text = format!("meter,site,kw,note\nA,x,1,{first}\nB,y,2,ok\nC,z,3,{last}\n");
+        for table in [READINGS, "(meter VARCHAR, site VARCHAR)", "(meter VARCHAR, kw INTEGER, note VARCHAR)"] {
+            assert_refused(table, &text, "line 2");
+        }
+    }
+    let footer = format!("{READINGS} WITH (footer = 'Note')");
+    assert_refused(&footer, format!("{HEADER}A,x,1\nNote,\"see\nB,y,2\n4\" duct\n"), "line 3");
+}
+
+#[test]
+fn notes_that_swallow_nothing_are_still_skipped() {
+    let text = "meter,site,kw,note\nA,x,1,\"a \\\"b\\\" c\"\nB,y,2,\"one,\ntwo, \"\"three\"\"\"\n";
+    assert_eq!(read(READINGS, text).as_deref(), Ok("A,x,1\nB,y,2\n"));
+}
+
+#[test]
+fn zeros_hide_no_rows_in_any_column() {
+    let zeros = "\0".repeat(4096);
+    assert_refused(READINGS, format!("meter,site,kw,note\nA,x,1,o{zeros}k\nZ,y,3,ok\n"), "line 2: it has a zero byte");
+    assert_refused(READINGS, format!("{zeros}x,1\n{HEADER}Z,y,3\n"), "zero byte");
+}
+
+#[test]
+fn a_row_is_never_taken_for_a_title() {
+    for (table, text) in [
+        (REGISTER, "0001,F1\nmeter,feeder\n"),
+        (REGISTER, "Main Street,North\nmeter,feeder\n"),
+        (REGISTER, "M0001,\nmeter,feeder\n"),
+        ("(meter VARCHAR)", "Abbey\nmeter\nzoo\n"),
+        (READINGS, "A,x,\nmeter,site,kw\n"),
+        ("(meter VARCHAR, kw DECIMAL(9, 3))", "A;1,5\nmeter;kw\nz;3,5\n"),
+        ("(meter VARCHAR, kw DECIMAL(9, 3))", "A;1,500\nmeter;kw\nz;3,5\n"),
+    ] {
+        assert_refused(table, text, "line 1: a row of data stands above the header");
+    }
+    assert_refused("(m VARCHAR, kw DOUBLE) WITH (header = 'ignored', delimiter = ';')", "A;1,5\n", "a row of data");
+    assert_eq!(read(&format!("{REGISTER} WITH (header = 'ignored')"), "a,b\nA,F1\n").as_deref(), Ok("A,F1\n"));
+    for title in ["Register,", "Printed by:,", "Register of 2027"] {
+        assert_eq!(read(REGISTER, format!("{title}\nmeter,feeder\nA,F1\n")).as_deref(), Ok("A,F1\n"));
+    }
+}
+
+#[test]
+fn a_row_is_never_taken_for_part_of_a_footer() {
+    let table = format!("{REGISTER} WITH (footer = 'Note')");
+    assert_refused(&table, "meter,feeder\nA,F1\nNote: added later\nB,F2\n", "line 4: a row of data stands below");
+}
+
+#[test]
+fn joined_files_give_the_rows_of_their_parts() {
+    let quoted = "\"meter\",\"site\",\"kw\"\n";
+    for start in [format!("Load report,,\n{HEADER}"), format!("\u{feff}{quoted}"), format!("\u{feff}Report\n{HEADER}")]
+    {
+        assert_eq!(read(READINGS, format!("{start}A,x,1\n{start}B,y,2\n")).as_deref(), Ok("A,x,1\nB,y,2\n"), "{start}");
+    }
+    let headless = format!("{READINGS} WITH (header = 'none')");
+    // The marks fall on every place around the end of a block.
+    assert_eq!(read(&headless, "\u{feff}AB,x,1\n".repeat(300_000)), Ok("AB,x,1\n".repeat(300_000)));
+    assert_eq!(read(READINGS, format!("Report,,\n{HEADER}Report,,\nB,y,2\n")).as_deref(), Ok("Report,,\nB,y,2\n"));
+    let months = format!("January,,\n{HEADER}A,x,1\nFebruary,,\n{HEADER}B,y,2\n");
+    assert_refused(READINGS, months, "line 4: it may be the title of the next part");
+}
+
+#[test]
+fn a_total_is_seen_at_the_end_of_any_part() {
+    let (part, blanks) = (format!("{HEADER}A,x,1\nTotal,,1\n"), ",,\n".repeat(200_000));
+    for text in [part.repeat(2), format!("{part}{HEADER}B,y,2\n"), part.replace("Total", "Total:"), part + &blanks] {
+        assert_refused(READINGS, text, "line 3: the last row looks like a total");
+    }
+}

@@ -1,0 +1,73 @@
+//! An output reads back as the values that were written, in either format.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, DurationSecondType, Int64Type, TimestampMicrosecondType};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use xorcast_model::engine::{OutputFormat, ResultFile};
+use xorcast_model::{Scratch, Window};
+use xorcast_table::{ParquetWriter, Table, csv_header, read_result, result_columns, write_csv_rows};
+
+fn written(rows: &RecordBatch, format: OutputFormat) -> Bytes {
+    if format == OutputFormat::Csv {
+        let mut text = csv_header(&rows.schema());
+        write_csv_rows(rows, &mut text).unwrap();
+        return text.into();
+    }
+    let mut writer = ParquetWriter::new(&rows.schema()).unwrap();
+    [writer.write(rows).unwrap(), writer.finish().unwrap()].concat().into()
+}
+
+fn read_back(rows: &RecordBatch, format: OutputFormat, columns: &str) -> Result<RecordBatch, String> {
+    let table = Table::parse(&format!("CREATE TABLE t ({columns})")).unwrap();
+    let (window, pieces) =
+        (Window { start_unix_s: 0 }, vec![Scratch::unlimited().keep(written(rows, format)).unwrap()]);
+    let file = ResultFile { window, is_provisional: false, format, pieces, wanted_columns: None };
+    let mut batches = Vec::new();
+    let mut keep = |batch| {
+        batches.push(batch);
+        Ok(())
+    };
+    read_result(&table, &file, &mut keep).map_err(|error| error.to_string())?;
+    Ok(batches.remove(0))
+}
+
+#[test]
+fn both_formats_give_the_same_table() {
+    let rows = RecordBatch::try_from_iter([
+        ("text", Arc::new(StringArray::from(vec![Some(""), None, Some("a,\"\nb")])) as ArrayRef),
+        ("bytes", Arc::new(BinaryArray::from(vec![&b"\xff\0"[..], b"a", b""]))),
+        ("list", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>([Some([Some(1), None]), None, None]))),
+        ("times", Arc::new(ListArray::from_iter_primitive::<TimestampMicrosecondType, _, _>([Some([Some(1)]); 3]))),
+        ("spans", Arc::new(ListArray::from_iter_primitive::<DurationSecondType, _, _>([Some([Some(4)]); 3]))),
+        ("ts", Arc::new(TimestampMicrosecondArray::from(vec![1, 2, 3]))),
+    ])
+    .unwrap();
+    let columns = result_columns(&rows.schema()).join(", ");
+    let from_csv = read_back(&rows, OutputFormat::Csv, &columns).unwrap();
+    assert_eq!((from_csv.column(0), from_csv.column(5)), (rows.column(0), rows.column(5)));
+    assert_eq!(read_back(&rows, OutputFormat::Parquet, &columns), Ok(from_csv));
+}
+
+#[test]
+fn a_value_that_no_longer_fits_its_column_is_not_rounded() {
+    for format in [OutputFormat::Csv, OutputFormat::Parquet] {
+        let read = |value: i64| {
+            let rows = RecordBatch::try_from_iter([("v", Arc::new(Int64Array::from(vec![value])) as ArrayRef)]);
+            read_back(&rows.unwrap(), format, "v REAL")
+        };
+        assert!(read(20_000_001).unwrap_err().contains("does not fit REAL"));
+        assert!(read(20_000_002).is_ok());
+    }
+}
+
+#[test]
+fn parquet_marks_its_times_as_utc_and_has_no_name_twice() {
+    let times = Arc::new(TimestampMicrosecondArray::from(vec![1])) as ArrayRef;
+    let rows = RecordBatch::try_from_iter([("ts", times.clone()), ("ts", times)]).unwrap();
+    let reader = ParquetRecordBatchReaderBuilder::try_new(written(&rows, OutputFormat::Parquet)).unwrap();
+    assert_eq!(Vec::from_iter(reader.schema().fields().iter().map(|field| field.name().as_str())), ["ts", "ts_1"]);
+    assert!(matches!(reader.schema().field(0).data_type(), DataType::Timestamp(_, Some(_))));
+}
