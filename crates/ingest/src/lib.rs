@@ -6,6 +6,7 @@
 
 mod error;
 mod listing;
+mod notes;
 mod packer;
 mod receipt;
 mod store;
@@ -22,6 +23,7 @@ use xorcast_vault::Vault;
 
 pub use error::{Error, Result};
 pub use listing::Digests;
+pub use notes::unread_columns_advice;
 pub use packer::{Filled, Packer};
 pub use receipt::{RECEIPT_BYTES_MAX, Receipt, check_start, plausible_windows};
 pub use store::{Delivery, PUTS_AT_ONCE_MAX};

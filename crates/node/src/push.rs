@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
 use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
 use xorcast_model::Window;
-use xorcast_model::engine::TableInfo;
+use xorcast_model::engine::{FileNotes, TableInfo};
 use xorcast_vault::Protection;
 
 use crate::api::{self, Acknowledged};
@@ -16,6 +16,19 @@ const REFUSALS_NAMED_MAX: usize = 10;
 /// Picks the cell for a lookup table, which has no window of its own.
 const LOOKUP_WINDOW: Window = Window { start_unix_s: 0 };
 
+/// A file that a client has handed over.
+pub struct Pushed {
+    pub delivery: Delivery,
+    /// The sender knows that it is not cut short, as by its receipt.
+    pub is_whole: bool,
+}
+
+impl From<Delivery> for Pushed {
+    fn from(delivery: Delivery) -> Self {
+        Self { delivery, is_whole: false }
+    }
+}
+
 impl Node {
     /// Returns once every file would survive the loss of any s boxes. A window's files are taken or refused one by
     /// one. A lookup table's files become its new version together, or not at all.
@@ -24,9 +37,12 @@ impl Node {
         who: &str,
         table: &str,
         window: Option<Window>,
-        deliveries: Vec<Delivery>,
+        deliveries: Vec<impl Into<Pushed>>,
     ) -> Result<Vec<Acknowledged>> {
-        if let Some(odd) = deliveries.iter().find(|it| !(1..=NAME_BYTES_MAX).contains(&it.name.len())) {
+        let deliveries = Vec::from_iter(deliveries.into_iter().map(Into::<Pushed>::into));
+        if let Some(odd) =
+            deliveries.iter().map(|it| &it.delivery).find(|it| !(1..=NAME_BYTES_MAX).contains(&it.name.len()))
+        {
             return Err(Error::invalid(format!("{:?}: a file's name must have 1 to {NAME_BYTES_MAX} bytes", odd.name)));
         }
         let table = &self.table_info(self.table(table).await?.definition).await?;
@@ -52,9 +68,29 @@ impl Node {
         Ok(self.ingester().send_receipt(&table, Source::INGEST, window, receipt).await?)
     }
 
-    async fn add_file(&self, table: &TableInfo, window: Window, delivery: Delivery) -> Result<Acknowledged> {
+    /// Plain CSV has no end mark, so a last line without an end may be what a cut has left.
+    async fn examine(&self, table: &TableInfo, window: Option<Window>, file: &Pushed) -> Result<FileNotes> {
+        let (ingest, Delivery { name, path, .. }) = (self.ingester(), &file.delivery);
+        let notes = ingest.examine(table, path.clone(), name.clone()).await?;
+        let Some(line) = notes.open_last_line.as_ref().filter(|_| !file.is_whole) else { return Ok(notes) };
+        if window.is_some() {
+            let sha256 = ingest.digests_of(&file.delivery).await?.sha256;
+            if self.catalog.is_named(table.name.clone(), self.link.id(), sha256, self.deadline()).await? {
+                return Ok(notes);
+            }
+        }
+        let receipt = if window.is_some() { "send it with a receipt that names it, " } else { "" };
+        Err(Error::invalid(format!(
+            "{name}, {line}: the last line has no end, so its last value may be cut short; if the file is whole, end \
+             that line, compress the file, {receipt}or declare trust_last_line = true"
+        )))
+    }
+
+    async fn add_file(&self, table: &TableInfo, window: Window, pushed: Pushed) -> Result<Acknowledged> {
         let ingest = self.ingester();
         let _turn = ingest.admit().await;
+        let FileNotes { unread_columns, has_optional_column, .. } = self.examine(table, Some(window), &pushed).await?;
+        let delivery = pushed.delivery;
         let (node, name, deadline) = (self.link.id(), delivery.name.clone(), self.deadline());
         let listed = self.catalog.file(table.name.clone(), window, node, name.clone(), deadline);
         let (stored_after, listed) = tokio::try_join!(self.catalog.position(deadline), listed)?;
@@ -64,12 +100,13 @@ impl Node {
                 digests if digests.blake3 != file.content => {
                     return Err(Refusal::FileDiffers { node, window, name }.into());
                 }
+                _ if has_optional_column => ingest.store(table, window, delivery).await?,
                 digests if self.vault.is_confirmed(&file.objects, Protection::Shards).await => (file, digests),
                 _ => ingest.store(table, window, delivery).await?,
             },
         };
         let rows = file.rows;
-        let delivery = xorcast_catalog::Delivery {
+        let mut delivery = xorcast_catalog::Delivery {
             source: Source::new(node, Source::INGEST),
             sha256: digests.sha256,
             blake3: digests.blake3,
@@ -81,17 +118,29 @@ impl Node {
             stored_after,
             replaces: BTreeSet::new(),
         };
+        let has_gained_column = has_optional_column && ingest.reread(&table.name, &mut delivery).await?;
         let delivered = ingest.list(&table.name, delivery).await?;
-        Ok(Acknowledged { name, rows, is_new: delivered.is_new, same_as: delivered.twin })
+        Ok(Acknowledged {
+            name,
+            rows,
+            is_new: delivered.is_new || has_gained_column,
+            same_as: delivered.twin,
+            unread_columns,
+        })
     }
 
-    async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Delivery>) -> Result<Vec<Acknowledged>> {
-        let store = |delivery: Delivery| async move {
+    async fn load_lookup(&self, who: &str, table: &TableInfo, deliveries: Vec<Pushed>) -> Result<Vec<Acknowledged>> {
+        if deliveries.is_empty() {
+            return Err(Error::invalid("a lookup table needs a file. To empty it, send one that has only a header"));
+        }
+        let store = |pushed: Pushed| async move {
             let ingest = self.ingester();
             let _turn = ingest.admit().await;
-            ingest.store(table, LOOKUP_WINDOW, delivery).await.map(|(file, _)| file)
+            let unread_columns = self.examine(table, None, &pushed).await?.unread_columns;
+            Result::Ok((ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?.0, unread_columns))
         };
-        let files: Vec<File> = stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
+        let (files, unread): (Vec<File>, Vec<_>) =
+            stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         let command = Command::LoadLookup { table: table.name.clone(), files: files.clone(), by: self.stamp(who) };
         let is_new = self.propose(command).await? == Applied::Changed;
         if !is_new {
@@ -99,7 +148,13 @@ impl Node {
         }
         let acknowledge = |(index, file): (usize, &File)| {
             let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
-            Acknowledged { name: file.name.clone(), rows: file.rows, is_new, same_as }
+            Acknowledged {
+                name: file.name.clone(),
+                rows: file.rows,
+                is_new,
+                same_as,
+                unread_columns: unread[index].clone(),
+            }
         };
         Ok(files.iter().enumerate().map(acknowledge).collect())
     }

@@ -24,7 +24,7 @@ use crate::readiness::{Readiness, Verdict};
 use crate::take::{Taken, Taker};
 use crate::take_receipt::is_marker;
 use crate::unnamed::UnnamedFiles;
-use crate::{Spool, Status};
+use crate::{Spool, Status, left_alone};
 
 pub(crate) const IDLE_POLL: Duration = Duration::from_millis(250);
 /// While a window's receipt is due, because the result waits for it. Most file systems tell of arrivals anyway.
@@ -63,6 +63,8 @@ struct Feed {
     told: Option<(Vec<String>, bool)>,
     /// The name of a source folder that is a symbolic link, to warn about.
     link: Option<String>,
+    /// The name of a folder that is left alone though it has a receipt, likewise.
+    mistaken: Option<String>,
     readiness: Readiness,
     unnamed: UnnamedFiles,
     last_receipt: Window,
@@ -78,7 +80,7 @@ impl Feed {
         let Spool { ingester, status, history_turn, .. } = spool.clone();
         let position = ingester.catalog.position(ingester.catalog.deadline()).await?;
         let table = ingester.table_info(ingester.table(name).await?.definition).await?;
-        let (told, link, readiness, unnamed, queue, takes, failed) = Default::default();
+        let (told, link, mistaken, readiness, unnamed, queue, takes, failed) = Default::default();
         let (folder, name, last_receipt) = (folder.clone(), name.to_owned(), Window::EARLIEST);
         Ok(Self {
             ingester,
@@ -89,6 +91,7 @@ impl Feed {
             position,
             told,
             link,
+            mistaken,
             readiness,
             unnamed,
             last_receipt,
@@ -130,7 +133,8 @@ impl Feed {
             .link
             .iter()
             .map(|name| Error::invalid(format!("source {name:?} is a symbolic link, which is not followed. {advice}")));
-        link.chain(self.failed.values().map(|(_, error)| error.clone())).next()
+        let mistaken = self.mistaken.iter().map(|name| Error::invalid(left_alone::advice(name)));
+        link.chain(mistaken).chain(self.failed.values().map(|(_, error)| error.clone())).next()
     }
 
     /// Scans the folder, and gives the number of its files. The log hears of every source in the folder before any of their receipts.
@@ -145,17 +149,18 @@ impl Feed {
 
     async fn scan(&mut self) -> Result<Vec<Entry>> {
         let folder = self.folder.clone();
-        let Scan { entries, folders, links, holds_files } = match self.ingester.cpu.brief(move || folder.scan()).await {
-            Ok(scan) => scan,
-            // The log must still learn that this box feeds the table, or results would be final without it.
-            Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
-            Err(error) => return Err(error.into()),
-        };
+        let Scan { entries, folders, links, holds_files, mistaken } =
+            match self.ingester.cpu.brief(move || folder.scan()).await {
+                Ok(scan) => scan,
+                // The log must still learn that this box feeds the table, or results would be final without it.
+                Err(error) if self.told.is_none() => return self.tell(Vec::new(), false).await.and(Err(error.into())),
+                Err(error) => return Err(error.into()),
+            };
         if self.told.as_ref().is_none_or(|(told, held)| *told != folders || (holds_files && !held && !told.is_empty()))
         {
             self.tell(folders, holds_files).await?;
         }
-        self.link = links.into_iter().min();
+        (self.link, self.mistaken) = (links.into_iter().min(), mistaken);
         Ok(entries)
     }
 
@@ -247,6 +252,7 @@ impl Feed {
         self.failed.remove(&path);
         match outcome {
             Ok(Taken::Done) => {}
+            Ok(Taken::Listed(unread_columns)) => self.status.note_unread(&self.name, unread_columns),
             Ok(Taken::IsHistory) => self.queue.move_to_history(path),
             Err(error @ Error::Refused(Refusal::NoTable(_))) => return Err(error),
             // Something has been dropped since `position`. The file is stored anew at the next look.
@@ -261,6 +267,9 @@ impl Feed {
         let table = self.ingester.table(&self.name).await?;
         if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));
+        }
+        if table.definition != self.table.definition {
+            self.status.unread_columns.lock().remove(&self.name);
         }
         self.table = self.ingester.table_info(table.definition).await?;
         Ok(())

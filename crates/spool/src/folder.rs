@@ -17,6 +17,8 @@ use xorcast_catalog::{Label, Source};
 use xorcast_model::Blob;
 
 use crate::disk::{FileKind, FileStatus, SpoolDisk};
+use crate::left_alone;
+use crate::take_receipt::is_receipt;
 
 const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
@@ -48,6 +50,8 @@ pub(crate) struct Scan {
     pub links: Vec<String>,
     /// Whether the table's own folder has files, counting those that are still being written.
     pub holds_files: bool,
+    /// A folder that is [left alone](crate::left_alone), and has a receipt.
+    pub mistaken: Option<String>,
 }
 
 pub(crate) fn is_draft(name: &OsStr) -> bool {
@@ -74,7 +78,12 @@ impl Folder {
             for name in names.into_iter().filter(|name| !is_reserved(&name.to_string_lossy())) {
                 let Ok(status) = self.disk.status(&folder.join(&name)) else { continue };
                 let is_among_sources = self.source == Source::SPOOL && !is_claimed;
-                if status.kind == FileKind::LinkToFolder && is_among_sources {
+                let is_folder = matches!(status.kind, FileKind::Folder | FileKind::LinkToFolder);
+                if is_folder && is_among_sources && self.disk.status(&left_alone::mark(&self.path, &name)).is_ok() {
+                    let has_receipt =
+                        self.disk.list(&folder.join(&name)).is_ok_and(|it| it.iter().any(|it| is_receipt(it)));
+                    scan.mistaken = scan.mistaken.or(has_receipt.then(|| name.to_string_lossy().into_owned()));
+                } else if status.kind == FileKind::LinkToFolder && is_among_sources {
                     scan.links.push(name.to_string_lossy().into_owned());
                 } else if status.kind != FileKind::Folder {
                     scan.holds_files = true;

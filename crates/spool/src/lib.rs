@@ -9,6 +9,7 @@ mod feed;
 mod folder;
 mod history;
 mod late_rows;
+mod left_alone;
 mod queue;
 mod readiness;
 mod renames;
@@ -24,11 +25,14 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_ingest::{Error, Ingester};
+use xorcast_ingest::{Error, Ingester, unread_columns_advice};
 
 pub use crate::disk::{FileKind, FileStatus, RealDisk, SpoolDisk};
 use crate::folder::Folder;
+pub use crate::left_alone::leave_old_folders_alone;
 pub use crate::roll_call::tell_of_change;
+
+const UNREAD_COLUMNS_MAX: usize = 100;
 
 /// How each folder is doing.
 #[derive(Default)]
@@ -37,6 +41,8 @@ pub struct Status {
     errors: Mutex<BTreeMap<String, String>>,
     /// The leader has asked whether these exist, so their feeds must look their tables up and report again.
     asked_about: Mutex<BTreeSet<String>>,
+    /// The columns of its files that their table does not have, since the box started or the table last changed.
+    unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
 }
 
 impl Status {
@@ -51,6 +57,22 @@ impl Status {
             }
             Some(_) => {}
             None => _ = self.errors.lock().remove(folder),
+        }
+    }
+
+    pub fn unread_columns(&self) -> BTreeMap<String, BTreeSet<String>> {
+        self.unread_columns.lock().clone()
+    }
+
+    fn note_unread(&self, folder: &str, mut columns: Vec<String>) {
+        if columns.is_empty() {
+            return;
+        }
+        let mut all = self.unread_columns.lock();
+        let known = all.entry(folder.to_owned()).or_default();
+        columns.retain(|column| known.len() < UNREAD_COLUMNS_MAX && known.insert(column.clone()));
+        if !columns.is_empty() {
+            tracing::warn!(table = folder, "{}", unread_columns_advice(&columns));
         }
     }
 

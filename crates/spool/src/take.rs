@@ -33,6 +33,16 @@ struct Tally {
     is_history: bool,
 }
 
+impl Tally {
+    fn all_rows(&self) -> u64 {
+        self.stray_rows + self.rows.values().sum::<u64>()
+    }
+
+    fn has_too_many_strays(&self) -> bool {
+        self.stray_rows as f64 > self.all_rows() as f64 * STRAY_SHARE_MAX
+    }
+}
+
 /// One reading of a file.
 struct Pass {
     wanted: RangeInclusive<Window>,
@@ -43,6 +53,8 @@ struct Pass {
 
 pub(crate) enum Taken {
     Done,
+    /// With the file's columns that the table does not have.
+    Listed(Vec<String>),
     /// It is still there, and must be taken in the other lane.
     IsHistory,
 }
@@ -59,6 +71,17 @@ pub(crate) struct Taker {
 impl Taker {
     /// The file is gone from its folder if it is taken. Trying again lists nothing twice.
     pub async fn take_file(&self, lane: Lane) -> Result<Taken> {
+        match self.try_file(lane).await {
+            // The same bytes would meet this again, and hold up the receipts behind them for ever.
+            Err(Error::Invalid(why)) => {
+                let sha256 = self.digests().await.ok().map(|digests| digests.sha256);
+                self.refuse(sha256, format!("{}: {why}", self.name()), BTreeSet::new()).await.map(|()| Taken::Done)
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_file(&self, lane: Lane) -> Result<Taken> {
         // A link could make the box read, and copy into the grid, a file that the collector may not.
         if self.entry.status.kind != FileKind::File {
             self.refuse(None, format!("{}: not a regular file", self.name()), BTreeSet::new()).await?;
@@ -76,7 +99,12 @@ impl Taker {
             (Err(error), Ok(it)) => {
                 self.refuse(Some(it.sha256), error.to_string(), pass.tally.rows.into_keys().collect()).await
             }
-            (Ok(()), Ok(digests)) => self.deliver(digests, pass).await,
+            // None of its rows is listed, so that a mended file can take its place as that of any refused one.
+            (Ok(()), Ok(it)) if pass.tally.has_too_many_strays() => {
+                let reason = format!("{}. No row was taken", self.about_strays(&pass.tally));
+                self.refuse(Some(it.sha256), reason, pass.tally.rows.into_keys().collect()).await
+            }
+            (Ok(()), Ok(digests)) => return self.deliver(digests, pass).await,
         }?;
         Ok(Taken::Done)
     }
@@ -167,15 +195,14 @@ impl Taker {
     }
 
     /// Lists what the first pass has stored, and then stores and lists any earlier windows, newest first.
-    async fn deliver(&self, Digests { sha256, blake3 }: Digests, first: Pass) -> Result<()> {
+    async fn deliver(&self, Digests { sha256, blake3 }: Digests, first: Pass) -> Result<Taken> {
+        let notes = self.ingester.examine(&self.table, self.entry.path(), Label::bare(&self.name())).await?;
         let (node, segment, label) =
             (self.ingester.link.id(), self.ingester.segment()?, Label::new(&self.name(), sha256));
         let Pass { mut wanted, tally, mut objects, .. } = first;
         let (mut unlisted, set_aside_rows) = (tally.rows.clone(), tally.stray_rows);
-        let windows = unlisted.keys().copied().collect();
-        let too_many_strays = self.set_strays_aside(&label, tally).await?;
-        // A box whose time is wrong finds only strays, which must not take the place of a pushed copy's rows.
-        let (mut stored_after, mut is_last) = (self.position, unlisted.is_empty() && too_many_strays.is_some());
+        self.set_strays_aside(&label, tally).await?;
+        let (mut stored_after, mut is_last) = (self.position, false);
         let mut files = BTreeMap::new();
         while !is_last {
             if files.is_empty() {
@@ -194,27 +221,32 @@ impl Taker {
             let mut parts = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(PARTS_PER_ENTRY_MAX));
             parts.reverse();
             is_last = files.is_empty() && unlisted.is_empty();
-            let delivery = Delivery {
+            let mut delivery = Delivery {
                 source: self.source(),
                 sha256,
                 blake3,
                 window_s: self.table.window_s,
                 arrived_in: Window::containing(self.now_unix_s, self.table.window_s),
                 parts,
-                is_complete: is_last && too_many_strays.is_none(),
+                is_complete: is_last,
                 set_aside_rows,
                 stored_after,
                 replaces: BTreeSet::new(),
             };
-            match self.ingester.list(&self.table.name, delivery).await {
-                Err(Error::Refused(why @ Refusal::Withdrawn)) => return self.set_aside(label, why.to_string()).await,
+            let list = async {
+                if notes.has_optional_column {
+                    self.ingester.reread(&self.table.name, &mut delivery).await?;
+                }
+                self.ingester.list(&self.table.name, delivery).await
+            };
+            match list.await {
+                Err(Error::Refused(why @ Refusal::Withdrawn)) => {
+                    return self.set_aside(label, why.to_string()).await.map(|()| Taken::Done);
+                }
                 outcome => outcome?,
             };
         }
-        if let Some(reason) = too_many_strays {
-            self.reject(sha256, &label.of_strays(), reason, windows).await?;
-        }
-        self.remove()
+        self.remove().map(|()| Taken::Listed(notes.unread_columns))
     }
 
     /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file
@@ -225,24 +257,20 @@ impl Taker {
         if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
     }
 
-    /// Gives the reason if there are so many that the file does not count as acknowledged.
-    async fn set_strays_aside(
-        &self,
-        label: &Label,
-        Tally { rows, stray_rows, strays, .. }: Tally,
-    ) -> Result<Option<String>> {
-        if stray_rows == 0 {
-            return Ok(None);
+    fn about_strays(&self, tally: &Tally) -> String {
+        let (name, stray_rows, all_rows) = (self.name(), tally.stray_rows, tally.all_rows());
+        format!(
+            "{name}: {stray_rows} of {all_rows} rows have no time, or one that is over a year ago or over a day ahead"
+        )
+    }
+
+    async fn set_strays_aside(&self, label: &Label, tally: Tally) -> Result<()> {
+        if tally.stray_rows == 0 {
+            return Ok(());
         }
-        let (all_rows, label) = (stray_rows + rows.values().sum::<u64>(), label.of_strays());
-        let reason = format!(
-            "{}: {stray_rows} of {all_rows} rows have no time, or one that is over a year ago or over a day ahead",
-            self.name()
-        );
+        let (folder, label, reason) = (self.entry.folder.clone(), label.of_strays(), self.about_strays(&tally));
         tracing::warn!(table = self.table.name, file = %label, reason, "set rows aside");
-        let (folder, why) = (self.entry.folder.clone(), reason.clone());
-        self.ingester.cpu.brief(move || folder.set_aside(&label, &strays, &why)).await?;
-        Ok(Some(reason).filter(|_| stray_rows as f64 > all_rows as f64 * STRAY_SHARE_MAX))
+        Ok(self.ingester.cpu.brief(move || folder.set_aside(&label, &tally.strays, &reason)).await?)
     }
 
     /// Tells the log, and then sets the file aside. `windows` are where its rows belong, as far as can be told.

@@ -24,6 +24,8 @@ pub struct InputFile {
     /// Its path from the input folder, which no other file of the input has. The reader finds values in it.
     pub name: String,
     pub bytes: u64,
+    /// It is taken for finished, though its last line may have no end.
+    pub is_whole: bool,
 }
 
 /// The files of a folder, of its box folders and of folders such as `day=2027-01-05`, in name order, or the one file
@@ -152,6 +154,6 @@ impl InputFile {
             return Err(bad_file(path)("not a regular file"));
         }
         std::fs::File::open(path).map_err(bad_file(path))?;
-        Ok(Self { owner, path: std::path::absolute(path)?, name, bytes: metadata.len() })
+        Ok(Self { owner, path: std::path::absolute(path)?, name, bytes: metadata.len(), is_whole: true })
     }
 }

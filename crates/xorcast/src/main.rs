@@ -15,6 +15,7 @@ mod input;
 mod progress;
 mod task;
 mod tls;
+mod upgrade;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

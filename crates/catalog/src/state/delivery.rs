@@ -119,7 +119,7 @@ impl State {
         Ok(Applied::Delivered(delivered))
     }
 
-    fn check_delivery(&mut self, table: &str, delivery: &Delivery) -> Result<(), Refusal> {
+    pub(super) fn check_delivery(&mut self, table: &str, delivery: &Delivery) -> Result<(), Refusal> {
         let Delivery { source, parts, stored_after, .. } = delivery;
         self.condemned.check(parts.iter().flat_map(|(_, file)| &file.objects))?;
         let data = self.windowed_mut(table)?;
@@ -194,7 +194,7 @@ impl State {
         Ok(())
     }
 
-    fn retire(&mut self, table: &str, window: Window, node: NodeId, name: &str) {
+    pub(super) fn retire(&mut self, table: &str, window: Window, node: NodeId, name: &str) {
         let data = self.tables.get_mut(table).expect("it has the listing");
         data.last_removal = self.position;
         data.last_withdrawals.insert(window, self.position);

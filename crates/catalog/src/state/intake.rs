@@ -68,6 +68,8 @@ pub enum Intake {
         source: Option<String>,
         by: Stamp,
     },
+    /// These parts take the place of the same file's listings from before the table last gained a column.
+    Reread(Delivery),
 }
 
 impl Intake {
@@ -104,7 +106,10 @@ impl Intake {
 
     /// Whether applying it twice is the same as applying it once.
     pub(crate) fn is_idempotent(&self) -> bool {
-        matches!(self, Self::Deliver(_) | Self::Receipt { .. } | Self::Reject { .. } | Self::RollCall { .. })
+        matches!(
+            self,
+            Self::Deliver(_) | Self::Reread(_) | Self::Receipt { .. } | Self::Reject { .. } | Self::RollCall { .. }
+        )
     }
 }
 
@@ -137,6 +142,7 @@ impl State {
                 without.into_iter().for_each(|node| data.ledger.of_mut(node).deny());
             }
             Intake::Deliver(delivery) => return self.deliver(table, delivery),
+            Intake::Reread(delivery) => return self.reread(table, delivery),
             Intake::Reject { source, sha256, mut rejection } => {
                 data.check_sources(source.node, [&source.name])?;
                 rejection.reason = rejection.reason.chars().take(REASON_CHARS_MAX).collect();

@@ -81,6 +81,11 @@ impl TableData {
         later.take_while(|file| file.node == node).cloned().collect()
     }
 
+    pub fn added_at(&self, window: Window, node: NodeId, name: &str) -> Option<Position> {
+        let (_, listings) = self.listings(window, Some(node), 0)?;
+        listings.get(&(node, name.to_owned())).map(|listed| listed.added_at)
+    }
+
     pub fn file(&self, window: Window, node: NodeId, name: &str) -> Option<File> {
         let late = || self.late.get(window, node, name).map(|listed| listed.file);
         self.windows.get(&window)?.get(node, name).or_else(late)

@@ -20,6 +20,7 @@ mod objects;
 mod queries;
 mod ranges;
 mod recovery;
+mod reread;
 mod result_tables;
 mod results;
 mod retention;

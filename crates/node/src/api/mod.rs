@@ -80,6 +80,9 @@ pub struct Upload {
     pub name: String,
     /// What the file is called in the box's inbox.
     pub key: String,
+    /// The sender knows that the file is not cut short, so its last line needs no end.
+    #[serde(default)]
+    pub is_whole: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -90,6 +93,9 @@ pub struct Acknowledged {
     pub is_new: bool,
     /// Another file of the window that has the same bytes. Both count.
     pub same_as: Option<String>,
+    /// The file's columns that the table does not have, and that were not stored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread_columns: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

@@ -241,9 +241,11 @@ async fn ingest(
     let claimed = request.files.iter().map(|file| api.inbox.claim(&file.key)).collect::<Result<Vec<_>>>()?;
     let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
     let deliveries = request.files.into_iter().zip(&claimed);
-    let deliveries =
-        deliveries.map(|(file, claimed)| Delivery { name: file.name, path: claimed.0.clone(), content: None });
-    api.node.ingest(&caller.0, &request.table, window, deliveries.collect()).await.map(Json)
+    let deliveries = deliveries.map(|(file, claimed)| {
+        let delivery = Delivery { name: file.name, path: claimed.0.clone(), content: None };
+        crate::push::Pushed { delivery, is_whole: file.is_whole }
+    });
+    api.node.ingest(&caller.0, &request.table, window, Vec::from_iter(deliveries)).await.map(Json)
 }
 
 async fn submit(

@@ -31,6 +31,9 @@ pub struct Diagnosis {
     pub disk_free_bytes: u64,
     /// The spool folders whose files it cannot deliver now, each with the reason.
     pub spool_errors: BTreeMap<String, String>,
+    /// By spool folder, the columns of its files that the table does not have, and that were not stored.
+    #[serde(default)]
+    pub unread_columns: BTreeMap<String, std::collections::BTreeSet<String>>,
 }
 
 impl Node {
@@ -52,6 +55,7 @@ impl Node {
             disk_bytes: disk.f_blocks * disk.f_frsize,
             disk_free_bytes: disk.f_bavail * disk.f_frsize,
             spool_errors: self.spool_status.errors(),
+            unread_columns: self.spool_status.unread_columns(),
         })
     }
 }

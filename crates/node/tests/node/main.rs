@@ -2,6 +2,7 @@
 
 mod operations;
 mod placement;
+mod pushes;
 mod revisions;
 mod schedules;
 mod site;

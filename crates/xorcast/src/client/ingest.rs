@@ -65,7 +65,7 @@ impl Client {
             let request = self.request(node, Method::PUT, "/v1/upload").query(&[("key", &key)]).body(content);
             json::<()>(request).await.map_err(|miss| miss.into_error(node))?;
         }
-        Ok(Upload { name: file.name.clone(), key })
+        Ok(Upload { name: file.name.clone(), key, is_whole: file.is_whole })
     }
 
     async fn silence_of(&self, node: &NodeState) -> Error {

@@ -97,6 +97,8 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     if let Some((least, most)) = config.node.fsync_ms {
         slow_down_syncs(Duration::from_millis(least.into())..=Duration::from_millis(most.into()));
     }
+    let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
+    crate::upgrade::prepare(&data_dir, &spool_dir).map_err(unusable(&spool_dir))?;
     let cores = host::cores();
     let threads = args.threads.map(usize::from).or(config.node.threads).unwrap_or(cores.min(DEFAULT_THREADS_MAX));
     heap::suit_to(threads);
@@ -113,7 +115,6 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
     })
     .await?;
-    let spool_dir = args.spool_dir.unwrap_or_else(|| config.spool_dir(&name));
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");
     let tokens = Tokens::new(&config.api.tokens);

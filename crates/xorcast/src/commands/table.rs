@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
-use xorcast_node::Receipt;
 use xorcast_node::api::{
     AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StopFeeding, Table,
     WindowTotals, Withdraw,
 };
+use xorcast_node::{Digests, Receipt, unread_columns_advice};
 
 use super::ClusterArg;
 use crate::exit::{bad_file, bad_input, print};
@@ -228,15 +228,25 @@ pub async fn execute(command: Command) -> Result<()> {
 }
 
 pub async fn ingest(args: IngestArgs) -> Result<()> {
-    let files = args.files.iter().map(|path| InputFile::new(None, path, name_of(path))).collect::<Result<Vec<_>>>()?;
+    let mut files =
+        args.files.iter().map(|path| InputFile::new(None, path, name_of(path))).collect::<Result<Vec<_>>>()?;
     check_names_differ(&files)?;
     note_twins(&files)?;
     let (client, receipt) = (args.cluster.client()?, args.receipt.as_deref().map(read_receipt).transpose()?);
+    let named = receipt.as_deref().map(Receipt::parse).transpose()?.map(|receipt| receipt.0).unwrap_or_default();
+    for file in &mut files {
+        let digest = || std::fs::File::open(&file.path).and_then(Digests::of).map_err(bad_file(&file.path));
+        let own = (!named.is_empty()).then(digest).transpose()?;
+        file.is_whole = own.is_some_and(|own| named.iter().any(|(sha256, _)| *sha256 == own.sha256));
+    }
     if !files.is_empty() {
         for file in client.ingest(&args.node, &args.table, args.window, &files).await? {
             let verdict = if file.is_new { "acknowledged" } else { "acknowledged before" };
             let twin = file.same_as.map(|name| format!(". It has the same bytes as {name}, and both count"));
             print(format_args!("{}: {} rows {verdict}{}", file.name, file.rows, twin.unwrap_or_default()))?;
+            if !file.unread_columns.is_empty() {
+                eprintln!("warning: {}: {}", file.name, unread_columns_advice(&file.unread_columns));
+            }
         }
     }
     if let Some((text, window)) = receipt.zip(args.window) {

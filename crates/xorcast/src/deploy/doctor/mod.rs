@@ -1,5 +1,6 @@
 //! `xorcast doctor`: asks every box how it is, compares the answers, and says what to mend.
 
+mod columns;
 mod copies;
 mod readings;
 
@@ -70,6 +71,7 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         findings.iter().try_for_each(|finding| print(format_args!("MEND  {check}: {finding}")))?;
         faults += findings.len();
     }
+    survey.unread_columns().iter().try_for_each(|note| print(format_args!("note  spools: {note}")))?;
     ensure!(faults == 0, "there are things to mend");
     Ok(())
 }

@@ -3,12 +3,14 @@
 //! A test goes through a delivery that must not be final, and ends with the one that must. On the way no other final
 //! result may have committed. Windows last 10 s, and are an hour old unless a test says otherwise, so no clock decides.
 
+mod columns;
 mod duplicates;
 mod expiry;
 mod finality;
 mod grid;
 mod losses;
 mod odd_places;
+mod old_folders;
 mod pushed;
 mod refusals;
 mod sources;

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{NO_RECEIPT, Spools, UNNAMED, lacks};
+use super::{File, NO_RECEIPT, Spools, UNNAMED, lacks};
 
 #[test]
 fn a_schedule_misses_boxes_that_have_pushed_and_fall_silent() {
@@ -91,4 +91,19 @@ fn bytes_that_were_pushed_for_another_window_do_not_satisfy_a_receipt() {
     spools.waits(1, &lacks("n000/.ingest", "a.csv"));
     spools.push("n000", 1, &[&same], None);
     spools.ends_final(1, "a,10,10\nb,10,10\n");
+}
+
+#[test]
+fn a_last_line_without_an_end_is_taken_only_if_a_receipt_names_the_file() {
+    let spools = Spools::new(&[]);
+    let [one, other] = ["a", "b"].map(|key| File::new(key, format!("ts,k,v\n{},{key},98", spools.time(0))));
+    spools.site.fails(&spools.ingest("n000", 0, &[&one], None), 2, "line 2: the last line has no end");
+    spools.site.fails(&spools.ingest("n000", 0, &[&one], Some(&[&other])), 2, "line 2: the last line has no end");
+    spools.push("n000", 0, &[&one], Some(&[&one, &other]));
+    spools.push("n000", 0, &[&other], None);
+    spools.ends_final(0, "a,1,98\nb,1,98\n");
+    spools.site.write("t.sql", super::SCHEMA);
+    spools.site.write("all.sql", "SELECT v FROM t");
+    spools.site.ok("run --input a --schema t.sql --sql all.sql --output all.csv --nodes-per-segment 3");
+    assert_eq!(spools.site.read("all.csv"), "v\n98\n");
 }

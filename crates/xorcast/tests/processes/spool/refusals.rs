@@ -74,9 +74,32 @@ fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
     let [(path, reason)] = &spools.refused("n000")[..] else { panic!() };
     assert_eq!(fs::read_to_string(path).unwrap(), format!("ts,k,v\n{wild}"));
     assert!(reason.contains("9 of 909 rows"), "{reason}");
+}
 
-    spools.deliver_whole("n000", 1, &spools.file("b.csv", "a", 10..20).followed_by("2099-01-01T00:00:00Z,b,9\n"));
-    spools.waits(1, "1 of 11 rows");
-    spools.operate(&format!("dismiss --window {}", spools.window(1)));
-    assert_eq!(spools.ends_final(1, "a,10,10\n")["set_aside_rows"], 1);
+#[test]
+fn a_file_with_many_wild_times_is_refused_whole_so_that_its_mended_copy_counts_once() {
+    let spools = Spools::new(&["n000"]);
+    let bad = spools.file("b.csv", "a", 0..9).followed_by("2099-01-01T00:00:00Z,a,1\n");
+    spools.deliver_whole("n000", 0, &bad);
+    spools.deliver_whole("n000", 0, &spools.file("other.csv", "b", 0..1));
+    spools.waits(0, "1 of 10 rows");
+    assert_eq!(fs::read(&spools.refused("n000")[0].0).unwrap(), bad.bytes);
+    spools.deliver_whole("n000", 0, &spools.file("mended.csv", "a", 0..10));
+    spools.operate(&format!("dismiss --window {}", spools.window(0)));
+    spools.ends_final(0, "a,10,10\nb,1,1\n");
+}
+
+#[test]
+fn a_file_that_can_never_be_stored_holds_up_no_later_window() {
+    use rand::distr::{Alphanumeric, SampleString};
+    let spools = Spools::new(&["n000"]);
+    spools.site.write("wide.sql", "CREATE TABLE w (k VARCHAR)");
+    spools.site.write("wide.csv", &format!("k\n{}\n", Alphanumeric.sample_string(&mut rand::rng(), 1_000_000)));
+    let sql = format!("SELECT TIMESTAMP '{}' AS ts, repeat(k, 24) AS k, 1 AS v FROM w", spools.time(0));
+    spools.site.write("huge.sql", &sql);
+    spools.site.ok("reference --input wide.csv --schema wide.sql --sql huge.sql --output huge.parquet");
+    spools.deliver("n000", &File::new("a.parquet", fs::read(spools.site.path("huge.parquet")).unwrap()));
+    assert!(spools.refused("n000")[0].1.contains("limit"));
+    spools.deliver_whole("n000", 1, &spools.file("b.csv", "a", 10..20));
+    spools.ends_final(1, "a,10,10\n");
 }

@@ -47,10 +47,10 @@ fn a_collector_that_was_installed_while_its_box_was_down_counts_once_the_box_is_
 }
 
 #[test]
-fn a_pushed_file_that_was_cut_in_its_last_cell_is_in_no_final_result_once_the_whole_is_known() {
+fn a_pushed_file_that_was_cut_between_lines_is_in_no_final_result_once_the_whole_is_known() {
     let spools = Spools::new(&[]);
     let whole = spools.file("a.csv", "a", 0..1).followed_by(&format!("{},a,98765\n", spools.time(1)));
-    let cut = File::new(&whole.name, &whole.bytes[..whole.bytes.len() - 5]);
+    let cut = File::new(&whole.name, &whole.bytes[..spools.file("", "a", 0..1).bytes.len()]);
     spools.push("n000", 0, &[&cut], None);
     spools.site.fails(&spools.ingest("n000", 0, &[&whole], None), 2, "a.csv");
     spools.push("n000", 0, &[], Some(&[&whole]));

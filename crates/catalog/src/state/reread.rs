@@ -1,0 +1,39 @@
+//! A file that the log has heard of before: a receipt may vouch for it, and it may bring columns that its table has gained.
+
+use xorcast_model::{Digest, NodeId};
+
+use super::{Delivery, File, Source, State, Verdict, changed};
+
+impl State {
+    /// Whether a receipt from this box has named these bytes.
+    pub fn is_named(&self, table: &str, node: NodeId, sha256: Digest) -> bool {
+        let content = self.tables.get(table).and_then(|data| data.ledger.of(node)?.content(sha256));
+        content.is_some_and(|content| content.named_through.is_some())
+    }
+
+    /// The old listings stay for the jobs that pinned them, and later jobs read the new ones.
+    pub(super) fn reread(&mut self, table: &str, delivery: Delivery) -> Verdict {
+        self.check_delivery(table, &delivery)?;
+        let (node, is_pushed, position) = (delivery.source.node, delivery.source.name == Source::INGEST, self.position);
+        let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
+        let Some(content) = ledger.content(delivery.blake3).or(ledger.content(delivery.sha256)) else {
+            return changed(false);
+        };
+        let mut did_change = false;
+        for (window, file) in delivery.parts {
+            let data = &self.tables[table];
+            let is_same = |listed: &File| {
+                let is_named_so = !is_pushed || content.is_split || listed.name == file.name;
+                content.is_listed_as(listed) && is_named_so && listed.rows == file.rows
+            };
+            let is_older = |listed: &File| data.added_at(window, node, &listed.name) < Some(data.defined_at());
+            let Some(old) = data.of_box(window, node).into_iter().find(is_same).filter(is_older) else { continue };
+            self.retire(table, window, node, &old.name);
+            self.objects.list(&file.objects);
+            self.windowed_mut(table)?.add(window, File { name: old.name, ..file }, delivery.set_aside_rows, position);
+            did_change = true;
+        }
+        self.pack_idle_windows();
+        changed(did_change)
+    }
+}

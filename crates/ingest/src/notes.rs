@@ -1,0 +1,33 @@
+//! What a file has that its table does not: other columns, or a last line that may be cut.
+
+use std::path::PathBuf;
+
+use xorcast_catalog::{Applied, Delivery, Intake};
+use xorcast_model::engine::{FileNotes, TableInfo};
+
+use crate::{Ingester, Result};
+
+impl Ingester {
+    pub async fn examine(&self, table: &TableInfo, path: PathBuf, name: String) -> Result<FileNotes> {
+        let (engine, definition) = (self.engine.clone(), table.definition.clone());
+        Ok(self.cpu.heavy(move || engine.examine_file(&definition, &path, &name)).await?)
+    }
+
+    /// Goes before the listing of a file that has an optional column. True if the file was listed without that column.
+    pub async fn reread(&self, table: &str, delivery: &mut Delivery) -> Result<bool> {
+        let did_change = self.take_in(table, Intake::Reread(delivery.clone())).await? == Applied::Changed;
+        if did_change {
+            // The old listings have just been dropped, and that must not make this one look stale.
+            delivery.stored_after = self.catalog.position(self.catalog.deadline()).await?;
+        }
+        Ok(did_change)
+    }
+}
+
+pub fn unread_columns_advice<'a>(columns: impl IntoIterator<Item = &'a String>) -> String {
+    let names = Vec::from_iter(columns.into_iter().map(|name| format!("{name:?}"))).join(", ");
+    format!(
+        "the table has no column {names}, so those values were not stored. To keep them, add the column with \
+         `xorcast table alter`, and send the same files again"
+    )
+}
