@@ -15,7 +15,7 @@ use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Command, Error, Job, Leadership, RecoveryChange, State, finder, holders, membership, term};
+use crate::{Command, Error, Job, Leadership, RecoveryChange, Rules, State, finder, holders, membership, term};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
@@ -117,9 +117,12 @@ async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Re
     }
 }
 
-/// Gives a log its identity, and finishes a forced recovery. A witness hands in its results before it answers.
+/// Gives a log this program's rules and its identity, and finishes a forced recovery. A witness hands in its results before it answers.
 async fn open(context: &Context, leadership: &Leadership) -> crate::Result<()> {
     let identity = context.config.identity;
+    if !leadership.state(|state| state.follows(Rules::LATEST)) {
+        record(leadership, RecoveryChange::Rules(Rules::LATEST)).await?;
+    }
     if leadership.is_recovering() {
         let request = Request::Witness { entry: leadership.applied(), job: None };
         let heard = context.survey_within::<()>(HAND_IN_WAIT_MAX, &context.boxes(), &request).count().await;

@@ -14,6 +14,8 @@ use crate::{Applied, Command, ScheduleChange, State, Submission, v1};
 
 /// Older snapshots start with 0 or 1, so neither program takes the other's for its own.
 const VERSION_3: [u8; 2] = [0xff, 3];
+/// The content of version 3, and then the state's additions.
+const VERSION_4: [u8; 2] = [0xff, 4];
 /// Retries come within seconds. The commands that come by the thousand are not counted: they are idempotent anyway.
 const REMEMBERED_PROPOSALS_MAX: usize = 4_096;
 
@@ -27,16 +29,24 @@ pub struct Replica {
 
 impl Replica {
     pub(super) fn to_snapshot(&self) -> Bytes {
-        wire::encode(&(VERSION_3, self))
+        wire::encode(&(VERSION_4, self, self.state.additions()))
     }
 
     pub(super) fn from_snapshot(content: &[u8]) -> io::Result<Self> {
-        let migrate = || {
+        Self::decode(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    fn decode(content: &[u8]) -> Result<Self, wire::Malformed> {
+        if let Some(content) = content.strip_prefix(&VERSION_4) {
+            let (mut replica, additions): (Self, Vec<_>) = wire::decode(content)?;
+            additions.into_iter().for_each(|addition| replica.state.restore(addition));
+            Ok(replica)
+        } else if let Some(content) = content.strip_prefix(&VERSION_3) {
+            wire::decode(content)
+        } else {
             let ((meta, state, verdicts, verdict_order), tail) = wire::decode_front(content)?;
             Ok(Self { meta, state: StoredState::migrate(state, tail)?, verdicts, verdict_order })
-        };
-        let replica = content.strip_prefix(&VERSION_3).map_or_else(migrate, wire::decode);
-        replica.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        }
     }
 
     /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
@@ -72,5 +82,45 @@ impl Replica {
         // A job is looked up again, so that thousands are not kept twice.
         let job = job.filter(|_| verdict == Ok(Applied::Changed)).and_then(|id| self.state.job(&id));
         verdict.map(|it| job.map_or(it, |job| Applied::Job(Box::new(job))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{RecoveryChange, Rules};
+
+    const COMMANDS: &[u8] = include_bytes!("../../tests/fixtures/commands-0.4.0.bin");
+    const SNAPSHOT: &[u8] = include_bytes!("../../tests/fixtures/snapshot-0.4.0.bin");
+
+    fn replayed() -> Replica {
+        let (mut replica, commands) = (Replica::default(), wire::decode_compressed::<Vec<Command>>(COMMANDS).unwrap());
+        (0..).zip(commands).for_each(|(id, command)| _ = replica.apply_once(id, command));
+        replica
+    }
+
+    #[test]
+    fn a_log_of_0_4_0_replays_to_the_state_and_the_verdicts_that_it_gave_then() {
+        let replica = replayed();
+        assert_eq!(replica.state, Replica::from_snapshot(SNAPSHOT).unwrap().state);
+        assert!(wire::encode(&(VERSION_3, &replica)) == SNAPSHOT);
+    }
+
+    #[test]
+    fn new_rules_give_one_state_after_a_replay_and_after_any_snapshot() {
+        let [replayed, loaded] = [replayed(), Replica::from_snapshot(SNAPSHOT).unwrap()].map(|mut replica| {
+            assert!(!replica.state.follows(Rules::Second));
+            replica.apply_once(u64::MAX, Command::Recovery(RecoveryChange::Rules(Rules::LATEST))).unwrap();
+            replica
+        });
+        assert!(replayed.state.follows(Rules::LATEST));
+        assert_eq!(replayed.state, loaded.state);
+        assert_eq!(replayed.state, Replica::from_snapshot(&loaded.to_snapshot()).unwrap().state);
+    }
+
+    #[test]
+    fn a_snapshot_with_state_that_this_program_does_not_know_is_refused() {
+        let unknown = wire::encode(&(VERSION_4, Replica::default(), vec![(100_u8, 0_u8)]));
+        assert!(Replica::from_snapshot(&unknown).is_err());
     }
 }

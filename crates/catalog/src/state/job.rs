@@ -129,6 +129,16 @@ impl Job {
         !self.pin.gaps.is_empty()
     }
 
+    /// Acknowledged for its windows since the pin, when the job was read.
+    pub fn later_rows(&self) -> u64 {
+        self.later_rows
+    }
+
+    /// Whether, when the job was read, its input was known to be wrong.
+    pub fn has_withdrawn_input(&self) -> bool {
+        false
+    }
+
     pub fn reads(&self, window: Window) -> bool {
         self.windows.contains(&window)
             || super::queries::readings_range(&self.id, &self.pin.range).is_some_and(|range| range.contains(&window))

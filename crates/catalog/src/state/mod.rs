@@ -24,6 +24,7 @@ mod reread;
 mod result_tables;
 mod results;
 mod retention;
+mod rules;
 mod schedules;
 mod table_changes;
 mod tables;
@@ -47,6 +48,7 @@ pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, is_query_id};
 pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
 pub use recovery::*;
 pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
+pub use rules::Rules;
 pub use schedules::*;
 use serde::{Deserialize, Serialize};
 pub use table_changes::TableChange;
@@ -90,6 +92,9 @@ pub struct State {
     marks: v1::Marks,
     schedule_book: schedules::ScheduleBook,
     recovery: recovery::Recovery,
+    /// A snapshot has these after all else. Add no other field, here or to any type within.
+    #[serde(skip)]
+    additions: rules::Additions,
 }
 
 impl State {

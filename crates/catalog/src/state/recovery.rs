@@ -51,6 +51,8 @@ pub enum RecoveryChange {
     Halt { witness: NodeId, epoch: u64 },
     /// Committed jobs that a forced recovery gave up, and the IDs of jobs that may have committed.
     Restore { committed: Vec<Job>, started: Vec<String> },
+    /// Later entries follow these rules.
+    Rules(super::Rules),
 }
 
 impl State {
@@ -141,6 +143,7 @@ impl State {
                 started.into_iter().for_each(|id| self.retire_id(id));
                 Ok(Applied::Changed)
             }
+            RecoveryChange::Rules(rules) => self.adopt_rules(rules),
         }
     }
 

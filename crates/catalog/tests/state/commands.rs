@@ -81,9 +81,13 @@ pub fn expire(now_unix_ms: i64) -> Command {
     Command::Age { agreed_unix_ms: now_unix_ms, default_retention_s: Some(10) }
 }
 
+pub fn latest_rules() -> Command {
+    Command::Recovery(RecoveryChange::Rules(Rules::LATEST))
+}
+
 pub fn after(commands: impl IntoIterator<Item = Command>) -> State {
     let mut state = State::default();
-    for command in [create(TABLE, false)].into_iter().chain(commands) {
+    for command in [latest_rules(), create(TABLE, false)].into_iter().chain(commands) {
         state.apply(command).unwrap();
     }
     state

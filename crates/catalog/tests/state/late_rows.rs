@@ -59,7 +59,10 @@ fn a_window_adds_under_three_bytes_to_what_the_state_keeps_of_a_file() {
         let mut state = after((0..640).map(command));
         let before = wire::encode(&state).len();
         (640..1280).for_each(|id| assert!(is_new(&mut state, command(id))));
-        assert_eq!(wire::decode::<State>(&wire::encode(&state)).unwrap(), state);
+        // A snapshot keeps the rules apart.
+        let mut decoded = wire::decode::<State>(&wire::encode(&state)).unwrap();
+        [&mut decoded, &mut state].into_iter().for_each(|it| _ = it.apply(latest_rules()));
+        assert!(decoded == state);
         (wire::encode(&state).len() - before) / 640
     };
     let (late, plain) = (bytes_after(late), bytes_after(|id| add(file(0, id))));

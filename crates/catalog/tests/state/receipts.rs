@@ -257,7 +257,7 @@ fn a_lost_file_that_comes_again_takes_the_place_of_its_listing() {
 
 #[test]
 fn an_expired_window_says_so_and_takes_no_stale_listing() {
-    let stale = Delivery { stored_after: 1, ..delivery(Source::INGEST, vec![(WINDOW, file(0, 1))]) };
+    let stale = Delivery { stored_after: 2, ..delivery(Source::INGEST, vec![(WINDOW, file(0, 1))]) };
     let mut state = after([intake(Intake::Deliver(stale.clone())), expire(i64::MAX - 20_000)]);
     assert_eq!(rows(&state), [5], "input is dated before it can expire");
     state.apply(expire(i64::MAX)).unwrap();

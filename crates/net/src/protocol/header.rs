@@ -12,8 +12,8 @@ use xorcast_model::NodeId;
 
 use crate::{Class, Incarnation};
 
-/// The fourth. It has two bits, and 0 marks a piece.
-const VERSION: u8 = 1;
+/// It has two bits, and 0 marks a piece. Release 0.3.0 had 2, and 0.4.0 had 1.
+const VERSION: u8 = 3;
 const PIECE: u8 = 0;
 
 pub const IP_AND_UDP_BYTES: usize = 20 + 8;
