@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 
-use xorcast_catalog::{Applied, Command, Delivered, Delivery, Intake};
+use xorcast_catalog::{Applied, Command, Delivered, Delivery, File, Intake, Stamp};
 use xorcast_model::Digest;
 use xorcast_vault::Protection;
 
@@ -38,6 +38,7 @@ impl Ingester {
     /// A file that comes again is often one that was lost. So an earlier delivery stands for this one only if its
     /// keepers confirm it, and otherwise these objects take its place.
     pub async fn list(&self, table: &str, mut delivery: Delivery) -> Result<Delivered> {
+        self.vault.secure_input(delivery.parts.iter_mut().flat_map(|(_, file)| &mut file.objects).collect()).await?;
         let mut is_new = false;
         loop {
             let Applied::Delivered(delivered) = self.take_in(table, Intake::Deliver(delivery.clone())).await? else {
@@ -45,6 +46,7 @@ impl Ingester {
             };
             is_new |= delivered.is_new;
             if delivered.earlier.is_empty() || self.vault.is_confirmed(&delivered.earlier, Protection::Shards).await {
+                self.check_is_stored(Vec::from_iter(delivery.parts.iter().map(|(_, file)| file))).await?;
                 return Ok(Delivered { is_new, ..delivered });
             }
             if !delivery.replaces.is_empty() {
@@ -55,5 +57,21 @@ impl Ingester {
             }
             delivery.replaces.extend(delivered.earlier.iter().map(|object| object.id));
         }
+    }
+
+    /// Makes `files` a lookup table's new version, and says whether it differs from the last.
+    pub async fn list_lookup(&self, table: &str, files: &mut [File], by: Stamp) -> Result<bool> {
+        self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
+        let applied = self.propose(Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), by }).await?;
+        self.check_is_stored(files.iter().collect()).await?;
+        Ok(applied == Applied::Changed)
+    }
+
+    /// Keepers may be wiped or sweep while a file is on its way to the log, and no survey sees that. So they are asked
+    /// after the listing: whatever they lose from then on is seen.
+    async fn check_is_stored(&self, files: Vec<&File>) -> Result<()> {
+        let objects = Vec::from_iter(files.into_iter().flat_map(|file| &file.objects));
+        let lost = || Error::unavailable("the file's keepers do not confirm it, so it must be stored again");
+        self.vault.is_still_stored(objects).await.then_some(()).ok_or_else(lost)
     }
 }

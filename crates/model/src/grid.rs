@@ -66,7 +66,25 @@ impl Grid {
         self.members.iter().find(|(_, member)| member.name == name).map(|(&node, _)| node)
     }
 
+    /// A box that has left goes by its number, in a form that no other box has as its name.
     pub fn name(&self, node: NodeId) -> String {
-        self.members.get(&node).map_or_else(|| node.to_string(), |member| member.name.clone())
+        match self.members.get(&node) {
+            Some(member) => member.name.clone(),
+            None if self.find(&node.to_string()).is_some() => format!("former:{node}"),
+            None => node.to_string(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_box_that_has_left_never_goes_by_the_name_of_another() {
+        let mut grid = Grid::uniform(1, 2);
+        assert_eq!(grid.name(NodeId(2)), "n002");
+        grid.members.get_mut(&NodeId(1)).unwrap().name = "n002".into();
+        assert_eq!(grid.name(NodeId(2)), "former:n002");
     }
 }

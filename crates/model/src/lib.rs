@@ -3,6 +3,7 @@
 mod budget;
 mod cpu;
 mod digest;
+mod disk_reserve;
 pub mod engine;
 mod excerpt;
 mod grid;
@@ -15,6 +16,7 @@ pub mod wire;
 pub use budget::{Cache, MemoryBudget, Reservation};
 pub use cpu::{Cpu, STACK_BYTES};
 pub use digest::Digest;
+pub use disk_reserve::DiskReserve;
 pub use excerpt::Excerpt;
 pub use grid::{Grid, Member, NodeId, SegmentId};
 pub use object::{Cell, Design, Keeper, Object, ObjectId, Placement};

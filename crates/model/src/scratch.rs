@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
 
-use crate::{MemoryBudget, Reservation};
+use crate::{DiskReserve, MemoryBudget, Reservation};
 
 /// Makes [`Blob`]s. Its spill file has no name, so the system frees it even after a crash.
 #[derive(Clone, Debug)]
@@ -22,22 +22,35 @@ pub struct Scratch(Arc<Shared>);
 struct Shared {
     budget: MemoryBudget,
     dir: PathBuf,
+    reserve: DiskReserve,
     file: Mutex<Option<Arc<File>>>,
     spilled_bytes: AtomicU64,
 }
 
 impl Scratch {
     pub fn new(budget: MemoryBudget, dir: PathBuf) -> Self {
-        Self(Arc::new(Shared { budget, dir, file: Mutex::default(), spilled_bytes: AtomicU64::new(0) }))
+        Self::within(budget, dir.clone(), DiskReserve::on(dir))
+    }
+
+    fn within(budget: MemoryBudget, dir: PathBuf, reserve: DiskReserve) -> Self {
+        Self(Arc::new(Shared { budget, dir, reserve, file: Mutex::default(), spilled_bytes: AtomicU64::new(0) }))
     }
 
     pub fn unlimited() -> Self {
-        Self::new(MemoryBudget::new(usize::MAX), std::env::temp_dir())
+        Self::within(MemoryBudget::new(usize::MAX), std::env::temp_dir(), DiskReserve::default())
     }
 
     /// The same budget and folder, with a spill file of its own that goes when its last blob does.
     pub fn for_job(&self) -> Self {
-        Self::new(self.0.budget.clone(), self.0.dir.clone())
+        self.with_budget(self.0.budget.clone())
+    }
+
+    pub fn with_budget(&self, budget: MemoryBudget) -> Self {
+        Self::within(budget, self.0.dir.clone(), self.0.reserve.clone())
+    }
+
+    pub fn disk_reserve(&self) -> &DiskReserve {
+        &self.0.reserve
     }
 
     pub fn budget(&self) -> &MemoryBudget {
@@ -60,10 +73,11 @@ impl Scratch {
         self.spill(&bytes)
     }
 
-    /// Keeps the bytes on the disk, whatever room there is.
+    /// Keeps the bytes on the disk, whatever room the budget has.
     pub fn spill(&self, bytes: &[u8]) -> io::Result<Blob> {
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("cannot spill to the data folder: {error}"));
+        self.0.reserve.admit(bytes.len()).map_err(named)?;
         let file = self.spill_file().map_err(named)?;
         let offset = self.0.spilled_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         file.write_all_at(bytes, offset).map_err(named)?;
@@ -154,5 +168,14 @@ mod tests {
         drop((first, second));
         assert_eq!(third.read_all().unwrap(), "ABCDEFGH");
         assert_eq!(scratch.budget().used_bytes(), 0);
+    }
+
+    #[test]
+    fn a_jobs_spills_leave_the_log_its_room() {
+        let scratch = Scratch::new(MemoryBudget::new(0), std::env::temp_dir());
+        let of_job = scratch.for_job();
+        assert!(of_job.keep("rows").is_ok());
+        scratch.disk_reserve().note_log_bytes(1 << 60);
+        assert_eq!(of_job.keep("rows").unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 }

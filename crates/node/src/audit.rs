@@ -2,9 +2,14 @@
 
 mod zone_rules;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Command, PinnedInput, Position};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use xorcast_catalog::{Command, Leadership, PinnedInput, Position};
 use xorcast_model::Object;
 use xorcast_net::Class;
 
@@ -13,24 +18,59 @@ use crate::{Error, ErrorKind, Node, Result, api};
 /// Of stored chunks. A part is made in memory, and is about three times this.
 const PART_BYTES: u64 = 8 << 20;
 const FETCHES_AT_ONCE_MAX: usize = 8;
+const NOTE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A line for the audit log, about a roster.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Change {
+    #[serde(rename = "changed_by")]
+    pub who: String,
+    #[serde(rename = "change")]
+    pub what: String,
+}
+
+impl Change {
+    pub fn new(who: String, what: &str, serial: u64) -> Self {
+        Self { who, what: format!("{what} (roster {serial})") }
+    }
+
+    /// A grid's first change names none.
+    fn serial_in(what: &str) -> Option<u64> {
+        what.rsplit_once(" (roster ")?.1.strip_suffix(')')?.parse().ok()
+    }
+}
 
 impl Node {
-    /// For a change that reached the boxes from outside the log. Whichever box leads records `what`, unless that was the
-    /// last word on `topic`. It never returns.
-    pub async fn note_once(&self, topic: &str, who: &str, what: &str) {
+    /// For changes that reach the boxes from outside the log. Whichever box leads records those that follow the last one
+    /// that the log has on `topic`. It returns when their sender goes.
+    pub async fn note_changes(&self, topic: &str, mut changes: watch::Receiver<Vec<Change>>) {
         loop {
             let lead = self.catalog.lead().await;
-            let last = lead.state(|state| state.setting(topic));
-            if last.as_ref().is_none_or(|last| last.value != what.as_bytes())
-                && lead.propose(Command::Note { what: what.to_owned(), by: self.stamp(who) }).await.is_ok()
-            {
-                let (name, replaces_version) = (topic.to_owned(), last.map_or(0, |last| last.version));
-                _ = lead
-                    .propose(Command::SetSetting { name, replaces_version, value: what.into(), by: self.stamp(who) })
-                    .await;
+            let known = changes.borrow_and_update().clone();
+            let is_noted = self.note_new_changes(&lead, topic, &known).await.is_ok();
+            tokio::select! { biased;
+                () = lead.lost() => {}
+                () = sleep(NOTE_RETRY_DELAY), if !is_noted => {}
+                changed = changes.changed() => if changed.is_err() { return },
             }
-            lead.lost().await;
         }
+    }
+
+    async fn note_new_changes(&self, lead: &Leadership, topic: &str, changes: &[Change]) -> Result<()> {
+        for change in changes {
+            let last = lead.state(|state| state.setting(topic));
+            let Change { who, what } = change.clone();
+            if last
+                .as_ref()
+                .is_none_or(|last| Change::serial_in(&String::from_utf8_lossy(&last.value)) < Change::serial_in(&what))
+            {
+                lead.propose(Command::Note { what: what.clone(), by: self.stamp(&who) }).await?;
+                let (name, replaces_version) = (topic.to_owned(), last.map_or(0, |last| last.version));
+                lead.propose(Command::SetSetting { name, replaces_version, value: what.into(), by: self.stamp(&who) })
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Newest first.

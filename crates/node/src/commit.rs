@@ -90,7 +90,7 @@ async fn compute(
             Err(error) => Err(error),
         };
         if let Ok((output, _)) = &mut outcome
-            && let Err(error) = node.vault.secure_output(output).await
+            && let Err(error) = node.vault.secure_output(output, job.options.s).await
         {
             // The boxes must forget the parts that they stored, and have time to do so before they are asked again.
             node.worker.release(key_of(job));

@@ -28,6 +28,7 @@ mod tables;
 mod time;
 mod upkeep;
 
+pub use audit::Change;
 pub use error::{Error, ErrorKind, Result};
 pub use node::{Clock, Node, Parts};
 pub use output::OutputFile;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Applied, Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
+use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
 use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
@@ -90,7 +90,7 @@ impl Node {
         let ingest = self.ingester();
         let _turn = ingest.admit().await;
         let FileNotes { unread_columns, has_optional_column, .. } = self.examine(table, Some(window), &pushed).await?;
-        let delivery = pushed.delivery;
+        let (delivery, _hold) = (pushed.delivery, self.vault.hold_puts());
         let (node, name, deadline) = (self.link.id(), delivery.name.clone(), self.deadline());
         let listed = self.catalog.file(table.name.clone(), window, node, name.clone(), deadline);
         let (stored_after, listed) = tokio::try_join!(self.catalog.position(deadline), listed)?;
@@ -133,16 +133,16 @@ impl Node {
         if deliveries.is_empty() {
             return Err(Error::invalid("a lookup table needs a file. To empty it, send one that has only a header"));
         }
+        let _hold = self.vault.hold_puts();
         let store = |pushed: Pushed| async move {
             let ingest = self.ingester();
             let _turn = ingest.admit().await;
             let unread_columns = self.examine(table, None, &pushed).await?.unread_columns;
             Result::Ok((ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?.0, unread_columns))
         };
-        let (files, unread): (Vec<File>, Vec<_>) =
+        let (mut files, unread): (Vec<File>, Vec<_>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
-        let command = Command::LoadLookup { table: table.name.clone(), files: files.clone(), by: self.stamp(who) };
-        let is_new = self.propose(command).await? == Applied::Changed;
+        let is_new = self.ingester().list_lookup(&table.name, &mut files, self.stamp(who)).await?;
         if !is_new {
             self.restore_lookup(&table.name, &files).await?;
         }

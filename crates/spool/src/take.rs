@@ -88,6 +88,7 @@ impl Taker {
             return Ok(Taken::Done);
         }
         let _turn = OptionFuture::from((lane == Lane::Live).then(|| self.ingester.admit())).await;
+        let _hold = self.ingester.vault.hold_puts();
         let plausible = plausible_windows(self.now_unix_s, self.table.window_s);
         let wanted = history::first_pass(lane, plausible, self.now_unix_s, self.table.window_s);
         // The hashing comes after the parsing, so that it hides behind the broadcast.

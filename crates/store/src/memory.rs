@@ -28,6 +28,7 @@ struct State {
     durable: DiskImage,
     boot: u64,
     capacity_bytes: u64,
+    is_read_only: bool,
     sync_latency: RangeInclusive<Duration>,
     rng: SmallRng,
 }
@@ -104,6 +105,7 @@ impl MemoryDisk {
             durable: DiskImage::default(),
             boot: 0,
             capacity_bytes: u64::MAX,
+            is_read_only: false,
             sync_latency: Duration::ZERO..=Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
         })))
@@ -174,6 +176,11 @@ impl MemoryDisk {
         true
     }
 
+    /// As after an I/O error: files can be read, but not put, and listing a folder fails since that syncs it.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        self.0.lock().is_read_only = is_read_only;
+    }
+
     pub fn files(&self) -> Vec<FileInfo> {
         self.0.lock().files.iter().map(|(name, file)| FileInfo { name: name.clone(), bytes: file.bytes() }).collect()
     }
@@ -194,7 +201,12 @@ impl Mounted {
             .map_err(|_| io::Error::other("the box has crashed"))
     }
 
+    fn check_is_writable(&self) -> io::Result<()> {
+        if self.state()?.is_read_only { Err(ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
+    }
+
     async fn wait_for_sync(&self) -> io::Result<()> {
+        self.check_is_writable()?;
         let latency = self.state()?.draw_sync_latency();
         if !latency.is_zero() {
             tokio::time::sleep(latency).await;
@@ -240,7 +252,7 @@ impl Disk for Mounted {
     }
 
     async fn list(&self, folder: &str) -> io::Result<Vec<FileInfo>> {
-        drop(self.state()?);
+        self.check_is_writable()?;
         let mut files = self.disk.files();
         files.retain(|file| folder_of(&file.name).is_ok_and(|found| found == folder));
         Ok(files)

@@ -1,14 +1,16 @@
 //! Asks keepers whether they have their packs now. The log only lists where packs were put.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::{Cpu, Keeper, NodeId, Object, ObjectId, wire};
 use xorcast_net::{Class, Incarnation, Lateness, Link};
 
@@ -20,9 +22,17 @@ use crate::{AUDIT, Protection, ROLL_CALL, Vault, VaultError, margin};
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(1);
 /// From the start of a put. An answer to the question would be as old by the time that the last had come.
 const PUT_CONFIRMS_FOR: Duration = Duration::from_millis(300);
+/// Once an object is known to be readable, its other keepers have as long again to answer, and this.
+const LAGGARD_GRACE: Duration = Duration::from_millis(100);
+/// What was put more lately is asked about only once it is listed.
+const SLOW_FILE_TIME: Duration = Duration::from_secs(5);
+/// A question and its answer may be as long as each other, and get half of the air.
+const AIRTIMES_TO_ASK: u32 = 4;
+/// So that a keeper with many packs, or a slow disk, shows that it is getting on.
+const PACKS_PER_AUDIT_MAX: usize = 1024;
 const AUDIT_WAIT: Duration = Duration::from_secs(5);
 /// On a thin link, more at once would hold up the log's heartbeats.
-const ROLL_CALLS_MAX: usize = 32;
+pub const ROLL_CALLS_MAX: usize = 32;
 /// How often a wait looks whether its box is down.
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
 const AUDIT_CALLS_MAX: usize = 128;
@@ -68,7 +78,7 @@ pub fn serve(link: &Link, shelf: &Arc<Shelf>, cpu: &Cpu) {
             if look == Look::Disk {
                 shelf.notice_vanished_packs().await.ok()?;
             }
-            Some(Generation { run, losses: shelf.losses() })
+            (!shelf.is_unlistable()).then(|| Generation { run, losses: shelf.losses() })
         }
     });
 }
@@ -104,6 +114,11 @@ fn by_keeper(packs: impl IntoIterator<Item = (ObjectId, Keeper)>) -> BTreeMap<No
     listed
 }
 
+/// An excerpt's few chunks say nothing of the others in its packs.
+fn wholes<'a>(objects: impl IntoIterator<Item = &'a Object>) -> Vec<Object> {
+    objects.into_iter().unique_by(|object| object.id).map(|object| object.whole().into_owned()).collect()
+}
+
 /// Every pack that is listed for the object.
 pub fn packs_of(object: &Object) -> impl Iterator<Item = (ObjectId, Keeper)> {
     object.placement.keepers.iter().map(|&keeper| (object.id, keeper))
@@ -125,11 +140,20 @@ impl Vault {
     /// Asks keepers whether they still have these packs. A keeper reads each header once in a run. Damage inside a
     /// pack shows once a read or the keeper's `scrub` has met it.
     pub async fn audit(&self, packs: impl IntoIterator<Item = (ObjectId, Keeper)>) -> Audit {
+        let listed = by_keeper(packs);
+        let sizes = listed.values().map(|packs| packs.len().min(PACKS_PER_AUDIT_MAX));
+        let packs_at_once = sizes.sorted().rev().take(AUDIT_CALLS_MAX).sum();
         let ask = async |(node, packs): (NodeId, Vec<Pack>)| {
-            let call = self.0.link.call(node, AUDIT, Class::Repair, wire::encode(&(packs, Look::Memory)));
-            (node, self.while_up(node, AUDIT_WAIT, call).await.and_then(|it| reply::<Vec<Pack>>(it).ok()))
+            let (wait, mut lacking) = (AUDIT_WAIT + self.time_to_ask(node, packs_at_once), Vec::new());
+            for packs in packs.chunks(PACKS_PER_AUDIT_MAX) {
+                let Some(more) = self.ask(node, packs, Look::Memory, Class::Repair, wait).await else {
+                    return (node, None);
+                };
+                lacking.extend(more);
+            }
+            (node, Some(lacking))
         };
-        let calls: Vec<_> = by_keeper(packs).into_iter().map(ask).collect();
+        let calls: Vec<_> = listed.into_iter().map(ask).collect();
         let (mut answers, mut audit) = (stream::iter(calls).buffer_unordered(AUDIT_CALLS_MAX), Audit::default());
         while let Some((node, lacking)) = answers.next().await {
             match lacking {
@@ -148,57 +172,100 @@ impl Vault {
             margin(object, is_unconfirmed) >= 0
                 && margin(object, |node| is_unconfirmed(node) && self.0.link.is_up(node)) >= wanted
         };
-        self.shortfalls(objects, is_enough).await.is_empty()
+        self.shortfalls(&wholes(objects), Look::Disk, is_enough).await.is_empty()
     }
 
-    /// Returns once keepers have just confirmed, or stored anew, all the copies that `put` gives an output. A part
+    /// For input that the log has just listed, and that is to be acknowledged. No survey has looked after it until now.
+    ///
+    /// Every object must be readable from keepers that confirm it, and those that lack it must leave it its margin. A
+    /// keeper that is far behind the others is one of the s faults, and is not waited for.
+    pub async fn is_still_stored<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> bool {
+        let mut objects = wholes(objects);
+        objects.retain(|object| self.0.holds.age(object.id).is_none_or(|age| age >= PUT_CONFIRMS_FOR));
+        let least_margin = |is_lost: &dyn Fn((ObjectId, NodeId)) -> bool| {
+            objects.iter().map(|object| margin(object, |node| is_lost((object.id, node)))).min().unwrap_or(i32::MAX)
+        };
+        let (began, s) = (Instant::now(), i32::from(self.0.config.s));
+        let mut answers = self.ask_keepers(&objects, Look::Memory, AUDIT_WAIT);
+        let (mut words, mut confirmed_margin) = (BTreeMap::new(), least_margin(&|_| true));
+        let mut grace = pin!(OptionFuture::from(None));
+        while confirmed_margin < s {
+            tokio::select! { biased;
+                answer = answers.next() => match answer {
+                    Some(answer) => words.extend(answer),
+                    None => break,
+                },
+                Some(()) = &mut grace => break,
+            }
+            let was_readable = confirmed_margin >= 0;
+            confirmed_margin = least_margin(&|pack| words.get(&pack) != Some(&true));
+            if confirmed_margin >= 0 && !was_readable {
+                grace.set(Some(sleep(began.elapsed() + LAGGARD_GRACE)).into());
+            }
+        }
+        confirmed_margin >= 0 && least_margin(&|pack| words.get(&pack) == Some(&false)) >= s
+    }
+
+    /// Makes up for the packs that a slow file's first objects have lost, so that the log lists none that is short.
+    pub async fn secure_input(&self, mut objects: Vec<&mut Object>) -> Result<(), VaultError> {
+        objects.retain(|object| self.0.holds.age(object.id).is_some_and(|age| age >= SLOW_FILE_TIME));
+        self.secure(objects, Protection::Shards, self.boxes_needed(Protection::Shards), Look::Memory).await
+    }
+
+    /// Returns once keepers have just confirmed, or stored anew, all the copies that `put` gives an output, and enough
+    /// for the loss of `s` boxes, which is more while the grid's s is being lowered. A part
     /// that was stored a while ago may have lost any number of them since. Of one that this box has only just put, the
     /// keepers' answers to that are the confirmation.
-    pub async fn secure_output(&self, output: &mut xorcast_model::Output) -> Result<(), VaultError> {
-        let wholes = output.parts.iter().unique_by(|part| part.object.id).map(|part| part.object.whole().into_owned());
-        let objects: Vec<_> = wholes.filter(|object| !self.is_just_put(object)).collect();
-        let is_enough = |object: &Object, is_unconfirmed: &dyn Fn(NodeId) -> bool| {
-            self.is_protected(object, Protection::Copies, is_unconfirmed)
-        };
-        let restore = async |(part, lost): (usize, BTreeSet<NodeId>)| {
-            lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));
-            let restored = self.restore(&objects[part], Protection::Copies, |node| lost.contains(&node)).await?;
-            Ok::<_, VaultError>((part, restored))
-        };
-        let restores: Vec<_> = self.shortfalls(&objects, is_enough).await.into_iter().map(restore).collect();
-        let restored: Vec<_> = stream::iter(restores).buffer_unordered(RESTORES_AT_ONCE).try_collect().await?;
-        for (index, whole) in restored {
-            let parts = output.parts.iter_mut().filter(|part| part.object.id == objects[index].id);
-            parts.for_each(|part| part.object = part.object.within(&whole));
-        }
-        Ok(())
+    pub async fn secure_output(&self, output: &mut xorcast_model::Output, s: u16) -> Result<(), VaultError> {
+        let copies = self.boxes_needed(Protection::Copies).max(usize::from(s) + 1);
+        let objects = output.parts.iter_mut().map(|part| &mut part.object);
+        let objects = objects.filter(|object| !self.is_just_put(object, copies)).collect();
+        self.secure(objects, Protection::Copies, copies, Look::Disk).await
     }
 
-    fn is_just_put(&self, object: &Object) -> bool {
+    fn is_just_put(&self, object: &Object, copies: usize) -> bool {
         let is_it = |&(id, began): &(ObjectId, Instant)| id == object.id && began.elapsed() < PUT_CONFIRMS_FOR;
         self.0.last_output.lock().as_ref().is_some_and(is_it)
-            && self.is_protected(object, Protection::Copies, |node| !self.0.link.is_up(node))
+            && self.is_protected_on(object, Protection::Copies, copies, |node| !self.0.link.is_up(node))
+    }
+
+    async fn secure(
+        &self,
+        mut parts: Vec<&mut Object>,
+        protection: Protection,
+        boxes_needed: usize,
+        look: Look,
+    ) -> Result<(), VaultError> {
+        let objects = wholes(parts.iter().map(|part| &**part));
+        let is_enough = |object: &Object, is_unconfirmed: &dyn Fn(NodeId) -> bool| {
+            self.is_protected_on(object, protection, boxes_needed, is_unconfirmed)
+        };
+        let restore = async |(index, lost): (usize, BTreeSet<NodeId>)| {
+            lost.iter().for_each(|&node| self.0.link.note_late(node, Lateness::Costly));
+            let restored = self.restore_whole(&objects[index], protection, boxes_needed, |node| lost.contains(&node));
+            Ok::<_, VaultError>((index, restored.await?))
+        };
+        let restores: Vec<_> = self.shortfalls(&objects, look, is_enough).await.into_iter().map(restore).collect();
+        let restored: Vec<_> = stream::iter(restores).buffer_unordered(RESTORES_AT_ONCE).try_collect().await?;
+        for (index, whole) in restored {
+            parts.iter_mut().filter(|part| part.id == objects[index].id).for_each(|part| **part = part.within(&whole));
+        }
+        Ok(())
     }
 
     /// Waits for keepers only until all objects have enough. Gives the others' indexes and unconfirmed keepers.
     async fn shortfalls(
         &self,
         objects: &[Object],
+        look: Look,
         is_enough: impl Fn(&Object, &dyn Fn(NodeId) -> bool) -> bool,
     ) -> Vec<(usize, BTreeSet<NodeId>)> {
-        let ask = async |(node, packs): (NodeId, Vec<Pack>)| {
-            let call = self.0.link.call(node, AUDIT, Class::Control, wire::encode(&(&packs, Look::Disk)));
-            let lacking: BTreeSet<Pack> = reply(self.while_up(node, CONFIRMATION_WAIT, call).await?).ok()?;
-            let kept = packs.into_iter().filter(move |pack| !lacking.contains(pack));
-            Some(kept.map(move |pack| (id_of(pack), node)))
-        };
-        let mut answers: FuturesUnordered<_> =
-            by_keeper(objects.iter().flat_map(packs_of)).into_iter().map(ask).collect();
+        let mut answers = self.ask_keepers(objects, look, CONFIRMATION_WAIT);
         let (mut confirmed, mut short) = (BTreeSet::new(), Vec::from_iter(0..objects.len()));
         while !short.is_empty()
-            && let Some(kept) = answers.next().await
+            && let Some(words) = answers.next().await
         {
-            confirmed.extend(kept.into_iter().flatten());
+            confirmed.extend(words.into_iter().filter_map(|(pack, is_kept)| is_kept.then_some(pack)));
             short.retain(|&i| !is_enough(&objects[i], &|node| !confirmed.contains(&(objects[i].id, node))));
         }
         let unconfirmed = |object| {
@@ -208,9 +275,45 @@ impl Vault {
         short.into_iter().map(|i| (i, unconfirmed(&objects[i]))).collect()
     }
 
+    /// For each keeper, whether it has each of its packs. One that is silent for `wait` says nothing.
+    fn ask_keepers(
+        &self,
+        objects: &[Object],
+        look: Look,
+        wait: Duration,
+    ) -> FuturesUnordered<impl Future<Output = Vec<((ObjectId, NodeId), bool)>>> {
+        let listed = by_keeper(objects.iter().flat_map(packs_of));
+        let packs_at_once = listed.values().map(Vec::len).sum();
+        let ask = |(node, packs): (NodeId, Vec<Pack>)| async move {
+            let wait = wait + self.time_to_ask(node, packs_at_once);
+            let Some(lacking) = self.ask(node, &packs, look, Class::Control, wait).await else { return Vec::new() };
+            packs.into_iter().map(|pack| ((id_of(pack), node), !lacking.contains(&pack))).collect()
+        };
+        listed.into_iter().map(ask).collect()
+    }
+
+    /// The packs that `node` lacks.
+    async fn ask(
+        &self,
+        node: NodeId,
+        packs: &[Pack],
+        look: Look,
+        class: Class,
+        wait: Duration,
+    ) -> Option<BTreeSet<Pack>> {
+        let call = self.0.link.call(node, AUDIT, class, wire::encode(&(packs, look)));
+        reply(self.while_up(node, wait, call).await?).ok()
+    }
+
+    /// Questions that are asked at once share the air, and so end together.
+    fn time_to_ask(&self, node: NodeId, packs_at_once: usize) -> Duration {
+        let (link, bytes) = (&self.0.link, (packs_at_once * size_of::<Pack>()) as u64);
+        AIRTIMES_TO_ASK * self.airtime(bytes).max(link.airtime(link.grid().segment_of(node), bytes))
+    }
+
     /// `None` if the box is down, goes down, or takes longer than `wait`.
     pub(crate) async fn while_up<T>(&self, node: NodeId, wait: Duration, call: impl Future<Output = T>) -> Option<T> {
-        let (mut call, started) = (std::pin::pin!(call), Instant::now());
+        let (mut call, started) = (pin!(call), Instant::now());
         while self.0.link.is_up(node) && started.elapsed() < wait {
             if let Ok(answer) = timeout(HEALTH_INTERVAL, &mut call).await {
                 return Some(answer);

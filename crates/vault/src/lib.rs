@@ -5,11 +5,13 @@
 
 mod asker;
 mod confirm;
+mod damage;
 mod fetch;
 mod fresh;
 #[doc(hidden)]
 pub mod fuzz;
 mod holders;
+mod holds;
 mod keeper;
 mod lean;
 mod listener;
@@ -35,12 +37,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use xorcast_model::{Cell, Cpu, Design, Digest, NodeId, Object, ObjectId, Scratch, SegmentId, Window};
+use xorcast_model::{Cell, Cpu, Design, Digest, DiskReserve, NodeId, Object, ObjectId, Scratch, SegmentId, Window};
 use xorcast_net::{Link, Service};
 use xorcast_store::Disk;
 
 pub use confirm::{Audit, Generation, Look, packs_of};
 pub use fresh::Freshness;
+pub use holds::Hold;
 pub use listener::Broadcast;
 pub use plan::margin;
 pub use reader::HeldReader;
@@ -60,6 +63,7 @@ const AUDIT: Service = Service(36);
 const RESTORE: Service = Service(37);
 const ROLL_CALL: Service = Service(38);
 const LACKING_COPIES: Service = Service(39);
+const HELD: Service = Service(40);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct VaultConfig {
@@ -127,6 +131,7 @@ struct Inner {
     shelf: Arc<shelf::Shelf>,
     listener: listener::Listener,
     asker: Arc<asker::Asker>,
+    holds: holds::Holds,
     /// The size of the objects that this box is placing now.
     sending_bytes: AtomicU64,
     /// The output that this box put last, and when it began to.
@@ -142,6 +147,8 @@ impl Vault {
         confirm::serve(&link, &shelf, &cpu);
         holders::serve(&link, &shelf);
         slots::serve(&link);
+        let holds = holds::Holds::default();
+        holds.serve(&link);
         let run = link.incarnation(link.id()).map(|run| run.0);
         let rng = Mutex::new(SmallRng::seed_from_u64(plan::hash(&(config.seed, link.id(), run))));
         let asker = Arc::new(asker::Asker::new(link.clone(), shelf.clone(), cpu.clone()));
@@ -153,6 +160,7 @@ impl Vault {
             shelf,
             listener,
             asker,
+            holds,
             sending_bytes,
             last_output: Mutex::default(),
             rng,
@@ -173,6 +181,11 @@ impl Vault {
         self.0.shelf.has(id)
     }
 
+    /// Whether this box could not store its last pack, for another cause than room, or cannot list its packs.
+    pub fn disk_is_failing(&self) -> bool {
+        self.0.shelf.has_write_failed() || self.0.shelf.is_unlistable()
+    }
+
     /// This box's whole copy of a chunk, unless it is missing or damaged. It blocks for the disk.
     pub fn read_held(&self, object: &Object, chunk: u32) -> Option<Bytes> {
         let (digest, chunk) = object.locate(chunk)?;
@@ -182,6 +195,11 @@ impl Vault {
     /// Makes the copies in memory one of the budget's caches.
     pub fn yield_memory_to(&self, scratch: &Scratch) {
         self.0.shelf.policy.yield_to(scratch);
+    }
+
+    /// Has packs leave the log the same room as the box's other writers do.
+    pub fn keep_to(&self, reserve: DiskReserve) {
+        *self.0.shelf.reserve.lock() = reserve;
     }
 
     /// They write the log too, so their packs may be leaner.

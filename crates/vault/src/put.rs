@@ -28,6 +28,8 @@ pub struct Content {
     pub copies: Copies,
     pub is_urgent: bool,
     pub protection: Protection,
+    /// At least [`Vault::boxes_needed`].
+    pub boxes_needed: usize,
     pub class: Class,
 }
 
@@ -96,7 +98,9 @@ impl Vault {
         let hashed = self.0.cpu.brief(move || (Manifest::of(&chunks), chunks));
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
         self.0.listener.tell(topic, manifest.digest(), &chunks);
-        let content = Arc::new(Content { chunks, manifest, job, topic, copies, is_urgent, protection, class });
+        let boxes_needed = self.boxes_needed(protection);
+        let content =
+            Arc::new(Content { chunks, manifest, job, topic, copies, is_urgent, protection, boxes_needed, class });
         let began = tokio::time::Instant::now();
         let object = self.place(&content, &cell, first_slot, Failures::new()).await?;
         if purpose == Purpose::Output {
@@ -119,7 +123,7 @@ impl Vault {
                 Protection::Shards => self.choose_for_shards(cell, &candidates),
                 Protection::Copies => self.choose_for_copies(content, &candidates).map(|targets| (1, targets)),
             };
-            let Some((k, targets)) = chosen else { return Err(self.too_few_boxes(content.protection, failures)) };
+            let Some((k, targets)) = chosen else { return Err(self.too_few_boxes(content.boxes_needed, failures)) };
             let object = Object {
                 id: ObjectId(self.random()),
                 digest: content.manifest.digest(),
@@ -134,6 +138,9 @@ impl Vault {
                 },
                 excerpt: None,
             };
+            if content.class == Class::Ingest {
+                self.0.holds.note_put(object.id);
+            }
             match Spread::new(self, content, object, failures).run(&targets).await {
                 Ok(object) => return Ok(object),
                 Err(more) => failures = more,
@@ -181,7 +188,7 @@ impl Vault {
     }
 
     fn choose_for_copies(&self, content: &Content, candidates: &[NodeId]) -> Option<Vec<NodeId>> {
-        let needed = self.boxes_needed(Protection::Copies);
+        let needed = content.boxes_needed;
         let is_near = self.is_near();
         let (near, far): (Vec<NodeId>, Vec<NodeId>) = candidates.iter().partition(|&&node| is_near(node));
         let far_spares = usize::from(content.manifest.bytes() <= SMALL_OUTPUT_BYTES_MAX);
@@ -190,10 +197,10 @@ impl Vault {
         (candidates.len() >= needed).then(|| [&near[..near_count], &far[..far_count]].concat())
     }
 
-    fn too_few_boxes(&self, protection: Protection, mut failures: Failures) -> VaultError {
+    fn too_few_boxes(&self, needed: usize, mut failures: Failures) -> VaultError {
         let grid = self.0.link.grid();
         failures.extend(grid.nodes().filter(|&node| !self.0.link.is_up(node)).map(|node| (node, Refusal::Silent)));
-        let (needed, usable) = (self.boxes_needed(protection), grid.members.len().saturating_sub(failures.len()));
+        let usable = grid.members.len().saturating_sub(failures.len());
         self.unavailable(format!("storing data safely takes {needed} boxes, and {usable} can do it now"), failures)
     }
 }

@@ -8,18 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xorcast_model::{Cpu, Digest, ObjectId};
+use xorcast_model::{Cpu, Digest, DiskReserve, ObjectId};
 use xorcast_store::{Disk, Reader};
 
 use crate::VaultConfig;
+use crate::damage::DamageList;
 use crate::keeper::{KeepPack, Refusal};
 use crate::lean::PackPolicy;
 use crate::pack::{Index, PREFIX_BYTES};
 
 const FOLDER: &str = "packs";
 const LEAN_SUFFIX: &str = ".lean";
-/// Packs leave this much of the disk to the log.
-const RESERVED_BYTES: u64 = 64 << 20;
 /// At 29 bytes a chunk, the cached indexes take about 12 MB.
 const CACHED_CHUNKS_MAX: usize = 400_000;
 /// What an index takes by itself, in chunks.
@@ -56,7 +55,6 @@ pub struct Entry {
     pub info: PackInfo,
     /// When a sweep first found that nothing refers to the pack.
     pub unreferenced_since: Option<Instant>,
-    is_damaged: bool,
     /// Known once the pack has been written, or its header read, in this run.
     shard: Option<u8>,
     index: Option<Arc<Index>>,
@@ -64,7 +62,7 @@ pub struct Entry {
 
 impl Entry {
     fn new(info: PackInfo) -> Self {
-        Self { info, unreferenced_since: None, is_damaged: false, shard: None, index: None }
+        Self { info, unreferenced_since: None, shard: None, index: None }
     }
 }
 
@@ -78,6 +76,10 @@ struct State {
     cached_chunks: usize,
     /// How often a pack has been found damaged or gone.
     losses: u64,
+    /// Of the packs that have been admitted, and that the disk may not count yet.
+    writing_bytes: u64,
+    has_write_failed: bool,
+    is_unlistable: bool,
     /// When the slowest recent write ended, and how long it took.
     slow_write: Option<(Instant, Duration)>,
 }
@@ -85,6 +87,8 @@ struct State {
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     state: Mutex<State>,
+    damaged: DamageList,
+    pub reserve: Mutex<DiskReserve>,
     pub policy: PackPolicy,
 }
 
@@ -92,12 +96,14 @@ impl Shelf {
     pub async fn open(disk: Arc<dyn Disk>, config: &VaultConfig) -> io::Result<Self> {
         let files = disk.list(FOLDER).await?;
         let packs = files.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes));
-        let entries = packs.map(|info| (info.id, Entry::new(info))).collect();
-        Ok(Self { disk, state: Mutex::new(State { entries, ..State::default() }), policy: PackPolicy::new(config) })
+        let entries: BTreeMap<_, _> = packs.map(|info| (info.id, Entry::new(info))).collect();
+        let damaged = DamageList::open(disk.clone(), |id| entries.contains_key(id)).await;
+        let state = Mutex::new(State { entries, ..State::default() });
+        Ok(Self { disk, state, damaged, reserve: Mutex::default(), policy: PackPolicy::new(config) })
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
-        self.state.lock().entries.get(&id).is_some_and(|entry| !entry.is_damaged)
+        self.state.lock().entries.contains_key(&id) && !self.damaged.contains(id)
     }
 
     /// Whether this box has a pack of the object, but not the copies that it is to map.
@@ -107,11 +113,20 @@ impl Shelf {
 
     /// The shard in an undamaged pack, if that is known without reading it.
     pub fn known_shard(&self, id: ObjectId) -> Option<u8> {
-        self.state.lock().entries.get(&id).filter(|entry| !entry.is_damaged)?.shard
+        self.state.lock().entries.get(&id).filter(|_| !self.damaged.contains(id))?.shard
     }
 
     pub fn losses(&self) -> u64 {
         self.state.lock().losses
+    }
+
+    pub fn has_write_failed(&self) -> bool {
+        self.state.lock().has_write_failed
+    }
+
+    /// Whether the last look at the disk failed. Such a box confirms no pack, and so must not be listed for one.
+    pub fn is_unlistable(&self) -> bool {
+        self.state.lock().is_unlistable
     }
 
     /// Counts as damaged every pack whose file something else has removed or cut short.
@@ -119,9 +134,11 @@ impl Shelf {
         // These are taken first, so that a pack that is written meanwhile is not missed in the folder.
         let mut unseen: BTreeMap<_, _> = {
             let entries = &self.state.lock().entries;
-            entries.iter().filter(|(_, entry)| !entry.is_damaged).map(|(&id, entry)| (id, entry.info)).collect()
+            entries.iter().filter(|&(&id, _)| !self.damaged.contains(id)).map(|(&id, entry)| (id, entry.info)).collect()
         };
-        for pack in self.disk.list(FOLDER).await?.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes)) {
+        let files = self.disk.list(FOLDER).await;
+        self.state.lock().is_unlistable = files.is_err();
+        for pack in files?.iter().filter_map(|file| PackInfo::parse(&file.name, file.bytes)) {
             if unseen.get(&pack.id) == Some(&pack) {
                 unseen.remove(&pack.id);
             }
@@ -152,6 +169,9 @@ impl Shelf {
         let (id, shard) = (index.header.id, index.header.shard);
         let (shelf, cpu) = (self.clone(), cpu.clone());
         let store = async move {
+            if shelf.is_unlistable() {
+                return Err(Refusal::DiskFailed);
+            }
             if let Some(old) = shelf.scrub(id, &cpu).await {
                 let is_same = old.digest == index.digest && old.header.k == index.header.k;
                 return if is_same { Ok(old.header.shard) } else { Err(Refusal::Malformed) };
@@ -159,18 +179,31 @@ impl Shelf {
             // A damaged pack is written over, under its name.
             let is_lean = shelf.with_entry(id, |entry| entry.info.is_lean).unwrap_or(is_lean);
             let info = PackInfo { id, job, is_lean, bytes: pack.len() as u64 };
-            if shelf.disk.free_bytes().await? < RESERVED_BYTES + info.bytes {
-                return Err(Refusal::DiskFull);
-            }
-            let began = Instant::now();
-            shelf.disk.put(&info.name(), pack).await?;
-            if began.elapsed() >= shelf.slowest_recent_write() {
-                shelf.state.lock().slow_write = Some((Instant::now(), began.elapsed()));
-            }
+            let writing_bytes = {
+                let state = &mut *shelf.state.lock();
+                state.writing_bytes += info.bytes;
+                state.writing_bytes
+            };
+            let written = shelf.write(info, pack, writing_bytes).await;
+            shelf.state.lock().writing_bytes -= info.bytes;
+            written?;
             shelf.state.lock().entries.insert(id, Entry { shard: Some(shard), ..Entry::new(info) });
+            shelf.damaged.set(id, false);
             Ok(shard)
         };
         self.change(id, store).await.unwrap_or(Err(Refusal::Silent))
+    }
+
+    async fn write(&self, info: PackInfo, pack: Bytes, writing_bytes: u64) -> Result<(), Refusal> {
+        let free_bytes = self.disk.free_bytes().await?;
+        self.reserve.lock().admit_within(free_bytes, writing_bytes).map_err(|_| Refusal::DiskFull)?;
+        let began = Instant::now();
+        let written = self.disk.put(&info.name(), pack).await.map_err(Refusal::from);
+        self.state.lock().has_write_failed = written == Err(Refusal::DiskFailed);
+        if written.is_ok() && began.elapsed() >= self.slowest_recent_write() {
+            self.state.lock().slow_write = Some((Instant::now(), began.elapsed()));
+        }
+        written
     }
 
     /// Returns the bytes freed.
@@ -184,6 +217,7 @@ impl Shelf {
                 shelf.state.lock().entries.insert(id, Entry::new(info));
                 return None;
             }
+            shelf.damaged.set(id, false);
             Some(info.bytes)
         };
         self.change(id, remove).await.flatten().unwrap_or(0)
@@ -215,9 +249,7 @@ impl Shelf {
     }
 
     fn set_damaged(&self, id: ObjectId, is_damaged: bool) {
-        if self.with_entry(id, |entry| std::mem::replace(&mut entry.is_damaged, is_damaged)) == Some(false)
-            && is_damaged
-        {
+        if self.with_entry(id, |_| self.damaged.set(id, is_damaged)) == Some(true) && is_damaged {
             self.state.lock().losses += 1;
             tracing::warn!(object = format!("{:016x}", id.0), "a pack is damaged or cannot be read");
         }

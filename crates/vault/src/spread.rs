@@ -185,7 +185,7 @@ impl<'a> Spread<'a> {
     fn last_patience(&self) -> Duration {
         let others =
             self.object.placement.keepers.len() + self.pending.len() - self.lagging.len() + self.unasked().len();
-        let can_do_without = others >= self.vault.boxes_needed(self.content.protection);
+        let can_do_without = others >= self.content.boxes_needed;
         if can_do_without { self.patience(REPLACE_WAIT_MIN) } else { LAST_RESORT_WAIT + self.queueing_time_max() }
     }
 
@@ -266,7 +266,8 @@ impl<'a> Spread<'a> {
     }
 
     fn is_safe(&self, object: &Object) -> bool {
-        self.vault.is_protected(object, self.content.protection, |node| self.failures.contains_key(&node))
+        let Content { protection, boxes_needed, .. } = **self.content;
+        self.vault.is_protected_on(object, protection, boxes_needed, |node| self.failures.contains_key(&node))
     }
 
     fn unasked(&self) -> Vec<NodeId> {
@@ -287,7 +288,7 @@ impl<'a> Spread<'a> {
             let segments = placement.keepers.iter().map(|keeper| grid.segment_of(keeper.node));
             let elsewhere =
                 segments.dedup().exactly_one().ok().map(|only| move |&node: &NodeId| grid.segment_of(node) != only);
-            let lacking = self.vault.boxes_needed(Protection::Copies).saturating_sub(placement.keepers.len());
+            let lacking = self.content.boxes_needed.saturating_sub(placement.keepers.len());
             if let Some(elsewhere) = elsewhere.filter(|_| lacking == 0) {
                 unasked.retain(elsewhere);
             }

@@ -18,6 +18,8 @@ use crate::spread::Spread;
 use crate::{PackInfo, RESTORE, Vault, VaultError, margin};
 
 const RESTORE_WAIT_MAX: Duration = Duration::from_secs(150);
+/// A restore moves its object twice, beside three others and whatever else the segment carries.
+const RESTORE_AIRTIMES_MAX: u32 = 16;
 /// Half an hour as a rule, which is how long a window is among the newest two.
 const SWEEPS_THAT_UNUSED_COPIES_LAST: u32 = 2;
 
@@ -41,6 +43,17 @@ impl Vault {
     /// Whether the object keeps the promise of `put` without the boxes that are `is_unusable`. Those, and boxes that
     /// are down, do not count as a second segment that it could have been on.
     pub fn is_protected(&self, object: &Object, protection: Protection, is_unusable: impl Fn(NodeId) -> bool) -> bool {
+        self.is_protected_on(object, protection, self.boxes_needed(protection), is_unusable)
+    }
+
+    /// `is_protected`, where an output must have `copies`.
+    pub(crate) fn is_protected_on(
+        &self,
+        object: &Object,
+        protection: Protection,
+        copies: usize,
+        is_unusable: impl Fn(NodeId) -> bool,
+    ) -> bool {
         if protection == Protection::Shards {
             return margin(object, is_unusable) >= self.0.config.s.into();
         }
@@ -48,8 +61,7 @@ impl Vault {
         let keepers = || object.placement.keepers.iter().filter(|keeper| !is_unusable(keeper.node));
         let only_segment = keepers().map(|keeper| grid.segment_of(keeper.node)).all_equal_value();
         let is_elsewhere = |node, only| grid.segment_of(node) != only && link.is_up(node) && !is_unusable(node);
-        keepers().count() >= self.boxes_needed(protection)
-            && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
+        keepers().count() >= copies && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
     }
 
     /// Brings an object back to the promise of `put`, without the copies on boxes that are `is_lost`. Such a box is
@@ -64,14 +76,15 @@ impl Vault {
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Result<Object, VaultError> {
         // A pack with less than the whole would pass for a keeper of the other excerpts too.
-        let whole = self.restore_whole(&object.whole(), protection, is_lost).await?;
+        let whole = self.restore_whole(&object.whole(), protection, self.boxes_needed(protection), is_lost).await?;
         Ok(object.within(&whole))
     }
 
-    async fn restore_whole(
+    pub(crate) async fn restore_whole(
         &self,
         object: &Object,
         protection: Protection,
+        boxes_needed: usize,
         is_lost: impl Fn(NodeId) -> bool,
     ) -> Result<Object, VaultError> {
         let mut left = object.clone();
@@ -81,7 +94,7 @@ impl Vault {
         let is_wanted =
             |&node: &NodeId| protection == Protection::Shards && self.0.link.is_up(node) && !is_keeper(node);
         let members: Vec<_> = cell.members.iter().copied().filter(is_wanted).collect();
-        if members.is_empty() && self.is_protected(&left, protection, |_| false) {
+        if members.is_empty() && self.is_protected_on(&left, protection, boxes_needed, |_| false) {
             return Ok(left);
         }
         let chunks = self.fetch_all(Class::Repair, object).await?;
@@ -96,6 +109,7 @@ impl Vault {
             copies: if has_full_pack { Copies::OnFlash } else { Copies::Unwanted },
             is_urgent: false,
             protection,
+            boxes_needed,
             class: Class::Repair,
         });
         match Spread::new(self, &content, left, Failures::new()).run(&members).await {
@@ -121,7 +135,13 @@ impl Vault {
         };
         if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
             let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, lost)));
-            match timeout(RESTORE_WAIT_MAX, call).await.ok().and_then(|restored| reply(restored).ok()).flatten() {
+            let airtime = link.airtime(link.grid().segment_of(node), object.whole().bytes);
+            match timeout(RESTORE_WAIT_MAX + RESTORE_AIRTIMES_MAX * airtime, call)
+                .await
+                .ok()
+                .and_then(|restored| reply(restored).ok())
+                .flatten()
+            {
                 Some(restored) => return restored,
                 None => self.0.link.note_late(node, Lateness::Costly),
             }

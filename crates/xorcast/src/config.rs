@@ -79,7 +79,7 @@ impl Config {
         let mut config = Self { version: VERSION, log_identity: None, policy, node, api, network, dir: dir.to_owned() };
         config.validate()?;
         for role in [Role::Admin, Role::Analyst, Role::Read] {
-            config.make_token(role.name(), role)?;
+            write_token(dir, role.name(), &config.draw_token(role.name(), role)?)?;
         }
         if !config.is_emulated() {
             return Authority::create(config.clone()).map(|()| config);
@@ -91,14 +91,13 @@ impl Config {
         Ok(config)
     }
 
-    /// Writes a fresh token beside the configuration, in place of any of that name.
-    pub fn make_token(&mut self, name: &str, role: Role) -> Result<()> {
+    /// Gives a fresh token, which takes the place of any of that name.
+    pub fn draw_token(&mut self, name: &str, role: Role) -> Result<String> {
         check_name(name, "token")?;
         let token = Secret::generate().to_hex();
-        WholeFile::create_secret(&named_token_path(&self.dir, name))?.finish_with(format!("{token}\n").as_bytes())?;
         self.api.tokens.retain(|known| known.name != name);
         self.api.tokens.push(TokenDigest::new(name, role, &token));
-        Ok(())
+        Ok(token)
     }
 
     pub fn in_folder(self, dir: &Path) -> Self {
@@ -213,6 +212,10 @@ pub fn token_path(dir: &Path, role: Role) -> PathBuf {
 
 pub fn named_token_path(dir: &Path, name: &str) -> PathBuf {
     dir.join(format!("{name}.token"))
+}
+
+pub fn write_token(dir: &Path, name: &str, token: &str) -> Result<()> {
+    WholeFile::create_secret(&named_token_path(dir, name))?.finish_with(format!("{token}\n").as_bytes())
 }
 
 /// Such a name becomes a file's.

@@ -28,6 +28,7 @@ pub struct Diagnosis {
     pub narrow_paths: BTreeMap<String, usize>,
     pub disk_is_failing: bool,
     pub disk_bytes: u64,
+    /// 0 if it has run out of inodes.
     pub disk_free_bytes: u64,
     /// The spool folders whose files it cannot deliver now, each with the reason.
     pub spool_errors: BTreeMap<String, String>,
@@ -51,9 +52,9 @@ impl Node {
             multicast_is_failing: self.link.multicast_is_failing(),
             loses_packets: self.link.lossy().contains(&self.link.id()),
             narrow_paths: self.link.narrow_paths().iter().map(|path| (grid.name(path.to), path.mtu)).collect(),
-            disk_is_failing: log.disk_is_failing,
+            disk_is_failing: log.disk_is_failing || self.vault.disk_is_failing(),
             disk_bytes: disk.f_blocks * disk.f_frsize,
-            disk_free_bytes: disk.f_bavail * disk.f_frsize,
+            disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),
             spool_errors: self.spool_status.errors(),
             unread_columns: self.spool_status.unread_columns(),
         })

@@ -77,7 +77,11 @@ impl Node {
         let is_deaf = own.multicast_is_failing;
         page.single("multicast_failing", "Whether some boxes of this segment miss multicast.", is_deaf.into());
         page.single("losing_packets", "Whether this box misses many roll calls.", own.loses_packets.into());
-        page.single("disk_failing", "Whether the log cannot be written to this disk.", own.disk_is_failing.into());
+        page.single(
+            "disk_failing",
+            "Whether the log or packs cannot be written to this disk.",
+            own.disk_is_failing.into(),
+        );
         page.single(
             "spools_failing",
             "Spool folders whose files cannot be delivered now.",
@@ -154,8 +158,13 @@ fn write_slots(page: &mut Page, slots: &[Slot]) {
         slots.iter().copied().find(|slot| slot.has_result())
     }
     family("slot_seconds", "The length of a slot.", |slots| Some(slots[0].slot_s.into()));
-    family("slot_overdue_seconds", "Since the first window after the newest result closed, or 0.", |slots| {
-        Some(slots.iter().take_while(|slot| !slot.has_result()).last().map_or(0.0, |slot| slot.elapsed_s))
+    let help =
+        "How long the windows after the newest result, or a slot that has just been missed, have gone without one.";
+    family("slot_overdue_seconds", help, |slots| {
+        let waiting = slots.iter().take_while(|slot| !slot.has_result());
+        // It stays for the whole of the next slot, or the next result would hide it from the next scrape.
+        let missed = slots.get(1).filter(|slot| slot.is_missed());
+        Some(waiting.chain(missed).map(|slot| slot.elapsed_s).fold(0.0, f64::max))
     });
     family("result_seconds", "From the close to the first result, for the newest window that has one.", |slots| {
         Some(newest_result(slots)?.elapsed_s)

@@ -24,9 +24,15 @@ pub struct Redundancy {
     pub silent_boxes: Vec<String>,
     /// Voters that are silent or gone, and whose place no other box has taken yet.
     pub voters_away: u64,
+    /// The grid that all this is about, by the boxes' numbers. A leader may not have heard of the newest roster yet.
+    pub box_numbers: Vec<u16>,
 }
 
 impl Redundancy {
+    pub fn is_about(&self, grid: &Grid) -> bool {
+        grid.nodes().map(|node| node.0).eq(self.box_numbers.iter().copied())
+    }
+
     pub(crate) fn count_exposed(&mut self, owner: &Owner, margin: i32, is_lost: bool, grid: &Grid) {
         self.exposed += 1;
         self.margin = self.margin.min(margin);

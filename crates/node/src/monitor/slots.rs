@@ -49,6 +49,12 @@ impl Slot {
     pub fn has_result(&self) -> bool {
         matches!(self.state, SlotState::Final | SlotState::Provisional)
     }
+
+    /// A result for a window from before its schedule was set does not count as late.
+    pub(super) fn is_missed(&self) -> bool {
+        let slot_s = f64::from(self.slot_s);
+        self.elapsed_s > slot_s && (!self.has_result() || self.runs.first().is_some_and(|run| run.submitted_s < slot_s))
+    }
 }
 
 pub(super) fn recent(state: &State, now_unix_ms: i64) -> Vec<Slot> {

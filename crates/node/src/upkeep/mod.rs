@@ -21,14 +21,27 @@ use crate::Node;
 const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
+const LOG_FOLDER: &str = "catalog";
+const LOG_SIZE_INTERVAL: Duration = Duration::from_secs(30);
 const VOTERS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
+    node.vault.keep_to(node.scratch.disk_reserve().clone());
+    node.spawn(keep_room_for_log(node.clone(), disk.clone()));
     node.spawn(watch::run(node.clone()));
     node.spawn(sweep::free_ended_jobs(node.clone()));
     node.spawn(sweep::remove_orphans(node.clone(), disk));
     node.spawn(scrub(node.clone()));
     node.spawn(note_voters(node.clone()));
+}
+
+async fn keep_room_for_log(node: Node, disk: Arc<dyn Disk>) {
+    loop {
+        if let Ok(files) = disk.list(LOG_FOLDER).await {
+            node.scratch.disk_reserve().note_log_bytes(files.iter().map(|file| file.bytes).sum());
+        }
+        sleep(LOG_SIZE_INTERVAL).await;
+    }
 }
 
 async fn note_voters(node: Node) {

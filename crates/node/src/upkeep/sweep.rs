@@ -113,15 +113,17 @@ impl Sweeper {
             self.once_listed = once_listed;
         }
         let running = running_jobs(node).await?;
-        // A long job may have output that it has yet to commit, and may read an object that has moved since it began.
+        // A long job may have output that it has yet to commit. If an object that it reads has moved, it looks that up again.
         let has_long_job = !running.is_disjoint(&self.running_last_time);
         self.running_last_time = running;
         let condemn = async |packs: Vec<PackInfo>| {
-            if has_long_job {
-                return Vec::new();
-            }
-            let (mut condemned, never_listed): (Vec<_>, Vec<_>) =
+            let (mut condemned, mut never_listed): (Vec<_>, Vec<_>) =
                 packs.iter().map(|pack| pack.id).partition(|id| self.once_listed.contains(id));
+            if has_long_job || never_listed.is_empty() {
+                return condemned;
+            }
+            let held = node.vault.held_anywhere().await;
+            never_listed.retain(|id| !held.contains(id));
             for ids in never_listed.chunks(IDS_PER_COMMAND_MAX) {
                 if let Ok(Applied::Condemned(ids)) = node.propose(Command::Condemn { ids: ids.to_vec() }).await {
                     condemned.extend(ids);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Leadership, State};
-use xorcast_model::NodeId;
+use xorcast_catalog::{Leadership, Owner, State};
+use xorcast_model::{NodeId, Object};
 use xorcast_vault::Look;
 
 use super::queue::Task;
@@ -145,15 +145,19 @@ impl Watcher<'_> {
     /// `None` if it must be done again.
     async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Redundancy> {
         let Node { vault, link, policy, .. } = self.node;
-        let (generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
+        let (mut generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
+        generations.retain(|node, _| grid.members.contains_key(node));
         self.repairs.queue.lock().begin_survey(generations != confirmed.generations, Instant::now());
         let length = |node| self.absences.length(node, began);
         let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
         let state = self.lead.state(State::clone);
         let mut survey = Survey::begin(vault, policy.faults_max, &state, std::mem::take(confirmed), generations, &away);
         let (objects, margin) = (state.object_count() as u64, policy.faults_max.into());
-        let mut redundancy = Redundancy { objects, margin, ..Redundancy::default() };
-        let mut listed = state.objects_since(survey.since()).peekable();
+        let box_numbers = grid.nodes().map(|node| node.0).collect();
+        let mut redundancy = Redundancy { objects, margin, box_numbers, ..Redundancy::default() };
+        // One window's excerpt may have all its copies while the object's other chunks are lost.
+        let whole = |(owner, object): (Owner, Object)| (owner, object.whole().into_owned());
+        let mut listed = state.objects_since(survey.since()).map(whole).peekable();
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
             for shortfall in survey.check(page, length).await {
@@ -184,7 +188,7 @@ impl Watcher<'_> {
         let keepers = object.placement.keepers.iter().map(|keeper| &keeper.node);
         let segment = object.placement.cell.members.iter().chain(keepers).find_map(|&node| grid.segment_of(node));
         // A keeper fetches the object, and then sends packs that add up to no more than it.
-        let airtime = self.node.link.airtime(segment, 2 * object.whole().bytes);
+        let airtime = self.node.link.airtime(segment, 2 * object.bytes);
         let task = Task { owner, object, lost, segment, airtime };
         self.repairs.queue.lock().add(urgency, margin, task, Instant::now());
     }

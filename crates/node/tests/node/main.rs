@@ -1,5 +1,6 @@
 //! Whole boxes with the toy engine, without HTTP. Their network, disks and clock are simulated.
 
+mod monitoring;
 mod operations;
 mod placement;
 mod pushes;

@@ -1,5 +1,7 @@
 //! Boxes look after their data by themselves.
 
+mod slow_files;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Applied, Command, Error, File, JobOptions, Refusal, Submission};
-use xorcast_model::{Digest, Grid, NodeId, Object, SegmentId, Window};
+use xorcast_model::{Design, Digest, Grid, NodeId, Object, SegmentId, Window};
 use xorcast_net::Class;
 use xorcast_net::sim::Network;
 use xorcast_node::api::Submit;
@@ -37,10 +39,14 @@ impl Cluster {
     }
 
     async fn of(segments: u16, boxes: u16, s: u8) -> Self {
-        let network = Network::new(Grid::uniform(segments, boxes), 0);
-        let disks = (0..u64::from(segments * boxes)).map(MemoryDisk::new).collect();
+        Self::on(Network::new(Grid::uniform(segments, boxes), 0), s).await
+    }
+
+    async fn on(network: Network, s: u8) -> Self {
+        let boxes = network.grid().members.len();
+        let disks = (0..boxes as u64).map(MemoryDisk::new).collect();
         let mut cluster = Self { network, disks, nodes: Vec::new(), boots: 0, s };
-        for node in 0..usize::from(segments * boxes) {
+        for node in 0..boxes {
             let node = cluster.boot(node).await;
             cluster.nodes.push(node);
         }
@@ -214,6 +220,38 @@ async fn a_restart_does_not_make_the_log_remember_expired_objects() {
     assert_eq!(cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap(), Applied::Changed);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_long_job_does_not_keep_expired_input_on_the_disks() {
+    let cluster = Cluster::start().await;
+    cluster.keep_busy().await;
+    cluster.nodes[0].create_table("test", "u".into()).await.unwrap();
+    let object = cluster.put(Purpose::Input { window: WINDOW }).await;
+    let (node, segment, content) = (NodeId(0), SegmentId(0), object.digest);
+    let file = File { node, segment, name: "a".into(), content, rows: 1, objects: vec![object.clone()] };
+    let add = Command::AddFile { table: "u".into(), window: WINDOW, file, unix_ms: 0 };
+    for command in [add, Command::Expire { now_unix_ms: 1 << 40, default_retention_s: 1 }] {
+        cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap();
+        sleep(31 * MINUTE).await;
+    }
+    assert_eq!(cluster.metric("jobs_running"), "1");
+    assert!(!cluster.nodes.iter().any(|node| node.vault.has(object.id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_object_is_surveyed_whole_and_not_by_its_excerpt() {
+    let cluster = Cluster::of(1, 8, 1).await;
+    let (chunks, design) = (Vec::from_iter((0..80).map(|i| vec![i; 100].into())), Some(Design::Subsets { r: 4 }));
+    let whole = cluster.nodes[0].vault.put_by(chunks, Purpose::Input { window: WINDOW }, design, None, false);
+    let whole = whole.await.unwrap();
+    let left = |object: &Object| margin(object, |node| node.0 >= 5);
+    assert!(left(&whole) < 1);
+    let excerpt = (0..80).map(|chunk| whole.excerpt(chunk, 1, 100)).find(|it| left(it) >= 1).unwrap();
+    cluster.list("a", &excerpt).await.unwrap();
+    (5..8).for_each(|node| cluster.kill(node));
+    sleep(10 * SECOND).await;
+    assert_eq!(cluster.redundancy().await.exposed, 1);
+}
+
 const SECOND: Duration = Duration::from_secs(1);
 
 async fn commit_job(cluster: &Cluster) -> Vec<u8> {
@@ -381,4 +419,11 @@ async fn copies_that_are_lost_before_the_commit_are_made_up_for_before_it() {
         }
         assert_eq!(crate::output(&cluster.nodes[0], "j", 0).await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survey_does_not_pass_for_one_of_a_grid_that_a_box_has_left() {
+    let cluster = Cluster::of(1, 5, 1).await;
+    let found = cluster.redundancy().await;
+    assert!(found.is_about(&Grid::uniform(1, 5)) && !found.is_about(&Grid::uniform(1, 4)));
 }

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::{SessionState, TaskContext};
 
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -22,7 +21,7 @@ use xorcast_model::engine::{EngineError, Resources, Result};
 use super::feed::{self, Feed};
 use super::merge_joins::{MERGING_SESSION, with_null_keys_apart};
 use super::pool::Pool;
-use super::{Emit, unread};
+use super::{Emit, spill_files, unread};
 use crate::error::{failed, without_panic};
 use crate::sql::SESSION;
 
@@ -60,10 +59,9 @@ impl<'a> Limits<'a> {
 pub fn execute(mut plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<()> {
     let mut runtime = RuntimeEnvBuilder::new();
     if let Some(resources) = limits.resources {
-        let folder = DiskManagerMode::Directories(vec![resources.scratch.dir().to_owned()]);
-        runtime = runtime.with_memory_pool(Arc::new(Pool::new(resources.working_bytes_max))).with_disk_manager_builder(
-            DiskManagerBuilder::default().with_mode(folder).with_max_temp_directory_size(u64::MAX),
-        );
+        runtime = runtime
+            .with_memory_pool(Arc::new(Pool::new(resources.working_bytes_max)))
+            .with_disk_manager_builder(spill_files::in_folder_of(&resources.scratch).map_err(failed)?);
         plan = xorcast_operators::with_resources(plan, resources).map_err(failed)?;
     }
     let context = TaskContext::from(&*SESSION).with_runtime(runtime.build_arc().map_err(failed)?);

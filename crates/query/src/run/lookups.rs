@@ -13,7 +13,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use xorcast_codec::{HeadColumns, Join, JoinKind, Lookup};
 use xorcast_model::engine::{self, Resources, Sink, Source};
-use xorcast_model::{Digest, MemoryBudget, Scratch};
+use xorcast_model::{Digest, MemoryBudget};
 
 use super::pass::head_columns;
 use super::{Limits, Sides, execute, relabel};
@@ -171,7 +171,7 @@ fn build(joined: &Joined, sides: &Sides) -> Result<Arc<Lookup>> {
     // It may outlive the job, so it has a spill file of its own.
     let scratch_for = |bytes| match bytes <= memory_bytes_max(resources) {
         true => resources.scratch.for_job(),
-        false => Scratch::new(MemoryBudget::new(0), resources.scratch.dir().to_owned()),
+        false => resources.scratch.with_budget(MemoryBudget::new(0)),
     };
     Lookup::build(&schema, joined.key.len(), &scan, scratch_for).map(Arc::new).map_err(external)
 }

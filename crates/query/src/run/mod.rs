@@ -14,6 +14,7 @@ mod reduce;
 mod sides;
 mod sieve;
 mod sort;
+mod spill_files;
 mod stage;
 mod token;
 mod unread;

@@ -31,10 +31,15 @@ impl Cluster {
     }
 
     pub async fn seeded(segments: u16, boxes: u16, s: u8, r: u8, seed: u64) -> Self {
+        Self::on(Network::new(Grid::uniform(segments, boxes), seed), s, r, seed).await
+    }
+
+    pub async fn on(network: Network, s: u8, r: u8, seed: u64) -> Self {
+        let boxes = network.grid().members.len();
         let mut cluster = Self {
-            network: Network::new(Grid::uniform(segments, boxes), seed),
-            disks: (0..segments * boxes).map(|node| MemoryDisk::new(seed + u64::from(node))).collect(),
-            cpus: (0..segments * boxes).map(|_| Cpu::simulated()).collect(),
+            network,
+            disks: (0..boxes).map(|node| MemoryDisk::new(seed + node as u64)).collect(),
+            cpus: (0..boxes).map(|_| Cpu::simulated()).collect(),
             vaults: Vec::new(),
             config: VaultConfig {
                 s,
@@ -45,7 +50,7 @@ impl Cluster {
                 flash_copies: xorcast_vault::FlashCopies::One,
             },
         };
-        for node in 0..usize::from(segments * boxes) {
+        for node in 0..boxes {
             cluster.vaults.push(cluster.boot(node).await);
         }
         settle().await;

@@ -1,6 +1,7 @@
 //! The vault on the in-memory network and disk.
 
 mod cluster;
+mod confirm;
 mod fetch;
 mod lean;
 mod put;

@@ -1,7 +1,9 @@
 //! The operator's side: one file that holds the right to sign, and the last roster that was signed.
 //!
-//! A change is saved there before any box sees it. The folder's other files are written from it.
+//! A change is saved there before any box sees it, and before the folder's other files are written. So the next command
+//! can finish one that was cut short at any point.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -10,18 +12,22 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use xorcast_net::{BoxConfig, ClusterKey, KeyRing};
+use xorcast_node::Change;
+use xorcast_node::http::Role;
 
 use super::member::{BOX_FILE_VERSION, BoxFile};
 use super::peers::Peers;
 use super::roster::{Contents, OPERATOR, Roster, Secret};
 use crate::cluster::{NodeState, State};
-use crate::config::Config;
+use crate::config::{Config, named_token_path, write_token};
 use crate::exit::{bad_file, bad_input, print};
-use crate::files::{WholeFile, list};
+use crate::files::{WholeFile, list, sha256_of};
 use crate::tls::Issuer;
 
 const AUTHORITY_FILE: &str = "authority.toml";
-const VERSION: u32 = 1;
+/// Version 1 has no `unwritten`, and its rosters name no departed boxes.
+const VERSION: u32 = 2;
+const EDITED_CONFIG_FILE: &str = "grid.edited.toml";
 pub(super) const BOXES_AT_ONCE_MAX: usize = 32;
 pub(super) const NAMED_MAX: usize = 20;
 
@@ -33,6 +39,26 @@ struct Saved {
     #[serde(with = "hex")]
     roster: Vec<u8>,
     issuer: Issuer,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unwritten: Option<Unwritten>,
+}
+
+/// What the folder's other files need besides the roster. It is saved only until they have been written.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Unwritten {
+    /// Of the `grid.toml` that is to be replaced. Any other has been edited since.
+    config_sha256: Option<String>,
+    withdrawn_tokens: Vec<String>,
+    tokens: BTreeMap<String, String>,
+}
+
+/// Where the folder was, against the boxes.
+pub(super) enum Standing {
+    Behind,
+    Level,
+    /// Some box lacks its last change.
+    Ahead,
 }
 
 pub struct Authority {
@@ -43,6 +69,7 @@ pub struct Authority {
     /// Those of `roster`, with any change that has not been signed yet.
     pub(super) contents: Contents,
     pub(super) peers: Peers,
+    unwritten: Option<Unwritten>,
 }
 
 impl Authority {
@@ -54,11 +81,12 @@ impl Authority {
             next_id: config.network.boxes.iter().map(|it| it.id.0 + 1).max().unwrap_or(0),
             config,
             keys: KeyRing::generate(),
-            changed_by: operator_name(),
-            change: "created the grid".into(),
+            departed: BTreeMap::new(),
+            change: Change { who: operator_name(), what: "created the grid".into() },
+            earlier_changes: Vec::new(),
         };
         let (roster, peers) = (Roster::sign(1, &contents, &secret)?, Peers::new(secret.public_key())?);
-        let authority = Self { dir, secret, issuer, roster, contents, peers };
+        let mut authority = Self { dir, secret, issuer, roster, contents, peers, unwritten: None };
         authority.save()?;
         authority.write_box_files()
     }
@@ -74,19 +102,35 @@ impl Authority {
         }
         // The parser's own message would quote the secrets.
         let saved = toml::from_str(&fs::read_to_string(&path).map_err(bad_file(&path))?).ok();
-        let saved = saved.filter(|saved: &Saved| saved.version == VERSION);
-        let Saved { secret, roster, issuer, .. } =
+        let saved = saved.filter(|saved: &Saved| (1..=VERSION).contains(&saved.version));
+        let Saved { secret, roster, issuer, unwritten, .. } =
             saved.ok_or_else(|| bad_file(&path)("damaged, or of a newer version"))?;
         let roster = Roster::verify(roster.into(), &secret.public_key()).map_err(bad_file(&path))?;
         let (contents, peers) = (open(&roster, &secret, dir)?, Peers::new(secret.public_key())?);
-        Ok(Self { dir: dir.to_owned(), secret, issuer, roster, contents, peers })
+        Ok(Self { dir: dir.to_owned(), secret, issuer, roster, contents, peers, unwritten })
     }
 
-    /// Takes up a newer roster that the boxes have, and says whether there was one. A folder that came from an old
-    /// backup would otherwise let a revoked box in again.
-    pub(super) async fn catch_up(&mut self) -> Result<bool> {
+    /// Writes the files that a command which was cut short did not get to. If `grid.toml` has been edited since, that
+    /// is moved aside, and this says so.
+    pub(super) fn finish_folder(&mut self) -> Result<Option<String>> {
+        let Some(Unwritten { config_sha256, .. }) = &self.unwritten else { return Ok(None) };
+        let (path, aside) = (self.contents.config.path(), self.dir.join(EDITED_CONFIG_FILE));
+        let is_edited = sha256_of(&path).is_ok_and(|now| Some(now) != *config_sha256)
+            && fs::read_to_string(&path).ok() != Some(toml::to_string(&self.contents.config)?);
+        if is_edited {
+            fs::rename(&path, &aside).map_err(bad_file(&aside))?;
+        }
+        self.write_folder()?;
+        Ok(is_edited.then(|| {
+            format!("grid.toml lacked a change that was cut short, and is new. Your edits are in {}", aside.display())
+        }))
+    }
+
+    /// Takes up a roster that the boxes have from another copy of the folder, or from its future. A folder that came from
+    /// an old backup would otherwise let a revoked box in again.
+    pub(super) async fn catch_up(&mut self) -> Result<Standing> {
         let config = &self.contents.config;
-        let fetch = |it: &BoxConfig| self.peers.fetch(config.api_address(&it.name), self.roster.serial());
+        let fetch = |it: &BoxConfig| self.peers.fetch(config.api_address(&it.name), self.roster.serial() - 1);
         let answers: Vec<_> =
             stream::iter(&config.network.boxes).map(fetch).buffer_unordered(BOXES_AT_ONCE_MAX).collect().await;
         let (answered, all) = (answers.iter().flatten().count(), answers.len());
@@ -94,17 +138,41 @@ impl Authority {
             2 * answered > all,
             "only {answered} of {all} boxes answer, so nothing was changed: try `xorcast doctor`"
         );
-        let Some(newest) = answers.into_iter().flatten().flatten().max_by_key(Roster::serial) else { return Ok(false) };
+        let is_unfinished = answers.iter().flatten().any(Option::is_none) || self.contents.keys.keys.len() > 1;
+        let others = answers.into_iter().flatten().flatten().filter(|it| it.bytes() != self.roster.bytes());
+        let Some(newest) = others.max_by_key(Roster::serial) else {
+            return Ok(if is_unfinished { Standing::Ahead } else { Standing::Level });
+        };
         (self.contents, self.roster) = (open(&newest, &self.secret, &self.dir)?, newest);
-        Ok(true)
+        Ok(Standing::Behind)
     }
 
+    /// Also finishes the last change, so that the next one is judged by a grid that has it.
     pub(super) async fn check_is_current(&mut self) -> Result<()> {
-        if self.catch_up().await? {
-            return Err(bad_input(
-                "this folder is older than the grid: use a newer copy, or run `cluster rotate` with it",
-            ));
+        match self.catch_up().await? {
+            Standing::Behind => {
+                Err(bad_input("this folder is older than the grid: use a newer copy, or run `cluster rotate` with it"))
+            }
+            Standing::Level => Ok(()),
+            Standing::Ahead => {
+                print(format_args!("Finishing the last change first: {}.", self.contents.change.what))?;
+                self.spread().await
+            }
         }
+    }
+
+    /// Its file is written with the next roster.
+    pub(super) fn make_token(&mut self, name: &str, role: Role) -> Result<()> {
+        let token = self.contents.config.draw_token(name, role)?;
+        self.unwritten.get_or_insert_default().tokens.insert(name.to_owned(), token);
+        Ok(())
+    }
+
+    pub(super) fn withdraw_token(&mut self, name: &str) -> Result<()> {
+        let tokens = &mut self.contents.config.api.tokens;
+        let position = tokens.iter().position(|token| token.name == name);
+        tokens.remove(position.ok_or_else(|| bad_input(format!("there is no token {name:?}")))?);
+        self.unwritten.get_or_insert_default().withdrawn_tokens.push(name.to_owned());
         Ok(())
     }
 
@@ -118,8 +186,17 @@ impl Authority {
     pub(super) async fn publish(&mut self, change: String) -> Result<()> {
         self.contents.config.validate()?;
         self.contents.identity = self.issuer.issue(&self.contents.config)?;
-        self.contents.changed_by = operator_name();
-        self.contents.change = format!("{change} (roster {})", self.roster.serial() + 1);
+        self.contents.note(Change::new(operator_name(), &change, self.roster.serial() + 1));
+        self.sign()?;
+        self.spread().await
+    }
+
+    fn sign(&mut self) -> Result<()> {
+        self.roster = Roster::sign(self.roster.serial() + 1, &self.contents, &self.secret)?;
+        self.save()
+    }
+
+    async fn spread(&mut self) -> Result<()> {
         let outcome = self.take_steps().await;
         self.write_box_files()?;
         let missed = outcome?;
@@ -134,8 +211,6 @@ impl Authority {
     /// Returns the boxes that missed the last step, and why.
     async fn take_steps(&mut self) -> Result<Vec<String>> {
         loop {
-            self.roster = Roster::sign(self.roster.serial() + 1, &self.contents, &self.secret)?;
-            self.save()?;
             let boxes = &self.contents.config.network.boxes;
             let pushes = stream::iter(boxes).map(|it| self.push(it)).buffered(BOXES_AT_ONCE_MAX);
             let missed: Vec<_> = pushes.filter_map(async |outcome| outcome.err()).collect().await;
@@ -149,36 +224,52 @@ impl Authority {
                 _ if keys.len() > 1 => keys.retain(|key| key.name == *send_with),
                 _ => return Ok(missed),
             }
+            self.sign()?;
         }
     }
 
     async fn push(&self, to: &BoxConfig) -> Result<(), String> {
         match self.peers.push(self.contents.config.api_address(&to.name), &self.roster).await {
-            Ok(receipt) if receipt == self.secret.of_box(to.id).receipt(&self.roster) => Ok(()),
+            Ok(receipt) if receipt == self.contents.secret_of(to, &self.secret).receipt(&self.roster) => Ok(()),
             Ok(_) => Err(format!("{}: another box answers at its address, or it has another roster", to.name)),
             Err(error) => Err(format!("{}: {}", to.name, error.root_cause())),
         }
     }
 
-    fn save(&self) -> Result<()> {
-        let (secret, issuer, config) = (self.secret.clone(), self.issuer.clone(), &self.contents.config);
-        let saved = Saved { version: VERSION, secret, roster: self.roster.bytes().to_vec(), issuer };
-        WholeFile::create_secret(&self.dir.join(AUTHORITY_FILE))?.finish_with(toml::to_string(&saved)?.as_bytes())?;
+    fn save(&mut self) -> Result<()> {
+        self.unwritten.get_or_insert_default().config_sha256 = sha256_of(&self.contents.config.path()).ok();
+        self.write_authority()?;
+        self.write_folder()
+    }
+
+    fn write_authority(&self) -> Result<()> {
+        let (secret, issuer, unwritten) = (self.secret.clone(), self.issuer.clone(), self.unwritten.clone());
+        let saved = Saved { version: VERSION, secret, roster: self.roster.bytes().to_vec(), issuer, unwritten };
+        WholeFile::create_secret(&self.dir.join(AUTHORITY_FILE))?.finish_with(toml::to_string(&saved)?.as_bytes())
+    }
+
+    fn write_folder(&mut self) -> Result<()> {
+        let Unwritten { tokens, withdrawn_tokens, .. } = self.unwritten.take().unwrap_or_default();
+        tokens.iter().try_for_each(|(name, token)| write_token(&self.dir, name, token))?;
+        withdrawn_tokens.iter().for_each(|name| _ = fs::remove_file(named_token_path(&self.dir, name)));
+        let config = &self.contents.config;
         let nodes = config.network.boxes.iter().map(|it| {
             let api = format!("https://{}", config.api_address(&it.name));
             NodeState::new(it.name.clone(), it.segment, api, config)
         });
         State::new(nodes.collect()).save(&self.dir)?;
         self.issuer.write_certificate(&self.dir)?;
-        config.save()
+        config.save()?;
+        self.write_authority()
     }
 
     fn write_box_files(&self) -> Result<()> {
         let folder = BoxFile::path(&self.dir, "any").with_file_name("");
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder).map_err(bad_file(&folder))?;
         let mut stale = list(&folder)?;
-        for BoxConfig { id, name, .. } in self.contents.config.network.boxes.iter().cloned() {
-            let (path, secret) = (BoxFile::path(&self.dir, &name), self.secret.of_box(id));
+        for config in &self.contents.config.network.boxes {
+            let (id, name) = (config.id, config.name.clone());
+            let (path, secret) = (BoxFile::path(&self.dir, &name), self.contents.secret_of(config, &self.secret));
             let (operator, roster) = (self.secret.public_key(), self.roster.bytes().to_vec());
             let file = BoxFile { version: BOX_FILE_VERSION, name, id, secret, operator, roster };
             WholeFile::create_secret(&path)?.finish_with(toml::to_string(&file)?.as_bytes())?;

@@ -1,29 +1,23 @@
 //! The commands that change a grid of real boxes while it runs.
 
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use clap::{Subcommand, ValueEnum};
-use tokio::time::sleep;
 use xorcast_model::NodeId;
 use xorcast_net::{BoxConfig, NetworkConfig};
 use xorcast_node::Policy;
-use xorcast_node::api::{Feed, Table};
+use xorcast_node::api::Status;
 use xorcast_node::http::Role;
-use xorcast_node::monitor::Redundancy;
 
 use super::roster::Contents;
-use super::{Authority, inventory};
+use super::{Authority, drain, inventory};
 use crate::client::Client;
-use crate::cluster;
+use crate::cluster::{self, founding};
 use crate::commands::ClusterArg;
-use crate::config::{CONFIG_FILE, Config, named_token_path};
+use crate::config::{CONFIG_FILE, Config};
 use crate::exit::{bad_input, print};
 use crate::tls::Issuer;
-
-const REPAIR_POLL: Duration = Duration::from_secs(3);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -83,30 +77,37 @@ pub async fn execute(command: Command) -> Result<()> {
     Authority::load(&cluster.dir)?;
     let (dir, lock) = cluster::lock(&cluster.dir)?;
     let mut authority = Authority::load(&dir)?;
+    if let Some(notice) = authority.finish_folder()? {
+        if matches!(command, Command::Apply { .. }) {
+            return Err(bad_input(format!("{notice}: make them again, and repeat this")));
+        }
+        eprintln!("{notice}");
+    }
     match command {
         Command::Apply { inventory, .. } => apply(authority, &dir, inventory).await,
         Command::Drain { node, .. } => {
-            drain(authority, &dir, &node).await?;
+            drain::take_out(authority, &dir, &node).await?;
             // Repair can take hours, and a revocation must not wait for it.
             drop(lock);
-            wait_for_repair(&dir).await
+            drain::wait_for_repair(&dir).await
         }
         Command::Revoke { nodes, .. } => revoke(authority, &nodes).await,
         Command::Rotate { keep_clients: false, .. } => {
             authority.catch_up().await?;
-            renew_all(authority, "rotated all keys".into()).await
+            renew_all(authority, "rotated all keys".into()).await?;
+            mark_if_founded(&dir).await
         }
         Command::Rotate { keep_clients: true, .. } => {
             authority.check_is_current().await?;
             authority.add_link_key();
             authority.publish("rotated the boxes' keys".into()).await
         }
-        Command::Token { name, role, .. } => token(authority, &dir, &name, role).await,
+        Command::Token { name, role, .. } => token(authority, &name, role).await,
     }
 }
 
 async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>) -> Result<()> {
-    let Contents { config: old, next_id, .. } = &authority.contents;
+    let Contents { config: old, next_id, departed, .. } = &authority.contents;
     let mut new = Config::load(&dir.join(CONFIG_FILE))?;
     if let Some(path) = inventory {
         new.network = renumber(inventory::read(&path, None)?, &new.network, *next_id);
@@ -119,6 +120,9 @@ async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>)
     if let Some(back) = added.iter().find(|it| it.id.0 < *next_id) {
         return Err(bad_input(format!("the number of {} has been used: give it {next_id} or more", back.name)));
     }
+    for config in &mut new.network.boxes {
+        config.id = departed.get(&config.name).map_or(config.id, |earlier| earlier.id);
+    }
     let is_regrouped = |id, medium| new.network.segment(id).is_ok_and(|segment| segment.medium != medium);
     if new.api.port != old.api.port
         || new.policy.faults_max > old.policy.faults_max
@@ -128,7 +132,8 @@ async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>)
     }
     new.validate()?;
     authority.check_is_current().await?;
-    authority.contents.next_id = added.iter().map(|it| it.id.0 + 1).fold(authority.contents.next_id, u16::max);
+    authority.contents.next_id =
+        new.network.boxes.iter().map(|it| it.id.0 + 1).fold(authority.contents.next_id, u16::max);
     authority.contents.config = new;
     let names: Vec<_> = added.iter().map(|it| it.name.as_str()).collect();
     authority
@@ -153,67 +158,15 @@ fn renumber(mut listed: NetworkConfig, known: &NetworkConfig, next_id: u16) -> N
     listed
 }
 
-fn remove(config: &mut Config, name: &str) -> Result<()> {
-    let NetworkConfig { boxes, segments } = &mut config.network;
-    let position = boxes.iter().position(|it| it.name == name);
-    boxes.remove(position.ok_or_else(|| {
-        bad_input(format!("the grid has no box {name:?}. To shut out one that has left, run `cluster rotate`"))
-    })?);
-    segments.retain(|segment| boxes.iter().any(|it| it.segment == segment.id));
-    Ok(())
-}
-
-/// What a box stores outlives any s boxes. So it can simply go, provided that none of that margin is used up.
-async fn drain(mut authority: Authority, dir: &Path, name: &str) -> Result<()> {
-    authority.check_is_current().await?;
-    let config = &mut authority.contents.config;
-    remove(config, name)?;
-    config.validate()?;
-    if config.policy.faults_max == 0 {
-        return Err(bad_input("with s = 0, a box may hold the only copy of a file"));
-    }
-    let client = Client::open(dir)?;
-    for Table { name: table, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
-        let feeds: Vec<Feed> = client.get("/v1/feeds", &[("table", &table)]).await?;
-        ensure!(
-            feeds.iter().all(|feed| feed.node != name),
-            "{name} feeds {table}: let its spool run empty, remove that folder, and run `table stop-feeding`"
-        );
-    }
-    let Redundancy { exposed, voters_away, .. } = client.get("/v1/redundancy", &()).await?;
-    ensure!(
-        exposed == 0,
-        "{exposed} objects are short of copies: bring back the boxes that are down, or wait for repair"
-    );
-    ensure!(voters_away == 0, "{voters_away} voters are away: bring them back, or wait until they are replaced");
-    authority.publish(format!("drained {name}")).await
-}
-
-async fn wait_for_repair(dir: &Path) -> Result<()> {
-    let mut shown = 0;
-    loop {
-        match Client::open(dir)?.get("/v1/redundancy", &()).await? {
-            Redundancy { objects, exposed: 0, voters_away: 0, .. } => {
-                return print(format_args!("All {objects} objects have their copies."));
-            }
-            Redundancy { lost: lost @ 1.., exposed, .. } if lost == exposed => {
-                bail!("repair has ended, but {lost} objects are lost: `xorcast doctor` names them");
-            }
-            Redundancy { exposed: exposed @ 1.., .. } if std::mem::replace(&mut shown, exposed) != exposed => {
-                eprintln!("{exposed} objects await repair, which goes on if you interrupt this");
-            }
-            _ => {}
-        }
-        sleep(REPAIR_POLL).await;
-    }
-}
-
 /// It goes ahead even if the boxes that are left cannot keep the policy, and lowers that.
 async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
     authority.catch_up().await?;
-    let config = &mut authority.contents.config;
-    let before = config.network.grid();
-    names.iter().try_for_each(|name| remove(config, name))?;
+    for name in names {
+        if !authority.contents.has_left(name) {
+            authority.contents.remove_box(name)?;
+        }
+    }
+    let Contents { config, departed, .. } = &mut authority.contents;
     let (grid, policy) = (config.network.grid(), &mut config.policy);
     if policy.validate(&grid).is_err() {
         *policy =
@@ -224,8 +177,9 @@ async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
         ))?;
     }
     config.validate()?;
+    let numbers: Vec<_> = names.iter().map(|name| grid.name(departed[name].id)).collect();
     renew_all(authority, format!("revoked {}", names.join(", "))).await?;
-    names.iter().filter_map(|name| Some((name, before.find(name)?))).try_for_each(|(name, id)| {
+    names.iter().zip(numbers).try_for_each(|(name, id)| {
         print(format_args!("If {name} fed a table, results are provisional until `table stop-feeding --node {id}`."))
     })
 }
@@ -234,29 +188,33 @@ async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
 async fn renew_all(mut authority: Authority, change: String) -> Result<()> {
     authority.add_link_key();
     authority.issuer = Issuer::generate()?;
-    let config = &mut authority.contents.config;
-    for token in config.api.tokens.clone() {
-        config.make_token(&token.name, token.role)?;
+    for token in authority.contents.config.api.tokens.clone() {
+        authority.make_token(&token.name, token.role)?;
     }
     authority.publish(change).await?;
     print("The old keys are void. Give every client the new api.crt, cluster.json and its token.")
 }
 
-async fn token(mut authority: Authority, dir: &Path, name: &str, role: Option<RoleArg>) -> Result<()> {
+/// A folder that was made again from `authority.toml` alone lacks the mark.
+async fn mark_if_founded(dir: &Path) -> Result<()> {
+    if founding::is_founded(dir) {
+        return Ok(());
+    }
+    let status: Status = Client::open(dir)?.get("/v1/status", &()).await?;
+    if status.boxes.iter().any(|it| it.is_voter) { founding::mark_founded(dir) } else { Ok(()) }
+}
+
+async fn token(mut authority: Authority, name: &str, role: Option<RoleArg>) -> Result<()> {
     authority.check_is_current().await?;
-    let config = &mut authority.contents.config;
     if let Some(role) = role {
         let role = match role {
             RoleArg::Read => Role::Read,
             RoleArg::Analyst => Role::Analyst,
             RoleArg::Admin => Role::Admin,
         };
-        config.make_token(name, role)?;
+        authority.make_token(name, role)?;
         return authority.publish(format!("made token {name}")).await;
     }
-    let position = config.api.tokens.iter().position(|token| token.name == name);
-    config.api.tokens.remove(position.ok_or_else(|| bad_input(format!("there is no token {name:?}")))?);
-    authority.publish(format!("withdrew token {name}")).await?;
-    _ = fs::remove_file(named_token_path(dir, name));
-    Ok(())
+    authority.withdraw_token(name)?;
+    authority.publish(format!("withdrew token {name}")).await
 }

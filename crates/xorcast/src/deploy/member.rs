@@ -4,12 +4,14 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::extract::{Query, State};
+use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
@@ -22,7 +24,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_node::http::Tokens;
-use xorcast_node::{LogIdentity, Node};
+use xorcast_node::{Error, LogIdentity, Node};
 
 use super::connections::serve_http;
 use super::peers::{Peers, ROSTER_PATH};
@@ -84,7 +86,8 @@ impl BoxFile {
     }
 
     pub fn config(&self) -> Result<Config> {
-        Ok(self.open(&self.roster()?)?.config)
+        let contents = self.roster()?.open(self.id, &self.secret)?;
+        Ok(contents.context("this box's secret does not open the roster")?.config)
     }
 
     /// The operator's key outlasts every change of the grid.
@@ -110,6 +113,8 @@ pub struct Member {
     /// The roster that the link, the tokens and TLS follow.
     obeyed: watch::Sender<Arc<Roster>>,
     saving: Mutex<()>,
+    /// Since it started, another box has answered it.
+    is_in_touch: AtomicBool,
 }
 
 #[derive(Deserialize)]
@@ -123,7 +128,7 @@ impl Member {
         let (path, roster) = (data_dir.join(ROSTER_FILE), Arc::new(file.roster()?));
         let peers = Peers::new(file.operator.clone())?;
         let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
-        let member = Self { file, path, peers, roster, obeyed, saving: Mutex::default() };
+        let member = Self { file, path, peers, roster, obeyed, saving: Mutex::default(), is_in_touch: false.into() };
         if let Ok(bytes) = fs::read(&member.path)
             && let Err(error) = member.offer(bytes.into())
         {
@@ -151,25 +156,29 @@ impl Member {
         let (identity, shared) = (listener.identity(), listener.identity());
         serve_postgres(Some(Box::new(move || shared.acceptor())));
         let routes = Router::new().route(ROSTER_PATH, get(give).put(take)).with_state(self.clone());
+        let api = api.layer(from_fn_with_state((self.clone(), node.clone()), refuse_until_in_touch));
+        let (changes, to_note) = watch::channel(Vec::new());
         let follow = async {
             loop {
                 let roster = rosters.borrow_and_update().clone();
                 let contents = self.file.open(&roster)?;
-                node.link.reconfigure(&contents.config.network, &contents.keys)?;
+                // First, so that no request with an old token gets to use the new keys.
                 tokens.replace(&contents.config.api.tokens);
+                node.link.reconfigure(&contents.config.network, &contents.keys)?;
                 identity.replace(&contents.identity)?;
-                tracing::info!(serial = roster.serial(), change = contents.change, "following the roster");
+                tracing::info!(serial = roster.serial(), change = contents.change.what, "following the roster");
                 self.obeyed.send_replace(roster.clone());
+                changes.send_replace(contents.earlier_changes.into_iter().chain([contents.change]).collect());
                 tokio::select! {
                     _ = rosters.changed() => {}
                     () = self.keep_up(&node, &contents.config) => {}
-                    () = node.note_once(ROSTER_FILE, &contents.changed_by, &contents.change) => {}
                 }
             }
         };
         tokio::select! {
             never = serve_http(listener, api.merge(routes)) => never,
             stopped = follow => stopped,
+            () = node.note_changes(ROSTER_FILE, to_note) => Ok(()),
         }
     }
 
@@ -191,10 +200,10 @@ impl Member {
         let chosen = others.choose_multiple(&mut rand::rng(), count);
         let ask = async |address: SocketAddr| {
             let serial = self.roster.borrow().serial();
-            if let Ok(Some(roster)) = self.peers.fetch(address, serial).await
-                && let Err(error) = self.adopt(roster)
-            {
-                tracing::warn!(%error, "cannot take a newer roster");
+            let Ok(newer) = self.peers.fetch(address, serial).await else { return };
+            match newer.map_or(Ok(()), |roster| self.adopt(roster)) {
+                Ok(()) => self.is_in_touch.store(true, Ordering::Relaxed),
+                Err(error) => tracing::warn!(%error, "cannot take a newer roster"),
             }
         };
         join_all(chosen.into_iter().map(|it| ask(config.api_address(&it.name)))).await;
@@ -217,6 +226,20 @@ impl Member {
         }
         Ok(())
     }
+}
+
+/// A box that starts from an old image may have left the grid since, or hold tokens that have been withdrawn.
+async fn refuse_until_in_touch(
+    State((member, node)): State<(Arc<Member>, Node)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_heard = |other| other != member.file.id && node.link.incarnation(other).is_some();
+    let is_in_touch = member.is_in_touch.load(Ordering::Relaxed) || node.link.grid().nodes().any(is_heard);
+    if is_in_touch || request.uri().path() == "/health" {
+        return next.run(request).await;
+    }
+    Error::unavailable("it has reached no other box since it started, so its keys may be out of date").into_response()
 }
 
 async fn give(State(member): State<Arc<Member>>, Query(After { after }): Query<After>) -> Response {

@@ -9,6 +9,7 @@ mod authority;
 pub mod commands;
 mod connections;
 pub mod doctor;
+mod drain;
 pub mod inventory;
 mod member;
 mod peers;

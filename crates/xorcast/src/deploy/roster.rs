@@ -12,12 +12,16 @@ use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use ring::{hmac, rand as entropy};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, wire};
-use xorcast_net::KeyRing;
+use xorcast_net::{BoxConfig, KeyRing, NetworkConfig};
+use xorcast_node::Change;
 
 use crate::config::Config;
+use crate::exit::bad_input;
 use crate::tls::Identity;
 
 const FORMAT: u8 = 1;
+/// The audit log misses a change only if there is no leader for so many more.
+const EARLIER_CHANGES_MAX: usize = 64;
 const SIGNATURE_BYTES: usize = 64;
 /// No box has this number, so the operator reads under it.
 pub const OPERATOR: NodeId = NodeId(u16::MAX);
@@ -27,11 +31,53 @@ pub struct Contents {
     pub config: Config,
     pub keys: KeyRing,
     pub identity: Identity,
-    /// Numbers below this are taken for ever, so a box that has left cannot come back with its old secret.
+    /// Numbers below this are taken for ever.
     pub next_id: u16,
+    /// By name. The log knows a box's files and receipts by its number, so one that comes back must have the same.
+    #[serde(default)]
+    pub departed: BTreeMap<String, Departed>,
     /// For the audit trail.
-    pub changed_by: String,
-    pub change: String,
+    #[serde(flatten)]
+    pub change: Change,
+    /// Oldest first.
+    #[serde(default)]
+    pub earlier_changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Departed {
+    pub id: NodeId,
+    /// Each gives it another secret, so that its old file lets nobody in.
+    departures: u32,
+}
+
+impl Contents {
+    pub fn has_left(&self, name: &str) -> bool {
+        self.departed.contains_key(name) && self.config.network.boxes.iter().all(|it| it.name != name)
+    }
+
+    pub fn remove_box(&mut self, name: &str) -> Result<()> {
+        let NetworkConfig { boxes, segments } = &mut self.config.network;
+        let position = boxes.iter().position(|it| it.name == name);
+        let BoxConfig { id, name, .. } = boxes.remove(position.ok_or_else(|| {
+            bad_input(format!("the grid has no box {name:?}. To shut out one that has left, run `cluster rotate`"))
+        })?);
+        segments.retain(|segment| boxes.iter().any(|it| it.segment == segment.id));
+        self.departed.entry(name).or_insert(Departed { id, departures: 0 }).departures += 1;
+        Ok(())
+    }
+
+    pub fn note(&mut self, change: Change) {
+        self.earlier_changes.push(std::mem::replace(&mut self.change, change));
+        self.earlier_changes.drain(..self.earlier_changes.len().saturating_sub(EARLIER_CHANGES_MAX));
+    }
+
+    pub fn secret_of(&self, config: &BoxConfig, operator: &Secret) -> Secret {
+        let Some(Departed { departures, .. }) = self.departed.get(&config.name) else {
+            return operator.of_box(config.id);
+        };
+        operator.derive("returned box", &[&config.id.0.to_be_bytes()[..], &departures.to_be_bytes()].concat())
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,7 +146,7 @@ impl Secret {
     fn open(&self, nonce: [u8; 12], sealed: &[u8]) -> Result<Vec<u8>> {
         let mut buffer = sealed.to_vec();
         let plain = self.cipher().open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut buffer);
-        Ok(plain.ok().context("this box's secret does not open the roster")?.to_vec())
+        Ok(plain.ok().context("the roster is sealed with another key")?.to_vec())
     }
 }
 
@@ -111,8 +157,9 @@ fn random() -> [u8; 32] {
 impl Roster {
     pub fn sign(serial: u64, contents: &Contents, operator: &Secret) -> Result<Self> {
         let (key, nonce) = (Secret::generate(), *random().first_chunk().expect("12 is less than 32"));
-        let readers = contents.config.network.boxes.iter().map(|it| it.id).chain([OPERATOR]);
-        let keys = readers.map(|id| (id, operator.of_box(id).seal(nonce, &key.0))).collect();
+        let readers = contents.config.network.boxes.iter().map(|it| (it.id, contents.secret_of(it, operator)));
+        let readers = readers.chain([(OPERATOR, operator.of_box(OPERATOR))]);
+        let keys = readers.map(|(id, secret)| (id, secret.seal(nonce, &key.0))).collect();
         // JSON, so that a later version can add a setting.
         let contents = key.seal(nonce, &wire::encode_compressed(&serde_json::to_string(contents)?));
         let body = Body { format: FORMAT, serial, nonce, keys, contents };
@@ -136,11 +183,11 @@ impl Roster {
         &self.bytes
     }
 
-    /// `None` if it does not list this box.
+    /// `None` if it does not list this box, or another has taken its place.
     pub fn open(&self, id: NodeId, secret: &Secret) -> Result<Option<Contents>> {
         let Body { nonce, keys, contents, .. } = &self.body;
-        let Some(key) = keys.get(&id) else { return Ok(None) };
-        let key = Secret(secret.open(*nonce, key)?.as_slice().try_into()?);
+        let Some(key) = keys.get(&id).and_then(|key| secret.open(*nonce, key).ok()) else { return Ok(None) };
+        let key = Secret(key.as_slice().try_into()?);
         let text: String = wire::decode_compressed(&key.open(*nonce, contents)?)?;
         // The parser's own message could quote a key.
         serde_json::from_str(&text).ok().map(Some).context("the roster has settings that this version does not know")

@@ -1,5 +1,7 @@
 //! A grid of real boxes, with UDP, TLS and a file of credentials each, on addresses of the loopback network.
 
+mod changes;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
@@ -19,10 +21,14 @@ struct Grid {
 impl Grid {
     /// Boxes `b1`, `b2` and so on, with s = 1.
     fn start_empty(boxes: usize) -> Self {
+        Self::surviving(1, boxes)
+    }
+
+    fn surviving(s: u8, boxes: usize) -> Self {
         let network = format!("127.{}.{}", rand::random_range(1..255), rand::random_range(1..255));
         let mut grid = Self { site: Site::new(), network, running: BTreeMap::new() };
         grid.write_inventory(1..=boxes);
-        grid.site.ok("cluster init --cluster c --inventory inventory.csv -s 1");
+        grid.site.ok(&format!("cluster init --cluster c --inventory inventory.csv -s {s}"));
         (1..=boxes).for_each(|index| grid.install(index));
         eventually("the boxes say that they wait to be founded", || {
             let status = grid.site.command("status --cluster c").output().unwrap().stdout;

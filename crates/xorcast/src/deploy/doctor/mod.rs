@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
 use futures::{StreamExt, stream};
+use xorcast_node::api::Status;
 use xorcast_node::monitor::Diagnosis;
 
 use super::Authority;
@@ -24,6 +25,7 @@ const DISK_FREE_BYTES_MIN: u64 = 1 << 30;
 const DISK_FREE_PERCENT_MIN: u64 = 5;
 const NO_LEADER: &str = "no leader. Most voters must be up and in reach, and three quarters after a power cut. \
     If they are gone for good, run `xorcast cluster recover`";
+const OUT_OF_REACH: &str = "no leader in reach, although the log serves. Mend the link, and force no recovery";
 
 struct Answer {
     segment: u16,
@@ -37,6 +39,8 @@ struct Survey {
     answers: Vec<Answer>,
     /// Boxes, by the reason why they gave no answer.
     silent: BTreeMap<String, Vec<String>>,
+    /// Boxes of the grid that the folder does not list, and that could not be asked.
+    unlisted: BTreeSet<String>,
     on_old_roster: Vec<String>,
     readings: Vec<String>,
     copies: Vec<String>,
@@ -55,6 +59,12 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
             Err(reason) => survey.silent.entry(reason).or_default().push(node.name.clone()),
         }
     }
+    if !survey.answers.is_empty()
+        && let Ok(status) = client.get::<Status>("/v1/status", &()).await
+    {
+        let names = status.boxes.into_iter().map(|it| it.name);
+        survey.unlisted = names.filter(|name| nodes.iter().all(|node| node.name != *name)).collect();
+    }
     if survey.answers.iter().any(|it| it.diagnosis.leader.is_some()) {
         let (readings, copies) = tokio::join!(readings::findings(&client), copies::findings(&client));
         (survey.readings, survey.copies) = (readings.unwrap_or_else(unknown), copies.unwrap_or_else(unknown));
@@ -62,7 +72,7 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         survey.copies = unknown(anyhow!("no box leads"));
         survey.readings.clone_from(&survey.copies);
     }
-    print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len()))?;
+    print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len() + survey.unlisted.len()))?;
     let mut faults = 0;
     for (check, findings) in survey.findings() {
         if findings.is_empty() && !survey.answers.is_empty() {
@@ -141,7 +151,10 @@ impl Survey {
             self.answers.iter().map(|it| &it.diagnosis).partition(|it| is_cut_off(it));
         let mut unheard: BTreeSet<_> = hearing.into_iter().flat_map(unheard_by).collect();
         deaf.iter().for_each(|it| _ = unheard.remove(&it.name));
-        silent.chain(cut_off).chain(about(unheard, format_args!("running, but not heard by all. {advice}"))).collect()
+        let unheard = about(unheard, format_args!("running, but not heard by all. {advice}"));
+        let unlisted =
+            about(&self.unlisted, "not in this folder's cluster.json, so not checked. Get the operator's newest");
+        silent.chain(unlisted).chain(cut_off).chain(unheard).collect()
     }
 
     fn leader(&self) -> Vec<String> {
@@ -149,6 +162,9 @@ impl Survey {
         let catching_up = self.those(|it| it.leader.is_some() && it.is_catching_up, text);
         let leaderless = self.answers.iter().map(|it| &it.diagnosis).filter(|it| it.leader.is_none());
         let reasons: BTreeSet<_> = leaderless.map(|it| &it.log_obstacle).collect();
+        if self.answers.iter().any(|it| it.diagnosis.leader.as_ref() == Some(&it.diagnosis.name)) {
+            return self.those(|it| it.leader.is_none(), OUT_OF_REACH).into_iter().chain(catching_up).collect();
+        }
         let explain = |reason: &Option<String>| {
             self.those(|it| it.leader.is_none() && it.log_obstacle == *reason, reason.as_deref().unwrap_or(NO_LEADER))
         };
@@ -240,10 +256,20 @@ mod tests {
     }
 
     #[test]
+    fn recovery_is_advised_only_while_no_box_leads() {
+        let mut survey = healthy();
+        let cut_off = &mut survey.answers[1].diagnosis;
+        (cut_off.leader, cut_off.log_obstacle) = (None, Some("it is halted".into()));
+        assert_eq!(survey.leader(), [format!("b: {OUT_OF_REACH}")]);
+        survey.answers.iter_mut().for_each(|it| it.diagnosis.leader = None);
+        assert_eq!(survey.leader(), [format!("a c: {NO_LEADER}"), "b: it is halted".into()]);
+    }
+
+    #[test]
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 14] = [
+        let ailments: [Ailment; 13] = [
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
@@ -254,10 +280,7 @@ mod tests {
             ("clocks", "b: -60 s", |it| it.ahead_ms = (-60_010, -60_000)),
             ("disks", "b: less than", |it| it.diagnosis.disk_free_bytes = 1 << 29),
             ("disks", "b: writes fail", |it| it.diagnosis.disk_is_failing = true),
-            ("leader", "b: no leader", |it| it.diagnosis.leader = None),
-            ("leader", "b: it is halted", |it| {
-                (it.diagnosis.leader, it.diagnosis.log_obstacle) = (None, Some("it is halted".into()))
-            }),
+            ("leader", "b: no leader in reach", |it| it.diagnosis.leader = None),
             ("leader", "b: a voter that has yet", |it| it.diagnosis.is_catching_up = true),
             ("versions", "b: 2, where most have 1", |it| it.diagnosis.version = "2".into()),
         ];

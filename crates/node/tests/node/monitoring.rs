@@ -1,0 +1,23 @@
+//! What the alerts go by.
+
+use xorcast_node::api::JobState;
+use xorcast_toy::OVERFLOW_KEY;
+
+use crate::ingest;
+use crate::site::{Site, window};
+
+#[tokio::test(start_paused = true)]
+async fn a_missed_slot_shows_for_the_whole_of_the_next() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(1..5, 0).await;
+    let fatal = [(OVERFLOW_KEY, 1)];
+    ingest(&site.nodes[0], window(0), "a", &fatal).await.unwrap();
+    site.vouch(0, 0, &fatal).await;
+    site.deliver(0..5, 1).await;
+    site.until_after_close(1_000_000).await;
+    assert_eq!(site.job(1, "", 1).await.state, JobState::Committed);
+    let pages = String::from_iter(site.nodes.iter().map(|node| node.metrics().unwrap()));
+    let overdue = pages.lines().find_map(|line| line.strip_prefix("xorcast_slot_overdue_seconds{schedule=\"s\"} "));
+    assert!(overdue.unwrap().parse::<f64>().unwrap() > 900.0);
+}

@@ -1,0 +1,85 @@
+//! Input that this box has stored, and the log has yet to list. A file may take any time to store, so a sweep cannot tell
+//! its first objects from orphans by their age. It asks the boxes instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, future, stream};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xorcast_model::ObjectId;
+use xorcast_net::{Class, Link};
+
+use crate::confirm::ROLL_CALLS_MAX;
+use crate::keeper::{reply, serve_typed};
+use crate::{HELD, Vault};
+
+/// A box that is silent for longer loses only its file's progress: the log refuses what has been swept.
+const ANSWER_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default)]
+pub struct Holds(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    last_hold: u64,
+    open: BTreeSet<u64>,
+    /// With the last hold that had begun when each put did, and that time.
+    puts: BTreeMap<ObjectId, (u64, Instant)>,
+}
+
+/// While it lives, no box sweeps the input that this box has put since it began.
+#[must_use]
+pub struct Hold(Holds, u64);
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let state = &mut *self.0.0.lock();
+        state.open.remove(&self.1);
+        let oldest = state.open.first().copied().unwrap_or(u64::MAX);
+        state.puts.retain(|_, &mut (last_hold, _)| last_hold >= oldest);
+    }
+}
+
+impl Holds {
+    pub fn serve(&self, link: &Link) {
+        let holds = self.clone();
+        serve_typed(link, HELD, move |()| future::ready(Vec::from_iter(holds.0.lock().puts.keys().copied())));
+    }
+
+    pub fn note_put(&self, id: ObjectId) {
+        let state = &mut *self.0.lock();
+        if !state.open.is_empty() {
+            state.puts.insert(id, (state.last_hold, Instant::now()));
+        }
+    }
+
+    /// Since the put of a held object began.
+    pub fn age(&self, id: ObjectId) -> Option<Duration> {
+        self.0.lock().puts.get(&id).map(|(_, began)| began.elapsed())
+    }
+}
+
+impl Vault {
+    /// Take one before a file's first put, and keep it until the file is listed or given up.
+    pub fn hold_puts(&self) -> Hold {
+        let state = &mut *self.0.holds.0.lock();
+        state.last_hold += 1;
+        state.open.insert(state.last_hold);
+        Hold(self.0.holds.clone(), state.last_hold)
+    }
+
+    /// What the boxes that answer are still on their way to the log with.
+    pub async fn held_anywhere(&self) -> BTreeSet<ObjectId> {
+        let link = &self.0.link;
+        let ask = async |node| {
+            let call = link.call(node, HELD, Class::Control, Bytes::new());
+            reply::<Vec<ObjectId>>(self.while_up(node, ANSWER_WAIT.mul_f64(link.slowness()), call).await?).ok()
+        };
+        let calls: Vec<_> = link.grid().nodes().map(ask).collect();
+        let answers = stream::iter(calls).buffer_unordered(ROLL_CALLS_MAX).filter_map(future::ready);
+        answers.flat_map(stream::iter).collect().await
+    }
+}

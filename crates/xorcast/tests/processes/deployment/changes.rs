@@ -1,0 +1,110 @@
+//! Changes of the grid that are cut short, come at a bad time, or are undone.
+
+use std::fs;
+
+use serde_json::Value;
+
+use super::Grid;
+use crate::harness::{WINDOW, eventually};
+
+impl Grid {
+    /// Runs a command, which stops when it comes to write `file`.
+    fn cut_short(&self, command: &str, file: &str) {
+        let (path, text) = (self.site.path(file), self.site.read(file));
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        assert!(!self.site.command(command).output().unwrap().status.success());
+        fs::remove_dir(&path).and_then(|()| fs::write(&path, text)).unwrap();
+    }
+
+    fn boxes(&self) -> Vec<Value> {
+        self.site.ok_json("status --cluster c --json")["boxes"].as_array().unwrap().clone()
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.boxes().iter().map(|it| it["name"].as_str().unwrap().to_owned()).collect()
+    }
+}
+
+#[test]
+fn a_drain_that_was_cut_short_is_finished_before_the_next() {
+    let grid = Grid::start(6);
+    grid.cut_short("cluster drain --cluster c b5", "c/grid.toml");
+    assert_eq!(grid.names().len(), 6);
+    // It refuses b6 if repair has yet to make up for b5.
+    let output = grid.site.command("cluster drain --cluster c b6").output().unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().contains("Finishing the last change first: drained b5"));
+    assert!(grid.site.ok("cluster drain --cluster c b5").contains("have their copies"));
+    assert!(grid.site.ok("cluster drain --cluster c b6").contains("have their copies"));
+    assert_eq!(grid.names(), ["b1", "b2", "b3", "b4"]);
+    grid.assert_computes("after");
+}
+
+#[test]
+fn apply_finishes_a_revocation_wherever_it_was_cut_short() {
+    let grid = Grid::start_empty(6);
+    for (node, file) in [("b6", "c/read.token"), ("b5", "c/api.crt")] {
+        grid.cut_short(&format!("cluster revoke --cluster c {node}"), file);
+        grid.site.ok("cluster apply --cluster c");
+        assert!(!grid.names().contains(&node.to_owned()));
+    }
+}
+
+#[test]
+fn a_box_that_returns_under_its_name_has_its_files_but_not_its_old_secret() {
+    let mut grid = Grid::start(6);
+    let ingest = format!("ingest --cluster c --node b6 --table t --window {WINDOW} b.csv");
+    grid.site.write("b.csv", "k,v\nx,5\n");
+    grid.site.ok(&ingest);
+    grid.stop(6);
+    grid.site.ok("cluster revoke --cluster c b6");
+    grid.site.ok("cluster apply --cluster c --inventory inventory.csv");
+    grid.site.fails("node --config b6/box.toml --data-dir fresh", 2, "b6 has been removed from the grid");
+    fs::remove_dir_all(grid.site.path("b6")).unwrap();
+    grid.install(6);
+    grid.wait_until_well();
+    grid.site.ok(&ingest);
+    grid.site.ok(&format!("submit --cluster c --window {WINDOW} --job-id j --sql sum.sql --output out.csv"));
+    assert_eq!(grid.site.read("out.csv"), "k,v\nx,9\ny,2\n");
+}
+
+#[test]
+fn drain_goes_by_the_s_that_the_boxes_run_with() {
+    let grid = Grid::surviving(2, 5);
+    grid.site.write("c/grid.toml", &grid.site.read("c/grid.toml").replace("faults_max = 2", "faults_max = 1"));
+    grid.site.ok("cluster apply --cluster c");
+    grid.site.fails("cluster drain --cluster c b5", 2, "restart them first");
+}
+
+#[test]
+fn changes_that_are_made_while_no_box_leads_all_reach_the_audit_log() {
+    let mut grid = Grid::start_empty(5);
+    let voters =
+        Vec::from_iter((1..).zip(grid.boxes()).filter(|(_, it)| it["is_voter"] == true).map(|it| it.0).take(2));
+    voters.iter().for_each(|&index| grid.stop(index));
+    grid.site.ok("cluster token --cluster c first --role read");
+    grid.site.ok("cluster token --cluster c second --role read");
+    voters.iter().for_each(|&index| grid.run(index));
+    grid.wait_until_well();
+    eventually("the last change is noted", || grid.site.ok("audit log --cluster c").contains("made token second"));
+    assert!(grid.site.ok("audit log --cluster c").contains("made token first"));
+}
+
+#[test]
+fn doctor_names_the_boxes_that_its_folder_does_not_list() {
+    let grid = Grid::start_empty(3);
+    grid.copy("client", &["cluster.json", "api.crt", "admin.token"]);
+    grid.write_inventory(1..=4);
+    grid.site.ok("cluster apply --cluster c --inventory inventory.csv");
+    let report = String::from_utf8(grid.site.command("doctor --cluster client").output().unwrap().stdout).unwrap();
+    assert!(report.contains("3 of 4 boxes answered") && report.contains("b4: not in this folder"), "{report}");
+}
+
+#[test]
+fn a_box_that_reaches_no_other_does_not_serve_on_keys_that_may_be_old() {
+    let mut grid = Grid::start_empty(3);
+    (1..=3).for_each(|index| grid.stop(index));
+    grid.run(1);
+    eventually("b1 refuses", || grid.site.doctor().contains("reached no other box"));
+    grid.run(2);
+    eventually("both answer", || grid.site.doctor().contains("2 of 3 boxes answered"));
+}
