@@ -7,6 +7,7 @@ stops after the newest result.
 
 import argparse
 import io
+import sys
 import time
 from http import HTTPStatus
 from pathlib import Path
@@ -27,7 +28,16 @@ def newest_load(url: str, token: str, certificate: str | None = None, after: str
     def get(path: str, **query: str | None) -> requests.Response:
         headers, query = {"Authorization": f"Bearer {token}"}, {**query, "provisional": "true"}
         while True:
-            response = requests.get(url + path, query, headers=headers, verify=certificate or True, timeout=2 * WAIT_S)
+            try:
+                response = requests.get(
+                    url + path, query, headers=headers, verify=certificate or True, timeout=2 * WAIT_S
+                )
+            except requests.exceptions.SSLError:
+                raise
+            except (requests.ConnectionError, requests.Timeout, requests.exceptions.ChunkedEncodingError) as error:
+                print(f"Asking again: {error}", file=sys.stderr)
+                time.sleep(RETRY_DELAY_S)
+                continue
             # 409 means that the wait is over and nothing new has committed.
             if response.status_code == HTTPStatus.SERVICE_UNAVAILABLE:
                 time.sleep(RETRY_DELAY_S)
@@ -36,13 +46,13 @@ def newest_load(url: str, token: str, certificate: str | None = None, after: str
                 return response
 
     result = get("/v1/result", schedule="load", after=after, wait_ms=str(WAIT_S * 1000), shares="true").json()
-    output = get("/v1/job/output", id=result["job_id"]).content
+    # Some versions of requests hand over a download that was cut short as if it were whole.
+    while len(output := get("/v1/job/output", id=result["job_id"]).content) != result["output_bytes"]:
+        time.sleep(RETRY_DELAY_S)
     load = pd.read_csv(io.BytesIO(output), converters={"feeder_id": str}, parse_dates=["minute"])
     shares = pd.DataFrame(result["keys"], columns=["key", "missing_share"]).astype({"missing_share": float})
     # An outer join, so that a feeder with no readings at all still has a row.
     load = load.merge(shares.rename(columns={"key": "feeder_id"}), on="feeder_id", how="outer")
-    if not result["provisional"]:
-        load = load.fillna({"missing_share": 0.0})
     load.attrs["job_id"] = result["job_id"]
     return load
 

@@ -10,7 +10,7 @@ use crate::{Ingester, Result};
 impl Ingester {
     pub async fn examine(&self, table: &TableInfo, path: PathBuf, name: String) -> Result<FileNotes> {
         let (engine, definition) = (self.engine.clone(), table.definition.clone());
-        Ok(self.cpu.heavy(move || engine.examine_file(&definition, &path, &name)).await?)
+        Ok(self.cpu.brief(move || engine.examine_file(&definition, &path, &name)).await?)
     }
 
     /// Goes before the listing of a file that has an optional column. True if the file was listed without that column.

@@ -115,6 +115,14 @@ impl BoxLedger {
         self.sources.iter().any(|source| source.accounts.get(&window).is_some_and(Account::is_vouched_for))
     }
 
+    /// Whether an operator has stood in for a receipt or a file of the window, so that it may lack rows of this box.
+    pub fn has_given_up(&self, window: Window) -> bool {
+        self.sources.iter().any(|source| match source.accounts.get(&window) {
+            Some(account) if account.has_receipt => !account.struck_off.is_empty(),
+            _ => source.is_vouched_for(window),
+        })
+    }
+
     /// `None` once the box has said whether it has a folder, and until then whether it is counted on.
     pub fn unheard(&self) -> Option<bool> {
         self.find(Source::SPOOL)

@@ -75,6 +75,10 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
+    pub fn given_up(&self, window: Window) -> impl Iterator<Item = NodeId> {
+        self.boxes.iter().filter(move |(_, it)| it.has_given_up(window)).map(|(&node, _)| node)
+    }
+
     pub fn of(&self, node: NodeId) -> Option<&BoxLedger> {
         self.boxes.get(&node).map(Arc::as_ref)
     }

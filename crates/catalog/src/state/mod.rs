@@ -1,5 +1,6 @@
 //! The state machine. It is a pure function of the commands applied to it, and knows nothing of Raft.
 
+mod baselines;
 mod box_ledger;
 mod command;
 mod content;
@@ -33,6 +34,7 @@ mod window_runs;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use baselines::{BASELINE_WINDOWS, Baselines};
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use delivery::{Delivered, Delivery};
 pub use files::{File, RefusedFile, Totals};

@@ -7,13 +7,14 @@ use xorcast_model::engine::OutputFormat;
 
 use super::Job;
 
+/// A schedule that is set again keeps what is left out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetSchedule {
     pub name: String,
     pub sql: String,
-    #[serde(default)]
-    pub format: OutputFormat,
+    /// By default CSV.
+    pub format: Option<OutputFormat>,
     /// The first window. By default the current one.
     pub from: Option<String>,
     /// How long after a window's close to wait for boxes that are up. By default 3.
@@ -22,7 +23,7 @@ pub struct SetSchedule {
     pub key_column: Option<String>,
     /// The output column that counts the readings behind each row.
     pub count_column: Option<String>,
-    /// A higher one goes first. By default the one that it has, or 0.
+    /// A higher one goes first. By default 0.
     pub priority: Option<i32>,
     /// The length of its windows. By default that of its tables' windows.
     pub every_s: Option<u32>,
@@ -98,7 +99,7 @@ pub struct ScheduleResult {
 /// Shares are from 0 to 1, and null where earlier windows give nothing to judge by.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Missing {
-    /// Of all input rows, but those of lookup tables.
+    /// Of all that the count column counts. Without one, of all input rows but those of lookup tables.
     pub missing_share: Option<f64>,
     pub key_column: Option<String>,
     pub keys: Vec<KeyShare>,

@@ -1,7 +1,7 @@
 //! What share of each key a result probably lacks.
 //!
 //! The schedule names two columns of its output: a key, and a count of input rows. A key's count is compared with the
-//! highest that it had in the results just before, and in the last final one. That takes no further job, and a key
+//! highest that it had in the results just before, and in the last whole one. That takes no further job, and a key
 //! that is missing altogether shows up too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,13 +12,12 @@ use futures::TryStreamExt;
 use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xorcast_catalog::{Coverage, Job};
-use xorcast_model::{NodeId, Window};
+use xorcast_catalog::{BASELINE_WINDOWS, Baselines, Coverage, Job};
+use xorcast_model::NodeId;
 
 use crate::{Error, ErrorKind, Node, Result, api};
 
-const EARLIER_WINDOWS: usize = 4;
-const TALLIES_KEPT_MAX: usize = 2 * (EARLIER_WINDOWS + 2);
+const TALLIES_KEPT_MAX: usize = 2 * (BASELINE_WINDOWS + 2);
 const OUTPUT_BYTES_MAX: u64 = 32 << 20;
 const KEYS_MAX: usize = 20_000;
 
@@ -49,27 +48,19 @@ impl Node {
     }
 
     pub(super) async fn missing_of(&self, job: &Job) -> Result<api::Missing> {
-        // Its sources have vouched for a final result, so nothing is missing from it that no comparison shows.
-        let unknown = (!job.is_provisional()).then_some(0.0);
         let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
-        let (Some(name), Some(window)) = (&job.schedule, job.windows.last()) else { return Ok(overall(unknown)) };
-        let before = Some(Window { start_unix_s: window.start_unix_s - 1 });
-        let (schedules, recent, last_final) = tokio::try_join!(
-            self.catalog.schedules(self.deadline()),
-            self.catalog.results(name.clone(), before, false, EARLIER_WINDOWS, self.deadline()),
-            self.catalog.results(name.clone(), before, true, 1, self.deadline()),
-        )?;
-        let mut earlier: Vec<_> = recent.into_iter().chain(last_final).collect();
-        earlier.sort_by_key(|job| job.pin.position);
-        earlier.dedup_by_key(|job| job.pin.position);
-        earlier.retain(|it| windowed_tables(it).eq(windowed_tables(job)));
-        let usual_rows = earlier.iter().map(|it| it.pin.window_rows()).max().filter(|_| can_judge(job, &earlier));
-        let missing_share = share(job.pin.window_rows(), usual_rows).or(unknown);
+        let Some(name) = &job.schedule else { return Ok(overall((!job.is_provisional()).then_some(0.0))) };
+        let (schedules, Baselines { given_up, mut earlier }) =
+            try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
+                .await?;
+        earlier.retain(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
+        let usual_rows = earlier.iter().map(|(it, _)| it.pin.window_rows()).max();
+        let missing_share = Evidence::of(job, &given_up, &earlier).share(job.pin.window_rows(), usual_rows);
         let Some(coverage) = schedules.get(name).and_then(|it| it.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
-        earlier.retain(|it| it.sql == job.sql && it.format == job.format);
-        let tallies = try_join_all(earlier.iter().map(|job| self.tally_of(job, coverage)));
+        earlier.retain(|(it, _)| it.sql == job.sql && it.format == job.format);
+        let tallies = try_join_all(earlier.iter().map(|(job, _)| self.tally_of(job, coverage)));
         let (own, tallies) = match try_join(self.tally_of(job, coverage), tallies).await {
             // The result itself must not be held back, and shares that are unknown mislead nobody.
             Err(error) if error.kind == ErrorKind::Invalid || !job.is_provisional() => {
@@ -78,7 +69,11 @@ impl Node {
             }
             outcome => outcome?,
         };
-        let is_judged = can_judge(job, &earlier);
+        let evidence = Evidence::of(job, &given_up, &earlier);
+        // The query counts a corrected reading once, and the input has it twice.
+        let total = |tally: &Arc<Tally>| tally.values().fold(0, |sum: u64, &count| sum.saturating_add(count));
+        let usual_total = tallies.iter().map(total).max();
+        let missing_share = usual_total.map_or(missing_share, |_| evidence.share(total(&own), usual_total));
         let mut usual: BTreeMap<_, _> = own.keys().map(|key| (key, None)).collect();
         for (key, &count) in tallies.iter().flat_map(|tally| tally.iter()) {
             let most = usual.entry(key).or_default();
@@ -86,7 +81,7 @@ impl Node {
         }
         let keys = usual.into_iter().map(|(key, usual)| api::KeyShare {
             key: key.clone(),
-            missing_share: share(own.get(key).copied().unwrap_or(0), usual.filter(|_| is_judged)).or(unknown),
+            missing_share: evidence.share(own.get(key).copied().unwrap_or(0), usual),
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }
@@ -115,14 +110,53 @@ fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
     job.pin.tables.keys().filter(|table| !job.pin.versions.contains_key(*table))
 }
 
-/// Earlier windows say nothing about a box that they lacked too.
-fn can_judge(job: &Job, earlier: &[Job]) -> bool {
-    let earlier: Vec<_> = earlier.iter().map(short_boxes).collect();
-    short_boxes(job).iter().all(|node| earlier.iter().any(|short| !short.contains(node)))
+/// How much the earlier results can tell of this one. They say nothing about a box that they lacked too.
+#[derive(Clone, Copy)]
+enum Evidence {
+    /// Every source has vouched for it, so it lacks nothing that no comparison shows.
+    Vouched,
+    /// Each box that it may lack was whole in one of them.
+    Comparable,
+    /// Some box was whole in none, but has delivered files. A fall in a count is real, and a level count proves nothing.
+    LowerBound,
+    None,
 }
 
-/// The boxes whose rows a job is known to lack. One that has delivered files, and only owes a receipt for them, is not
-/// among them, or a grid without receipts would never have an estimate.
+impl Evidence {
+    fn of(job: &Job, given_up: &BTreeSet<NodeId>, earlier: &[(Job, BTreeSet<NodeId>)]) -> Self {
+        let was_ever_without = |boxes: fn(&Job) -> BTreeSet<NodeId>| {
+            let earlier = Vec::from_iter(earlier.iter().map(|(it, given_up)| &boxes(it) | given_up));
+            (&boxes(job) | given_up).iter().all(|node| earlier.iter().any(|short| !short.contains(node)))
+        };
+        if !job.is_provisional() && given_up.is_empty() {
+            Self::Vouched
+        } else if was_ever_without(doubtful_boxes) && job.pin.gaps.sourceless.is_empty() {
+            Self::Comparable
+        } else if was_ever_without(short_boxes) {
+            Self::LowerBound
+        } else {
+            Self::None
+        }
+    }
+
+    /// To a hundredth of a percent, rounded up.
+    fn share(self, count: u64, usual: Option<u64>) -> Option<f64> {
+        let usual = usual.filter(|&usual| usual > 0).map(u128::from);
+        let share = usual.map(|usual| (usual.saturating_sub(count.into()) * 10_000).div_ceil(usual) as f64 / 1e4);
+        match self {
+            Self::Vouched => share.or(Some(0.0)),
+            Self::Comparable => share,
+            Self::LowerBound => share.filter(|&it| it > 0.0),
+            Self::None => None,
+        }
+    }
+}
+
+fn doubtful_boxes(job: &Job) -> BTreeSet<NodeId> {
+    &job.pin.gaps.missing_boxes | &short_boxes(job)
+}
+
+/// The boxes whose rows a job is known to lack: not one that has delivered files, and only owes a receipt for them.
 fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
     let gaps = &job.pin.gaps;
     let sources = gaps.shortfalls.iter().flat_map(|it| &it.sources);
@@ -131,12 +165,6 @@ fn short_boxes(job: &Job) -> BTreeSet<NodeId> {
     let delivering: BTreeSet<_> = delivering.into_iter().map(|(source, _)| source.node).collect();
     let short = short.into_iter().map(|(source, _)| source.node).chain(gaps.refused_files.iter().map(|it| it.node));
     gaps.missing_boxes.difference(&delivering).copied().chain(short).collect()
-}
-
-/// To a hundredth of a percent, rounded up.
-fn share(count: u64, usual: Option<u64>) -> Option<f64> {
-    let usual = u128::from(usual.filter(|&usual| usual > 0)?);
-    Some((usual.saturating_sub(count.into()) * 10_000).div_ceil(usual) as f64 / 1e4)
 }
 
 pub(super) fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally> {

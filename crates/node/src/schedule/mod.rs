@@ -27,7 +27,7 @@ pub(crate) fn serve(node: &Node) {
 }
 
 impl Node {
-    /// Replaces a schedule of the same name. Windows that have a result keep their query.
+    /// A schedule of the same name keeps the settings that are left out. Windows that have a result keep their query.
     pub async fn set_schedule(&self, who: &str, request: api::SetSchedule) -> Result<api::Schedule> {
         let api::SetSchedule {
             name,
@@ -45,20 +45,28 @@ impl Node {
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
             return Err(Error::invalid(format!("a schedule's name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")));
         }
+        let earlier = self.find_schedule(&name).await?;
+        let kept = earlier.as_ref().map(|it| &it.schedule);
+        let format = format.or(kept.map(|it| it.format)).unwrap_or_default();
+        let grace_s = grace_s.or(kept.map(|it| f64::from(it.grace_ms) / 1e3));
+        let every_s = every_s.or(earlier.as_ref().and_then(|it| it.reach.step_s.and(Some(it.schedule.window_s))));
         let grace_s = Some(grace_s.unwrap_or(DEFAULT_GRACE_S)).filter(|it| (0.0..=86_400.0).contains(it));
-        let grace_ms = (grace_s.ok_or_else(|| Error::invalid("the grace must be from 0 to 86,400 s"))? * 1e3) as u32;
+        let grace_ms =
+            (grace_s.ok_or_else(|| Error::invalid("the grace must be from 0 to 86,400 s"))? * 1e3).round() as u32;
         let (plan, results) = self.plan_sql(&sql, format).await?;
         let tables: BTreeSet<_> = plan.tables().into_iter().collect();
-        let lookback_s = lookback_s.unwrap_or(0);
+        let lookback_s = lookback_s.or(earlier.as_ref().map(|it| it.reach.lookback_s)).unwrap_or(0);
         let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
         let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results };
         let coverage = match (key_column, count_column, format) {
+            (None, None, OutputFormat::Csv) => {
+                kept.and_then(|it| it.coverage.clone()).filter(|it| missing::tally(&plan.output_header(), it).is_ok())
+            }
             (None, None, _) => None,
             (Some(key), Some(count), OutputFormat::Csv) => Some(Coverage { key, count }),
             _ => return Err(Error::invalid("missing shares need a key column, a count column and CSV output")),
         };
         coverage.iter().try_for_each(|coverage| missing::tally(&plan.output_header(), coverage).map(drop))?;
-        let earlier = self.find_schedule(&name).await?;
         let from = match (from, &earlier) {
             (Some(from), _) => from.parse().map_err(Error::invalid)?,
             (None, Some(earlier)) => earlier.schedule.from,

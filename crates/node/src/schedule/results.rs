@@ -16,7 +16,7 @@ use crate::{Error, ErrorKind, Node, Result, api};
 /// After this long the leader says that there is nothing yet, and is asked again.
 const WATCH_MAX: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A final result does not wait longer for the outputs from which its missing shares are estimated.
+/// Unless they are asked for, a final result does not wait longer for the outputs from which its missing shares are estimated.
 const SHARES_WAIT_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
@@ -106,10 +106,10 @@ impl Node {
         let missing = match (query.shares, job.is_provisional()) {
             (Some(false), _) => api::Missing::default(),
             (None, false) if query.wait_ms > 0 => api::Missing::default(),
-            (_, false) => {
+            (None, false) => {
                 timeout(SHARES_WAIT_MAX, self.missing_of(&job)).await.unwrap_or(Ok(api::Missing::default()))?
             }
-            (_, true) => self.missing_of(&job).await?,
+            (Some(true), _) | (None, true) => self.missing_of(&job).await?,
         };
         Ok(api::ScheduleResult { missing, job: self.view(job) })
     }

@@ -6,6 +6,7 @@ mod placement;
 mod pushes;
 mod revisions;
 mod schedules;
+mod shares;
 mod site;
 mod upkeep;
 

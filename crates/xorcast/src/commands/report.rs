@@ -12,8 +12,6 @@ use crate::files::{WholeFile, write_json};
 use crate::progress::bytes;
 
 const KEYS_NAMED_MAX: usize = 10;
-/// Counts differ by about this much from one complete window to the next.
-const SHARE_NAMED_MIN: f64 = 0.01;
 
 #[derive(Args)]
 pub struct ReportArg {
@@ -82,10 +80,17 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     missing.iter().try_for_each(print_shares)
 }
 
+fn percent(share: Option<f64>) -> String {
+    match share {
+        None => "an unknown share".to_owned(),
+        Some(share) if share > 0.0 && share < 0.001 => "under 0.1%".to_owned(),
+        Some(share) => format!("{:.1}%", share * 100.0),
+    }
+}
+
 fn print_shares(Missing { missing_share, key_column, keys }: &Missing) -> Result<()> {
-    let percent = |share: Option<f64>| share.map_or("an unknown share".into(), |it| format!("{:.1}%", it * 100.0));
     print(format_args!("Probably missing: {} of all rows", percent(*missing_share)))?;
-    let mut short: Vec<_> = keys.iter().filter(|it| it.missing_share.is_none_or(|it| it >= SHARE_NAMED_MIN)).collect();
+    let mut short: Vec<_> = keys.iter().filter(|it| it.missing_share.is_none_or(|it| it > 0.0)).collect();
     short.sort_by(|a, b| b.missing_share.unwrap_or(1.0).total_cmp(&a.missing_share.unwrap_or(1.0)));
     let column = key_column.as_deref().unwrap_or_default();
     for key in short.iter().take(KEYS_NAMED_MAX) {

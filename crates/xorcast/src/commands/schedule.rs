@@ -14,7 +14,7 @@ use crate::files::read_text;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Run a query after every window, or change what a schedule runs
+    /// Run a query after every window, or change a schedule. It keeps the settings that are left out
     Set {
         #[command(flatten)]
         schedule: ScheduleArg,
@@ -32,9 +32,10 @@ pub enum Command {
         /// How long after a window's close to wait for boxes that are up [default: 3]
         #[arg(long, value_name = "SECONDS")]
         grace: Option<f64>,
-        #[arg(long, value_enum, default_value = "csv")]
-        format: FormatArg,
-        /// A higher one goes first, and among equals the schedule that was made first [default: as it is, or 0]
+        /// [default: csv]
+        #[arg(long, value_enum)]
+        format: Option<FormatArg>,
+        /// A higher one goes first, and among equals the schedule that was made first [default: 0]
         #[arg(long, value_name = "N", allow_negative_numbers = true)]
         priority: Option<i32>,
         /// Run less often than once a window, each time over all the windows since [default: the tables' window]
@@ -107,7 +108,7 @@ pub async fn execute(command: Command) -> Result<()> {
             let request = SetSchedule {
                 name,
                 sql: read_text(&sql)?,
-                format: format.into(),
+                format: format.map(Into::into),
                 from: from.map(|window| window.to_string()),
                 grace_s: grace,
                 key_column: key,
@@ -116,8 +117,16 @@ pub async fn execute(command: Command) -> Result<()> {
                 every_s: every,
                 lookback_s: lookback,
             };
-            let Schedule { name, window_s, from, .. } = cluster.client()?.post("/v1/schedules", &request).await?;
-            print(format_args!("schedule {name} runs every {window_s} s, from window {from} on"))
+            let client = cluster.client()?;
+            let earlier: Vec<Schedule> = client.get("/v1/schedules", &()).await?;
+            let Schedule { name, window_s, from, key_column, .. } = client.post("/v1/schedules", &request).await?;
+            print(format_args!("schedule {name} runs every {window_s} s, from window {from} on"))?;
+            if key_column.is_none() && earlier.iter().any(|it| it.name == name && it.key_column.is_some()) {
+                print(
+                    "It no longer gives missing shares by key: that needs CSV output with the --key and --count columns",
+                )?;
+            }
+            Ok(())
         }
         Command::Backfill { schedule: ScheduleArg { cluster, name }, from, to } => {
             let request = Backfill { name, from: from.to_string(), to: to.map(|window| window.to_string()) };
