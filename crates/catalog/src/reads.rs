@@ -66,6 +66,7 @@ reads! {
     fn position() -> Position = |state| state.position();
     fn windows_needed(table: String, range: std::ops::Range<Window>, open: Window, window_s: u32) -> Result<WindowsNeeded, Refusal> =
         |state| state.windows_needed(&table, range, open, window_s);
+    fn known_feeders(table: String) -> Vec<NodeId> = |state| state.known_feeders(&table);
     fn is_named(table: String, node: NodeId, sha256: xorcast_model::Digest) -> bool = |state| state.is_named(&table, node, sha256);
     fn baselines(job: String) -> Baselines = |state| state.baselines(&job);
 }

@@ -14,13 +14,8 @@ impl Ingester {
     }
 
     /// Goes before the listing of a file that has an optional column. True if the file was listed without that column.
-    pub async fn reread(&self, table: &str, delivery: &mut Delivery) -> Result<bool> {
-        let did_change = self.take_in(table, Intake::Reread(delivery.clone())).await? == Applied::Changed;
-        if did_change {
-            // The old listings have just been dropped, and that must not make this one look stale.
-            delivery.stored_after = self.catalog.position(self.catalog.deadline()).await?;
-        }
-        Ok(did_change)
+    pub async fn reread(&self, table: &str, delivery: &Delivery) -> Result<bool> {
+        Ok(self.take_in(table, Intake::Reread(delivery.clone())).await? == Applied::Changed)
     }
 }
 

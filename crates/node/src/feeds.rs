@@ -1,7 +1,5 @@
 //! A table's sources, and an operator's word on readings that will never come or should not have.
 
-use std::collections::BTreeSet;
-
 use xorcast_catalog::{Feed, Intake, Shortfall, Source};
 use xorcast_model::{NodeId, Window};
 
@@ -13,6 +11,11 @@ const RECEIPT_DELAY_S: i64 = 3;
 /// Receipts are due for the windows that start before this.
 pub(crate) fn due_before(now_unix_ms: i64, window_s: u32) -> Window {
     Window { start_unix_s: now_unix_ms / 1000 - i64::from(window_s) - RECEIPT_DELAY_S + 1 }
+}
+
+fn no_box(name: &str) -> Error {
+    let advice = "One that has left the grid goes by its number, as in n004";
+    Error::new(ErrorKind::NotFound, format!("there is no box {name:?}. {advice}"))
 }
 
 impl Node {
@@ -34,6 +37,14 @@ impl Node {
             }
         };
         Ok(self.catalog.feeds(table.name.clone(), before, self.deadline()).await?.into_iter().map(view).collect())
+    }
+
+    /// No later result is final without this source, even if its box is down and has never seen its folder.
+    pub async fn start_feeding(&self, who: &str, request: api::StartFeeding) -> Result<()> {
+        let (table, node) = (self.table(&request.table).await?.name, self.link.grid().find(&request.node));
+        let source =
+            Source::new(node.ok_or_else(|| no_box(&request.node))?, request.source.as_deref().unwrap_or(Source::SPOOL));
+        self.take_in(&table, Intake::StartFeeding { source, by: self.stamp(who) }).await
     }
 
     /// Results are final without this source from now on. If it is heard from again, it feeds again.
@@ -69,11 +80,10 @@ impl Node {
 
     async fn feeder(&self, table: &str, name: &str) -> Result<(String, NodeId)> {
         let (table, grid) = (self.table(table).await?.name, self.link.grid());
-        // A box that has left the grid may still be owed.
-        let feeds = self.catalog.feeds(table.clone(), Window::EARLIEST, self.deadline()).await?;
-        let owing: BTreeSet<_> = feeds.into_iter().map(|feed| feed.source.node).collect();
-        let node = grid.find(name).or_else(|| owing.into_iter().find(|&it| grid.name(it) == name));
-        Ok((table, node.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("there is no box {name:?}")))?))
+        // A box that has left the grid may still be owed, and its files may still be read.
+        let known = self.catalog.known_feeders(table.clone(), self.deadline()).await?;
+        let node = grid.find(name).or_else(|| known.into_iter().find(|&it| grid.name(it) == name));
+        Ok((table, node.ok_or_else(|| no_box(name))?))
     }
 
     pub(crate) fn view_shortfalls(&self, gaps: &xorcast_catalog::Gaps) -> Vec<api::MissingSource> {

@@ -104,7 +104,7 @@ impl Node {
     pub(crate) async fn query(&self, sql: &str, format: OutputFormat) -> Result<Query> {
         let tables = self.catalog.tables(self.deadline()).await?.into_iter();
         let tables = tables.map(|table| QueryTable { name: table.name, definition: table.definition, bytes: 0 });
-        Ok(Query { sql: sql.to_owned(), tables: tables.collect(), now_unix_ms: (self.clock)(), format })
+        Ok(Query { sql: sql.to_owned(), tables: tables.collect(), now_unix_ms: self.settled_unix_ms().await, format })
     }
 
     /// Also returns the columns of the tables of results that it reads.
@@ -178,7 +178,9 @@ impl Node {
             input_from: job.pin.range.as_ref().map(|range| range.start.to_string()),
             input_to: job.pin.range.as_ref().map(|range| range.end.to_string()),
             incomplete_results: job.pin.gaps.results.into_iter().map(Into::into).collect(),
-            later_rows: job.later_rows,
+            later_rows: job.since_pin.later_rows,
+            withdrawn_input: job.since_pin.has_withdrawn_input,
+            revised_input: job.since_pin.has_revised_input,
             set_aside_rows: job.pin.set_aside_rows,
             schedule: job.schedule,
             output_bytes,

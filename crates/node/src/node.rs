@@ -99,9 +99,10 @@ impl Node {
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
         node.spawn(crate::stalls::run(node.clone()));
-        node.spawn(crate::queries::forget_old(node.clone()));
+        node.spawn(crate::retention::forget_queries(node.clone()));
         time::serve(&node);
         schedule::serve(&node);
+        crate::retention::serve(&node, disk.clone());
         node.spawn(hosting::run_schedules(node.clone()));
         node.spawn(placement::run(node.clone()));
         crate::upkeep::start(&node, disk);

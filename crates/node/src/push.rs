@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Owner, Refusal, Source};
+use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Refusal, Source};
 use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
@@ -106,7 +106,7 @@ impl Node {
             },
         };
         let rows = file.rows;
-        let mut delivery = xorcast_catalog::Delivery {
+        let delivery = xorcast_catalog::Delivery {
             source: Source::new(node, Source::INGEST),
             sha256: digests.sha256,
             blake3: digests.blake3,
@@ -118,7 +118,7 @@ impl Node {
             stored_after,
             replaces: BTreeSet::new(),
         };
-        let has_gained_column = has_optional_column && ingest.reread(&table.name, &mut delivery).await?;
+        let has_gained_column = has_optional_column && ingest.reread(&table.name, &delivery).await?;
         let delivered = ingest.list(&table.name, delivery).await?;
         Ok(Acknowledged {
             name,
@@ -142,10 +142,8 @@ impl Node {
         };
         let (mut files, unread): (Vec<File>, Vec<_>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
+        self.restore_lookup(&table.name, &mut files).await?;
         let is_new = self.ingester().list_lookup(&table.name, &mut files, self.stamp(who)).await?;
-        if !is_new {
-            self.restore_lookup(&table.name, &files).await?;
-        }
         let acknowledge = |(index, file): (usize, &File)| {
             let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
             Acknowledged {
@@ -159,18 +157,17 @@ impl Node {
         Ok(files.iter().enumerate().map(acknowledge).collect())
     }
 
-    /// The current version has these files' bytes. If its keepers have lost it, their objects take its place.
-    async fn restore_lookup(&self, table: &str, files: &[File]) -> Result<()> {
-        let Some((version, loaded)) = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.pop_last()
-        else {
+    /// If the current version has these files' bytes and its keepers have lost it, their objects take its place.
+    async fn restore_lookup(&self, table: &str, files: &mut [File]) -> Result<()> {
+        let current = self.catalog.lookup_versions(table.to_owned(), self.deadline()).await?.pop_last();
+        let Some((version, loaded)) = current.filter(|(_, loaded)| loaded.has_contents_of(files)) else {
             return Ok(());
         };
         let old: Vec<_> = loaded.files.into_iter().flat_map(|file| file.objects).collect();
         if !self.vault.is_confirmed(&old, Protection::Shards).await {
-            for (old, new) in old.into_iter().zip(files.iter().flat_map(|file| file.objects.clone())) {
-                let owner = Owner::Lookup { table: table.to_owned(), version };
-                self.propose(Command::ReplaceObject { owner, old, new }).await?;
-            }
+            let objects = files.iter_mut().flat_map(|file| &mut file.objects).collect();
+            self.vault.secure_input(objects).await?;
+            self.propose(Command::RestoreLookup { table: table.to_owned(), version, files: files.to_vec() }).await?;
         }
         Ok(())
     }

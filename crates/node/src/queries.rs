@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use ring::rand::{SystemRandom, generate};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 use xorcast_catalog::Error::Refused;
 use xorcast_catalog::{
-    Command, Gaps, Job, JobOptions, JobState, Leadership, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp,
-    Submission, window_after,
+    Command, Gaps, Job, JobOptions, JobState, QUERY_ID_PREFIX, RANGE_WINDOWS_MAX, Refusal, Stamp, Submission,
+    window_after,
 };
 use xorcast_ingest::check_start;
 use xorcast_model::engine::{Column, Outline, OutputFormat, RESULTS_PREFIX, Scan};
@@ -20,9 +19,6 @@ use xorcast_schedule::ResultColumns;
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
-/// An output is kept for between one and two of these.
-const KEEP_TIME: Duration = Duration::from_secs(600);
-const FORGOTTEN_AT_ONCE_MAX: usize = 1_000;
 const WAIT_STEP: Duration = Duration::from_secs(30);
 const WINDOWS_NAMED_MAX: usize = 5;
 const ALL_TIME: Range<Window> = Window::EARLIEST..Window { start_unix_s: i64::MAX };
@@ -62,6 +58,8 @@ struct Choice {
     of_results: Option<Range<Window>>,
     /// These have rows of the time asked for, and are not read.
     passed_over: BTreeSet<Window>,
+    /// By table, the newest window of the range from before its first receipt.
+    unvouched: BTreeMap<String, Window>,
 }
 
 impl Node {
@@ -123,7 +121,7 @@ impl Node {
 
     async fn pin_query(&self, who: &str, request: api::Sql) -> Result<Started> {
         let study = self.study(&request.sql, request.format).await?;
-        let Choice { windows, of_results, passed_over } = self.choose_windows(&request, &study).await?;
+        let Choice { windows, of_results, passed_over, unvouched } = self.choose_windows(&request, &study).await?;
         let open: BTreeMap<_, _> =
             study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
         let Study { outline: Outline { sql, columns, tables, .. }, now_unix_ms, results, .. } = study;
@@ -158,6 +156,9 @@ impl Node {
             job.is_provisional()
                 .then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone(), &open))),
         );
+        notices.extend(unvouched.into_iter().map(|(table, window)| {
+            format!("table {table:?} has no receipts for window {window} and earlier, which are taken as they are")
+        }));
         if !passed_over.is_empty() {
             let named: Vec<_> = passed_over.iter().take(WINDOWS_NAMED_MAX).map(Window::to_string).collect();
             let more = if passed_over.len() > named.len() { ", ..." } else { "" };
@@ -194,6 +195,13 @@ impl Node {
                 self.catalog.windows_needed(scan.table.clone(), range.clone(), open, scan.window_s, self.deadline());
             let needed = needed.await??;
             choice.windows.extend(needed.within);
+            // A source that is away may have rows from before the table's first receipt.
+            match needed.unvouched {
+                Some((window, boxes)) if boxes.iter().any(|&it| !self.link.is_up(it)) => {
+                    _ = choice.windows.insert(window)
+                }
+                unvouched => choice.unvouched.extend(unvouched.map(|(window, _)| (scan.table.clone(), window))),
+            }
             // Another window can be read only if WHERE keeps its other rows out.
             if bounded.is_some_and(|bounded| range.start <= bounded.start && bounded.end <= range.end) {
                 choice.windows.extend(needed.spilling);
@@ -276,16 +284,4 @@ fn query_id(who: &str, request: &api::Sql) -> Result<String> {
     let drawn = request.key.is_none().then(|| generate::<[u8; 16]>(&SystemRandom::new()).map(|it| it.expose()));
     let drawn = drawn.transpose().map_err(|_| Error::unavailable("this box has no source of random numbers"))?;
     Ok(format!("{QUERY_ID_PREFIX}{}", hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)))
-}
-
-/// The leader's own monotonic clock times this, so no wrong date can take an output from under its reader.
-pub(crate) async fn forget_old(node: Node) {
-    let duty = async |lead: Leadership| loop {
-        let ended = lead.state(|state| state.ended_queries());
-        sleep(KEEP_TIME).await;
-        for ids in ended.chunks(FORGOTTEN_AT_ONCE_MAX) {
-            _ = lead.propose(Command::ForgetQueries { ids: ids.to_vec() }).await;
-        }
-    };
-    node.catalog.while_leading(duty).await;
 }

@@ -1,10 +1,17 @@
-//! How long a table's input is kept.
+//! How long a table's input and a query's output are kept.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Leadership};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership, Spared};
+use xorcast_model::wire;
+use xorcast_net::Class;
+use xorcast_store::Disk;
 
+use crate::services::FREE_BYTES;
 use crate::{Error, Node, Result, api};
 
 /// A window must outlive its own close, or it would expire before its job is submitted.
@@ -14,12 +21,33 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const AGREEMENT_AGE_MAX: Duration = Duration::from_secs(60);
 /// Input that is past its time first gets the results that it is owed, unless they take this long.
 const HOLD_MAX: Duration = Duration::from_secs(3600);
+/// With less on more than s boxes, windows that wait for a source must make room.
+const FREE_BYTES_MIN: u64 = 1 << 30;
+const FREE_BYTES_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Of a table's waiting windows, one in so many goes at each look at disks that are short.
+const RELEASE_DIVISOR: usize = 10;
+
+const QUERY_KEEP_TIME: Duration = Duration::from_secs(600);
+/// Of every voter's memory. Past this the queries that ended first are forgotten early.
+const ENDED_QUERY_BYTES_MAX: usize = 48 << 20;
+const QUERY_BATCH_TIME: Duration = Duration::from_secs(60);
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+const FORGOTTEN_AT_ONCE_MAX: usize = 1_000;
+
+pub(crate) fn serve(node: &Node, disk: Arc<dyn Disk>) {
+    node.link.serve(FREE_BYTES, move |_, _| {
+        let disk = disk.clone();
+        async move { wire::encode(&disk.free_bytes().await.ok()) }
+    });
+}
 
 /// Dates new input and expires old, for as long as this box leads. `is_needed` says whether a schedule still waits for
 /// input that is overdue at a time.
 pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
     let (mut agreement, mut held_since) = (None::<(Instant, i64)>, None);
+    let mut disks_seen_at = None::<Instant>;
     loop {
+        state_calendars(node, &lead).await;
         if lead.state(|state| !state.tables().is_empty())
             && agreement.is_none_or(|it| it.0.elapsed() > AGREEMENT_AGE_MAX)
         {
@@ -28,15 +56,100 @@ pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) 
         }
         if let Some((at, unix_ms)) = agreement {
             let agreed_unix_ms = unix_ms.saturating_add(at.elapsed().as_millis() as i64);
-            let is_overdue = lead.state(|state| state.has_overdue_input(agreed_unix_ms, DEFAULT_RETENTION_S));
+            let mut spared = awaited_past_their_time(node, &lead, agreed_unix_ms);
+            if !spared.is_empty() && disks_seen_at.is_none_or(|at| at.elapsed() > AGREEMENT_AGE_MAX) {
+                disks_seen_at = Some(Instant::now());
+                if are_disks_short(node).await {
+                    tracing::error!("the disks are short, so the oldest windows that wait for a source expire");
+                    spared
+                        .values_mut()
+                        .for_each(|it| (0..it.len().div_ceil(RELEASE_DIVISOR)).for_each(|_| _ = it.pop_first()));
+                }
+            }
+            let is_overdue = lead.state(|state| state.has_overdue_input(agreed_unix_ms, DEFAULT_RETENTION_S, &spared));
             held_since = (is_overdue && is_needed(agreed_unix_ms)).then(|| held_since.unwrap_or_else(Instant::now));
             let expires = is_overdue && held_since.is_none_or(|since| since.elapsed() > HOLD_MAX);
-            if expires || lead.state(|state| state.has_undated_input() || state.has_marks()) {
-                let default_retention_s = expires.then_some(DEFAULT_RETENTION_S);
-                _ = lead.propose(Command::Age { agreed_unix_ms, default_retention_s }).await;
+            if expires {
+                _ = lead
+                    .propose(Command::AgeSparing { agreed_unix_ms, default_retention_s: DEFAULT_RETENTION_S, spared })
+                    .await;
+            } else if lead.state(|state| state.has_undated_input() || state.has_marks()) {
+                _ = lead.propose(Command::Age { agreed_unix_ms, default_retention_s: None }).await;
             }
         }
         sleep(INTERVAL).await;
+    }
+}
+
+/// The windows that would expire now, but for a source that still owes them.
+fn awaited_past_their_time(node: &Node, lead: &Leadership, now_unix_ms: i64) -> Spared {
+    lead.state(|state| {
+        let (overdue, mut spared) = (state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S), Spared::new());
+        let awaited = if overdue.is_empty() { Spared::new() } else { state.windows_awaited(|it| !node.link.is_up(it)) };
+        for (table, window) in
+            overdue.into_iter().filter(|(table, it)| awaited.get(table).is_some_and(|all| all.contains(it)))
+        {
+            spared.entry(table).or_default().insert(window);
+        }
+        spared
+    })
+}
+
+async fn are_disks_short(node: &Node) -> bool {
+    let boxes = Vec::from_iter(node.link.grid().nodes().filter(|&it| node.link.is_up(it)));
+    let answers = node.link.multicall(&boxes, FREE_BYTES, Class::Control, wire::encode(&()));
+    let free = answers
+        .take_until(sleep(FREE_BYTES_WAIT_MAX))
+        .map(|(_, answer)| wire::decode::<Option<u64>>(&answer.ok()?).ok()?);
+    let short = free.filter(|free| std::future::ready(free.is_some_and(|it| it < FREE_BYTES_MIN))).count().await;
+    short > node.policy.faults_max.into()
+}
+
+async fn state_calendars(node: &Node, lead: &Leadership) {
+    for table in lead.state(|state| state.tables_without_calendar()) {
+        if let Ok(info) = node.table_info(table.definition).await {
+            _ = lead
+                .propose(Command::Intake { table: table.name, intake: Intake::Calendar { window_s: info.window_s } })
+                .await;
+        }
+    }
+}
+
+/// The leader's own monotonic clock times this, so no wrong date can take an output from under its reader.
+pub(crate) async fn forget_queries(node: Node) {
+    let duty = async |lead: Leadership| {
+        let mut ended = EndedQueries::default();
+        loop {
+            sleep(QUERY_INTERVAL).await;
+            let due = ended.due(lead.state(|state| state.ended_query_bytes()), Instant::now());
+            for ids in due.chunks(FORGOTTEN_AT_ONCE_MAX) {
+                _ = lead.propose(Command::ForgetQueries { ids: ids.to_vec() }).await;
+            }
+        }
+    };
+    node.catalog.while_leading(duty).await;
+}
+
+/// Each with the time when it was first seen to have ended, oldest first.
+#[derive(Default)]
+struct EndedQueries(VecDeque<(Instant, String)>);
+
+impl EndedQueries {
+    /// Those to forget now. `bytes` has all that the log still knows. One that has only just ended stays for its reader.
+    fn due(&mut self, bytes: Vec<(String, usize)>, now: Instant) -> Vec<String> {
+        let bytes = BTreeMap::from_iter(bytes);
+        let (mut new, mut total) = (bytes.clone(), bytes.values().sum::<usize>());
+        self.0.retain(|(_, id)| new.remove(id).is_some());
+        // They go in batches, so that a dashboard's queries do not cost the log an entry every second.
+        let is_time = self.0.front().is_some_and(|(at, _)| now - *at > QUERY_KEEP_TIME + QUERY_BATCH_TIME);
+        let due = self.0.iter().take_while(|(at, id)| {
+            let is_due = total > ENDED_QUERY_BYTES_MAX || (is_time && now - *at > QUERY_KEEP_TIME);
+            total -= bytes[id];
+            is_due
+        });
+        let due = due.map(|(_, id)| id.clone()).collect();
+        self.0.extend(new.into_keys().map(|id| (now, id)));
+        due
     }
 }
 
@@ -49,5 +162,21 @@ impl Node {
         }
         let (table, retention_s) = (table.name, Some(request.retention_s));
         self.propose(Command::SetRetention { table, retention_s, by: self.stamp(who) }).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ended_queries_go_after_their_time_and_sooner_if_they_fill_the_voters() {
+        let (mut ended, start) = (EndedQueries::default(), Instant::now());
+        let mut due = |ids: &str, after_s| {
+            let sizes = ids.chars().map(|id| (id.to_string(), ENDED_QUERY_BYTES_MAX / 2)).collect();
+            ended.due(sizes, start + Duration::from_secs(after_s)).concat()
+        };
+        assert_eq!([due("z", 0), due("yz", 1), due("xyz", 2), due("xy", 600)], ["", "", "z", ""]);
+        assert_eq!(due("xy", 700), "yx");
     }
 }

@@ -72,6 +72,14 @@ impl Node {
         grid.filter(|grid| grid.abs_diff(own) > TRUSTED_ERROR_MS_MAX.unsigned_abs()).unwrap_or(own)
     }
 
+    /// The same, but a box that has not learnt the grid's time yet asks first.
+    pub(crate) async fn settled_unix_ms(&self) -> i64 {
+        if self.grid_time.carried().is_none() {
+            _ = self.grid_unix_ms().await;
+        }
+        self.best_unix_ms()
+    }
+
     /// A time that over half of all the boxes' clocks show, to within a minute. It costs a call to every box, and is
     /// for what cannot be undone.
     pub(crate) async fn agreed_unix_ms(&self) -> Result<i64> {

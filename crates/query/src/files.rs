@@ -6,13 +6,13 @@ use std::path::Path;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use arrow::datatypes::TimestampMicrosecondType;
+use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
 use bytes::Bytes;
 use itertools::Itertools;
-use xorcast_codec::{ChunkWriter, read_chunk};
+use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Sink, Timed, TimedSink};
-use xorcast_table::{ParquetWriter, Table, csv_header, write_csv_rows};
+use xorcast_table::{ParquetWriter, Reader, Table, csv_header, write_csv_rows};
 
 use crate::{error, sql};
 
@@ -21,9 +21,31 @@ const SECOND_US: i64 = 1_000_000;
 const HELD_BYTES_MAX: usize = 32 << 20;
 const HELD_WINDOWS_MAX: usize = 1_000;
 
+/// Added columns that a file lacks are not stored, and read as NULL. So a lost file that comes again after they were added
+/// gives the chunks that it gave before, which the jobs that pinned it can read.
+struct StoredColumns {
+    indices: Vec<usize>,
+    schema: SchemaRef,
+}
+
+impl StoredColumns {
+    fn of(table: &Table, reader: &Reader) -> Result<Self> {
+        let schema = table.schema();
+        let width = if check_widening(&schema, reader.width).is_ok() { reader.width } else { schema.fields().len() };
+        let indices = Vec::from_iter(0..width);
+        Ok(Self { schema: schema.project(&indices).map_err(error::failed)?.into(), indices })
+    }
+
+    fn take(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        batch.project(&self.indices).map_err(error::failed)
+    }
+}
+
 pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>, note: &mut dyn FnMut(Window)) -> Result<u64> {
-    let (mut writer, mut rows) = (ChunkWriter::new(table.schema()), 0);
-    for batch in table.read(path, name)? {
+    let reader = table.read(path, name)?;
+    let stored = StoredColumns::of(table, &reader)?;
+    let (mut writer, mut rows) = (ChunkWriter::new(stored.schema.clone()), 0);
+    for batch in reader {
         let batch = canonical(batch?)?;
         rows += batch.num_rows() as u64;
         if let Some(column) = table.time_column() {
@@ -34,7 +56,7 @@ pub fn read(table: &Table, path: &Path, name: &str, chunks: Sink<'_>, note: &mut
                 _ => times.iter().flatten().map(window_of).dedup().for_each(&mut *note),
             }
         }
-        writer.push(&batch, chunks)?;
+        writer.push(&stored.take(&batch)?, chunks)?;
     }
     writer.finish(chunks)?;
     Ok(rows)
@@ -57,7 +79,9 @@ pub fn read_by_window(
     };
     let (mut writers, mut passed_over) = (BTreeMap::new(), HashMap::<_, u64>::default());
     let mut stray_header = csv_header(&table.schema());
-    for batch in table.read(path, name)? {
+    let reader = table.read(path, name)?;
+    let stored = StoredColumns::of(table, &reader)?;
+    for batch in reader {
         let pass_over = |window: Window| *passed_over.entry(window.start_unix_s).or_default() += 1;
         for (window, rows) in split(canonical(batch?)?, column, window_of, &wanted, pass_over)? {
             let count = rows.num_rows() as u64;
@@ -68,8 +92,8 @@ pub fn read_by_window(
                 continue;
             };
             sink(Timed::Rows(window, count))?;
-            let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(table.schema()));
-            writer.push(&rows, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
+            let writer = writers.entry(window).or_insert_with(|| ChunkWriter::new(stored.schema.clone()));
+            writer.push(&stored.take(&rows)?, &mut |chunk| sink(Timed::Chunk(window, chunk)))?;
         }
         let largest = writers.iter().max_by_key(|(_, writer)| writer.held_bytes()).map(|(&window, _)| window);
         let is_other = |window: &Window| Some(*window) != largest;
@@ -128,4 +152,29 @@ fn split(
 
 fn finish(writers: BTreeMap<Window, ChunkWriter>, sink: TimedSink<'_>) -> Result<()> {
     writers.into_iter().try_for_each(|(window, writer)| writer.finish(&mut |chunk| sink(Timed::Chunk(window, chunk))))
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_table::Alteration;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_lacks_an_added_column_gives_the_chunks_that_it_gave_before() {
+        let old = Table::parse("CREATE TABLE t (ts TIMESTAMP, kw BIGINT)").unwrap();
+        let new = Alteration::parse("ALTER TABLE t ADD COLUMN pf DOUBLE").unwrap().apply(&old).unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(file.path(), "ts,kw\n2027-01-05 10:00:00,7\n").unwrap();
+        let [before, after] = [old, new].map(|table| {
+            let mut chunks = Vec::new();
+            let mut keep = |chunk| {
+                chunks.push(chunk);
+                Ok(())
+            };
+            assert_eq!(read(&table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap(), 1);
+            chunks
+        });
+        assert_eq!(before, after);
+    }
 }

@@ -219,7 +219,12 @@ impl Outlook<'_> {
         };
         let would_be_a_result = match self.state.result_among(&history.jobs, false) {
             // A rerun must not lack input that the last result had.
-            Some(result) => gaps.expired.is_empty() && leave_out.is_subset(&result.pin.gaps.left_out),
+            Some(result) => {
+                gaps.expired.is_empty()
+                    && leave_out.is_subset(&result.pin.gaps.left_out)
+                    && !self.state.lacks_dropped_input(result, &query.tables)
+                    && (history.is_backfilling() || !self.state.lacks_expired_input(result))
+            }
             None => (gaps.is_empty() && leave_out.is_empty()) || input.iter().any(has_rows),
         };
         if !would_be_a_result {
@@ -280,6 +285,7 @@ impl Outlook<'_> {
             }
             Ending::GivenUp | Ending::Committed => {}
         }
+        let last = history.last_try(query)?;
         if self.has_lost_rows(last, closed.window) {
             return Some(Reason::Owed);
         }
@@ -349,7 +355,11 @@ impl Outlook<'_> {
     }
 
     fn has_lost_rows(&self, job: &Job, window: Window) -> bool {
-        self.changes(job, window).any(|(now, pinned_rows)| now.rows.is_some_and(|it| it < pinned_rows))
+        // A roll-up over results has nothing new to read until their own schedule has run again.
+        let is_withdrawn = self.state.has_withdrawn_input(job);
+        self.changes(job, window).any(|(now, pinned_rows)| {
+            (is_withdrawn && now.at > job.pin.position) || now.rows.is_some_and(|it| it < pinned_rows)
+        })
     }
 
     fn has_rested(&self, job: &Job) -> bool {

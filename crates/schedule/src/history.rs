@@ -71,13 +71,27 @@ impl<'a> History<'a> {
         }
     }
 
+    /// The last job that tried the input with this query. A backfill that was given up says nothing of what the
+    /// window's own query would make of it.
+    pub fn last_try(&self, query: &Query) -> Option<&Job> {
+        let has_ended = |job: &&Job| matches!(self.ending(job), Ending::Committed | Ending::GivenUp);
+        let mut ended = self.jobs.iter().map(|job| &**job).filter(has_ended);
+        let since_backfill = ended.clone().take_while(|job| self.backfilled_at.is_some_and(|at| job.pin.position > at));
+        let backfill = since_backfill.last().map(|job| job.pin.position);
+        ended.find(|job| {
+            let is_own =
+                job.sql == query.sql && job.pin.versions == query.lookups && Some(job.pin.position) != backfill;
+            job.output().is_some() || is_own || self.last_committed().is_none()
+        })
+    }
+
     /// Whether a backfill has yet to get its first job.
     pub fn is_backfill_due(&self) -> bool {
         self.backfilled_at.is_some_and(|at| self.jobs.first().is_none_or(|last| last.pin.position < at))
     }
 
     /// A backfill is over once a job of it has committed or been given up.
-    fn is_backfilling(&self) -> bool {
+    pub fn is_backfilling(&self) -> bool {
         self.backfilled_at.is_some_and(|at| {
             let mut since = self.jobs.iter().take_while(|job| job.pin.position > at);
             !since.any(|job| matches!(self.ending(job), Ending::Committed | Ending::GivenUp))
@@ -86,7 +100,7 @@ impl<'a> History<'a> {
 
     /// That of the first job that committed, or of the last backfill that did. Until then, the schedule's own.
     ///
-    /// 0.3.0 let lookup versions expire under a window. If no result's versions are left, it takes a backfill to run.
+    /// If no result's tables and lookup versions are left, it takes a backfill to run.
     pub fn query(&self) -> Option<Query<'_>> {
         let (schedule, mut committed) = (&self.of.schedule, self.jobs.iter().filter(|job| job.output().is_some()));
         if self.last_committed().is_none() || self.is_backfilling() {
@@ -94,8 +108,7 @@ impl<'a> History<'a> {
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
-        let can_run =
-            |job: &&Cow<Job>| job.pin.versions.iter().all(|(name, &it)| self.state.has_lookup_version(name, it));
+        let can_run = |job: &&Cow<Job>| self.state.can_run_again(job);
         let job =
             if self.backfilled_at.is_some() { committed.next().filter(can_run) } else { committed.rfind(can_run) }?;
         let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());

@@ -1,7 +1,7 @@
 //! Decides when a file is whole, and may be taken. Taking one too soon costs no answer, since no receipt names it.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ const QUIET: Duration = Duration::from_secs(1);
 /// The same, where the system will not say whether the file is open. Longer than a collector takes over a file.
 const BLIND_QUIET: Duration = Duration::from_secs(90);
 /// A file that an earlier receipt named waits to be quiet, like any other.
-const RECEIPTS_KEPT_MAX: usize = 16;
+const NAMES_KEPT_MAX: usize = 2 * RECEIPT_FILES_MAX;
 
 pub(crate) enum Verdict {
     Whole,
@@ -31,8 +31,10 @@ pub(crate) enum Verdict {
 #[derive(Default)]
 pub(crate) struct Readiness {
     seen: BTreeMap<PathBuf, Sighting>,
-    /// The latest, oldest first.
-    receipts: VecDeque<Receipt>,
+    /// What the latest receipts name.
+    named: BTreeSet<(OsString, Digest)>,
+    /// The same, oldest first.
+    order: VecDeque<(OsString, Digest)>,
 }
 
 struct Sighting {
@@ -54,12 +56,11 @@ impl Readiness {
     }
 
     pub fn note(&mut self, receipt: Receipt) {
-        self.receipts.push_back(receipt);
-        while self.receipts.len() > RECEIPTS_KEPT_MAX
-            || self.receipts.iter().map(|it| it.0.len()).sum::<usize>() > RECEIPT_FILES_MAX
-        {
-            self.receipts.pop_front();
-        }
+        let lines = receipt.0.into_iter().map(|(sha256, name)| (OsString::from(name), sha256));
+        self.order.extend(lines.filter(|line| self.named.insert(line.clone())));
+        self.order
+            .drain(..self.order.len().saturating_sub(NAMES_KEPT_MAX))
+            .for_each(|line| _ = self.named.remove(&line));
         self.seen.values_mut().for_each(|sighting| sighting.was_hashed = false);
     }
 
@@ -76,10 +77,25 @@ impl Readiness {
         if entry.is_claimed || now - sighting.since >= quiet || disk.was_renamed_in(&path) {
             return Verdict::Whole;
         }
-        let named = self.receipts.iter().flat_map(|it| &it.0).filter(|(_, name)| OsStr::new(name) == entry.name);
-        match Vec::from_iter(named.map(|&(sha256, _)| sha256)) {
+        let named =
+            self.named.range((entry.name.clone(), Digest([0; 16]))..).take_while(|(name, _)| *name == entry.name);
+        match Vec::from_iter(named.map(|&(_, sha256)| sha256)) {
             digests if digests.is_empty() || std::mem::replace(&mut sighting.was_hashed, true) => Verdict::Wait,
             digests => Verdict::WholeIfNamed(digests),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_names_of_a_long_backlog_of_receipts_are_all_kept() {
+        let mut readiness = Readiness::default();
+        let line = |number: usize| (Digest::of(&number.to_le_bytes()), format!("{number}.csv"));
+        (0..=NAMES_KEPT_MAX).for_each(|number| readiness.note(Receipt(vec![line(number)])));
+        let is_kept = |(sha256, name): (Digest, String)| readiness.named.contains(&(name.into(), sha256));
+        assert_eq!([0, 1, NAMES_KEPT_MAX].map(line).map(is_kept), [false, true, true]);
     }
 }

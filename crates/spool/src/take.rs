@@ -222,7 +222,7 @@ impl Taker {
             let mut parts = Vec::from_iter(std::iter::from_fn(|| files.pop_last()).take(PARTS_PER_ENTRY_MAX));
             parts.reverse();
             is_last = files.is_empty() && unlisted.is_empty();
-            let mut delivery = Delivery {
+            let delivery = Delivery {
                 source: self.source(),
                 sha256,
                 blake3,
@@ -236,7 +236,7 @@ impl Taker {
             };
             let list = async {
                 if notes.has_optional_column {
-                    self.ingester.reread(&self.table.name, &mut delivery).await?;
+                    self.ingester.reread(&self.table.name, &delivery).await?;
                 }
                 self.ingester.list(&self.table.name, delivery).await
             };
@@ -311,7 +311,7 @@ impl Taker {
             .map(drop)
     }
 
-    fn source(&self) -> Source {
+    pub fn source(&self) -> Source {
         Source::new(self.ingester.link.id(), &self.entry.folder.source)
     }
 }

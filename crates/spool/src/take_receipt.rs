@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::Read;
 
-use xorcast_catalog::Label;
+use xorcast_catalog::{Intake, Label};
 use xorcast_ingest::{Error, RECEIPT_BYTES_MAX, Receipt, Result, check_start, plausible_windows};
 use xorcast_model::Window;
 
@@ -49,7 +49,9 @@ impl Taker {
         self.check_unchanged()?;
         match read {
             Ok((window, receipt)) => {
-                self.ingester.send_receipt(&self.table, &self.entry.folder.source, window, receipt).await?;
+                let (source, window_s, seen) = (self.source(), self.table.window_s, self.position);
+                let receipt = Intake::SpooledReceipt { source, window, window_s, files: receipt.0, seen };
+                self.ingester.take_in(&self.table.name, receipt).await?;
                 self.remove()
             }
             Err(error) => {

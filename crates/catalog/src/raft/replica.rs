@@ -58,6 +58,7 @@ impl Replica {
             | Command::Mark { .. }
             | Command::ReplaceObject { .. }
             | Command::Age { .. }
+            | Command::AgeSparing { .. }
             | Command::Condemn { .. } => {
                 return self.state.apply(command);
             }

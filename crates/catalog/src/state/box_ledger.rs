@@ -7,14 +7,16 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, Window};
 
 use super::content::{Content, Progress, SourceIndex};
-use super::digest_map::DigestMap;
-use super::{Refusal, Rejection, Shortfall, Source};
+use super::digest_map::{DigestMap, bucket_of};
+use super::{Label, RECEIPT_FILES_MAX, Refusal, Rejection, Rules, Shortfall, Source, window_after};
 
 const SOURCES_PER_BOX_MAX: usize = 256;
 /// Forgetting one loses only its reason: a receipt still waits for the file.
 const REJECTIONS_MAX: usize = 1_000;
 /// Of those that no kept window accounts for. Forgetting one makes a receipt that names it wait until it comes again.
 const FILES_WITHOUT_ROWS_MAX: usize = 256;
+/// More stay, as many as one receipt can name, if they came this shortly before the newest.
+const FILES_WITHOUT_ROWS_SPAN_S: i64 = 86_400;
 const AWAITED_NAMES_MAX: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,7 +35,7 @@ pub(super) struct SourceRecord {
     /// Its own files, withdrawn or not. A push of a file that a spool accounts for does not make the box a second source.
     files: u64,
     /// An operator has given up its receipts for earlier windows.
-    excused_before: Window,
+    pub excused_before: Window,
     accounts: BTreeMap<Window, Account>,
 }
 
@@ -223,7 +225,7 @@ impl BoxLedger {
         if content.progress != Progress::Awaited {
             self.rejections.retain(|&(_, rejected, _)| rejected != sha256);
         }
-        for source in self.sources.iter_mut().filter(|_| content.named_through.is_some()) {
+        for source in self.sources.iter_mut().filter(|_| content.progress != Progress::Awaited) {
             let is_spool = source.is_spool();
             let settled = source
                 .accounts
@@ -266,7 +268,8 @@ impl BoxLedger {
         }
         let mut named = BTreeMap::<_, Vec<_>>::new();
         files.into_iter().unique().for_each(|(sha256, name)| named.entry(sha256).or_default().push(name));
-        for (sha256, mut names) in named {
+        for (sha256, mut names) in named.into_iter().sorted_by_key(|&(sha256, _)| bucket_of(sha256)) {
+            self.contents.open(Some(bucket_of(sha256)));
             names.truncate(if is_spool { 1 } else { names.len() });
             self.update(sha256, index, |content| content.name(window, names.len()));
             let is_awaited = self.content(sha256).is_some_and(|content| !content.settles(window, is_spool));
@@ -274,6 +277,22 @@ impl BoxLedger {
             if is_awaited && !account.struck_off.contains(&sha256) {
                 account.awaited.insert(sha256, names);
             }
+        }
+        self.contents.open(None);
+    }
+
+    /// The window waits until the spool has listed all of the file.
+    pub fn await_rest(&mut self, source: SourceIndex, window: Window, sha256: Digest, name: &str) {
+        let account = self.sources[usize::from(source)].accounts.entry(window).or_default();
+        account.awaited.insert(sha256, vec![Label::bare(name)]);
+    }
+
+    /// A file that the spool once took is refused now. Its windows wait for an operator, since a mended copy may follow.
+    pub fn await_anew(&mut self, sha256: Digest, name: &str) {
+        let is_listed = |it: &Content| it.progress == Progress::Acknowledged && it.is_split && !it.windows.is_empty();
+        if let Some(content) = self.content(sha256).filter(is_listed) {
+            self.update(sha256, content.source, |content| content.progress = Progress::Awaited);
+            content.windows.iter().for_each(|&window| self.await_rest(content.source, window, sha256, name));
         }
     }
 
@@ -361,26 +380,36 @@ impl BoxLedger {
         }
     }
 
-    /// Forgets the windows that are not `is_kept`, and the files that only they concern. A file without rows does not
+    /// Forgets the windows that are not `kept`, and the files that only they concern. A file without rows does not
     /// show which window's receipt will name it, so the newest of those stay.
-    pub fn retain_windows(&mut self, is_kept: impl Fn(Window) -> bool) {
+    pub fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) {
+        let is_kept = |window| kept.contains(&window);
         self.sources.iter_mut().for_each(|source| source.accounts.retain(|&window, _| is_kept(window)));
         self.rejections.retain(|(.., rejection)| rejection.windows.iter().any(|&window| is_kept(window)));
         let awaited = self.sources.iter().flat_map(|it| it.accounts.values().flat_map(|it| it.awaited.keys()));
         let awaited: BTreeSet<_> = awaited.collect();
         let mut without_rows = Vec::new();
         self.contents.retain(|sha256, content| {
-            content.retain_windows(&is_kept);
-            let stays =
-                !content.windows.is_empty() || content.named_through.is_some_and(&is_kept) || awaited.contains(sha256);
+            let is_remembered = rules >= Rules::Second && content.matters_to(kept);
+            content.retain_windows(is_kept, is_remembered);
+            let stays = is_remembered
+                || !content.windows.is_empty()
+                || content.named_through.is_some_and(is_kept)
+                || awaited.contains(sha256);
             without_rows
                 .extend((!stays && content.progress == Progress::Acknowledged).then(|| (*sha256, content.clone())));
             stays
         });
         without_rows.sort_by_key(|(_, content)| content.named_through);
-        for (sha256, content) in without_rows.into_iter().rev().take(FILES_WITHOUT_ROWS_MAX) {
+        let newest = without_rows.last().and_then(|(_, content)| content.named_through);
+        let recent = newest.map(|newest| window_after(newest, -FILES_WITHOUT_ROWS_SPAN_S));
+        let recent = without_rows.iter().filter(|(_, it)| rules >= Rules::Second && it.named_through >= recent).count();
+        let staying = without_rows.into_iter().rev().take(recent.clamp(FILES_WITHOUT_ROWS_MAX, RECEIPT_FILES_MAX));
+        for (sha256, content) in staying.sorted_by_key(|&(sha256, _)| bucket_of(sha256)) {
+            self.contents.open(Some(bucket_of(sha256)));
             self.contents.set(sha256, Some(content));
         }
+        self.contents.open(None);
     }
 
     /// Enters a listing of 0.3.0, under the only digest that it has.

@@ -207,6 +207,18 @@ pub enum Command {
         change: super::TableChange,
         by: Stamp,
     },
+    /// As `Age` with a retention, but these windows stay.
+    AgeSparing {
+        agreed_unix_ms: i64,
+        default_retention_s: u64,
+        spared: super::Spared,
+    },
+    /// The same files, stored anew, take the place of a version that is lost.
+    RestoreLookup {
+        table: String,
+        version: super::Position,
+        files: Vec<File>,
+    },
 }
 
 impl Command {

@@ -1,5 +1,7 @@
 //! What a box's ledger knows of one file, and when that is all that a receipt asks for.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, Window};
 
@@ -69,10 +71,12 @@ impl Content {
 
     /// The window of each listing that no receipt accounts for.
     pub fn unnamed(&self) -> impl Iterator<Item = Window> {
-        let is_unnamed = |&(index, &window): &(usize, &Window)| {
-            Some(window) > self.excused_through && count(&self.windows[..index], window) >= self.named_in(window)
-        };
-        self.windows.iter().enumerate().filter(is_unnamed).map(|(_, &window)| window)
+        let mut earlier = BTreeMap::<Window, usize>::new();
+        self.windows.iter().copied().filter(|&window| Some(window) > self.excused_through).filter(move |&window| {
+            let listings = earlier.entry(window).or_default();
+            *listings += 1;
+            *listings > self.named_in(window)
+        })
     }
 
     /// Whether a receipt for this window that names it has nothing more to wait for. A push puts all of a file into one
@@ -92,11 +96,25 @@ impl Content {
         *self = Self { named_through, named_twins: std::mem::take(&mut self.named_twins), ..listed };
     }
 
-    /// With its last listing gone, it is as if it had not come.
-    pub fn retain_windows(&mut self, is_kept: impl Fn(Window) -> bool) {
+    /// Whether it must be known even without a listing. A withdrawn file always must, or it could come back. A spooled
+    /// one must while a further receipt for one of the `kept` windows may name it.
+    pub fn matters_to(&self, kept: &BTreeSet<Window>) -> bool {
+        let named = self.windows.iter().chain(&self.expired).min().copied().zip(self.named_through);
+        match self.progress {
+            Progress::Awaited => false,
+            Progress::Withdrawn => true,
+            Progress::Acknowledged => {
+                self.is_split
+                    && named.is_some_and(|(first, last)| kept.range(first..).next().is_some_and(|it| *it <= last))
+            }
+        }
+    }
+
+    /// With its last listing gone it is as if it had not come, unless it `is_remembered`.
+    pub fn retain_windows(&mut self, is_kept: impl Fn(Window) -> bool, is_remembered: bool) {
         self.expired.extend(self.windows.extract_if(.., |window| !is_kept(*window)));
         self.named_twins.retain(|&window| is_kept(window));
-        if self.windows.is_empty() && !self.expired.is_empty() {
+        if self.windows.is_empty() && !self.expired.is_empty() && !is_remembered {
             (self.progress, self.is_split, self.expired) = (Progress::Awaited, false, Vec::new());
         }
     }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, Window};
 
 use super::content::{Content, Progress};
-use super::{Applied, File, Position, Refusal, Source, State, Verdict, check_name};
+use super::withdrawn_input::Holding;
+use super::{Applied, File, Position, Refusal, Rules, Source, State, Verdict, check_name};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
@@ -53,12 +54,22 @@ impl State {
         let known = ledger.content(sha256);
         let (was_split, mut windows) =
             known.as_ref().map_or_else(Default::default, |it| (it.is_split, it.windows.clone()));
-        let mut earlier = known.as_ref().map(|it| self.listings(table, node, it)).unwrap_or_default();
+        // A long history takes many entries, and each must cost no more than its own windows.
+        let mut concerned = BTreeSet::from_iter(windows.iter().copied());
+        if was_split && !is_pushed {
+            concerned = delivery.parts.iter().map(|&(window, _)| window).filter(|it| concerned.contains(it)).collect();
+        }
+        let mut earlier = known.as_ref().map(|it| self.listings(table, node, it, &concerned)).unwrap_or_default();
         let expired = known.as_ref().map(|it| it.expired.clone()).unwrap_or_default();
         let was_whole = was_split && known.is_some_and(|it| it.progress == Progress::Acknowledged);
         let shape = |listings: &[(Window, File)]| Vec::from_iter(listings.iter().map(|(at, file)| (*at, file.rows)));
         if !is_pushed && !was_split && shape(&earlier) != shape(&delivery.parts) {
-            earlier.drain(..).for_each(|(window, file)| self.retire(table, window, node, &file.name));
+            let is_cut_short = !is_complete && self.follows(Rules::Second);
+            self.take_back(table, &earlier, &[])?;
+            let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
+            for (window, file) in earlier.drain(..).filter(|_| is_cut_short) {
+                ledger.await_rest(index, window, sha256, &file.name);
+            }
             windows.clear();
         }
         // A push cannot add to a file that a spool has begun to list, since it does not split its rows.
@@ -106,7 +117,8 @@ impl State {
                 content.named_through = content.named_through.max(Some(arrived_in));
             }
             content.set_blake3(blake3);
-            content.expired.retain(|window| !windows.contains(window));
+            let listed = BTreeSet::from_iter(&windows);
+            content.expired.retain(|window| !listed.contains(window));
             (content.windows, content.is_split) = (windows, was_split || !is_pushed);
             if !is_settled {
                 content.progress = if is_complete { Progress::Acknowledged } else { Progress::Awaited };
@@ -156,13 +168,14 @@ impl State {
     }
 
     /// A box's listings of this content, in order of window.
-    fn listings(&self, table: &str, node: NodeId, content: &Content) -> Vec<(Window, File)> {
-        let mut listings = Vec::new();
-        for window in BTreeSet::from_iter(&content.windows) {
-            let files = self.tables[table].of_box(*window, node);
-            listings.extend(files.into_iter().filter(|file| content.is_listed_as(file)).map(|file| (*window, file)));
-        }
-        listings
+    fn listings(
+        &self,
+        table: &str,
+        node: NodeId,
+        content: &Content,
+        windows: &BTreeSet<Window>,
+    ) -> Vec<(Window, File)> {
+        self.tables[table].of_box_in(windows, node, |file| content.is_listed_as(file))
     }
 
     /// A spooled file goes from all its windows. A pushed one may have twins, which stay.
@@ -175,10 +188,10 @@ impl State {
         name: &str,
     ) -> Result<(), Refusal> {
         let content = self.windowed_mut(table)?.ledger.of_mut(node).content(sha256).expect("it is listed");
-        let listings = self.listings(table, node, &content).into_iter();
+        let listings = self.listings(table, node, &content, &content.windows.iter().copied().collect()).into_iter();
         let (gone, kept): (Vec<_>, Vec<_>) =
             listings.partition(|(at, file)| content.is_split || (*at == window && file.name == name));
-        gone.iter().for_each(|(window, file)| self.retire(table, *window, node, &file.name));
+        self.take_back(table, &gone, if content.is_split { &content.expired } else { &[] })?;
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         gone.iter().for_each(|&(window, _)| ledger.strike_off(window, sha256));
         ledger.update(sha256, content.source, |content| {
@@ -194,10 +207,17 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn retire(&mut self, table: &str, window: Window, node: NodeId, name: &str) {
-        let data = self.tables.get_mut(table).expect("it has the listing");
-        data.last_removal = self.position;
-        data.last_withdrawals.insert(window, self.position);
-        data.window_with(window, node, name, self.position).withdraw(node, name, self.position);
+    /// Retires the listings of one file, and marks the jobs that hold them or its rows of the `expired` windows.
+    fn take_back(&mut self, table: &str, listings: &[(Window, File)], expired: &[Window]) -> Result<(), Refusal> {
+        let Some((_, file)) = listings.first() else { return Ok(()) };
+        let (now, data) = (self.position, self.windowed_mut(table)?);
+        data.retire(listings, now);
+        let is_same = |other: &File| (other.node, other.content) == (file.node, file.content);
+        let mut holdings = data.former_holdings(listings.iter().map(|&(window, _)| window), is_same);
+        let added_at = holdings.values().flatten().map(|holding| holding.pins.start).min().unwrap_or(now);
+        holdings
+            .extend(expired.iter().map(|&it| (it, vec![Holding { pins: added_at..now, segment: Some(file.segment) }])));
+        self.mark_holders(table, &holdings);
+        Ok(())
     }
 }

@@ -1,7 +1,6 @@
 //! A map from digests that takes little more memory than its encoding. A day of a large grid has 576,000 entries.
 
 use std::collections::BTreeMap;
-use std::marker::PhantomData;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -13,25 +12,49 @@ const BUCKETS: u8 = 64;
 
 /// Each bucket is kept encoded, and decoded for every use.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct DigestMap<V>(BTreeMap<u8, Bytes>, PhantomData<V>);
+pub(super) struct DigestMap<V>(
+    BTreeMap<u8, Bytes>,
+    #[serde(skip, default = "Option::default")] Option<(u8, BTreeMap<Digest, V>)>,
+);
 
 impl<V> Default for DigestMap<V> {
     fn default() -> Self {
-        Self(BTreeMap::new(), PhantomData)
+        Self(BTreeMap::new(), None)
     }
 }
 
-impl<V: Serialize + DeserializeOwned> DigestMap<V> {
+pub(super) fn bucket_of(key: Digest) -> u8 {
+    key.0[0] % BUCKETS
+}
+
+impl<V: Clone + Serialize + DeserializeOwned> DigestMap<V> {
     pub fn get(&self, key: Digest) -> Option<V> {
-        self.read(key.0[0] % BUCKETS).remove(&key)
+        match &self.1 {
+            Some((open, entries)) if *open == bucket_of(key) => entries.get(&key).cloned(),
+            _ => self.read(bucket_of(key)).remove(&key),
+        }
     }
 
     /// Inserts, or with `None` removes.
     pub fn set(&mut self, key: Digest, value: Option<V>) {
-        self.change(key.0[0] % BUCKETS, |entries| match value {
+        let set = |entries: &mut BTreeMap<Digest, V>| match value {
             Some(value) => _ = entries.insert(key, value),
             None => _ = entries.remove(&key),
-        });
+        };
+        match &mut self.1 {
+            Some((open, entries)) if *open == bucket_of(key) => set(entries),
+            _ => self.change(bucket_of(key), set),
+        }
+    }
+
+    /// Keeps one bucket decoded, for many uses of `get` and `set`. All else needs it closed again, with `None`.
+    pub fn open(&mut self, bucket: Option<u8>) {
+        if self.1.as_ref().map(|(open, _)| *open) != bucket {
+            if let Some((open, entries)) = self.1.take() {
+                self.write(open, &entries);
+            }
+            self.1 = bucket.map(|bucket| (bucket, self.read(bucket)));
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Digest, V)> {
@@ -49,10 +72,14 @@ impl<V: Serialize + DeserializeOwned> DigestMap<V> {
     fn change(&mut self, bucket: u8, change: impl FnOnce(&mut BTreeMap<Digest, V>)) {
         let mut entries = self.read(bucket);
         change(&mut entries);
+        self.write(bucket, &entries);
+    }
+
+    fn write(&mut self, bucket: u8, entries: &BTreeMap<Digest, V>) {
         match entries.is_empty() {
             true => self.0.remove(&bucket),
             // A copy, so that no spare capacity is kept.
-            false => self.0.insert(bucket, Bytes::copy_from_slice(&wire::encode(&entries))),
+            false => self.0.insert(bucket, Bytes::copy_from_slice(&wire::encode(entries))),
         };
     }
 }

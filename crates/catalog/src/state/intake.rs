@@ -6,12 +6,15 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
-use super::{Applied, Delivery, Label, Refusal, Rejection, Source, Stamp, State, Verdict, changed, check_name};
+use super::{
+    Applied, Delivery, Label, Position, Refusal, Rejection, Rules, Source, Stamp, State, Verdict, changed, check_name,
+};
 
 pub const RECEIPT_FILES_MAX: usize = 10_000;
 const REASON_CHARS_MAX: usize = 500;
 /// Fewer might be a file's name.
 const DIGEST_DIGITS_MIN: usize = 8;
+const NO_FILE: &str = "has no file";
 
 /// A stored format: add variants at the end, and never reorder fields. Every digest is the first half of a SHA-256.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +73,24 @@ pub enum Intake {
     },
     /// These parts take the place of the same file's listings from before the table last gained a column.
     Reread(Delivery),
+    /// A `Receipt` from a spool. It is refused if the table was made after `seen`, since the log may then not know the
+    /// spool's other sources.
+    SpooledReceipt {
+        source: Source,
+        window: Window,
+        window_s: u32,
+        files: Vec<(Digest, String)>,
+        seen: Position,
+    },
+    /// The source owes receipts from now on, whether or not its box has seen its folder.
+    StartFeeding {
+        source: Source,
+        by: Stamp,
+    },
+    /// The length of the table's windows, by its definition.
+    Calendar {
+        window_s: u32,
+    },
 }
 
 impl Intake {
@@ -99,6 +120,7 @@ impl Intake {
             Self::StopFeeding { node, source, by } => {
                 (by, format!("stopped {} feeding table {table:?}", whom(node, source)))
             }
+            Self::StartFeeding { source, by } => (by, format!("had {source} start feeding table {table:?}")),
             _ => return None,
         };
         Some((by.clone(), what))
@@ -108,13 +130,33 @@ impl Intake {
     pub(crate) fn is_idempotent(&self) -> bool {
         matches!(
             self,
-            Self::Deliver(_) | Self::Reread(_) | Self::Receipt { .. } | Self::Reject { .. } | Self::RollCall { .. }
+            Self::Deliver(_)
+                | Self::Reread(_)
+                | Self::Receipt { .. }
+                | Self::SpooledReceipt { .. }
+                | Self::Reject { .. }
+                | Self::RollCall { .. }
         )
     }
 }
 
 impl State {
     pub(super) fn take_in(&mut self, table: &str, intake: Intake) -> Verdict {
+        let is_repeatable = matches!(intake, Intake::Withdraw { .. } | Intake::StopFeeding { .. });
+        let deed = intake.describe(table).filter(|_| is_repeatable && self.follows(Rules::Second));
+        let verdict = self.change_intake(table, intake);
+        let created_at = self.tables.get(table).map_or(Position::MAX, |data| data.table.created_at);
+        let was_done = |what: &str| self.audit.iter().any(|it| it.position > created_at && it.what == what);
+        match (verdict, deed) {
+            // A request that took effect may come again, and then finds nothing to take out.
+            (Err(Refusal::NotFeeding { .. }), Some((_, what))) if was_done(&what) => changed(false),
+            (Err(Refusal::Invalid(why)), Some((_, what))) if why.contains(NO_FILE) && was_done(&what) => changed(false),
+            (verdict, _) => verdict,
+        }
+    }
+
+    fn change_intake(&mut self, table: &str, intake: Intake) -> Verdict {
+        let follows_second = self.follows(Rules::Second);
         let data = self.windowed_mut(table)?;
         let not_feeding = |node| Refusal::NotFeeding { table: table.to_owned(), node };
         // A box that is only presumed to feed stands for all its folders, which a word about one must not give up.
@@ -147,30 +189,46 @@ impl State {
                 data.check_sources(source.node, [&source.name])?;
                 rejection.reason = rejection.reason.chars().take(REASON_CHARS_MAX).collect();
                 rejection.windows.iter().for_each(|&window| _ = data.windows.entry(window).or_default());
+                if follows_second {
+                    data.ledger.of_mut(source.node).await_anew(sha256, &rejection.name);
+                }
                 data.ledger.of_mut(source.node).reject(&source.name, sha256, rejection);
             }
-            Intake::Receipt { source, window, window_s, files } => {
+            Intake::SpooledReceipt { seen, .. } if seen < data.table.created_at => return Err(Refusal::Swept),
+            Intake::Receipt { source, window, window_s, files }
+            | Intake::SpooledReceipt { source, window, window_s, files, .. } => {
                 data.check_sources(source.node, [&source.name])?;
                 data.touch(window, window_s, true);
                 data.ledger.of_mut(source.node).add_receipt(&source.name, window, files);
             }
             Intake::Withdraw { node, window, file, .. } => return self.withdraw(table, node, window, &file),
             Intake::Dismiss { window, .. } => {
-                let mut did_change = data.windows.contains_key(&window) && data.tombstones.lift(window);
-                for ledger in data.ledger.all_mut() {
+                let mut did_change = follows_second && self.withdraw_mended(table, window)?;
+                did_change |= self.accept_refill(table, window);
+                for ledger in self.windowed_mut(table)?.ledger.all_mut() {
                     for sha256 in Vec::from_iter(ledger.rejections_in(window).map(|(sha256, _)| sha256)) {
                         ledger.strike_off(window, sha256);
                         did_change = true;
                     }
                 }
-                did_change |= data.windows.contains_key(&window) && self.accept_lost_input(table, window);
                 return changed(did_change);
             }
             Intake::DeclareLost { node, source, window, before, .. } => {
                 if !data.ledger.of_mut(node).give_up(source.as_deref(), window, before) {
                     return Err(not_feeding(node));
                 }
+                // The window gets a record, as by a receipt, even if nothing else ever came for it.
+                let is_on_calendar = |it: &Window| data.window_s > 0 && it.start_unix_s % i64::from(data.window_s) == 0;
+                let is_unrecorded = |it: &Window| !data.windows.contains_key(it) && !data.tombstones.has_had(*it);
+                if let Some(window) = window.filter(|it| follows_second && is_on_calendar(it) && is_unrecorded(it)) {
+                    data.touch(window, data.window_s, true);
+                }
             }
+            Intake::StartFeeding { source, .. } => {
+                data.check_sources(source.node, [&source.name])?;
+                data.ledger.of_mut(source.node).hear_from(&source.name);
+            }
+            Intake::Calendar { window_s } => data.window_s = window_s,
             Intake::StopFeeding { node, source, .. } => {
                 let did_feed = data.ledger.of_mut(node).stop(source.as_deref());
                 return if did_feed || source.is_none() { changed(did_feed) } else { Err(not_feeding(node)) };
@@ -206,7 +264,7 @@ impl State {
         let digests: BTreeSet<_> = meant.iter().map(|(sha256, _)| *sha256).collect();
         if digests.len() != 1 {
             let why = match Vec::from_iter(digests.iter().map(Digest::to_string)) {
-                none if none.is_empty() => "has no file".to_owned(),
+                none if none.is_empty() => NO_FILE.to_owned(),
                 several => format!("has several files, so give one of the digests {} for", several.join(", ")),
             };
             return Err(Refusal::Invalid(format!("in window {window}, {node} {why} {file:?}")));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{OutputFormat, Query, QueryTable};
 use xorcast_model::{JobError, JobStats, Object, Output, SegmentId, Shuffle, Window};
 
-use super::{File, Gaps, PinnedResult, PinnedResults, Position, Stamp, Totals};
+use super::{File, Gaps, PinnedResult, PinnedResults, Position, SincePin, Stamp, Totals, window_after};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submission {
@@ -58,8 +58,8 @@ pub struct Job {
     pub attempt: u32,
     pub options: JobOptions,
     pub state: JobState,
-    /// Acknowledged for its windows since the pin, when the job was read.
-    pub later_rows: u64,
+    /// As of when the job was read.
+    pub since_pin: SincePin,
 }
 
 /// ```text
@@ -117,6 +117,11 @@ pub struct Pin {
 }
 
 impl Pin {
+    /// Its tables that are neither lookup tables nor results.
+    pub(super) fn readings(&self) -> impl Iterator<Item = (&String, &Totals)> {
+        self.tables.iter().filter(|(name, _)| !self.versions.contains_key(*name) && !self.results.contains_key(*name))
+    }
+
     /// Lookup tables aside.
     pub fn window_rows(&self) -> u64 {
         let windowed = self.tables.iter().filter(|(table, _)| !self.versions.contains_key(*table));
@@ -129,19 +134,23 @@ impl Job {
         !self.pin.gaps.is_empty()
     }
 
-    /// Acknowledged for its windows since the pin, when the job was read.
-    pub fn later_rows(&self) -> u64 {
-        self.later_rows
-    }
-
-    /// Whether, when the job was read, its input was known to be wrong.
-    pub fn has_withdrawn_input(&self) -> bool {
-        false
+    /// From the first window that it reads to the last.
+    pub fn span(&self) -> Range<Window> {
+        let named = self.windows.first().zip(self.windows.last()).map(|(&first, &last)| first..window_after(last, 1));
+        self.pin.range.clone().or(named).unwrap_or(Window::EARLIEST..Window::EARLIEST)
     }
 
     pub fn reads(&self, window: Window) -> bool {
         self.windows.contains(&window)
             || super::queries::readings_range(&self.id, &self.pin.range).is_some_and(|range| range.contains(&window))
+    }
+
+    /// Roughly, while it is not packed. The log's limits go by this, so it is a rule.
+    pub fn bytes_in_memory(&self) -> usize {
+        let (gaps, results) = (&self.pin.gaps, self.pin.results.values().map(|it| it.jobs.len()).sum::<usize>());
+        let of_results = gaps.results.values().map(|it| it.missing.len() + it.provisional.len()).sum::<usize>();
+        let named = gaps.shortfalls.iter().map(|it| it.sources.len()).sum::<usize>() + gaps.refused_files.len();
+        2_048 + self.sql.len() + 16 * (self.windows.len() + gaps.expired.len() + results + of_results) + 128 * named
     }
 
     pub fn is_running(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -77,6 +78,21 @@ impl JobBook {
         self.pages.range(..position).rev().map(|(_, page)| self.read(page))
     }
 
+    /// Oldest first.
+    pub fn since(&self, position: Position) -> impl Iterator<Item = Cow<'_, Job>> {
+        self.pages.range(position..).map(|(_, page)| self.read(page))
+    }
+
+    pub fn at(&self, position: Position) -> Cow<'_, Job> {
+        self.read(&self.pages[&position])
+    }
+
+    /// The window and the position of each of a schedule's jobs, oldest first. No job is unpacked for this.
+    pub fn slots(&self, name: &str, windows: Range<Window>) -> impl Iterator<Item = (Window, Position)> {
+        let keys = self.scheduled.get(name).filter(|_| !windows.is_empty());
+        keys.into_iter().flat_map(move |keys| keys.range((windows.start, 0)..(windows.end, 0)).copied())
+    }
+
     /// By window and then by submission, newest first.
     pub fn of_schedule(&self, name: &str, through: Window) -> impl Iterator<Item = Cow<'_, Job>> {
         let keys = self.scheduled.get(name).into_iter().flat_map(move |keys| keys.range(..=(through, Position::MAX)));
@@ -93,7 +109,7 @@ impl JobBook {
     }
 
     pub fn put(&mut self, job: Job) {
-        let job = Job { later_rows: 0, ..job };
+        let job = Job { since_pin: Default::default(), ..job };
         let position = job.pin.position;
         self.list_among_revisions(&job);
         self.positions.insert(job.id.as_str().into(), position);

@@ -6,15 +6,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use xorcast_model::Window;
 use xorcast_model::engine::{Query, QueryTable};
 
-use super::files::WindowFiles;
 use super::queries::readings_range;
 use super::tables::TableData;
 use super::{
     Applied, File, Gaps, Job, JobFilter, JobState, PAGE_ITEMS_MAX, Pin, PinnedInput, Position, RANGE_WINDOWS_MAX,
-    Refusal, Running, Schedule, State, Submission, Totals, Verdict, check_name, results_definition,
+    Refusal, Rules, Running, Schedule, State, Submission, Totals, Verdict, check_name, results_definition,
 };
 
 const RUNNING_JOBS_MAX: usize = 10_000;
+/// Of every voter's memory.
+const RUNNING_BYTES_MAX: usize = 32 << 20;
 
 impl State {
     pub fn job(&self, id: &str) -> Option<Job> {
@@ -23,37 +24,7 @@ impl State {
 
     pub(super) fn read_job(&self, position: Position) -> Job {
         let job = self.jobs.with_stats(position);
-        let listed =
-            job.pin.tables.keys().fold(0u64, |rows, name| rows.saturating_add(self.rows_since_pin(&job, name)));
-        // Once the window has expired, only its later jobs show what came.
-        let revisions = job.schedule.iter().zip(job.windows.last()).flat_map(|(name, &it)| self.revisions(name, it));
-        let later = revisions.take_while(|other| other.pin.position > position).filter(|other| other.sql == job.sql);
-        let pinned = later.map(|other| other.pin.window_rows()).max().unwrap_or(0);
-        Job { later_rows: listed.max(pinned.saturating_sub(job.pin.window_rows())), ..job }
-    }
-
-    fn rows_since_pin(&self, job: &Job, table: &str) -> u64 {
-        let Some(data) = self.tables.get(table) else { return 0 };
-        let (windows, pin) =
-            (self.windows_read(table, &job.windows, readings_range(&job.id, &job.pin.range)), &job.pin);
-        let has_lost_none = |window: &Window| {
-            !data.tombstones.has_had(*window) && data.last_withdrawals.get(window).is_none_or(|&at| at < pin.position)
-        };
-        // Then the totals tell, which saves unpacking a day of late files for every job of a listing.
-        if data.table.created_at < pin.position && pin.gaps.left_out.is_empty() && windows.iter().all(has_lost_none) {
-            let rows = windows.iter().filter_map(|window| data.windows.get(window)).map(|files| files.totals.rows);
-            return rows.fold(0, u64::saturating_add).saturating_sub(pin.tables[table].rows);
-        }
-        windows.into_iter().fold(0, |rows, window| rows.saturating_add(data.rows_since(window, pin.position)))
-    }
-
-    /// The windows of its tables that a job reads, as they are now.
-    pub(super) fn files_read<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a WindowFiles> {
-        let tables = job.pin.tables.keys().filter_map(|name| self.tables.get_key_value(name));
-        tables.flat_map(|(name, data)| {
-            let windows = self.windows_read(name, &job.windows, readings_range(&job.id, &job.pin.range));
-            windows.into_iter().filter_map(|window| data.windows.get(&window))
-        })
+        Job { since_pin: self.since_pin(&job), ..job }
     }
 
     pub fn is_running(&self, id: &str) -> bool {
@@ -86,7 +57,7 @@ impl State {
             if let Some(pinned) = job.pin.results.get(name) {
                 let definition = results_definition(name, &pinned.columns);
                 tables.push(QueryTable { name: name.clone(), definition, bytes: totals.bytes });
-                results.insert(name.clone(), self.pinned_results(id, pinned)?);
+                results.insert(name.clone(), self.pinned_results(&job, name, pinned)?);
                 continue;
             }
             let windows = self.windows_read(name, &job.windows, readings_range(&job.id, &job.pin.range));
@@ -99,7 +70,12 @@ impl State {
                 }
             });
             // Files from before the pin can go, but none can come, so equal totals mean the same files.
-            if Totals::of(&pinned) != *totals || version.is_some_and(|it| !data.versions.contains_key(it)) {
+            let mut now = Totals::of(&pinned);
+            if self.follows(Rules::Second) {
+                // A lost file that is stored again may take other bytes.
+                now.bytes = totals.bytes;
+            }
+            if now != *totals || version.is_some_and(|it| !data.versions.contains_key(it)) {
                 return Err(expired());
             }
             let definition = data.definition_at(job.pin.position).to_owned();
@@ -172,18 +148,29 @@ impl State {
                 attempt: 1,
                 options: submission.options,
                 state: running,
-                later_rows: 0,
+                since_pin: Default::default(),
             },
         };
-        if self.jobs.running_count() >= RUNNING_JOBS_MAX {
-            return Err(Refusal::Invalid(format!("{RUNNING_JOBS_MAX} jobs are waiting already")));
-        }
+        self.check_room_for(&job)?;
         // A dashboard's queries would soon push all else out of the audit trail.
         if !super::is_query_id(&job.id) {
             self.record(submission.by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));
         }
+        self.inherit_marks(&job);
         self.jobs.put(job.clone());
         Ok(Applied::Job(Box::new(job)))
+    }
+
+    /// A schedule bounds its own jobs, and no number of others keeps them out.
+    fn check_room_for(&self, job: &Job) -> Result<(), Refusal> {
+        let refuse = |what: String| Err(Refusal::Invalid(format!("{what} are waiting already")));
+        let bytes = || self.running_jobs().map(Job::bytes_in_memory).sum::<usize>();
+        match (self.follows(Rules::Second), &job.schedule) {
+            (true, Some(_)) => Ok(()),
+            _ if self.jobs.running_count() >= RUNNING_JOBS_MAX => refuse(format!("{RUNNING_JOBS_MAX} jobs")),
+            (true, None) if bytes() >= RUNNING_BYTES_MAX => refuse(format!("{} MiB of jobs", RUNNING_BYTES_MAX >> 20)),
+            _ => Ok(()),
+        }
     }
 
     fn pin(&self, submission: &Submission, gaps: Gaps) -> Result<Pin, Refusal> {
@@ -235,7 +222,9 @@ impl State {
             let has_files = |window| windowed.iter().any(|it| it.windows.get(window).is_some_and(|w| w.changed_at > 0));
             // Every source has said that there was nothing to deliver.
             let is_vouched_empty = |&window: &Window| {
-                windowed.iter().any(|it| it.ledger.has_receipt(window))
+                let is_given_up =
+                    |it: &TableData| self.follows(Rules::Second) && Some(window) < it.ledger.given_up_before();
+                windowed.iter().any(|it| it.ledger.has_receipt(window) || is_given_up(it))
                     && self.gaps(tables, &[window].into()).is_empty()
             };
             if let Some(&empty) = windows.iter().find(|window| !has_files(window) && !is_vouched_empty(window)) {
@@ -260,6 +249,7 @@ impl State {
                     self.condemned.check(objects())?;
                     self.objects.list(objects());
                     self.note_result(&job);
+                    self.note_roll_up_versions(&job);
                 }
                 JobState::Cancelled(_) if super::is_query_id(id) => {}
                 JobState::Cancelled(cancelled) => self.record(cancelled.by.clone(), format!("cancelled job {id:?}")),

@@ -1,7 +1,7 @@
 //! The listings of late rows. A file may have a few rows for every window of a day, each an excerpt of one object. So the
 //! file and its object are kept once, and a window adds only its numbers, which take about two bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -96,6 +96,22 @@ impl LateFiles {
         blocks.flat_map(|block| block.unpack()).filter_map(move |file| self.listing(&file, window))
     }
 
+    /// The listings in many windows of those of a box's files that are meant. Each block is unpacked once.
+    pub fn listings_in(
+        &self,
+        windows: &BTreeSet<Window>,
+        node: NodeId,
+        is_meant: impl Fn(&File) -> bool,
+    ) -> Vec<(Window, Listed)> {
+        let overlaps = |block: &&Arc<Block>| windows.range(block.windows.0..).next().is_some_and(|&it| block.spans(it));
+        let files = self.by_box.get(&node).into_iter().flatten().filter(overlaps).flat_map(|block| block.unpack());
+        let of_file = |file: LateFile| {
+            let parts = file.parts.iter().filter(|part| windows.contains(&part.window) && self.counts(&file, part));
+            Vec::from_iter(parts.map(|part| (part.window, file.listing(part))))
+        };
+        files.filter(|file| is_meant(&file.listed.file)).flat_map(of_file).collect()
+    }
+
     pub fn get(&self, window: Window, node: NodeId, name: &str) -> Option<Listed> {
         let hash = hash_of(node, name);
         let blocks = self.by_box.get(&node)?.iter().filter(|it| it.spans(window) && it.name_hashes.contains(&hash));
@@ -120,14 +136,23 @@ impl LateFiles {
         })
     }
 
-    /// Takes out one listing, for a change that concerns it alone.
-    pub fn remove(&mut self, window: Window, node: NodeId, name: &str, now: Position) -> Option<Listed> {
+    /// Takes out a file's listings in some windows, for a change that concerns them alone.
+    pub fn remove(
+        &mut self,
+        windows: &BTreeSet<Window>,
+        node: NodeId,
+        name: &str,
+        now: Position,
+    ) -> Vec<(Window, Listed)> {
         self.settle();
-        let listed = self.get(window, node, name)?;
-        self.change(node, name, now, |file| {
-            file.parts.retain(|part| (part.window, file.listed.added_at) != (window, listed.added_at));
-        });
-        Some(listed)
+        let listings = self.listings_in(windows, node, |file| file.name == name);
+        let gone = BTreeSet::from_iter(listings.iter().map(|(window, listed)| (*window, listed.added_at)));
+        if !gone.is_empty() {
+            self.change(node, name, now, |file| {
+                file.parts.retain(|it| !gone.contains(&(it.window, file.listed.added_at)))
+            });
+        }
+        listings
     }
 
     /// Gives how many listings have moved, or `None` if no file of this name has either object.
@@ -160,8 +185,13 @@ impl LateFiles {
 
     /// Drops the blocks that no window needs any more, of those that are `kept`. Gives each of their objects, with the
     /// number of its listings.
-    pub fn expire<T>(&mut self, window: Window, kept: &BTreeMap<Window, T>, now: Position) -> Vec<(Object, usize)> {
-        self.expired_at.insert(window, now);
+    pub fn expire<T>(
+        &mut self,
+        windows: &BTreeSet<Window>,
+        kept: &BTreeMap<Window, T>,
+        now: Position,
+    ) -> Vec<(Object, usize)> {
+        self.expired_at.extend(windows.iter().map(|&window| (window, now)));
         let is_needed = |block: &Block| {
             let mut spanned = kept.range(block.windows.0..).take_while(|(window, _)| block.spans(**window));
             spanned.any(|(window, _)| self.expired_at.get(window).is_none_or(|&at| at < block.positions.1))

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
@@ -87,6 +88,10 @@ impl Ledger {
         Arc::make_mut(self.boxes.entry(node).or_default())
     }
 
+    pub fn boxes(&self) -> impl Iterator<Item = (NodeId, &BoxLedger)> {
+        self.boxes.iter().map(|(&node, ledger)| (node, &**ledger))
+    }
+
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut BoxLedger> {
         self.boxes.values_mut().map(Arc::make_mut)
     }
@@ -105,6 +110,11 @@ impl Ledger {
 
     pub fn first_receipt(&self) -> Option<Window> {
         self.boxes.values().flat_map(|it| it.sources()).filter_map(|source| Some(source.receipts?.0)).min()
+    }
+
+    /// An operator has stood in for every source's receipts of earlier windows.
+    pub fn given_up_before(&self) -> Option<Window> {
+        self.boxes.values().flat_map(|it| it.sources()).map(|source| source.excused_before).min()
     }
 
     pub fn has_receipt(&self, window: Window) -> bool {
@@ -144,18 +154,25 @@ impl State {
         self.tables.get(table).map_or(0, |data| data.window_s)
     }
 
+    /// Every box that the table's ledger has, whether or not it still feeds.
+    pub fn known_feeders(&self, table: &str) -> Vec<NodeId> {
+        self.tables.get(table).into_iter().flat_map(|data| data.ledger.boxes.keys().copied()).collect()
+    }
+
     /// Nothing, for a table that needs no receipts.
     pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
         let Some(data) = self.tables.get(table).filter(|_| self.needs_receipts(table)) else { return Vec::new() };
         let sources = data.ledger.boxes.iter().flat_map(|(&node, it)| it.sources().map(move |source| (node, source)));
+        let silent = data.silent_windows(before);
         sources
             .map(|(node, source)| {
-                let windows = data.windows.range(..before).rev();
-                let shortfalls = windows.filter_map(|(&window, _)| Some((window, source.shortfall(window)?)));
+                let owed = |&window: &Window| Some((window, source.shortfall(window)?));
+                let recorded = data.windows.range(..before).rev().filter_map(|(window, _)| owed(window));
+                let silent = silent.iter().filter_map(owed).take(SHORTFALLS_PER_FEED_MAX);
                 Feed {
                     source: Source::new(node, &source.name),
                     receipts: source.receipts,
-                    shortfalls: shortfalls.take(SHORTFALLS_PER_FEED_MAX).collect(),
+                    shortfalls: recorded.take(SHORTFALLS_PER_FEED_MAX).merge_by(silent, |a, b| a.0 > b.0).collect(),
                 }
             })
             .collect()

@@ -1,11 +1,13 @@
 //! A window's listings, wherever its table keeps them: with the window, or among the late files.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
+use itertools::Itertools;
 use xorcast_model::{NodeId, Window};
 
-use super::files::{FileMap, WindowFiles};
+use super::files::{FileMap, Listed, WindowFiles};
 use super::late_files::LateFiles;
 use super::tables::TableData;
 use super::{File, Position};
@@ -25,11 +27,49 @@ impl TableData {
 
     /// The window of a listing that is about to change. The listing is then the window's own.
     pub fn window_with(&mut self, window: Window, node: NodeId, name: &str, now: Position) -> &mut WindowFiles {
-        let files = self.windows.get_mut(&window).expect("it has the listing");
-        if let Some(listed) = self.late.remove(window, node, name, now) {
-            files.open(now).insert((node, name.to_owned()), listed);
+        self.take_from_late(&[window].into(), node, name, now);
+        self.windows.get_mut(&window).expect("it has the listing")
+    }
+
+    fn take_from_late(&mut self, windows: &BTreeSet<Window>, node: NodeId, name: &str, now: Position) {
+        for (window, listed) in self.late.remove(windows, node, name, now) {
+            self.windows
+                .get_mut(&window)
+                .expect("it has the listing")
+                .open(now)
+                .insert((node, name.to_owned()), listed);
         }
-        files
+    }
+
+    /// These listings no longer count. They stay for the jobs that pinned them.
+    pub fn retire(&mut self, listings: &[(Window, File)], now: Position) {
+        let by_name = listings.iter().map(|(window, file)| ((file.node, &file.name), *window)).into_group_map();
+        for ((node, name), windows) in by_name.into_iter().sorted() {
+            self.take_from_late(&windows.iter().copied().collect(), node, name, now);
+            for window in windows {
+                self.last_removal = now;
+                self.last_withdrawals.insert(window, now);
+                self.windows.get_mut(&window).expect("it has the listing").withdraw(node, name, now);
+            }
+        }
+    }
+
+    /// Those of a box's files in these windows that count now and are meant, in order of window and name.
+    pub fn of_box_in(
+        &self,
+        windows: &BTreeSet<Window>,
+        node: NodeId,
+        is_meant: impl Fn(&File) -> bool,
+    ) -> Vec<(Window, File)> {
+        let late = self.late.listings_in(windows, node, &is_meant).into_iter().map(|(window, it)| (window, it.file));
+        let mut found = Vec::from_iter(late.filter(|(window, _)| self.windows.contains_key(window)));
+        for (&window, files) in windows.iter().filter_map(|window| self.windows.get_key_value(window)) {
+            let listings = files.files();
+            let own = files.counted(&listings, Bound::Included((node, String::new()))).take_while(|it| it.node == node);
+            found.extend(own.filter(|file| is_meant(file)).map(|file| (window, file.clone())));
+        }
+        found.sort_by(|a, b| (a.0, &a.1.name).cmp(&(b.0, &b.1.name)));
+        found
     }
 
     /// With all the late listings that `node` and `since` select, and perhaps others.
@@ -96,8 +136,18 @@ impl TableData {
         let Some((files, listings)) = has_changed.then(|| self.listings(window, None, position)).flatten() else {
             return 0;
         };
-        let later =
-            listings.iter().filter(|(key, it)| it.added_at >= position && !files.withdrawn_at.contains_key(key));
+        let former = Vec::from_iter(
+            files.withdrawn_at.iter().filter(|(_, at)| **at >= position).map(|(key, &at)| (&listings[key], at)),
+        );
+        // A file that was read again has the rows of the listing whose place it took.
+        let was_pinned = |it: &Listed| {
+            let mut own =
+                former.iter().filter(|(old, _)| (old.file.node, old.file.content) == (it.file.node, it.file.content));
+            own.clone().any(|&(_, at)| at == it.added_at) && own.any(|(old, _)| old.added_at < position)
+        };
+        let later = listings
+            .iter()
+            .filter(|(key, it)| it.added_at >= position && !files.withdrawn_at.contains_key(key) && !was_pinned(it));
         later.fold(0, |rows, (_, listed)| rows.saturating_add(listed.file.rows))
     }
 }

@@ -2,6 +2,7 @@
 
 mod baselines;
 mod box_ledger;
+mod calendar;
 mod command;
 mod content;
 mod delivered_parts;
@@ -21,16 +22,20 @@ mod objects;
 mod queries;
 mod ranges;
 mod recovery;
+mod refused_listings;
 mod reread;
+mod reruns;
 mod result_tables;
 mod results;
 mod retention;
 mod rules;
 mod schedules;
+mod since_pin;
 mod table_changes;
 mod tables;
 pub mod v1;
 mod window_runs;
+mod withdrawn_input;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -50,9 +55,11 @@ pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, is_query_id};
 pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
 pub use recovery::*;
 pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
+pub use retention::Spared;
 pub use rules::Rules;
 pub use schedules::*;
 use serde::{Deserialize, Serialize};
+pub use since_pin::SincePin;
 pub use table_changes::TableChange;
 pub use tables::{LookupVersion, Table, WindowSummary};
 
@@ -165,7 +172,13 @@ impl State {
             Command::SetRetention { table, retention_s, .. } => {
                 changed(std::mem::replace(&mut self.table_mut(&table)?.table.retention_s, retention_s) != retention_s)
             }
-            Command::Age { agreed_unix_ms, default_retention_s } => self.age(agreed_unix_ms, default_retention_s),
+            Command::Age { agreed_unix_ms, default_retention_s } => {
+                self.age(agreed_unix_ms, default_retention_s, &Spared::new())
+            }
+            Command::AgeSparing { agreed_unix_ms, default_retention_s, spared } => {
+                self.age(agreed_unix_ms, Some(default_retention_s), &spared)
+            }
+            Command::RestoreLookup { table, version, files } => self.restore_lookup(&table, version, files),
             Command::SetSetting { name, replaces_version, value, .. } => self.set(name, replaces_version, value),
             Command::Note { .. } => Ok(Applied::Changed),
             Command::Condemn { ids } => Ok(self.condemn(&ids)),

@@ -5,14 +5,16 @@ use std::ops::Range;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xorcast_model::Window;
+use xorcast_model::{NodeId, Window};
 
+use super::ranges::{Asker, starts};
 use super::tables::TableData;
-use super::{Applied, Gaps, RANGE_WINDOWS_MAX, Refusal, State, Submission, Verdict, changed, schedule_behind};
+use super::{Applied, Gaps, RANGE_WINDOWS_MAX, Refusal, Rules, State, Submission, Verdict, changed, schedule_behind};
 
 pub const QUERY_ID_PREFIX: &str = ".sql/";
 /// Years of windows may have expired. The newest show where to start instead.
 const EXPIRED_WINDOWS_NAMED_MAX: usize = 5;
+const YEAR_ONE_UNIX_S: i64 = -62_135_596_800;
 /// Past this, a window's spills are taken for one long run.
 const SPILL_RUNS_MAX: usize = 64;
 
@@ -61,6 +63,8 @@ pub struct WindowsNeeded {
     pub within: BTreeSet<Window>,
     /// Those outside it that have rows of its time, or had before they expired.
     pub spilling: BTreeSet<Window>,
+    /// The newest of the range that precedes the table's first receipt, with the boxes that have not vouched for it.
+    pub unvouched: Option<(Window, BTreeSet<NodeId>)>,
 }
 
 impl State {
@@ -84,15 +88,34 @@ impl State {
         };
         let expired = data.tombstones.runs().rev().flat_map(run).unique();
         within.extend(expired.filter(|&window| data.tombstones.has(window)).take(EXPIRED_WINDOWS_NAMED_MAX));
+        within.extend(self.lost_input(table, range.clone()).take(EXPIRED_WINDOWS_NAMED_MAX));
         let unknown = data.windows.iter().filter(|(_, files)| files.may_spill_anywhere).map(|(&window, _)| window);
         let known = data.spills.iter().filter(|(_, spills)| spills.reach(&range)).map(|(&window, _)| window);
-        Ok(WindowsNeeded { within, spilling: unknown.chain(known).filter(|window| !range.contains(window)).collect() })
+        let spilling = unknown.chain(known).filter(|window| !range.contains(window)).collect();
+        let early = range.start..first_owed(data, open).map_or(range.start, |first| first.min(range.end));
+        let newest =
+            starts(early.start, open, &early, window_s).take(RANGE_WINDOWS_MAX).find(|it| !within.contains(it));
+        let owing =
+            newest.map(|it| (it, BTreeSet::from_iter(data.ledger.shortfalls(it).map(|(source, _)| source.node))));
+        let unvouched = owing.filter(|(_, boxes)| !boxes.is_empty() && !has_no_start(&range));
+        Ok(WindowsNeeded { within, spilling, unvouched })
     }
 
-    pub(super) fn gaps_of_query(&self, Submission { tables, windows, range, .. }: &Submission) -> Gaps {
-        let (results, readings) = tables.iter().cloned().partition(|table| schedule_behind(table).is_some());
-        let (mut gaps, of_results) =
-            (self.gaps_in(&readings, windows, None, false), self.gaps_in(&results, windows, range.as_ref(), false));
+    pub(super) fn gaps_of_query(&self, Submission { tables, windows, range, by, .. }: &Submission) -> Gaps {
+        let (results, readings): (_, BTreeSet<_>) =
+            tables.iter().cloned().partition(|table| schedule_behind(table).is_some());
+        let (mut gaps, of_results) = (
+            self.gaps_in(&readings, windows, None, false),
+            self.gaps_for(Asker::Query, &results, windows, range.as_ref()),
+        );
+        // Nobody can vouch by hand for a window that is still open.
+        for (name, data) in readings.iter().filter_map(|name| self.tables.get_key_value(name)) {
+            let is_by_hand = self.follows(Rules::Second) && data.window_s > 0 && !data.ledger.expects_receipts();
+            let open = is_by_hand.then(|| Window::containing(by.unix_ms.div_euclid(1000), data.window_s));
+            if let Some(open) = open.filter(|open| windows.contains(open) && data.windows.contains_key(open)) {
+                gaps.shortfalls.extend(self.gaps_of(&[name.clone()].into(), &[open].into(), true).shortfalls);
+            }
+        }
         gaps.missing_boxes.extend(of_results.missing_boxes);
         gaps.sourceless.extend(of_results.sourceless);
         Gaps { results: of_results.results, ..gaps }
@@ -110,12 +133,25 @@ impl State {
         ids.filter(|id| is_query_id(id) && !self.jobs.is_running(id)).map(str::to_owned).collect()
     }
 
+    /// Each with the memory that it takes.
+    pub fn ended_query_bytes(&self) -> Vec<(String, usize)> {
+        self.ended_queries()
+            .into_iter()
+            .filter_map(|id| self.jobs.get(&id).map(|job| (id, job.bytes_in_memory())))
+            .collect()
+    }
+
     pub(super) fn forget_queries(&mut self, ids: &[String]) -> Verdict {
         let forgotten: Vec<_> = ids.iter().filter(|id| is_query_id(id)).filter_map(|id| self.jobs.forget(id)).collect();
         let parts = forgotten.iter().filter_map(|job| job.output()).flat_map(|output| &output.parts);
         self.objects.unlist(parts.map(|part| &part.object));
+        forgotten.iter().for_each(|job| _ = self.additions.withdrawn_input.remove(&job.pin.position));
         changed(!forgotten.is_empty())
     }
+}
+
+fn first_owed(data: &TableData, open: Window) -> Option<Window> {
+    data.ledger.expects_receipts().then(|| data.ledger.first_receipt().unwrap_or(open))
 }
 
 /// Since the table's first receipt, a window without any is not empty but missing.
@@ -125,15 +161,11 @@ fn owed<'a>(
     open: Window,
     window_s: u32,
 ) -> impl Iterator<Item = Window> + 'a {
-    let first = data.ledger.expects_receipts().then(|| data.ledger.first_receipt().unwrap_or(open));
-    let all = first.map(|first| starts(first, open, range, window_s)).into_iter().flatten();
+    let all = first_owed(data, open).map(|first| starts(first, open, range, window_s)).into_iter().flatten();
     all.filter(|&window| !data.tombstones.has(window))
 }
 
-/// The windows from `last` back to `first` that start in `range`.
-fn starts(first: Window, last: Window, range: &Range<Window>, window_s: u32) -> impl Iterator<Item = Window> + use<> {
-    let (first, last) = (first.max(range.start), last.start_unix_s.min(range.end.start_unix_s - 1));
-    let newest = (first.start_unix_s <= last).then(|| Window::containing(last, window_s));
-    let before = move |it: &Window| Some(Window { start_unix_s: it.start_unix_s.checked_sub(window_s.into())? });
-    std::iter::successors(newest, before).take_while(move |&window| window >= first)
+/// Whether a range begins before any time that SQL can name.
+pub(super) fn has_no_start(range: &Range<Window>) -> bool {
+    range.start.start_unix_s < YEAR_ONE_UNIX_S
 }

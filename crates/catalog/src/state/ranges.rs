@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use xorcast_model::Window;
 
-use super::{Gaps, Position, State, schedule_behind};
+use super::{Gaps, Position, Rules, State, schedule_behind};
 
 /// A range may have this many windows of one table. That is a hundred days of quarter hours.
 pub const RANGE_WINDOWS_MAX: usize = 10_000;
@@ -19,15 +19,42 @@ pub struct InputChange {
     pub at: Position,
 }
 
+/// Who reads a range. That decides what it asks of the time before a schedule's first window.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Asker {
+    Schedule,
+    Job,
+    Query,
+}
+
 pub fn window_after(window: Window, seconds: i64) -> Window {
     Window { start_unix_s: window.start_unix_s.saturating_add(seconds) }
 }
 
-/// The windows of this length that start in a range.
+/// The windows of this length that start in a range, up to one more than a job may read.
 pub(super) fn steps(range: Range<Window>, window_s: u32) -> impl Iterator<Item = Window> {
+    all_steps(range, window_s).take(RANGE_WINDOWS_MAX + 1)
+}
+
+pub(super) fn all_steps(range: Range<Window>, window_s: u32) -> impl Iterator<Item = Window> {
     let first = Window::containing(window_after(range.start, i64::from(window_s) - 1).start_unix_s, window_s);
     let windows = std::iter::successors(Some(first), move |&window| Some(window_after(window, window_s.into())));
-    windows.take_while(move |window| *window < range.end).take(RANGE_WINDOWS_MAX + 1)
+    windows.take_while(move |window| *window < range.end)
+}
+
+/// The windows from `last` back to `first` that start in `range`. There are none while their length is not known.
+pub(super) fn starts(
+    first: Window,
+    last: Window,
+    range: &Range<Window>,
+    window_s: u32,
+) -> impl Iterator<Item = Window> + use<> {
+    let (first, last) = (first.max(range.start), last.min(window_after(range.end, -1)));
+    let newest = (window_s > 0 && first <= last && !range.is_empty())
+        .then(|| last.start_unix_s.checked_sub(last.start_unix_s.rem_euclid(window_s.into())))
+        .flatten();
+    let starts = std::iter::successors(newest, move |start_unix_s| start_unix_s.checked_sub(window_s.into()));
+    starts.map(|start_unix_s| Window { start_unix_s }).take_while(move |&window| window >= first)
 }
 
 impl State {
@@ -41,7 +68,9 @@ impl State {
         let (Some(range), Some(data)) = (range, self.tables.get(table)) else { return windows.clone() };
         let listed = data.windows.range(range.clone()).map(|(&window, _)| window);
         let expected = (data.window_s > 0).then(|| steps(range.clone(), data.window_s)).into_iter().flatten();
-        listed.chain(expected).chain(windows.iter().copied()).collect()
+        // Without a calendar, one window stands for those that the range may lack.
+        let is_blind = data.window_s == 0 && !data.table.is_lookup && self.follows(Rules::Second);
+        listed.chain(expected).chain(is_blind.then_some(range.start)).chain(windows.iter().copied()).collect()
     }
 
     /// What a job would lack now, be its tables of readings or of results.
@@ -52,11 +81,21 @@ impl State {
         range: Option<&Range<Window>>,
         is_scheduled: bool,
     ) -> Gaps {
-        let mut all = Gaps::default();
+        self.gaps_for(if is_scheduled { Asker::Schedule } else { Asker::Job }, tables, windows, range)
+    }
+
+    pub(super) fn gaps_for(
+        &self,
+        asker: Asker,
+        tables: &BTreeSet<String>,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+    ) -> Gaps {
+        let (mut all, is_scheduled) = (Gaps::default(), asker == Asker::Schedule);
         for table in tables {
             let Gaps { missing_boxes, refused_files, left_out, shortfalls, expired, sourceless, results } =
                 match schedule_behind(table) {
-                    Some(_) => self.result_gaps(table, windows, range),
+                    Some(_) => self.result_gaps(table, windows, range, asker),
                     None => {
                         self.gaps_of(&[table.clone()].into(), &self.windows_read(table, windows, range), is_scheduled)
                     }

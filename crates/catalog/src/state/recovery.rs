@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xorcast_model::{JobError, NodeId, Window};
@@ -103,14 +104,17 @@ impl State {
         self.recovery.lost_input.get(table).is_some_and(|windows| windows.contains(&window))
     }
 
+    pub(super) fn lost_input(&self, table: &str, range: Range<Window>) -> impl Iterator<Item = Window> {
+        self.recovery.lost_input.get(table).into_iter().flat_map(move |windows| windows.range(range.clone()).copied())
+    }
+
     pub(super) fn accept_lost_input(&mut self, table: &str, window: Window) -> bool {
         self.recovery.lost_input.get_mut(table).is_some_and(|windows| windows.remove(&window))
     }
 
     /// Of a scheduled job that this log has not pinned. Its tables may have to be made again.
     fn note_lost_input(&mut self, job: &Job) {
-        let is_readings = |name: &String| !job.pin.versions.contains_key(name) && !job.pin.results.contains_key(name);
-        for (name, pinned) in job.pin.tables.iter().filter(|(name, _)| is_readings(name)) {
+        for (name, pinned) in job.pin.readings() {
             let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
             let listed = windows.iter().filter_map(|window| self.tables.get(name)?.windows.get(window));
             let totals = listed.fold([0u64; 3], |[files, rows, bytes], WindowFiles { totals, .. }| {

@@ -1,8 +1,8 @@
 //! A file that the log has heard of before: a receipt may vouch for it, and it may bring columns that its table has gained.
 
-use xorcast_model::{Digest, NodeId};
+use xorcast_model::{Digest, NodeId, Window};
 
-use super::{Delivery, File, Source, State, Verdict, changed};
+use super::{Delivery, File, Refusal, Rules, Source, State, Verdict, changed};
 
 impl State {
     /// Whether a receipt from this box has named these bytes.
@@ -19,6 +19,20 @@ impl State {
         let Some(content) = ledger.content(delivery.blake3).or(ledger.content(delivery.sha256)) else {
             return changed(false);
         };
+        let (data, follows_second) = (&self.tables[table], self.follows(Rules::Second));
+        if let ([(window, pushed)], true) = (&delivery.parts[..], follows_second && is_pushed && content.is_split) {
+            let is_whole = |it: &File| content.windows == [*window] && it.rows == pushed.rows;
+            let lacks_column = |&at: &Window| {
+                let is_older = |it: &File| data.added_at(at, node, &it.name) < Some(data.defined_at());
+                data.of_box(at, node).iter().any(|it| content.is_listed_as(it) && is_older(it) && !is_whole(it))
+            };
+            if content.windows.first().is_some_and(lacks_column) {
+                return Err(Refusal::Invalid(format!(
+                    "{:?} came through the spool before the table gained a column: put it into the spool again",
+                    pushed.name
+                )));
+            }
+        }
         let mut did_change = false;
         for (window, file) in delivery.parts {
             let data = &self.tables[table];
@@ -28,7 +42,12 @@ impl State {
             };
             let is_older = |listed: &File| data.added_at(window, node, &listed.name) < Some(data.defined_at());
             let Some(old) = data.of_box(window, node).into_iter().find(is_same).filter(is_older) else { continue };
-            self.retire(table, window, node, &old.name);
+            let data = self.windowed_mut(table)?;
+            match follows_second {
+                // Nothing is taken back, and no object is freed.
+                true => data.window_with(window, node, &old.name, position).withdraw(node, &old.name, position),
+                false => data.retire(&[(window, old.clone())], position),
+            }
             self.objects.list(&file.objects);
             self.windowed_mut(table)?.add(window, File { name: old.name, ..file }, delivery.set_aside_rows, position);
             did_change = true;

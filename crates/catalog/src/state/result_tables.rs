@@ -11,15 +11,16 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{Digest, NodeId, Window, wire};
 
-use super::ranges::{steps, window_after};
-use super::{Gaps, Job, Position, Refusal, State, Totals};
+use super::queries::has_no_start;
+use super::ranges::{Asker, all_steps, steps, window_after};
+use super::{Gaps, Job, Position, RANGE_WINDOWS_MAX, Refusal, Rules, State, Totals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedResults {
     /// As in a `CREATE TABLE` statement.
     pub columns: Vec<String>,
     /// The positions of the jobs, newest window first.
-    jobs: Vec<Position>,
+    pub(super) jobs: Vec<Position>,
     /// Of their IDs. A forced recovery gives jobs other positions.
     digest: Digest,
 }
@@ -29,6 +30,8 @@ pub struct PinnedResults {
 pub struct PinnedResult {
     pub job_id: String,
     pub window: Window,
+    /// As of the reader's pin.
+    pub is_provisional: bool,
     pub output_bytes: u64,
     /// The boxes that hold its largest part.
     pub keepers: Vec<NodeId>,
@@ -76,24 +79,67 @@ impl State {
         by_window.into_iter().filter_map(|(_, jobs)| result(jobs.map(|(_, job)| job).collect())).collect()
     }
 
-    /// A range may reach back past the schedule's first window, and lacks nothing there.
-    pub(super) fn result_gaps(&self, table: &str, windows: &BTreeSet<Window>, range: Option<&Range<Window>>) -> Gaps {
+    pub(super) fn result_gaps(
+        &self,
+        table: &str,
+        windows: &BTreeSet<Window>,
+        range: Option<&Range<Window>>,
+        asker: Asker,
+    ) -> Gaps {
         let (mut gaps, mut lacking) = (Gaps::default(), ResultGaps::default());
         let Some((name, schedule)) = schedule_behind(table).and_then(|name| self.schedules.get_key_value(name)) else {
             return Gaps { sourceless: [table.to_owned()].into(), ..gaps };
         };
-        lacking.missing = match range {
-            Some(range) => steps(range.start.max(schedule.from)..range.end, schedule.window_s).collect(),
-            None => windows.iter().map(|it| Window::containing(it.start_unix_s, schedule.window_s)).collect(),
-        };
-        let results = self.results_in(name, &lacking.missing.union(windows).copied().collect(), range);
-        for job in results {
-            lacking.missing.retain(|window| !job.windows.contains(window));
-            lacking.provisional.extend(job.windows.last().filter(|_| job.is_provisional()));
+        let (window_s, follows_second) = (schedule.window_s, self.follows(Rules::Second));
+        let around = BTreeSet::from_iter(windows.iter().map(|it| Window::containing(it.start_unix_s, window_s)));
+        let mut given = BTreeSet::new();
+        for job in self.results_in(name, &around.union(windows).copied().collect(), range) {
+            given.extend(job.windows.iter().copied());
+            let is_provisional = job.is_provisional() || (follows_second && self.is_void(&job));
+            lacking.provisional.extend(job.windows.last().filter(|_| is_provisional));
             gaps.missing_boxes.extend(job.pin.gaps.missing_boxes);
         }
+        let is_missing = |window: &Window| !given.contains(window);
+        lacking.missing = match range {
+            None => around.into_iter().filter(is_missing).collect(),
+            Some(range) if follows_second => {
+                let start = self.first_window_owed(name, windows, range, asker);
+                all_steps(start..range.end, window_s).filter(is_missing).take(RANGE_WINDOWS_MAX).collect()
+            }
+            Some(range) => steps(range.start.max(schedule.from)..range.end, window_s).filter(is_missing).collect(),
+        };
         gaps.results.extend((lacking != ResultGaps::default()).then(|| (table.to_owned(), lacking)));
         gaps
+    }
+
+    /// A lookback lacks nothing before the schedule's first window, and nor does a query that has no start. A query that
+    /// has one lacks the earlier windows from the first with readings on.
+    fn first_window_owed(&self, name: &str, windows: &BTreeSet<Window>, range: &Range<Window>, asker: Asker) -> Window {
+        let schedule = &self.schedules[name];
+        let first = self.first_window(name, schedule).max(range.start);
+        match asker {
+            Asker::Schedule => windows.first().map_or(first, |&own| own.min(first)),
+            Asker::Job => range.start,
+            Asker::Query if has_no_start(range) => first,
+            Asker::Query => self
+                .first_input(name, range.start..first)
+                .map_or(first, |window| Window::containing(window.start_unix_s, schedule.window_s).max(range.start)),
+        }
+    }
+
+    /// The first window in a range for which the readings behind a schedule have, or have had, files.
+    fn first_input(&self, name: &str, range: Range<Window>) -> Option<Window> {
+        let of_table = |table: &String| match schedule_behind(table) {
+            Some(source) => self.first_input(source, range.clone()),
+            None => {
+                let data = self.tables.get(table)?;
+                let kept = data.windows.range(range.clone()).find(|(_, files)| files.changed_at > 0).map(|(&it, _)| it);
+                let expired =
+                    data.tombstones.runs().find(|&(_, last)| last >= range.start).map(|it| it.0.max(range.start));
+                kept.into_iter().chain(expired).min().filter(|window| range.contains(window))
+            }
+        };
+        self.schedules.get(name)?.tables.iter().filter_map(of_table).min()
     }
 
     /// A named window stands for the schedule's window in which it lies. The rows are those behind the results.
@@ -119,18 +165,25 @@ impl State {
         (PinnedResults { columns, jobs: jobs.iter().map(|job| job.pin.position).collect(), digest }, totals)
     }
 
-    pub(super) fn pinned_results(&self, reader: &str, pinned: &PinnedResults) -> Result<Vec<PinnedResult>, Refusal> {
+    pub(super) fn pinned_results(
+        &self,
+        reader: &Job,
+        table: &str,
+        pinned: &PinnedResults,
+    ) -> Result<Vec<PinnedResult>, Refusal> {
         let result = |&position: &Position| {
             let job = self.jobs.before(position + 1).next()?;
             let parts = &job.output()?.parts;
             let largest = parts.iter().max_by_key(|part| part.bytes).into_iter();
             let keepers = largest.flat_map(|part| &part.object.placement.keepers).map(|keeper| keeper.node).collect();
             let output_bytes = parts.iter().map(|part| part.bytes).sum();
-            Some(PinnedResult { job_id: job.id.clone(), window: *job.windows.last()?, output_bytes, keepers })
+            let (window, gaps) = (*job.windows.last()?, reader.pin.gaps.results.get(table));
+            let is_provisional = job.is_provisional() || gaps.is_some_and(|it| it.provisional.contains(&window));
+            Some(PinnedResult { job_id: job.id.clone(), window, is_provisional, output_bytes, keepers })
         };
         let results: Option<Vec<_>> = pinned.jobs.iter().map(result).collect();
         let results = results.filter(|results| digest_of(results.iter().map(|it| &it.job_id)) == pinned.digest);
-        results.ok_or_else(|| Refusal::InputExpired(reader.to_owned()))
+        results.ok_or_else(|| Refusal::InputExpired(reader.id.clone()))
     }
 }
 

@@ -5,8 +5,7 @@ use std::borrow::Cow;
 use itertools::Itertools;
 use xorcast_model::Window;
 
-use super::tables::TableData;
-use super::{Job, PAGE_ITEMS_MAX, Position, State};
+use super::{Job, PAGE_ITEMS_MAX, Position, Schedule, State};
 
 pub(super) const LATEST: Window = Window { start_unix_s: i64::MAX };
 
@@ -21,6 +20,11 @@ impl State {
         self.jobs.of_schedule(schedule, LATEST).filter_map(|job| job.windows.last().copied()).dedup()
     }
 
+    /// The first window that a schedule covers or, under this name, ever has.
+    pub(super) fn first_window(&self, name: &str, schedule: &Schedule) -> Window {
+        self.jobs.slots(name, Window::EARLIEST..schedule.from).next().map_or(schedule.from, |(window, _)| window)
+    }
+
     /// The last result of each window, or its last final one, newest window first.
     pub fn results(&self, schedule: &str, through: Option<Window>, only_final: bool, limit: usize) -> Vec<Job> {
         let by_window = self.jobs.of_schedule(schedule, through.unwrap_or(LATEST)).chunk_by(|job| job.windows.clone());
@@ -32,7 +36,7 @@ impl State {
 
     /// Of one window's jobs, which come newest first.
     ///
-    /// A final result stays when a provisional one follows it, unless it has rows that have since been taken back.
+    /// A final result stays when a provisional one follows it, unless it is known to be wrong.
     pub fn result_among<'a>(&self, jobs: &'a [Cow<Job>], only_final: bool) -> Option<&'a Job> {
         let mut results = Vec::<&Job>::new();
         for job in jobs.iter().rev().filter(|job| job.output().is_some()) {
@@ -43,24 +47,11 @@ impl State {
             return Some(last);
         }
         let job = results.into_iter().rfind(|job| !job.is_provisional())?;
-        let is_taken_back = last.is_provisional() && self.is_taken_back(job, last);
-        (!is_taken_back && !self.may_have_lost_successor(job)).then_some(job)
-    }
-
-    /// Once the window has expired, nothing tells which file was withdrawn, so any counts.
-    fn is_taken_back(&self, job: &Job, later: &Job) -> bool {
-        let between = job.pin.position..later.pin.position;
-        let is_forgotten = |data: &TableData, window: &Window| {
-            let is_known = |at| data.windows.get(window).is_some_and(|it| it.withdrawn_at.values().any(|it| it == at));
-            data.last_withdrawals.get(window).is_some_and(|at| *at >= between.start && !is_known(at))
-        };
-        let mut tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
-        (job.pin.tables.keys().eq(later.pin.tables.keys()) && later.pin.window_rows() < job.pin.window_rows())
-            || tables.any(|data| job.windows.iter().any(|window| is_forgotten(data, window)))
-            || self.files_read(job).any(|files| {
-                let mut withdrawn = files.withdrawn_at.iter().filter(|(_, at)| between.contains(at));
-                withdrawn.any(|(key, _)| files.files()[key].added_at < between.start)
-            })
+        // A forced recovery takes results back, but not the entries that withdrew their files.
+        let is_taken_back = last.is_provisional()
+            && job.pin.tables.keys().eq(last.pin.tables.keys())
+            && last.pin.window_rows() < job.pin.window_rows();
+        (!is_taken_back && !self.is_void(job) && !self.may_have_lost_successor(job)).then_some(job)
     }
 
     /// Whether its schedule has yet to give any result for this job's window or a later one.

@@ -6,7 +6,10 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 
-use super::{LookupVersion, Position, State, Verdict, changed};
+use super::{LookupVersion, Position, Rules, State, Verdict, changed};
+
+/// Windows by table.
+pub type Spared = BTreeMap<String, BTreeSet<Window>>;
 
 /// A window or a lookup version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,12 +79,12 @@ impl State {
         overdue.filter_map(|(table, part)| if let Part::Window(it) = part { Some((table, it)) } else { None }).collect()
     }
 
-    /// Whether `Command::Age` would drop anything.
-    pub fn has_overdue_input(&self, now_unix_ms: i64, default_retention_s: u64) -> bool {
-        !self.droppable(now_unix_ms, default_retention_s).is_empty()
+    /// Whether `Command::AgeSparing` would drop anything.
+    pub fn has_overdue_input(&self, now_unix_ms: i64, default_retention_s: u64, spared: &Spared) -> bool {
+        !self.droppable(now_unix_ms, default_retention_s, spared).is_empty()
     }
 
-    pub(super) fn age(&mut self, now_unix_ms: i64, default_retention_s: Option<u64>) -> Verdict {
+    pub(super) fn age(&mut self, now_unix_ms: i64, default_retention_s: Option<u64>, spared: &Spared) -> Verdict {
         let did_date = self.has_undated_input();
         for data in self.tables.values_mut() {
             for files in data.windows.values_mut().filter(|files| !files.is_dated) {
@@ -89,7 +92,17 @@ impl State {
             }
             data.versions.keys().for_each(|&version| _ = data.version_dates.entry(version).or_insert(now_unix_ms));
         }
-        let dropped = default_retention_s.map(|it| self.droppable(now_unix_ms, it)).unwrap_or_default();
+        let dropped = default_retention_s.map(|it| self.droppable(now_unix_ms, it, spared)).unwrap_or_default();
+        let mut windows = Spared::new();
+        for (table, part) in &dropped {
+            let windows = windows.entry(table.clone()).or_default();
+            windows.extend(if let Part::Window(window) = part { Some(*window) } else { None });
+        }
+        for (table, windows) in &windows {
+            if self.follows(Rules::Second) {
+                self.note_expiring_rows(table, windows);
+            }
+        }
         for (table, part) in &dropped {
             let data = self.tables.get_mut(table).expect("it has the part");
             match *part {
@@ -102,24 +115,25 @@ impl State {
                 Part::Version(version) => {
                     let objects = data.versions[&version].files.iter().flat_map(|file| &file.objects);
                     objects.for_each(|object| self.condemned.add(object.id));
+                    self.drop_part(table, *part);
                 }
             }
-            self.drop_part(table, *part);
         }
-        for table in BTreeSet::from_iter(dropped.iter().map(|(table, _)| table)) {
-            let data = self.tables.get_mut(table).expect("it had the part");
-            data.ledger.all_mut().for_each(|it| it.retain_windows(|window| data.windows.contains_key(&window)));
+        for (table, windows) in &windows {
+            self.drop_windows(table, windows);
+            let (rules, data) = (self.rules(), self.tables.get_mut(table).expect("it had the part"));
+            let kept = data.windows.keys().copied().collect();
+            data.ledger.all_mut().for_each(|it| it.retain_windows(&kept, rules));
         }
         changed(did_date || !dropped.is_empty())
     }
 
-    /// A window that may run again keeps the lookup versions that its scheduled jobs have read.
-    fn droppable(&self, now_unix_ms: i64, default_retention_s: u64) -> Vec<(String, Part)> {
+    fn droppable(&self, now_unix_ms: i64, default_retention_s: u64, spared: &Spared) -> Vec<(String, Part)> {
         let mut overdue = self.overdue(now_unix_ms, default_retention_s, |date, _| date);
+        let is_spared = |table: &str, window| spared.get(table).is_some_and(|windows| windows.contains(&window));
+        overdue.retain(|(table, part)| !matches!(part, Part::Window(it) if is_spared(table, *it)));
         if overdue.iter().any(|(_, part)| matches!(part, Part::Version(_))) {
-            let windows: BTreeSet<_> = self.tables.values().flat_map(|data| data.windows.keys().copied()).collect();
-            let jobs = self.jobs.scheduled_in(&windows);
-            let kept: BTreeSet<_> = jobs.flat_map(|job| job.pin.versions.clone().into_values()).collect();
+            let kept = self.versions_in_use();
             overdue.retain(|(_, part)| !matches!(part, Part::Version(version) if kept.contains(version)));
         }
         overdue
@@ -153,19 +167,24 @@ impl State {
         overdue
     }
 
+    /// All at once, since each would go through all the late files.
+    pub(super) fn drop_windows(&mut self, table: &str, windows: &BTreeSet<Window>) {
+        let Some(data) = self.tables.get_mut(table).filter(|_| !windows.is_empty()) else { return };
+        for files in windows.iter().filter_map(|window| data.windows.remove(window)) {
+            self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
+        }
+        for (object, listings) in data.late.expire(windows, &data.windows, self.position) {
+            self.objects.unlist(std::iter::repeat_n(&object, listings));
+        }
+    }
+
     pub(super) fn drop_part(&mut self, table: &str, part: Part) {
         let Some(data) = self.tables.get_mut(table) else { return };
         match part {
-            Part::Window(window) => {
-                if let Some(files) = data.windows.remove(&window) {
-                    self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
-                    for (object, listings) in data.late.expire(window, &data.windows, self.position) {
-                        self.objects.unlist(std::iter::repeat_n(&object, listings));
-                    }
-                }
-            }
+            Part::Window(window) => self.drop_windows(table, &[window].into()),
             Part::Version(version) => {
                 data.version_dates.remove(&version);
+                self.additions.roll_up_versions.remove(&version);
                 if let Some(loaded) = data.versions.remove(&version) {
                     self.objects.unlist(loaded.files.iter().flat_map(|file| &file.objects));
                 }

@@ -7,9 +7,12 @@
 //! To change a rule of a program whose data is kept: add a variant to [`Rules`], move `LATEST`, and give it an arm in
 //! `adopt_rules`. New state is a field of [`Additions`], and a variant of [`Addition`].
 
-use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{State, Verdict, changed};
+use serde::{Deserialize, Serialize};
+use xorcast_model::Window;
+
+use super::{Position, State, Verdict, changed};
 
 /// A stored format: add variants at the end. A program stops at an entry with rules that it does not know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +31,14 @@ impl Rules {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Additions {
     rules: Rules,
+    /// The jobs that hold rows of a withdrawn file, be it through other jobs' results.
+    pub withdrawn_input: BTreeSet<Position>,
+    /// By scheduled job, the rows that came after its pin and have expired since.
+    pub expired_later_rows: BTreeMap<Position, u64>,
+    /// The lookup versions that roll-ups over results have read.
+    pub roll_up_versions: BTreeSet<Position>,
+    /// By table, the windows of which an operator has said that they replace those of a dropped table of that name.
+    pub refilled: BTreeMap<String, BTreeSet<Window>>,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -35,6 +46,10 @@ pub(super) struct Additions {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Addition {
     Rules(Rules),
+    WithdrawnInput(BTreeSet<Position>),
+    ExpiredLaterRows(BTreeMap<Position, u64>),
+    RollUpVersions(BTreeSet<Position>),
+    Refilled(BTreeMap<String, BTreeSet<Window>>),
 }
 
 impl State {
@@ -42,21 +57,41 @@ impl State {
         self.additions.rules >= rules
     }
 
+    pub(super) fn rules(&self) -> Rules {
+        self.additions.rules
+    }
+
     pub(super) fn adopt_rules(&mut self, rules: Rules) -> Verdict {
-        let is_new = !self.follows(rules);
-        self.additions.rules = self.additions.rules.max(rules);
-        changed(is_new)
+        if self.follows(rules) {
+            return changed(false);
+        }
+        self.additions.rules = rules;
+        self.adopt_withdrawals();
+        self.adopt_roll_up_versions();
+        self.adopt_untraced_expiry();
+        changed(true)
     }
 
     pub(crate) fn additions(&self) -> Vec<Addition> {
-        let Additions { rules } = self.additions.clone();
-        vec![Addition::Rules(rules)]
+        let Additions { rules, withdrawn_input, expired_later_rows, roll_up_versions, refilled } =
+            self.additions.clone();
+        vec![
+            Addition::Rules(rules),
+            Addition::WithdrawnInput(withdrawn_input),
+            Addition::ExpiredLaterRows(expired_later_rows),
+            Addition::RollUpVersions(roll_up_versions),
+            Addition::Refilled(refilled),
+        ]
     }
 
     pub(crate) fn restore(&mut self, addition: Addition) {
         let additions = &mut self.additions;
         match addition {
             Addition::Rules(it) => additions.rules = it,
+            Addition::WithdrawnInput(it) => additions.withdrawn_input = it,
+            Addition::ExpiredLaterRows(it) => additions.expired_later_rows = it,
+            Addition::RollUpVersions(it) => additions.roll_up_versions = it,
+            Addition::Refilled(it) => additions.refilled = it,
         }
     }
 }

@@ -140,11 +140,11 @@ impl State {
     /// The windows with some input for which a schedule may owe a job, newest first. They start before `before`.
     pub fn scheduled_windows(&self, of: &RankedSchedule, before: Window) -> Vec<Window> {
         let RankedSchedule { name, schedule, .. } = of;
-        let mut windows = BTreeMap::<Window, bool>::new();
+        let (mut windows, first) = (BTreeMap::<Window, bool>::new(), self.first_window(name, schedule));
         for table in BTreeSet::from_iter(self.tables.keys().chain(&schedule.tables)) {
             let is_read = schedule.tables.contains(table);
-            self.begun_windows(of, table, schedule.from..before)
-                .for_each(|it| *windows.entry(it).or_default() |= is_read);
+            self.begun_windows(of, table, first..before)
+                .for_each(|it| *windows.entry(it).or_default() |= is_read && it >= schedule.from);
         }
         // 0.3.0 took files for a window that starts at any time. And a window keeps the tables that its first result read.
         let is_aligned = |window: Window| window == Window::containing(window.start_unix_s, schedule.window_s);
@@ -156,7 +156,7 @@ impl State {
         windows.into_keys().rev().collect()
     }
 
-    /// The schedule's newest thousand windows in a range for which a table has files, receipts or results.
+    /// The schedule's newest thousand windows in a range for which a table has files, receipts or results, or that were given up.
     fn begun_windows<'a>(
         &'a self,
         of: &'a RankedSchedule,
@@ -173,7 +173,8 @@ impl State {
                     let is_begun = |(window, files): &(&Window, &WindowFiles)| {
                         files.changed_at > 0 || data.is_some_and(|data| data.ledger.has_receipt(**window))
                     };
-                    *data?.windows.range(span).rfind(is_begun)?.0
+                    let begun = data?.windows.range(span.clone()).rfind(is_begun).map(|(&window, _)| window);
+                    begun.max(data?.last_given_up(span))?
                 }
             };
             Some(if has_reach { Window::containing(window.start_unix_s, of.schedule.window_s) } else { window })
@@ -205,8 +206,10 @@ impl State {
             inputs.any(|(table, data)| {
                 self.windows_read(table, &[window].into(), of.range(window).as_ref())
                     .iter()
-                    .any(|&it| data.tombstones.has(it))
-            })
+                    .any(|&it| data.tombstones.has(it) || self.has_lost_input(table, it))
+            }) || self
+                .result_among(&Vec::from_iter(self.revisions(name, window)), false)
+                .is_some_and(|result| self.lacks_dropped_input(result, tables))
         };
         let (mut windows, mut end) = (BTreeSet::new(), to);
         while let page @ [_, ..] = &Vec::from_iter(
@@ -225,6 +228,10 @@ impl State {
         let searched = range.take(EXPIRED_WINDOWS_SEARCHED_MAX / windows_read as usize);
         let expired = searched.filter(has_expired).take(PAGE_ITEMS_MAX).collect();
         Some(BackfillPlan { windows, provisional, expired })
+    }
+
+    pub(super) fn lookback_s(&self, name: &str) -> u32 {
+        self.schedule_book.reaches.get(name).map_or(0, |reach| reach.lookback_s)
     }
 
     fn ranked_schedule(&self, name: &str) -> Option<RankedSchedule> {

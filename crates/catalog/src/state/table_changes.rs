@@ -39,6 +39,7 @@ impl State {
                 if let Some((schedule, _)) = self.schedules.iter().find(|(_, it)| it.tables.contains(&name)) {
                     return Err(Refusal::TableScheduled { table: name, schedule: schedule.clone() });
                 }
+                self.check_no_window_needs(&name)?;
                 self.drop_table(name.clone())?;
                 format!("dropped table {name:?}")
             }

@@ -12,7 +12,9 @@ use super::files::WindowFiles;
 use super::late_files::LateFiles;
 use super::ledger::Ledger;
 use super::retention::{Part, Tombstones};
-use super::{Applied, File, PAGE_ITEMS_MAX, Position, Refusal, Source, Stamp, State, Totals, Verdict, check_name};
+use super::{
+    Applied, File, PAGE_ITEMS_MAX, Position, Refusal, Rules, Source, Stamp, State, Totals, Verdict, check_name,
+};
 
 /// Past this, the windows that changed longest ago are packed. An open file takes about half a kilobyte.
 const OPEN_FILES_MAX: u64 = 25_000;
@@ -41,6 +43,12 @@ pub struct WindowSummary {
 pub struct LookupVersion {
     pub loaded: Stamp,
     pub files: Vec<File>,
+}
+
+impl LookupVersion {
+    pub fn has_contents_of(&self, files: &[File]) -> bool {
+        self.files.iter().map(|file| file.content).eq(files.iter().map(|file| file.content))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,23 +182,29 @@ impl State {
             return Err(Refusal::TableInUse { table: name, job: job.id.clone() });
         }
         let data = self.table_mut(&name)?;
-        let windows = data.windows.keys().copied().map(Part::Window);
-        for part in windows.chain(data.versions.keys().copied().map(Part::Version)).collect::<Vec<_>>() {
-            self.drop_part(&name, part);
-        }
+        let (windows, versions) =
+            (data.windows.keys().copied().collect(), Vec::from_iter(data.versions.keys().copied()));
+        self.drop_windows(&name, &windows);
+        versions.into_iter().for_each(|version| self.drop_part(&name, Part::Version(version)));
+        self.additions.refilled.remove(&name);
         self.tables.remove(&name);
         self.marks.tables.remove(&name);
         Ok(Applied::Changed)
     }
 
     pub(super) fn load_lookup(&mut self, table: &str, files: Vec<File>, loaded: Stamp) -> Verdict {
-        let position = self.position;
+        let (position, follows_second) = (self.position, self.follows(Rules::Second));
         let data = self.table_mut(table)?;
         if !data.table.is_lookup {
             return Err(Refusal::NotLookup(table.to_owned()));
         }
-        let contents = |files: &[File]| files.iter().map(|file| file.content).collect::<Vec<_>>();
-        if data.versions.values().next_back().is_some_and(|current| contents(&current.files) == contents(&files)) {
+        let stored = |files: &[File]| Vec::from_iter(files.iter().flat_map(|it| &it.objects).map(|it| it.digest));
+        let is_current = |(&version, current): (&Position, &LookupVersion)| {
+            // The same files may have a column that the table has gained since.
+            let has_more = follows_second && version < data.defined_at() && stored(&current.files) != stored(&files);
+            current.has_contents_of(&files) && !has_more
+        };
+        if data.versions.last_key_value().is_some_and(is_current) {
             return Ok(Applied::Unchanged);
         }
         data.versions.insert(position, LookupVersion { loaded, files: files.clone() });
@@ -198,9 +212,21 @@ impl State {
         Ok(Applied::Changed)
     }
 
+    pub(super) fn restore_lookup(&mut self, table: &str, version: Position, files: Vec<File>) -> Verdict {
+        self.condemned.check(files.iter().flat_map(|file| &file.objects))?;
+        let loaded = self.table_mut(table)?.versions.get_mut(&version).filter(|loaded| loaded.has_contents_of(&files));
+        let lost = std::mem::replace(&mut loaded.ok_or(Refusal::ObjectMoved)?.files, files.clone());
+        self.objects.list(files.iter().flat_map(|file| &file.objects));
+        self.objects.unlist(lost.iter().flat_map(|file| &file.objects));
+        Ok(Applied::Changed)
+    }
+
     pub(super) fn pack_idle_windows(&mut self) {
         let windows = self.tables.values_mut().flat_map(|data| data.windows.values_mut());
         let mut open: Vec<_> = windows.filter(|files| files.is_open()).collect();
+        if open.iter().map(|files| files.files().len() as u64).sum::<u64>() <= OPEN_FILES_MAX {
+            return;
+        }
         open.sort_by_key(|files| std::cmp::Reverse(files.opened_at));
         let mut newer_files = 0;
         for files in open {

@@ -56,6 +56,27 @@ pub fn create(name: &str, is_lookup: bool) -> Command {
     Command::CreateTable { name: name.into(), definition: name.into(), is_lookup, by: Stamp::default() }
 }
 
+pub fn drop_table(state: &State, name: &str) -> Command {
+    let created_at = state.table(name).unwrap().created_at;
+    Command::ChangeTable { name: name.into(), created_at, change: TableChange::Drop, by: Stamp::default() }
+}
+
+pub fn apply(state: &mut State, commands: impl IntoIterator<Item = Command>) {
+    commands.into_iter().for_each(|command| _ = state.apply(command).unwrap());
+}
+
+/// The window that is so many after the first.
+pub fn nth(index: i64) -> Window {
+    Window { start_unix_s: index * 900 }
+}
+
+/// A pushed file, and a receipt that names it.
+pub fn vouched(window: Window, id: u64) -> [Command; 2] {
+    let files = vec![(Digest::of(&file(0, id).content.0), format!("{id}.csv"))];
+    let receipt = Intake::Receipt { source: Source::new(NodeId(0), Source::INGEST), window, window_s: 900, files };
+    [push(window, file(0, id)), intake(receipt)]
+}
+
 pub fn submission(id: &str) -> Submission {
     let by = Stamp { who: "ops".into(), unix_ms: 7 };
     Submission {

@@ -93,7 +93,7 @@ fn one_repair_moves_every_window_and_a_withdrawal_leaves_earlier_pins_whole() {
     let ids = |job| BTreeSet::from_iter(pinned(&state, job, TABLE));
     assert_eq!(ids("before"), (0..40).filter(|&id| id != 7).chain([777]).collect());
     assert_eq!(ids("after"), (0..41).filter(|&id| id != 7 && id != 8).chain([777]).collect());
-    assert_eq!(state.job("before").unwrap().later_rows, 30);
+    assert_eq!(state.job("before").unwrap().since_pin.later_rows, 30);
     let first = state.files(TABLE, window(9), None, 25);
     let rest = state.files(TABLE, window(9), Some((node, first[24].name.clone())), 25);
     assert_eq!((rest.len(), BTreeSet::from_iter(first.iter().chain(&rest).map(|file| &file.name)).len()), (15, 40));

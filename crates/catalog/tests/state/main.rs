@@ -1,10 +1,12 @@
 //! The state machine's rules, without Raft.
 
+mod calendar;
 mod commands;
 mod late_rows;
 mod queries;
 mod receipts;
 mod results;
+mod roll_ups;
 
 use std::collections::BTreeSet;
 

@@ -56,3 +56,41 @@ fn an_expired_window_is_needed_wherever_it_starts() {
     assert_eq!(needed(0, 9_000), [at(0), at(4_000)].into());
     assert_eq!(needed(900, 3_600), [].into());
 }
+
+#[test]
+fn no_number_or_size_of_waiting_queries_keeps_a_scheduled_job_out() {
+    for (sql_bytes, most) in [(1, 10_000), (1 << 20, 32)] {
+        let mut state = after([add(file(0, 1))]);
+        let query =
+            |id| Command::Submit(Submission { sql: "q".repeat(sql_bytes), ..submission(&format!(".sql/{id:032}")) });
+        assert_eq!((0..=most).take_while(|&id| state.apply(query(id)).is_ok()).count(), most);
+        let scheduled = Submission { schedule: Some("s".into()), provisional: true, ..submission("j") };
+        assert!(job(&mut state, Command::Submit(scheduled)).is_running());
+    }
+}
+
+#[test]
+fn a_query_of_the_open_window_is_refused_even_if_the_table_has_no_receipts() {
+    let query = |unix_ms| {
+        let by = Stamp { who: "ops".into(), unix_ms };
+        after([add(file(0, 1))]).apply(Command::Submit(Submission { by, ..submission(&format!(".sql/{:032}", 0)) }))
+    };
+    assert!(matches!(query(1_799_999), Err(Refusal::Incomplete(_))));
+    assert!(query(1_800_000).is_ok());
+}
+
+#[test]
+fn the_same_lookup_file_restores_a_lost_version_and_makes_a_new_one_after_a_new_column() {
+    let stored_as = |id| vec![File { objects: vec![Object { bytes: 100 + id, ..object(id) }], ..file(0, 1) }];
+    let load = |id| Command::LoadLookup { table: "names".into(), files: stored_as(id), by: Stamp::default() };
+    let reader = Submission { tables: ["names".into()].into(), ..submission("j") };
+    let mut state = after([create("names", true), load(1), Command::Submit(reader)]);
+    let version = *state.lookup_versions("names").keys().next().unwrap();
+    state.apply(Command::RestoreLookup { table: "names".into(), version, files: stored_as(2) }).unwrap();
+    assert_eq!((pinned(&state, "j", "names"), state.unlisted(&[1, 2].map(ObjectId))), (vec![2], vec![ObjectId(1)]));
+    assert_eq!(state.apply(load(3)), Ok(Applied::Unchanged));
+    let change = TableChange::Alter { from: "names".into(), to: "wider".into(), statement: String::new() };
+    let created_at = state.table("names").unwrap().created_at;
+    state.apply(Command::ChangeTable { name: "names".into(), created_at, change, by: Stamp::default() }).unwrap();
+    assert_eq!([4, 5].map(|id| state.apply(load(id))), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
+}

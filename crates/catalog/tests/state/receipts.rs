@@ -78,7 +78,7 @@ fn files_and_receipts_may_come_in_any_order_and_twice_and_only_the_last_of_them_
 fn a_correction_waits_for_a_receipt_of_its_window_or_a_later_one() {
     let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), Command::Submit(submission("j"))]);
     assert_eq!(lacks_after(&mut state, spool(2, &[WINDOW, NEXT])), "n000 has delivered a file that no receipt names");
-    assert_eq!(state.job("j").unwrap().later_rows, 5);
+    assert_eq!(state.job("j").unwrap().since_pin.later_rows, 5);
     assert!(!lacks_after(&mut state, receipt(Window { start_unix_s: 0 }, &[2])).is_empty());
     assert_eq!(lacks_after(&mut state, receipt(NEXT, &[2, 3])), "");
     assert_eq!(lacks_after(&mut state, receipt(WINDOW, &[4])), "n000 has not delivered \"4.csv\"");
@@ -278,15 +278,153 @@ fn a_file_without_rows_is_remembered_while_older_windows_expire() {
 }
 
 #[test]
-fn the_newest_files_without_rows_outlast_the_windows_in_which_they_came() {
+fn a_day_of_files_without_rows_and_the_newest_older_ones_outlast_the_windows_in_which_they_came() {
     let empty = |id, start_unix_s| {
         let arrived_in = Window { start_unix_s };
         intake(Intake::Deliver(Delivery { parts: Vec::new(), arrived_in, ..spooled(Source::SPOOL, id, &[NEXT]) }))
     };
-    let (oldest, early, late) = (empty(2, -900), (3..258).map(|id| empty(id, 0)), empty(258, NEXT.start_unix_s));
-    let mut state = after(early.chain([oldest, late, expire(0), expire(3_000_000), spool(1, &[WINDOW])]));
+    for last in [258, 600] {
+        let (oldest, early) = (empty(2, -90_000), (3..last).map(|id| empty(id, 0)));
+        let late = empty(last, NEXT.start_unix_s);
+        let mut state = after(early.chain([oldest, late, expire(0), expire(3_000_000), spool(1, &[WINDOW])]));
+        assert_eq!(rows(&state), [5]);
+        let named = receipt(WINDOW, &Vec::from_iter(1..=last));
+        assert_eq!(lacks_after(&mut state, named), "n000 has not delivered \"2.csv\"");
+    }
+}
+
+#[test]
+fn a_withdrawn_file_stays_out_when_its_last_window_has_expired() {
+    let mut state = after([spool(2, &[WINDOW, NEXT]), withdraw("2.csv"), expire(0), spool(1, &[WINDOW])]);
+    state.apply(expire(3_000_000)).unwrap();
     assert_eq!(rows(&state), [5]);
-    assert_eq!(lacks_after(&mut state, receipt(WINDOW, &Vec::from_iter(1..=258))), "n000 has not delivered \"2.csv\"");
+    assert_eq!(state.apply(spool(2, &[WINDOW, NEXT])), Err(Refusal::Withdrawn));
+}
+
+#[test]
+fn a_further_receipt_does_not_wait_for_a_late_file_whose_own_window_has_expired() {
+    let earlier = Window { start_unix_s: 0 };
+    let mut state = after([spool(1, &[earlier]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2]), expire(0)]);
+    state.apply(expire(1_000_000)).unwrap();
+    assert_eq!((lacks_after(&mut state, receipt(WINDOW, &[1, 2])), rows(&state)), (String::new(), vec![5]));
+}
+
+#[test]
+fn a_pushed_window_is_not_whole_while_the_spool_lists_the_same_file_in_parts() {
+    let named = receipt_of(Source::new(BOX, Source::INGEST), WINDOW, &[1]);
+    let mut state = after([add(File { objects: vec![object(9)], ..file(0, 1) }), named, receipt(WINDOW, &[])]);
+    assert_eq!(lacks(&state), "");
+    let whole = spooled(Source::SPOOL, 1, &[WINDOW, NEXT]);
+    let newer = Delivery { parts: whole.parts[1..].to_vec(), is_complete: false, ..whole.clone() };
+    assert_eq!(lacks_after(&mut state, intake(Intake::Deliver(newer))), "n000 has not delivered \"1.csv\"");
+    assert_eq!(lacks_after(&mut state, intake(Intake::Deliver(whole))), "");
+}
+
+fn alter(state: &mut State) {
+    let change = TableChange::Alter { from: TABLE.into(), to: "wider".into(), statement: String::new() };
+    let created_at = state.table(TABLE).unwrap().created_at;
+    state.apply(Command::ChangeTable { name: TABLE.into(), created_at, change, by: Stamp::default() }).unwrap();
+}
+
+#[test]
+fn a_file_that_is_read_again_is_neither_late_nor_withdrawn_and_makes_no_other_look_stale() {
+    let files = [spool(1, &[WINDOW]), spool(2, &[WINDOW]), spool(3, &[WINDOW, NEXT])];
+    let mut state = after(files.into_iter().chain([receipt(WINDOW, &[1, 2, 3]), Command::Submit(submission("j"))]));
+    alter(&mut state);
+    let stored_after = state.position();
+    for id in [1, 2] {
+        let again = intake(Intake::Reread(Delivery { stored_after, ..spooled(Source::SPOOL, id, &[WINDOW]) }));
+        assert_eq!(state.apply(again), Ok(Applied::Changed));
+    }
+    assert_eq!(state.job("j").unwrap().since_pin, SincePin::default());
+    let pushed = intake(Intake::Reread(delivery(Source::INGEST, vec![(WINDOW, File { rows: 10, ..file(0, 3) })])));
+    assert!(state.apply(pushed).unwrap_err().to_string().contains("put it into the spool again"));
+    state.apply(withdraw("1.csv")).unwrap();
+    assert_eq!(state.job("j").unwrap().since_pin, SincePin { has_withdrawn_input: true, ..SincePin::default() });
+}
+
+#[test]
+fn the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy() {
+    let rejection = Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [WINDOW].into() };
+    let reject = intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection });
+    let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW]), reject, receipt(WINDOW, &[1, 2])]);
+    assert!(lacks(&state).starts_with("n000 refused"));
+    assert!(state.apply(dismiss()).unwrap_err().to_string().contains("still count"));
+    let (mut kept, by) = (state.clone(), Stamp::default());
+    let keep = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by });
+    assert_eq!((lacks_after(&mut kept, keep), rows(&kept)), (String::new(), vec![10]));
+    let mut mended = spooled(Source::SPOOL, 3, &[WINDOW]);
+    mended.parts[0].1.name = Label::new("1-mended.csv", sha256(3)).to_string();
+    apply(&mut state, [intake(Intake::Deliver(mended)), receipt(WINDOW, &[1, 2, 3])]);
+    assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![10]));
+}
+
+#[test]
+fn an_operators_word_is_safe_to_repeat() {
+    let stop = intake(Intake::StopFeeding { node: BOX, source: Some("a".into()), by: Stamp::default() });
+    let mut state = after([open(0, &["a"], true), spool(1, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
+    for command in [withdraw("1.csv"), withdraw("2.csv"), stop] {
+        assert_eq!([(); 2].map(|()| state.apply(command.clone())), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
+    }
+    assert!(state.apply(withdraw("3.csv")).is_err());
+}
+
+#[test]
+fn a_source_that_an_operator_has_announced_is_owed_though_its_box_once_had_no_folder() {
+    let denial = intake(Intake::RollCall { presumed: [].into(), without: [NodeId(1)].into() });
+    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), denial.clone()]);
+    let source = Source::new(NodeId(1), Source::SPOOL);
+    state.apply(intake(Intake::StartFeeding { source, by: Stamp::default() })).unwrap();
+    assert_eq!(lacks_after(&mut state, denial), "n001 has sent no receipt");
+}
+
+#[test]
+fn a_spools_receipt_is_for_the_table_that_the_spool_knows() {
+    let mut state = after([]);
+    let (source, seen) = (Source::new(BOX, "north"), state.position());
+    let receipt = intake(Intake::SpooledReceipt { source, window: WINDOW, window_s: 900, files: Vec::new(), seen });
+    for command in [receipt.clone(), drop_table(&state, TABLE), create(TABLE, false)] {
+        state.apply(command).unwrap();
+    }
+    assert_eq!(state.apply(receipt), Err(Refusal::Swept));
+}
+
+#[test]
+fn a_job_keeps_its_input_when_a_lost_file_is_stored_again_in_other_bytes() {
+    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), Command::Submit(submission("j"))]);
+    let mut again = Delivery { replaces: [ObjectId(1)].into(), ..spooled(Source::SPOOL, 1, &[WINDOW]) };
+    again.parts[0].1.objects = vec![Object { bytes: 104, ..object(2) }];
+    state.apply(intake(Intake::Deliver(again))).unwrap();
+    assert_eq!(pinned(&state, "j", TABLE), [2]);
+}
+
+/// Each of these took minutes, in which no voter answered.
+#[test]
+fn an_entry_costs_no_more_for_all_that_came_before_it() {
+    let (mut state, began) = (after([]), std::time::Instant::now());
+    for window in 0..12 {
+        state
+            .apply(receipt(
+                Window { start_unix_s: window * 900 },
+                &Vec::from_iter((1..=10_000).map(|id| id + 10_000 * window as u64)),
+            ))
+            .unwrap();
+    }
+    let year = Vec::from_iter((0..35_040).map(|index| Window { start_unix_s: NEXT.start_unix_s - index * 900 }));
+    for (id, windows) in (1_000_000..).zip(year.chunks(256)) {
+        let part = |(chunk, &window)| (window, File { objects: vec![object(id).excerpt(chunk, 1, 9)], ..file(1, 0) });
+        let parts = (0..).zip(windows.iter().rev()).map(part).collect();
+        let is_complete = windows.last() == year.last();
+        assert!(is_new(
+            &mut state,
+            intake(Intake::Deliver(Delivery { is_complete, ..delivery(Source::SPOOL, parts) }))
+        ));
+    }
+    let withdraw = Intake::Withdraw { node: NodeId(1), window: WINDOW, file: "0.csv".into(), by: Stamp::default() };
+    state.clone().apply(intake(withdraw)).unwrap();
+    [expire(0), expire(1 << 40)].into_iter().for_each(|command| _ = state.apply(command).unwrap());
+    assert_eq!(state.object_count(), 0);
+    assert!(began.elapsed().as_secs() < 60, "{:?}", began.elapsed());
 }
 
 #[test]

@@ -27,10 +27,6 @@ fn withdraw(id: u64) -> Command {
     intake(Intake::Withdraw { node: NodeId(0), window: WINDOW, file: format!("{id}.csv"), by: Stamp::default() })
 }
 
-fn apply(state: &mut State, commands: impl IntoIterator<Item = Command>) {
-    commands.into_iter().for_each(|command| _ = state.apply(command).unwrap());
-}
-
 fn schedule() -> Schedule {
     let (tables, format, options) = ([TABLE.into()].into(), Default::default(), Default::default());
     Schedule { sql: "q".into(), tables, format, options, from: WINDOW, window_s: 900, grace_ms: 0, coverage: None }
@@ -71,7 +67,7 @@ fn a_final_result_is_served_until_the_next_and_says_what_it_lacks() {
     assert_eq!(run(&mut state, scheduled("a")), ["a", "a"]);
     apply(&mut state, [add(file(0, 2))]);
     assert_eq!(run(&mut state, scheduled("b")), ["b", "a"]);
-    assert_eq!(state.results("s", None, true, 1)[0].later_rows, 5);
+    assert_eq!(state.results("s", None, true, 1)[0].since_pin.later_rows, 5);
     apply(&mut state, [receipt(2)]);
     assert_eq!(run(&mut state, scheduled("c")), ["c", "c"]);
 }

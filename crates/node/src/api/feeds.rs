@@ -77,6 +77,15 @@ pub struct DeclareLost {
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+pub struct StartFeeding {
+    pub table: String,
+    pub node: String,
+    /// By default, the table's own folder.
+    pub source: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub struct StopFeeding {
     pub table: String,
     pub node: String,

@@ -194,6 +194,12 @@ pub struct Job {
     pub incomplete_results: Vec<IncompleteResults>,
     /// Acknowledged for its windows since it was pinned.
     pub later_rows: u64,
+    /// It holds rows of a file that has been withdrawn since, so its output is wrong.
+    #[serde(default)]
+    pub withdrawn_input: bool,
+    /// It is a roll-up, and a result that it read has been revised since.
+    #[serde(default)]
+    pub revised_input: bool,
     /// Rows of its files whose time is in no plausible window.
     pub set_aside_rows: u64,
     pub schedule: Option<String>,

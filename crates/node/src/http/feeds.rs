@@ -18,6 +18,7 @@ pub(super) fn add_to(routes: &mut Routes) {
         "Takes a wrong file out of later jobs, or strikes a lost one off a receipt",
     );
     routes.post("/v1/table/retention", Role::Admin, set_retention, "Sets how long a table's input is kept");
+    routes.post("/v1/table/start-feeding", Role::Admin, start_feeding, "Has results wait for a new source");
     routes.post("/v1/table/stop-feeding", Role::Admin, stop_feeding, "Lets results be final without a source");
     routes.post("/v1/table/declare-lost", Role::Admin, declare_lost, "Stands in for a source's receipts");
     routes.post("/v1/table/dismiss", Role::Admin, dismiss_refusals, "Lets a window be final without its refused files");
@@ -50,6 +51,14 @@ async fn set_retention(
     Payload(request): Payload<api::SetRetention>,
 ) -> Result<Json<()>> {
     api.node.set_retention(&caller.0, request).await.map(Json)
+}
+
+async fn start_feeding(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Payload(request): Payload<api::StartFeeding>,
+) -> Result<Json<()>> {
+    api.node.start_feeding(&caller.0, request).await.map(Json)
 }
 
 async fn stop_feeding(

@@ -76,7 +76,9 @@ fn slot(state: &State, name: &str, schedule: &Schedule, window: Window, now_unix
     let run = |job: &Job| {
         let (state, ended_unix_ms) = match &job.state {
             JobState::Running(_) => (SlotState::Running, None),
-            JobState::Committed(it) if job.is_provisional() => (SlotState::Provisional, Some(it.unix_ms)),
+            JobState::Committed(it) if job.is_provisional() || state.is_void(job) => {
+                (SlotState::Provisional, Some(it.unix_ms))
+            }
             JobState::Committed(it) => (SlotState::Final, Some(it.unix_ms)),
             JobState::Failed(it) => (SlotState::Failed, Some(it.unix_ms)),
             JobState::Cancelled(it) => (SlotState::Failed, Some(it.by.unix_ms)),

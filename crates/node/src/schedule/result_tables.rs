@@ -265,7 +265,7 @@ impl Node {
             pieces,
             format: output.format,
             window: result.window,
-            is_provisional: output.is_provisional,
+            is_provisional: result.is_provisional,
             wanted_columns,
         })
     }

@@ -111,7 +111,12 @@ impl Node {
             }
             (Some(true), _) | (None, true) => self.missing_of(&job).await?,
         };
-        Ok(api::ScheduleResult { missing, job: self.view(job) })
+        // A reader who looks only at `provisional` must not take withdrawn rows for the window's result.
+        let job = self.view(job);
+        Ok(api::ScheduleResult {
+            missing,
+            job: api::Job { provisional: job.provisional || job.withdrawn_input, ..job },
+        })
     }
 
     async fn wanted(&self, query: &api::ResultQuery) -> Result<Wanted> {

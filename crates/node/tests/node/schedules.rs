@@ -565,3 +565,73 @@ async fn no_grace_is_spent_on_a_box_that_is_up_but_slow() {
     let job = site.job(0, "", 30).await;
     assert!((0..1_000).contains(&started_after_close_ms(&job)) && job.provisional, "{job:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawal_runs_an_old_window_at_once_though_as_many_rows_have_come() {
+    let site = Site::small().await;
+    for index in -3..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.until_after_close(5_000).await;
+    site.schedule(-3).await;
+    let first = site.job(-3, "", 10).await;
+    ingest(&site.nodes[2], window(-3), "mended", &[(7, 1); 20]).await.unwrap();
+    let intake = Intake::Withdraw { node: NodeId(2), window: window(-3), file: "a".into(), by: Default::default() };
+    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    assert!(site.nodes[1].result("s", Some(window(-3)), true).await.unwrap().job.provisional);
+    assert!(site.nodes[1].result("s", Some(window(-3)), false).await.is_err());
+    assert!(!site.job(-3, ".2", 2).await.withdrawn_input);
+    let first = site.ended(&first.job_id, 0).await;
+    assert!(first.withdrawn_input && !first.provisional);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_waits_past_its_retention_for_a_source_that_owes_it() {
+    let site = Site::small().await;
+    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(10), by: Default::default() }).await;
+    site.deliver(0..4, -1).await;
+    site.schedule(-1).await;
+    assert!(site.job(-1, "", 10).await.provisional);
+    site.until_after_close(60_000).await;
+    site.deliver(4..5, -1).await;
+    site.until_after_close(120_000).await;
+    site.assert_output(&site.nodes[1].result("s", Some(window(-1)), false).await.unwrap().job, 0..5).await;
+    assert_eq!(site.nodes[0].windows("t", 9).await.unwrap().len(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backfill_that_is_given_up_does_not_swallow_a_change_that_it_pinned() {
+    let site = Site::small().await;
+    site.deliver(0..4, -1).await;
+    site.schedule(-1).await;
+    assert!(site.job(-1, "", 10).await.provisional);
+    // With the schedule out of the way, the backfill's job is the first to see the last box's rows.
+    site.nodes[0].remove_schedule("test", "s".into()).await.unwrap();
+    site.deliver(4..5, -1).await;
+    let (id, windows, tables) = (format!("s@{}.2", window(-1)), [window(-1)].into(), ["t".into()].into());
+    let (sql, schedule) = ("no such query".into(), Some("s".into()));
+    site.propose(Command::Submit(xorcast_catalog::Submission {
+        id,
+        sql,
+        windows,
+        tables,
+        schedule,
+        ..Default::default()
+    }))
+    .await;
+    assert!(site.job(-1, ".2", 10).await.reason.is_some());
+    site.schedule(-1).await;
+    site.assert_output(&site.job(-1, ".3", 10).await, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid() {
+    let (site, gone) = (Site::small().await, NodeId(9));
+    site.vouch(9, -1, &[]).await;
+    let intake = Intake::StopFeeding { node: gone, source: None, by: Default::default() };
+    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    let (table, node, window) = ("t".into(), gone.to_string(), window(-1).to_string());
+    let request = xorcast_node::api::Withdraw { table, node, window, file: "b".into() };
+    let refusal = site.nodes[0].withdraw("test", request).await.unwrap_err();
+    assert!(refusal.message.contains("has no file"), "the log was not asked: {refusal}");
+}

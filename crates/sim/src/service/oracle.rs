@@ -220,7 +220,7 @@ impl Service<'_> {
 
     fn check_later_rows(&self, job: &Job, window: Window, pinned: &Input, present: &Input) -> Check {
         let later = present.iter().filter(|(id, _)| !pinned.contains_key(id) && !self.is_left_out(id.0, &job.pin.gaps));
-        let (rows, said) = (later.map(|(_, rows)| rows.len() as u64).sum::<u64>(), job.later_rows);
+        let (rows, said) = (later.map(|(_, rows)| rows.len() as u64).sum::<u64>(), job.since_pin.later_rows);
         // A file that was taken out and listed again counts as later, too.
         let is_exact = job.pin.gaps.left_out.is_empty() && !self.record.borrow().may_have_taken_back(window);
         if said < rows || is_exact && said > rows {

@@ -38,6 +38,8 @@ use crate::limits::FILE_BYTES_MAX;
 pub struct Reader {
     name: String,
     source: Option<Source>,
+    /// The later columns are all NULL, since the file lacks them.
+    pub width: usize,
 }
 
 enum Source {
@@ -50,7 +52,11 @@ impl Table {
     /// in that name such as `day=2027-01-05/` give the columns that the file lacks.
     pub fn read(&self, path: &Path, name: &str) -> engine::Result<Reader> {
         let source = open(self, path, name).map_err(|fault| fault.in_file(name))?;
-        Ok(Reader { name: name.into(), source: Some(source) })
+        let width = match &source {
+            Source::Parquet(file) => origin::width(self, &file.origins),
+            Source::Csv(file) => origin::width(self, &file.header.origins),
+        };
+        Ok(Reader { name: name.into(), source: Some(source), width })
     }
 
     /// Reads only the header, unless it is plain CSV whose last byte is no line end.

@@ -70,6 +70,16 @@ pub fn has_optional(table: &Table, origins: &[Origin]) -> bool {
     })
 }
 
+/// The table's columns, but for the optional ones at its end that the file lacks.
+pub fn width(table: &Table, origins: &[Origin]) -> usize {
+    let schema = table.schema();
+    let is_given = |(field, origin): (&arrow::datatypes::FieldRef, &Origin)| {
+        !matches!(origin, Origin::Folder(value) if value.is_empty())
+            || !table.options.optional.contains(&match_key(field.name()))
+    };
+    schema.fields().iter().zip(origins).rposition(is_given).map_or(schema.fields().len(), |last| last + 1)
+}
+
 /// Why a file's columns are not the table's.
 pub struct Mismatch {
     /// Every column is there, but one of them twice.

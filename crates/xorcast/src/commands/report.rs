@@ -65,6 +65,11 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     for window in &job.expired_windows {
         print(format_args!("  Input of window {window} had expired"))?;
     }
+    if job.withdrawn_input {
+        print(format_args!("It is WRONG: it holds rows of a file that has been withdrawn since"))?;
+    } else if job.revised_input {
+        print(format_args!("It is out of date: a result that it read has been revised since"))?;
+    }
     if job.later_rows > 0 {
         print(format_args!("It lacks {} rows that were acknowledged after it was pinned", job.later_rows))?;
     }

@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::api::{
-    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StopFeeding, Table,
-    WindowTotals, Withdraw,
+    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StartFeeding, StopFeeding,
+    Table, WindowTotals, Withdraw,
 };
 use xorcast_node::{Digests, Receipt, unread_columns_advice};
 
@@ -56,6 +56,16 @@ pub enum Command {
         table: TableArg,
         #[arg(long)]
         seconds: u64,
+    },
+    /// Have results wait for a new collector, even while its box is down
+    StartFeeding {
+        #[command(flatten)]
+        table: TableArg,
+        #[arg(long)]
+        node: String,
+        /// The collector's folder inside the table's [default: the table's folder itself]
+        #[arg(long)]
+        source: Option<String>,
     },
     /// Let results be final without a source whose readings will never come
     StopFeeding {
@@ -175,6 +185,9 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::Retention { table: TableArg { cluster, table }, seconds } => {
             Ok(cluster.client()?.post("/v1/table/retention", &SetRetention { table, retention_s: seconds }).await?)
+        }
+        Command::StartFeeding { table: TableArg { cluster, table }, node, source } => {
+            Ok(cluster.client()?.post("/v1/table/start-feeding", &StartFeeding { table, node, source }).await?)
         }
         Command::StopFeeding { table: TableArg { cluster, table }, node, source: SourceArg { source } } => {
             Ok(cluster.client()?.post("/v1/table/stop-feeding", &StopFeeding { table, node, source }).await?)

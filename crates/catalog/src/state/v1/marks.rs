@@ -243,6 +243,11 @@ impl State {
         gaps
     }
 
+    /// Whether the table was made under 0.3.0 or earlier.
+    pub(in crate::state) fn is_from_marks(&self, table: &crate::Table) -> bool {
+        table.created_at < self.marks.adopted_at
+    }
+
     /// Whether the log has entries of 0.3.0 that no later one has followed.
     pub fn has_marks(&self) -> bool {
         !self.marks.tables.is_empty()

@@ -75,7 +75,19 @@ impl From<Job> for now::Job {
     fn from(Job { id, sql, windows, format, schedule, submitted, pin, attempt, options, state }: Job) -> Self {
         let (position, tables, versions, gaps) = pin;
         let pin = now::Pin { position, tables, versions, gaps: gaps.into(), ..Default::default() };
-        Self { id, sql, windows, format, schedule, submitted, pin, attempt, options, state, later_rows: 0 }
+        Self {
+            id,
+            sql,
+            windows,
+            format,
+            schedule,
+            submitted,
+            pin,
+            attempt,
+            options,
+            state,
+            since_pin: Default::default(),
+        }
     }
 }
 

@@ -18,8 +18,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return status;
 }";
 
-#[test]
-fn a_file_that_comes_through_a_box_with_a_slow_clock_does_not_expire_early() {
+fn with_a_slow_clock_on_n004() -> Spools {
     let spools = Spools::on("--nodes-per-segment 5", &[]);
     let site = &spools.site;
     site.write("slow.c", TWO_DAYS_BEHIND);
@@ -35,6 +34,23 @@ fn a_file_that_comes_through_a_box_with_a_slow_clock_does_not_expire_early() {
     let mut restart = site.command("cluster fault --cluster c restart n004");
     expect(restart.env("LD_PRELOAD", site.path("slow.so")).spawn().unwrap(), 0);
     eventually("the clock is wrong", || site.doctor().contains("MEND  clocks: n004"));
+    spools
+}
+
+#[tokio::test]
+async fn a_query_goes_by_the_grids_time_through_a_box_with_a_slow_clock() {
+    let spools = with_a_slow_clock_on_n004();
+    let sql = format!("SELECT now() > TIMESTAMP '{}' AS is_later", spools.time(0));
+    let url = format!("{}/v1/sql", spools.site.node(4)["api"].as_str().unwrap());
+    let request = reqwest::Client::builder().no_proxy().build().unwrap().post(url).json(&json!({ "sql": sql }));
+    let response = request.bearer_auth(spools.site.read("c/analyst.token").trim()).send().await.unwrap();
+    assert_eq!(response.text().await.unwrap(), "is_later\nTrue\n");
+}
+
+#[test]
+fn a_file_that_comes_through_a_box_with_a_slow_clock_does_not_expire_early() {
+    let spools = with_a_slow_clock_on_n004();
+    let site = &spools.site;
     let [first, second] = ["a", "b"].map(|key| spools.file("data.csv", key, 0..10));
     spools.push("n004", 0, &[&first], None);
 
@@ -113,6 +129,8 @@ fn a_box_that_sleeps_through_its_files_expiry_does_not_list_swept_packs_again() 
         is_caught
     });
     let others = || (0..12).map(|index| format!("n{index:03}")).filter(|node| *node != origin);
+    // A window that the box still owes would wait for it.
+    spools.operate(&format!("declare-lost --node {origin}"));
     eventually("the file expires and is swept", || !is_listed(window) && others().all(|node| packs(&node) == 0));
     spools.operate("retention --seconds 86400");
     ["heal", "resume"].iter().for_each(|mend| spools.fault(&format!("{mend} {origin}")));

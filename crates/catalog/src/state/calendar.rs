@@ -1,0 +1,109 @@
+//! A table's windows by its calendar. One without a record is not empty: it is owed, given up, or gone.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use xorcast_model::{NodeId, Window};
+
+use super::ranges::{starts, window_after};
+use super::results::LATEST;
+use super::tables::TableData;
+use super::{PAGE_ITEMS_MAX, Spared, State, Table};
+use crate::DEFAULT_RETENTION_S;
+
+impl TableData {
+    /// The first and the last window that it has or has had.
+    fn recorded(&self) -> Option<(Window, Window)> {
+        let kept = self.windows.keys().next().copied().zip(self.windows.keys().next_back().copied());
+        let expired = self.tombstones.runs().next().into_iter().chain(self.tombstones.runs().next_back());
+        kept.into_iter().chain(expired).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+    }
+
+    /// The newest window in a range that lies between others, and that an operator has given up for every source.
+    pub fn last_given_up(&self, range: Range<Window>) -> Option<Window> {
+        let (end, (first, last)) = (self.ledger.given_up_before()?.min(range.end), self.recorded()?);
+        starts(first, last, &(range.start..end), self.window_s).next().filter(|&window| !self.tombstones.has(window))
+    }
+
+    /// The newest windows without a record that start `before`, and that its sources should have vouched for. Those between
+    /// the last window of a history and the time when it was loaded are left out: no collector ran then.
+    pub fn silent_windows(&self, before: Window) -> Vec<Window> {
+        let mut due = Vec::new();
+        if let Some((first, last)) = self.recorded().filter(|_| self.ledger.expects_receipts()) {
+            let dates =
+                self.windows.values().map(|it| if it.is_dated { it.keep_from_unix_ms / 1000 } else { i64::MAX });
+            let fed_since = Window { start_unix_s: dates.min().unwrap_or(i64::MIN) };
+            let first = self.ledger.first_receipt().unwrap_or(first);
+            let calendar = starts(first, LATEST, &(Window::EARLIEST..before), self.window_s).take(PAGE_ITEMS_MAX);
+            let unrecorded = calendar.filter(|it| !self.windows.contains_key(it) && !self.tombstones.has(*it));
+            due.extend(unrecorded.filter(|&it| it < last || it >= fed_since));
+        }
+        due
+    }
+}
+
+impl State {
+    /// The windows whose input must wait for a source, with those that a schedule reads together with them. No schedule
+    /// looks further back than a table's newest thousand. A table that has had no receipt waits only for boxes that are away.
+    pub fn windows_awaited(&self, is_away: impl Fn(NodeId) -> bool) -> Spared {
+        let (mut awaited, schedules) = (Spared::new(), self.ranked_schedules());
+        for (name, data) in self.tables.iter().filter(|(_, data)| data.ledger.expects_receipts()) {
+            let has_receipts = data.ledger.first_receipt().is_some();
+            let is_awaited = |&window: &Window| {
+                let refused = data.ledger.refused_files(window).count();
+                let mut shortfalls =
+                    data.ledger.shortfalls(window).filter(|(source, _)| has_receipts || is_away(source.node));
+                !data.tombstones.has(window)
+                    && shortfalls.any(|(_, it)| it.lacks_receipt || it.awaited_files as usize > refused)
+            };
+            let newest = data.windows.keys().rev().take(PAGE_ITEMS_MAX).copied();
+            let mut windows = BTreeSet::from_iter(newest.filter(is_awaited));
+            let readers = schedules.iter().filter(|it| it.schedule.tables.contains(name));
+            let ranges = readers.flat_map(|of| {
+                let own = windows.iter().map(|it| Window::containing(it.start_unix_s, of.schedule.window_s));
+                BTreeSet::from_iter(own).into_iter().filter_map(|window| of.range(window))
+            });
+            let beside =
+                BTreeSet::from_iter(ranges.flat_map(|range| data.windows.range(range)).map(|(&window, _)| window));
+            windows.extend(beside);
+            awaited.insert(name.clone(), windows);
+        }
+        awaited
+    }
+
+    /// Release 0.3.0 left no trace of a pushed table's expired windows. If such a table has outlived a retention, any
+    /// window before its oldest may have had rows.
+    pub(super) fn adopt_untraced_expiry(&mut self) {
+        let is_untraced = |data: &TableData| self.is_from_marks(&data.table) && !data.ledger.has_spool();
+        let untraced = self.tables.iter().filter(|(name, data)| is_untraced(data) && self.has_outlived_retention(name));
+        let oldest = untraced.filter_map(|(name, data)| Some((name.clone(), data.recorded()?.0)));
+        for (name, oldest) in Vec::from_iter(oldest) {
+            let data = self.tables.get_mut(&name).expect("it was just found");
+            data.tombstones.adopt(Window::EARLIEST..=window_after(oldest, -i64::from(data.window_s.max(1))), []);
+        }
+    }
+
+    /// The audit trail tells when it was made, and which retentions it has had.
+    fn has_outlived_retention(&self, table: &str) -> bool {
+        let data = &self.tables[table];
+        let Some(made) = self.audit.iter().find(|it| it.position == data.table.created_at) else { return true };
+        let has_passed = |unix_ms: i64, retention_s: u64| {
+            unix_ms.saturating_sub_unsigned(retention_s.saturating_mul(1000)) > made.by.unix_ms
+        };
+        let (mut retention_s, prefix) = (DEFAULT_RETENTION_S, format!("set the retention of table {table:?} to "));
+        for entry in self.audit.iter().filter(|it| it.position > made.position) {
+            if has_passed(entry.by.unix_ms, retention_s) {
+                return true;
+            } else if let Some(set) = entry.what.strip_prefix(&prefix) {
+                retention_s = set.trim_end_matches(" s").parse().unwrap_or(DEFAULT_RETENTION_S);
+            }
+        }
+        data.windows.values().any(|files| has_passed(files.keep_from_unix_ms, retention_s))
+    }
+
+    /// The tables of release 0.3.0 that have had no file since, so that the log does not know their calendar.
+    pub fn tables_without_calendar(&self) -> Vec<Table> {
+        let tables = self.tables.values().filter(|data| data.window_s == 0 && data.recorded().is_some());
+        tables.map(|data| data.table.clone()).collect()
+    }
+}

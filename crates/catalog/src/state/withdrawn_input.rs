@@ -1,0 +1,96 @@
+//! Which jobs hold rows of a withdrawn file. They are marked by the entry that withdraws it, and so stay known when the
+//! window has expired or the table is gone.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use xorcast_model::{SegmentId, Window};
+
+use super::queries::readings_range;
+use super::tables::TableData;
+use super::{File, Job, Position, Rules, State};
+
+/// Rows of one window, and the pins that have them.
+pub(super) struct Holding {
+    pub pins: Range<Position>,
+    /// Where the file was taken in, if that is known.
+    pub segment: Option<SegmentId>,
+}
+
+pub(super) type Holdings = BTreeMap<Window, Vec<Holding>>;
+
+impl TableData {
+    /// Of the listings in these windows that no longer count. A file that was read again has had several.
+    pub fn former_holdings(
+        &self,
+        windows: impl IntoIterator<Item = Window>,
+        is_meant: impl Fn(&File) -> bool,
+    ) -> Holdings {
+        let of_window = |window| {
+            let files = self.windows.get(&window).filter(|files| files.has_withdrawn())?;
+            let listings = files.files();
+            let former =
+                files.withdrawn_at.iter().map(|(key, &at)| (&listings[key], at)).filter(|(it, _)| is_meant(&it.file));
+            Some((
+                window,
+                former.map(|(it, at)| Holding { pins: it.added_at..at, segment: Some(it.file.segment) }).collect(),
+            ))
+        };
+        windows.into_iter().filter_map(of_window).collect()
+    }
+}
+
+impl State {
+    pub fn has_withdrawn_input(&self, job: &Job) -> bool {
+        self.additions.withdrawn_input.contains(&job.pin.position)
+    }
+
+    /// Marks the jobs that pinned these rows, and all that read their results.
+    pub(super) fn mark_holders(&mut self, table: &str, holdings: &Holdings) {
+        let first = holdings.values().flatten().map(|holding| holding.pins.start).min();
+        let Some(first) = first.filter(|_| self.follows(Rules::Second)) else { return };
+        // A job reads only results that were pinned before it, so one pass reaches every roll-up.
+        for job in self.jobs.since(first) {
+            let marked = &mut self.additions.withdrawn_input;
+            if holds(&job, table, holdings)
+                || job.pin.results.values().flat_map(|it| &it.jobs).any(|it| marked.contains(it))
+            {
+                marked.insert(job.pin.position);
+            }
+        }
+    }
+
+    /// For a job that has just been pinned.
+    pub(super) fn inherit_marks(&mut self, job: &Job) {
+        let marked = &mut self.additions.withdrawn_input;
+        if job.pin.results.values().flat_map(|it| &it.jobs).any(|it| marked.contains(it)) {
+            marked.insert(job.pin.position);
+        }
+    }
+
+    /// Of an expired window, only the time of its last withdrawal is known. It may have been of any earlier job's file.
+    pub(super) fn adopt_withdrawals(&mut self) {
+        let of_table = |(name, data): (&String, &TableData)| {
+            let mut holdings = data.former_holdings(data.last_withdrawals.keys().copied(), |_| true);
+            for (&window, &at) in &data.last_withdrawals {
+                holdings
+                    .entry(window)
+                    .or_insert_with(|| vec![Holding { pins: data.table.created_at..at, segment: None }]);
+            }
+            (name.clone(), holdings)
+        };
+        for (table, holdings) in Vec::from_iter(self.tables.iter().map(of_table)) {
+            self.mark_holders(&table, &holdings);
+        }
+    }
+}
+
+fn holds(job: &Job, table: &str, holdings: &Holdings) -> bool {
+    let named = job.windows.iter().filter_map(|window| holdings.get(window));
+    let ranged = readings_range(&job.id, &job.pin.range).into_iter().flat_map(|range| holdings.range(range.clone()));
+    job.pin.tables.contains_key(table)
+        && named.chain(ranged.map(|(_, holdings)| holdings)).flatten().any(|holding| {
+            holding.pins.contains(&job.pin.position)
+                && holding.segment.is_none_or(|it| !job.pin.gaps.left_out.contains(&it))
+        })
+}

@@ -1,0 +1,105 @@
+//! Windows without a record, and windows that must wait for a source.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::{load, ranked, run};
+
+fn declare_lost(window: Option<Window>) -> Command {
+    intake(Intake::DeclareLost { node: NodeId(0), source: None, window, before: nth(9), by: Stamp::default() })
+}
+
+#[test]
+fn a_source_is_shown_to_owe_the_windows_for_which_nothing_came() {
+    let owed = |loaded_unix_ms| {
+        let dating = Command::Age { agreed_unix_ms: loaded_unix_ms, default_retention_s: None };
+        let state = after([vouched(nth(1), 1), vouched(nth(3), 2)].concat().into_iter().chain([dating]));
+        Vec::from_iter(state.feeds(TABLE, nth(6))[0].shortfalls.iter().map(|&(window, _)| window))
+    };
+    assert_eq!(owed(0), [5, 4, 2].map(nth));
+    assert_eq!(owed(5 * 900_000), [5, 2].map(nth), "no collector ran before a history was loaded");
+}
+
+#[test]
+fn a_window_that_is_declared_lost_gets_a_final_empty_result() {
+    for window in [None, Some(nth(2))] {
+        let mut state = after([vouched(nth(1), 1), vouched(nth(3), 2)].concat().into_iter().chain([load(nth(1))]));
+        let due = |state: &State| state.scheduled_windows(&ranked(state, "load"), nth(9));
+        assert_eq!(due(&state), [3, 1].map(nth));
+        state.apply(declare_lost(window)).unwrap();
+        assert_eq!(due(&state), [3, 2, 1].map(nth));
+        assert!(!run(&mut state, "load", nth(2)).is_provisional());
+    }
+}
+
+#[test]
+fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
+    let mut state = after([push(nth(1), file(0, 1))].into_iter().chain(vouched(nth(2), 2)).chain([expire(0)]));
+    let mut kept_after = |command| {
+        state.apply(command).unwrap();
+        let spared = state.windows_awaited(|_| false);
+        state.apply(Command::AgeSparing { agreed_unix_ms: 1 << 40, default_retention_s: 10, spared }).unwrap();
+        Vec::from_iter(state.windows(TABLE, None, 9).into_iter().map(|it| it.window))
+    };
+    assert_eq!(kept_after(expire(0)), [nth(1)]);
+    assert_eq!(kept_after(declare_lost(None)), []);
+}
+
+#[test]
+fn rows_that_expire_without_reaching_a_result_stay_among_its_later_rows() {
+    let mut state = after(vouched(nth(1), 1).into_iter().chain([load(nth(1))]));
+    let id = run(&mut state, "load", nth(1)).id;
+    for (round, file_id) in [(1, 2), (2, 3)] {
+        apply(&mut state, [push(nth(1), file(0, file_id)), expire(round << 40), expire(round << 41)]);
+        assert!(state.windows(TABLE, None, 1).is_empty());
+        assert_eq!(state.job(&id).unwrap().since_pin.later_rows, 5 * round as u64);
+    }
+}
+
+#[test]
+fn an_expired_window_that_is_called_whole_replaces_no_result_that_read_more() {
+    let mut state = after([vouched(nth(1), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(1))]));
+    let result = run(&mut state, "load", nth(1));
+    apply(&mut state, [expire(1 << 40), expire(1 << 41), push(nth(1), file(0, 3))]);
+    state.apply(intake(Intake::Dismiss { window: nth(1), by: Stamp::default() })).unwrap();
+    assert!(state.lacks_expired_input(&result));
+    state.apply(push(nth(1), file(0, 4))).unwrap();
+    assert!(!state.lacks_expired_input(&result));
+}
+
+#[test]
+fn a_query_learns_who_has_not_vouched_for_the_time_before_the_first_receipt() {
+    let mut state = after(vouched(nth(3), 1));
+    let unvouched = |state: &State, from| state.windows_needed(TABLE, from..nth(4), nth(9), 900).unwrap().unvouched;
+    assert_eq!(unvouched(&state, nth(1)), Some((nth(2), [NodeId(0)].into())));
+    assert_eq!([nth(3), Window::EARLIEST].map(|from| unvouched(&state, from)), [None, None]);
+    state.apply(declare_lost(None)).unwrap();
+    assert_eq!(unvouched(&state, nth(1)), None);
+}
+
+#[test]
+fn a_query_needs_a_window_whose_input_went_in_a_forced_recovery() {
+    let mut lost = after(vouched(nth(1), 1).into_iter().chain([load(nth(1))]));
+    let committed = vec![run(&mut lost, "load", nth(1))];
+    let state = after([Command::Recovery(RecoveryChange::Restore { committed, started: Vec::new() })]);
+    assert_eq!(state.windows_needed(TABLE, nth(0)..nth(4), nth(9), 900).unwrap().within, [nth(1)].into());
+}
+
+#[test]
+fn windows_that_expired_under_0_3_0_are_not_taken_for_empty() {
+    let old = |index, unix_ms| Command::AddFile {
+        table: TABLE.into(),
+        window: nth(index),
+        file: file(0, index as u64),
+        unix_ms,
+    };
+    let ranged = Command::Submit(Submission { windows: [].into(), range: Some(nth(1)..nth(3)), ..submission("j") });
+    for (later_unix_ms, has_expired) in [(1_000, false), (90_000_000, true)] {
+        let mut state = State::default();
+        let expiry = Command::Expire { now_unix_ms: later_unix_ms, default_retention_s: 86_400 };
+        apply(&mut state, [create(TABLE, false), old(1, 0), old(2, later_unix_ms), expiry, latest_rules()]);
+        assert_eq!(state.apply(ranged.clone()).is_err(), has_expired);
+        assert!(state.windows_needed(TABLE, nth(1)..nth(3), nth(9), 900).unwrap().within.contains(&nth(1)));
+    }
+}

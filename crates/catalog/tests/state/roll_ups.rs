@@ -1,0 +1,215 @@
+//! Jobs over results, and what becomes of results whose input is withdrawn, revised or dropped.
+
+use std::ops::Range;
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+
+const RESULTS: &str = "results.load";
+
+fn set(name: &str, tables: &[&str], from: Window, window_s: u32, lookback_s: u32) -> Command {
+    let (columns, tables) = (vec!["n".to_owned()], tables.iter().map(|&it| it.to_owned()));
+    let results = tables.clone().filter(|it| it.starts_with("results.")).map(|it| (it, columns.clone())).collect();
+    let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results };
+    let (sql, format, options) = ("q".into(), Default::default(), Default::default());
+    let schedule =
+        Schedule { sql, tables: tables.collect(), format, options, from, window_s, grace_ms: 0, coverage: None };
+    Command::Schedules(ScheduleChange::Set {
+        name: name.into(),
+        schedule,
+        priority: None,
+        reach,
+        columns,
+        by: Stamp::default(),
+    })
+}
+
+pub fn load(from: Window) -> Command {
+    set("load", &[TABLE], from, 900, 0)
+}
+
+fn sum() -> Command {
+    set("sum", &[RESULTS], nth(0), 1_800, 0)
+}
+
+fn remove(name: &str) -> Command {
+    Command::Schedules(ScheduleChange::Remove { name: name.into(), by: Stamp::default() })
+}
+
+fn load_names(id: u64) -> Command {
+    Command::LoadLookup { table: "names".into(), files: vec![file(0, id)], by: Stamp::default() }
+}
+
+fn withdraw(window: Window, id: u64) -> Command {
+    intake(Intake::Withdraw { node: NodeId(0), window, file: format!("{id}.csv"), by: Stamp::default() })
+}
+
+pub fn ranked(state: &State, name: &str) -> RankedSchedule {
+    state.ranked_schedules().into_iter().find(|it| it.name == name).unwrap()
+}
+
+/// Submits and commits a schedule's job.
+pub fn run(state: &mut State, name: &str, window: Window) -> Job {
+    let (of, id) = (ranked(state, name), format!("{name}@{window}.{}", state.position()));
+    let (range, tables, results) = (of.range(window), of.schedule.tables, of.reach.results);
+    let (windows, schedule) = ([window].into(), Some(name.into()));
+    let scheduled = Submission { windows, range, tables, results, schedule, provisional: true, ..submission(&id) };
+    state.apply(Command::Submit(scheduled)).unwrap();
+    let (output, stats) = (Output { parts: Vec::new() }, JobStats::default());
+    job(state, Command::Commit { job: id, attempt: 1, output, stats, unix_ms: 0 })
+}
+
+fn final_result(state: &State, name: &str, window: Window) -> Option<Job> {
+    state.results(name, Some(window), true, 1).pop().filter(|job| job.windows.contains(&window))
+}
+
+/// What a query of `load` lacks.
+fn query(state: &State, range: Range<Window>) -> ResultGaps {
+    let (tables, results) = ([RESULTS.into()].into(), [(RESULTS.into(), vec!["n".into()])].into());
+    let id = format!(".sql/{:032}", 0);
+    let query =
+        Submission { windows: [].into(), range: Some(range), tables, results, provisional: true, ..submission(&id) };
+    job(&mut state.clone(), Command::Submit(query)).pin.gaps.results.remove(RESULTS).unwrap_or_default()
+}
+
+/// Windows 0 and 1 have a file each, and their final results are rolled up twice over.
+fn rolled_up(mut state: State) -> State {
+    let total = set("total", &["results.sum"], nth(0), 1_800, 0);
+    apply(
+        &mut state,
+        [vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(0)), sum(), total]),
+    );
+    for (name, index) in [("load", 0), ("load", 1), ("sum", 0), ("total", 0)] {
+        assert!(!run(&mut state, name, nth(index)).is_provisional());
+    }
+    state
+}
+
+#[test]
+fn no_result_that_holds_a_withdrawn_file_passes_for_final_from_that_moment_on() {
+    let mut before_the_rules = State::default();
+    before_the_rules.apply(create(TABLE, false)).unwrap();
+    for start in [after([]), before_the_rules] {
+        let mut state = rolled_up(start);
+        apply(&mut state, vouched(nth(1), 3).into_iter().chain([withdraw(nth(1), 2), latest_rules()]));
+        let mut expired = state.clone();
+        apply(&mut expired, [expire(1 << 40), expire(1 << 41)]);
+        for state in [&state, &expired] {
+            assert!(final_result(state, "load", nth(0)).is_some());
+            for (name, index) in [("load", 1), ("sum", 0), ("total", 0)] {
+                assert_eq!(final_result(state, name, nth(index)), None);
+                assert!(state.results(name, None, false, 1)[0].since_pin.has_withdrawn_input);
+            }
+            assert_eq!(query(state, nth(0)..nth(2)).provisional, [nth(1)].into());
+        }
+        let early = run(&mut state, "sum", nth(0));
+        assert!(early.is_provisional() && early.since_pin.has_withdrawn_input);
+        assert!(state.pinned_input(&early.id).unwrap().results[RESULTS][0].is_provisional);
+        for (name, index) in [("load", 1), ("sum", 0), ("total", 0)] {
+            let id = run(&mut state, name, nth(index)).id;
+            assert_eq!(final_result(&state, name, nth(index)).unwrap().id, id);
+        }
+    }
+}
+
+#[test]
+fn a_file_that_no_result_holds_is_withdrawn_without_harm() {
+    let mut state = rolled_up(after([]));
+    apply(&mut state, [push(nth(1), file(0, 3)), withdraw(nth(1), 3)]);
+    assert_eq!(final_result(&state, "total", nth(0)).unwrap().since_pin, SincePin::default());
+}
+
+#[test]
+fn a_roll_up_says_how_many_later_rows_it_lacks() {
+    let mut state = rolled_up(after([]));
+    let later =
+        |state: &State| ["sum", "total"].map(|it| final_result(state, it, nth(0)).unwrap().since_pin.later_rows);
+    apply(&mut state, vouched(nth(1), 3));
+    assert_eq!(later(&state), [5, 5]);
+    for (name, index, expected) in [("load", 1, [5, 5]), ("sum", 0, [0, 5]), ("total", 0, [0, 0])] {
+        run(&mut state, name, nth(index));
+        assert_eq!(later(&state), expected);
+    }
+}
+
+#[test]
+fn a_roll_up_lacks_its_own_windows_before_its_sources_first_but_none_of_its_lookback() {
+    let back = set("back", &[RESULTS], nth(1), 900, 900);
+    let mut state =
+        after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(1)), sum(), back]));
+    run(&mut state, "load", nth(1));
+    assert_eq!(run(&mut state, "sum", nth(0)).pin.gaps.results[RESULTS].missing, [nth(0)].into());
+    assert!(!run(&mut state, "back", nth(1)).is_provisional());
+    assert_eq!(query(&state, nth(-9)..nth(2)).missing, [nth(0)].into());
+    assert_eq!(query(&state, Window::EARLIEST..nth(2)), ResultGaps::default());
+}
+
+#[test]
+fn a_schedule_that_is_set_again_lacks_the_windows_between_and_still_corrects_its_old_ones() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(0))]));
+    run(&mut state, "load", nth(0));
+    apply(&mut state, [remove("load"), load(nth(2))]);
+    assert_eq!(query(&state, Window::EARLIEST..nth(2)).missing, [nth(1)].into());
+    assert_eq!(state.scheduled_windows(&ranked(&state, "load"), nth(9)), [nth(0)]);
+}
+
+#[test]
+fn a_gap_is_found_after_any_number_of_results() {
+    let (mut state, count) = (after([load(nth(0))]), RANGE_WINDOWS_MAX as i64 + 10);
+    for index in 0..count {
+        let source = Source::new(NodeId(0), Source::INGEST);
+        state.apply(intake(Intake::Receipt { source, window: nth(index), window_s: 900, files: Vec::new() })).unwrap();
+        run(&mut state, "load", nth(index));
+    }
+    assert_eq!(query(&state, nth(0)..nth(count + 1)).missing, [nth(count)].into());
+}
+
+#[test]
+fn a_roll_up_keeps_its_lookup_version_or_is_withheld_once_it_cannot_follow_a_revision() {
+    let mut state = rolled_up(after([create("names", true), load_names(100)]));
+    state.apply(set("named", &["results.sum", "names"], nth(0), 1_800, 0)).unwrap();
+    let first = run(&mut state, "named", nth(0));
+    apply(&mut state, [load_names(101), expire(1 << 40), expire(1 << 41)]);
+    assert!(state.can_run_again(&first));
+    for id in 102..140 {
+        state.apply(load_names(id)).unwrap();
+        run(&mut state, "named", nth(2));
+    }
+    apply(&mut state, [expire(1 << 42), expire(1 << 43)]);
+    assert!(!state.can_run_again(&first) && final_result(&state, "named", nth(0)).is_some());
+    run(&mut state, "sum", nth(0));
+    assert!(state.job(&first.id).unwrap().since_pin.has_revised_input);
+    assert_eq!(final_result(&state, "named", nth(0)), None);
+}
+
+#[test]
+fn a_table_is_not_dropped_while_a_window_that_may_run_again_reads_it() {
+    let joined = set("load", &[TABLE, "names"], nth(0), 900, 0);
+    let mut state = after([create("names", true), load_names(100), joined].into_iter().chain(vouched(nth(0), 1)));
+    run(&mut state, "load", nth(0));
+    state.apply(load(nth(0))).unwrap();
+    let drop = drop_table(&state, "names");
+    assert!(state.apply(drop.clone()).unwrap_err().to_string().contains("schedule backfill"));
+    apply(&mut state.clone(), [expire(1 << 40), expire(1 << 41), drop.clone()]);
+    run(&mut state, "load", nth(0));
+    state.apply(drop).unwrap();
+}
+
+#[test]
+fn a_table_that_is_made_again_replaces_no_result_until_it_has_its_rows_back() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(0), 2)].concat().into_iter().chain([load(nth(0))]));
+    let (result, drop) = (run(&mut state, "load", nth(0)), drop_table(&state, TABLE));
+    apply(&mut state, [remove("load"), drop]);
+    assert!(!state.can_run_again(&result));
+    apply(&mut state, [create(TABLE, false), load(nth(0))].into_iter().chain(vouched(nth(0), 3)));
+    let lacks = |state: &State| state.lacks_dropped_input(&result, &[TABLE.into()].into());
+    assert!(lacks(&state));
+    assert_eq!(state.backfill_plan("load", nth(0), nth(1)).unwrap().expired, [nth(0)].into());
+    for command in [push(nth(0), file(0, 4)), intake(Intake::Dismiss { window: nth(0), by: Stamp::default() })] {
+        let mut state = state.clone();
+        state.apply(command).unwrap();
+        assert!(!lacks(&state));
+    }
+}

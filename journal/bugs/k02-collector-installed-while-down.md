@@ -1,0 +1,16 @@
+# A collector that was installed on a box that was down was not missed
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A final result had 10 of 20 rows until the box came back.
+
+**Cause.** The box had said that it had no folder, and nothing else could tell the log.
+
+**Fix.** `table start-feeding` does, and is the first step of installing a collector. A folder that is only made on a box that is down stays unknown
+until the box is up: no other box can see it.
+
+**Test.** `crates/catalog/tests/state/receipts.rs`: `a_source_that_an_operator_has_announced_is_owed_though_its_box_once_had_no_folder`.
+
+**Cost.** One more step.
+
+**Tried.** Counting on every box that is down. Then a dead box without a collector would hold back every final result.
