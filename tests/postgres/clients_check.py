@@ -6,6 +6,7 @@ import json
 import math
 import os
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -13,6 +14,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -256,6 +258,141 @@ class Psycopg(unittest.TestCase):
             )
             of_results = connection.execute(columns, {"table": 'results."my-load"'}).fetchall()
             self.assertCountEqual([it[0] for it in of_results], ["meter", '"It\'s"', "window_start", "provisional"])
+
+
+def text_rows(connection: psycopg.Connection[Any], sql: str, *values: str) -> list[tuple[Any, ...]]:
+    """psycopg sends text without a type, as node-postgres and pg8000 send every value."""
+    return psycopg.RawCursor(connection).execute(sql, values).fetchall()
+
+
+def exchange(descriptor: int, *messages: tuple[bytes, bytes]) -> bytes:
+    """Sends what libpq has no call for, and then Sync. Returns all that was said, if there was an error."""
+    with socket.socket(fileno=os.dup(descriptor)) as wire:
+        wire.settimeout(120)
+        wire.sendall(b"".join(kind + (len(body) + 4).to_bytes(4) + body for kind, body in [*messages, (b"S", b"")]))
+        said = b""
+        while not said.endswith(b"Z\0\0\0\5I"):
+            said += wire.recv(4096)
+        return said if b"ERROR" in said else b""
+
+
+def run_prepared(descriptor: int, describe: bool) -> bytes:
+    """As the JDBC driver does, which describes only a statement's first runs."""
+    bind = (b"B", b"\0s\0\0\0\0\1\0\0\0\1" + (b"1" if describe else b"2") + b"\0\0")
+    return exchange(descriptor, bind, *[(b"D", b"P\0")] * describe, (b"E", bytes(5)))
+
+
+def create_lookup(name: str, columns: str, rows: str) -> None:
+    (ROOT / "l.sql").write_text(f"CREATE TABLE {name} ({columns}) WITH (lookup = true)")
+    (ROOT / "l.csv").write_text(rows)
+    xorcast("table create --schema l.sql")
+    xorcast(f"ingest --node n001 --table {name} l.csv")
+
+
+class Parameters(unittest.TestCase):
+    def test_a_number_without_a_type_is_as_if_written_out(self) -> None:
+        rows = "(VALUES (8, 0.12, '007'), (9, 0.13, '7'), (99, 1.00, '8'), (200, 2.00, '8.5')) t (kw, kwh, name)"
+        with connect() as connection:
+            for sql, values in [
+                ("SELECT count(*) FROM t WHERE kw > $1", ["8.5"]),
+                ("SELECT count(*) FROM t WHERE kw IN ($1, $2) OR kwh BETWEEN $3 AND $3", ["8.5", "99", "0.125"]),
+                ("SELECT max(CASE WHEN kw > 100 THEN $1 ELSE kw END) / 4 FROM t", ["150"]),
+                ("SELECT count(*) FROM t WHERE CASE WHEN kw > 100 THEN $1 ELSE kw END > $2", ["150", "20"]),
+                ("SELECT sum(greatest(kw, $1) * $2) FROM t", ["10", "0.5"]),
+                ("SELECT max(kw) FROM (SELECT kw FROM t UNION ALL SELECT $1)", ["1000"]),
+                ("SELECT $1 IN (SELECT kw FROM t)", ["8.5"]),
+                ("SELECT max(kw * $1), max(kw // $2) FROM t", ["0.5", "7"]),
+                ("SELECT count(*) FROM t, (VALUES (1), ($1)) v (low) WHERE kw > low", ["8.5"]),
+                ("SELECT kw FROM t ORDER BY 1 LIMIT $1", ["2"]),
+            ]:
+                sql = written = f"WITH t AS (SELECT * FROM {rows}) {sql}"
+                for number, value in enumerate(values, 1):
+                    written = written.replace(f"${number}", value)
+                self.assertEqual(text_rows(connection, sql, *values), text_rows(connection, written), sql)
+            sql = f"SELECT count(*) FROM {rows} WHERE kw IN ({', '.join(f'${it}' for it in range(1, 3001))})"
+            self.assertEqual(text_rows(connection, sql, *map(str, range(9, 3009))), [(3,)])
+            sql = f"SELECT kw, $1, $1 || kw FROM {rows} WHERE name = $1 AND kw < $2"
+            self.assertEqual(text_rows(connection, sql, "007", "8.2"), [(8, "007", "0078")])
+
+    def test_a_parameter_stays_a_value_in_a_query_of_the_catalog(self) -> None:
+        with connect() as connection:
+            for value in ["a''b", "x\\' UNION ALL SELECT 'more' --"]:
+                sql = "SELECT $1 FROM pg_tables WHERE tablename = 'r'"
+                self.assertEqual(text_rows(connection, sql, value), [(value,)])
+
+    def test_deep_sql_that_names_the_catalog_is_refused(self) -> None:
+        with connect() as connection:
+            self.assertRaises(errors.ProgrammingError, connection.execute, "SELECT 1" + "+1" * 130_000 + " AS jpg_count")
+            self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
+
+
+class Transactions(unittest.TestCase):
+    def test_a_setting_goes_with_a_batch_or_transaction_that_fails(self) -> None:
+        change, show = "SET xorcast.provisional = on", "SHOW xorcast.provisional"
+        for statements, value in [
+            ([f"{change}; SELECT nothing"], "off"),
+            (["BEGIN", change, "SELECT nothing", "COMMIT"], "off"),
+            ([f"{change}; BEGIN", "ROLLBACK"], "off"),
+            ([change, "SELECT nothing"], "on"),
+            ([f"BEGIN; {change}; COMMIT; SELECT nothing"], "on"),
+        ]:
+            self.assertEqual(psql(*statements, show).splitlines()[-1], value, statements)
+        with connect() as connection:
+            with self.assertRaises(errors.ProgrammingError), connection.pipeline():
+                connection.execute(change)
+                connection.execute("SELECT nothing")
+            self.assertEqual(connection.execute(show).fetchall(), [("off",)])
+            self.assertRaises(errors.ProgrammingError, connection.execute, "BEGIN; SELECT nothing")
+            self.assertEqual(connection.info.transaction_status, psycopg.pq.TransactionStatus.INERROR)
+
+    def test_what_failed_or_has_ended_is_not_held(self) -> None:
+        with connect() as connection:
+            link = connection.pgconn
+            for name in range(6):
+                self.assertIn(b"only reads", link.prepare(b"s%d" % name, b"DROP '" + b"x" * 200_000 + b"'").error_message)
+            self.assertEqual(link.prepare(b"s", b"SHOW timezone").error_message, b"")
+            for name in range(20):
+                self.assertEqual(exchange(link.socket, (b"B", b"p%d\0s\0" % name + bytes(6))), b"")
+
+
+class ChangingTables(unittest.TestCase):
+    def test_a_prepared_statement_never_gives_other_columns_than_it_was_described_with(self) -> None:
+        for columns, refusal in [("b INTEGER, a INTEGER", b"columns are not"), ("a DOUBLE, b INTEGER", b"types are not")]:
+            with connect() as connection:
+                create_lookup("limits", "a INTEGER, b INTEGER", "a,b\n1,2\n")
+                link = connection.pgconn
+                link.prepare(b"s", b"SELECT *, a + $1 FROM limits", [20])
+                self.assertEqual(run_prepared(link.socket, describe=True), b"")
+                self.assertEqual(run_prepared(link.socket, describe=False), b"")
+                xorcast("table drop --table limits")
+                create_lookup("limits", columns, "a,b\n1,2\n")
+                try:
+                    self.assertIn(refusal, run_prepared(link.socket, describe=False))
+                    self.assertEqual(run_prepared(link.socket, describe=True), b"")
+                finally:
+                    xorcast("table drop --table limits")
+
+    def test_a_query_has_the_columns_of_the_table_that_it_pinned(self) -> None:
+        create_lookup("growing", "a INTEGER", "a\n1\n")
+        self.addCleanup(xorcast, "table drop --table growing")
+        lasts: list[int | None] = []
+        is_over = threading.Event()
+
+        def read() -> None:
+            with connect() as connection:
+                while not is_over.is_set():
+                    lasts.append(connection.execute("SELECT *, 7 AS last FROM growing", prepare=False).fetchall()[0][-1])
+
+        with ThreadPoolExecutor() as threads:
+            readers = [threads.submit(read) for _ in range(6)]
+            try:
+                for number in range(40):
+                    alter = [PROGRAM, "table", "alter", "--cluster=c", f"--sql=ALTER TABLE growing ADD COLUMN c{number} INT"]
+                    subprocess.run(alter, cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
+            finally:
+                is_over.set()
+        self.assertEqual([it.exception() for it in readers], [None] * 6)
+        self.assertEqual(set(lasts), {7})
 
 
 if __name__ == "__main__":

@@ -26,15 +26,25 @@ enum Kind {
         heavy: rayon::ThreadPool,
         /// Started when it is first used.
         background: OnceLock<rayon::ThreadPool>,
+        /// Likewise. The second is for the background.
+        planning: Box<[OnceLock<rayon::ThreadPool>; 2]>,
     },
     /// The costs are of brief work and of heavy.
     Simulated { threads: usize, costs_us: [AtomicU64; 2] },
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Work {
+    Brief,
+    Planning,
+    Heavy,
+}
+
 impl Cpu {
     pub fn with_threads(threads: usize) -> Self {
         let (brief, heavy) = (pool("brief", threads, 0), pool("heavy", threads, HEAVY_NICENESS));
-        Self { kind: Arc::new(Kind::Threads { brief, heavy, background: OnceLock::new() }), is_background: false }
+        let kind = Kind::Threads { brief, heavy, background: OnceLock::new(), planning: Box::default() };
+        Self { kind: Arc::new(kind), is_background: false }
     }
 
     /// Its heavy work has threads of its own, so no other work queues behind it, and it yields to all other work.
@@ -78,28 +88,38 @@ impl Cpu {
 
     /// Milliseconds of work that other boxes are waiting for. It never queues behind heavy work.
     pub async fn brief<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run(false, work).await
+        self.run(Work::Brief, work).await
+    }
+
+    /// As urgent as brief work, but a long statement takes seconds, and neither ingest nor the log may wait for that.
+    pub async fn planning<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Work::Planning, work).await
     }
 
     /// Parsing and reducing. Work that has not begun is skipped if its future is dropped.
     pub async fn heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run(true, work).await
+        self.run(Work::Heavy, work).await
     }
 
-    async fn run<T: Send + 'static>(&self, is_heavy: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+    async fn run<T: Send + 'static>(&self, kind: Work, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.kind {
             Kind::Simulated { costs_us, .. } => {
-                let cost_us = costs_us[usize::from(is_heavy)].load(Ordering::Relaxed);
+                let cost_us = costs_us[usize::from(kind == Work::Heavy)].load(Ordering::Relaxed);
                 if cost_us > 0 {
                     tokio::time::sleep(Duration::from_micros(cost_us)).await;
                 }
                 work()
             }
-            Kind::Threads { brief, heavy, background } => {
-                let threads = match (is_heavy, self.is_background) {
-                    (false, _) => brief,
-                    (true, false) => heavy,
-                    (true, true) => background.get_or_init(|| pool("background", self.threads(), BACKGROUND_NICENESS)),
+            Kind::Threads { brief, heavy, background, planning } => {
+                let threads = match (kind, self.is_background) {
+                    (Work::Brief, _) => brief,
+                    (Work::Planning, is_background) => {
+                        planning[usize::from(is_background)].get_or_init(|| pool("planning", self.threads(), 0))
+                    }
+                    (Work::Heavy, false) => heavy,
+                    (Work::Heavy, true) => {
+                        background.get_or_init(|| pool("background", self.threads(), BACKGROUND_NICENESS))
+                    }
                 };
                 let (done, result) = oneshot::channel();
                 threads.spawn_fifo(move || {
@@ -134,6 +154,19 @@ mod tests {
         let background = cpu.in_background();
         let stuck = background.heavy(move || released.recv_timeout(Duration::from_secs(60)));
         let (stuck, sent) = tokio::join!(biased; stuck, cpu.heavy(move || release.send(())));
+        assert!(stuck.is_ok() && sent.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_slow_plan_holds_up_neither_brief_work_nor_the_first_schedule() {
+        let (cpu, (release, released)) = (Cpu::with_threads(1), std::sync::mpsc::channel());
+        let background = cpu.in_background();
+        let stuck = background.planning(move || released.recv_timeout(Duration::from_secs(60)));
+        let others = async {
+            cpu.planning(|| ()).await;
+            cpu.brief(move || release.send(())).await
+        };
+        let (stuck, sent) = tokio::join!(biased; stuck, others);
         assert!(stuck.is_ok() && sent.is_ok());
     }
 }

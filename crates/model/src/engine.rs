@@ -11,6 +11,7 @@
 //! answer. Every method blocks, and is called through [`crate::Cpu`].
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
@@ -132,7 +133,7 @@ pub struct TableInfo {
 }
 
 /// What a statement would read and give, as far as can be told without running it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
     /// The SELECT that answers it. That is the statement itself, unless it is `DESCRIBE` or `SHOW TABLES`.
     pub sql: String,
@@ -143,7 +144,7 @@ pub struct Outline {
     pub scans: Vec<Scan>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
     /// As `CREATE TABLE` spells it.
@@ -151,7 +152,7 @@ pub struct Column {
     pub is_nullable: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     pub table: String,
     pub window_s: u32,
@@ -198,6 +199,11 @@ pub trait Engine: Send + Sync {
     }
 
     fn parse_table(&self, create_table: &str) -> Result<TableInfo>;
+
+    /// The parameters, such as `$1`, that stand where the statement calls for a number.
+    fn numeric_parameters(&self, _query: &Query) -> Result<BTreeSet<String>> {
+        Ok(BTreeSet::new())
+    }
 
     /// The name of the table that an `ALTER TABLE` statement is about.
     fn altered_table(&self, _statement: &str) -> Result<String> {

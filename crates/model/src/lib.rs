@@ -10,6 +10,7 @@ mod grid;
 mod object;
 mod outcome;
 mod scratch;
+pub mod vital;
 mod window;
 pub mod wire;
 

@@ -85,7 +85,11 @@ async fn compute(
             let newest = |state: &State| state.revisions(schedule, *window).find_map(|it| it.output().cloned());
             spec.earlier_output = lead.state(newest).map(|output| output.parts).unwrap_or_default();
         }
-        let mut outcome = match results.add_to(&mut spec, node, &pinned_results).await {
+        let prepare = async {
+            node.try_job(job, &spec.query).await?;
+            results.add_to(&mut spec, node, &pinned_results).await
+        };
+        let mut outcome = match prepare.await {
             Ok(()) => node.worker.coordinate(spec).await,
             Err(error) => Err(error),
         };

@@ -2,27 +2,52 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use xorcast_coding::Layout;
-use xorcast_model::engine::{OutputFormat, Plan, Step};
+use xorcast_model::engine::{Engine, OutputFormat, Plan, Query, Step};
 use xorcast_model::{Cell, SegmentId, Window};
 
 use crate::jobs::parse_windows;
 use crate::placement::name_of;
+use crate::trial::Trial;
 use crate::{Node, Result, api};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sketching(Query);
+
+/// What follows from the plan alone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sketch {
+    tables: Vec<String>,
+    stages: String,
+    advice: String,
+}
+
+impl Trial for Sketching {
+    const NAME: &str = "sketching";
+    type Finding = Sketch;
+
+    fn run(self, engine: &dyn Engine) -> Result<Sketch> {
+        let plan = engine.plan(&self.0)?;
+        let first = plan.next_step(&[])?;
+        let advice = format!("As a schedule: {}\n{}", describe_reuse(&*plan, &first), describe_coding(&first));
+        Ok(Sketch { tables: plan.tables(), stages: plan.explain(), advice })
+    }
+}
 
 impl Node {
     pub async fn explain(&self, request: api::Explain) -> Result<api::Explanation> {
         let windows = parse_windows(&request.windows)?;
         let mut query = self.query(&request.sql, OutputFormat::Csv).await?;
         self.add_result_tables(&mut query).await?;
-        let read = self.plan(query.clone()).await?.tables();
+        let read = self.try_out(Sketching(query.clone())).await?.tables;
         query.tables.retain(|table| read.contains(&table.name));
         let mut by_segment = BTreeMap::new();
         for table in &mut query.tables {
             table.bytes = self.weigh(&table.name, &windows, &mut by_segment).await?;
         }
-        let plan = self.plan(query).await?;
-        let mut lines = vec![plan.explain()];
+        let Sketch { stages, advice, .. } = self.try_out(Sketching(query)).await?;
+        let mut lines = vec![stages];
         let (placement, _) = self.placement_plan().await?;
         let survey = self.survey_workload(&placement).await?;
         let window = windows.first().copied().or(survey.as_ref().map(|it| it.newest));
@@ -31,19 +56,7 @@ impl Node {
             lines.extend(cell.and_then(|cell| describe_cell(segment, &cell, by_segment.get(&segment).copied())));
             lines.extend(survey.as_ref().and_then(|survey| self.placement_reasons(&placement, survey, segment)));
         }
-        let first = plan.next_step(&[])?;
-        lines.push(format!("As a schedule: {}", describe_reuse(&*plan, &first)));
-        lines.push(
-            match first {
-                Step::Finish(_) => "Coding will not help: nothing is shuffled.",
-                Step::Run(stage) if stage.combines => "Coding will not help: rows are combined before the shuffle.",
-                Step::Run(_) => {
-                    "Coding helps rows whose keys are reduced on their own segment. A row that crosses segments is sent \
-                     once, uncoded. The bytes above assume that every row and column is shuffled, and none crosses."
-                }
-            }
-            .to_owned(),
-        );
+        lines.push(advice);
         Ok(api::Explanation { text: lines.join("\n") })
     }
 
@@ -65,6 +78,17 @@ impl Node {
             self.visit_files(table, window, add).await?;
         }
         Ok(total)
+    }
+}
+
+fn describe_coding(first: &Step) -> &'static str {
+    match first {
+        Step::Finish(_) => "Coding will not help: nothing is shuffled.",
+        Step::Run(stage) if stage.combines => "Coding will not help: rows are combined before the shuffle.",
+        Step::Run(_) => {
+            "Coding helps rows whose keys are reduced on their own segment. A row that crosses segments is sent \
+             once, uncoded. The bytes above assume that every row and column is shuffled, and none crosses."
+        }
     }
 }
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 use xorcast_catalog::{Applied, Command, Job, JobFilter, JobOptions, JobState, Position, Refusal, Submission};
 use xorcast_model::engine::{OutputFormat, Plan, Query, QueryTable};
-use xorcast_model::{JobStats, Window};
+use xorcast_model::{JobError, JobStats, Window};
 use xorcast_schedule::ResultColumns;
 
 use crate::queries::parse_range;
-use crate::{Error, Node, Result, api, runner};
+use crate::trial::Planning;
+use crate::{Error, ErrorKind, Node, Result, api, runner};
 
 /// A third of a slot, which leaves time to mend something and submit again.
 pub(crate) const DEFAULT_DEADLINE: Duration = Duration::from_secs(300);
@@ -111,14 +112,28 @@ impl Node {
     pub(crate) async fn plan_sql(&self, sql: &str, format: OutputFormat) -> Result<(Arc<dyn Plan>, ResultColumns)> {
         let mut query = self.query(sql, format).await?;
         let mut results = self.add_result_tables(&mut query).await?;
+        self.try_out(Planning(query.clone())).await?;
         let plan = self.plan(query).await?;
         results.retain(|table, _| plan.tables().contains(table));
         Ok((plan, results))
     }
 
+    /// A job's sizes and time are known only once it is pinned, and an older release may have left it in the log. A
+    /// schedule was tried when it was set, and its jobs must not wait for anybody's trial.
+    pub(crate) async fn try_job(&self, job: &Job, query: &Query) -> std::result::Result<(), JobError> {
+        if job.schedule.is_some() || self.sandbox.is_none() {
+            return Ok(());
+        }
+        self.try_out(Planning(query.clone())).await.map_err(|error| match error.kind {
+            ErrorKind::Unavailable => JobError::Unavailable { reason: error.message, nodes: Vec::new() },
+            _ => JobError::Query(error.message),
+        })
+    }
+
+    /// Only for SQL that has had its trial.
     pub(crate) async fn plan(&self, query: Query) -> Result<Arc<dyn Plan>> {
         let engine = self.engine.clone();
-        Ok(self.cpu.brief(move || engine.plan(&query)).await?)
+        Ok(self.cpu.planning(move || engine.plan(&query)).await?)
     }
 
     fn view_applied(&self, applied: Applied) -> Result<api::Job> {
@@ -193,9 +208,9 @@ impl Node {
         }
     }
 
-    fn describe(&self, error: &xorcast_model::JobError) -> String {
+    fn describe(&self, error: &JobError) -> String {
         match error {
-            xorcast_model::JobError::Unavailable { reason, nodes } if !nodes.is_empty() => {
+            JobError::Unavailable { reason, nodes } if !nodes.is_empty() => {
                 format!("{reason} (boxes: {})", self.names(nodes).join(", "))
             }
             error => error.to_string(),

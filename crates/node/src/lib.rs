@@ -26,6 +26,7 @@ mod standing;
 mod status;
 mod tables;
 mod time;
+pub mod trial;
 mod upkeep;
 
 pub use audit::Change;

@@ -7,11 +7,12 @@ use tokio_util::sync::CancellationToken;
 use xorcast_catalog::{Applied, Catalog, Command, Stamp};
 use xorcast_job::{Env, Worker};
 use xorcast_model::engine::{Engine, Resources};
-use xorcast_model::{Cpu, NodeId, Scratch};
+use xorcast_model::{Cpu, NodeId, Scratch, vital};
 use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::{Vault, VaultConfig};
 
+use crate::trial::Sandbox;
 use crate::{Error, Policy, Result, hosting, placement, runner, schedule, time};
 
 /// Gives Unix milliseconds. They date records and are `now()` in SQL, and no timeout depends on them.
@@ -39,6 +40,8 @@ pub struct Node {
     pub worker: Worker,
     pub(crate) cpu: Cpu,
     pub(crate) engine: Arc<dyn Engine>,
+    pub(crate) sandbox: Option<Arc<dyn Sandbox>>,
+    pub(crate) download_turns: Arc<crate::output::Turns>,
     pub(crate) scratch: Scratch,
     pub(crate) policy: Policy,
     pub(crate) clock: Clock,
@@ -53,8 +56,14 @@ pub struct Node {
 }
 
 impl Node {
+    /// Without a sandbox, as under simulation, trials run in this process.
+    pub async fn start(parts: Parts) -> Result<Self> {
+        Self::start_with(parts, None).await
+    }
+
     /// Does not wait for other boxes.
-    pub async fn start(Parts { link, disk, cpu, engine, resources, policy, clock, log }: Parts) -> Result<Self> {
+    pub async fn start_with(parts: Parts, sandbox: Option<Arc<dyn Sandbox>>) -> Result<Self> {
+        let Parts { link, disk, cpu, engine, resources, policy, clock, log } = parts;
         assert_eq!(log.s, u16::from(policy.faults_max));
         xorcast_catalog::check_data_folder(&*disk, log.identity).await.map_err(|error| match error.kind() {
             std::io::ErrorKind::InvalidData => Error::invalid(error),
@@ -83,6 +92,8 @@ impl Node {
             worker,
             cpu,
             engine,
+            sandbox,
+            download_turns: Arc::default(),
             scratch,
             policy,
             clock,
@@ -117,8 +128,24 @@ impl Node {
         self.catalog.shut_down();
     }
 
+    /// For a task that the box cannot do without.
     pub(crate) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_for_request(vital::task(work));
+    }
+
+    /// Its panic ends only that request.
+    pub(crate) fn spawn_for_request(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    /// For a change of several steps, which must not stop halfway when its client leaves.
+    pub(crate) async fn to_the_end<T: Send + 'static>(
+        &self,
+        change: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (done, outcome) = tokio::sync::oneshot::channel();
+        self.spawn_for_request(async move { drop(done.send(change.await)) });
+        outcome.await.map_err(|_| Error::unavailable("this box is shutting down"))?
     }
 
     pub(crate) fn deadline(&self) -> Instant {

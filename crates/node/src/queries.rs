@@ -12,11 +12,12 @@ use xorcast_catalog::{
     window_after,
 };
 use xorcast_ingest::check_start;
-use xorcast_model::engine::{Column, Outline, OutputFormat, RESULTS_PREFIX, Scan};
+use xorcast_model::engine::{Column, Outline, OutputFormat, QueryTable, RESULTS_PREFIX, Scan};
 use xorcast_model::{Digest, JobError, Window, wire};
 use xorcast_schedule::ResultColumns;
 
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
+use crate::trial::{Outlining, Typing};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const WAIT_STEP: Duration = Duration::from_secs(30);
@@ -39,6 +40,8 @@ struct Started {
 /// What is known of a statement before its windows are chosen.
 struct Study {
     outline: Outline,
+    /// As they were defined then.
+    tables: Vec<QueryTable>,
     now_unix_ms: i64,
     results: ResultColumns,
     /// By table of results.
@@ -65,20 +68,29 @@ struct Choice {
 impl Node {
     /// Returns as soon as the input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
-        let Started { job, notices, .. } = self.pin_query(who, request).await?;
+        let Started { job, notices, .. } =
+            self.pin_query(who, self.study(&request.sql, request.format).await?, request).await?;
         Ok(api::StartedQuery { job: self.view(job), notices })
     }
 
     /// Waits for the output. The query is cancelled if this future is dropped first.
     pub async fn answer(&self, who: &str, request: api::Sql) -> Result<Answer> {
+        let study = self.study(&request.sql, request.format).await?;
         let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
-        self.spawn(async move {
-            let outcome = match node.pin_query(&who, request).await {
+        self.spawn_for_request(async move {
+            let tables = study.tables.clone();
+            let outcome = match node.pin_query(&who, study, request).await {
                 Err(error) => Err(error),
-                Ok(Started { job, columns, notices }) => tokio::select! {
-                    file = node.output_when_done(&job.id) => file.map(|file| Answer { columns, notices, file }),
-                    () = reply.closed() => node.cancel(&who, &job.id).await.and(Err(Error::unavailable("cancelled"))),
-                },
+                Ok(Started { job, columns, notices }) => {
+                    let answer = async {
+                        let columns = node.pinned_columns(&job, &tables).await?.unwrap_or(columns);
+                        Ok(Answer { columns, notices, file: node.output_when_done(&job.id).await? })
+                    };
+                    tokio::select! {
+                        outcome = answer => outcome,
+                        () = reply.closed() => node.cancel(&who, &job.id).await.and(Err(Error::unavailable("cancelled"))),
+                    }
+                }
             };
             _ = reply.send(outcome);
         });
@@ -88,6 +100,31 @@ impl Node {
     /// The columns that a statement would give.
     pub async fn columns_of(&self, sql: &str) -> Result<Vec<Column>> {
         Ok(self.study(sql, OutputFormat::Parquet).await?.outline.columns)
+    }
+
+    /// See [`xorcast_model::engine::Engine::numeric_parameters`].
+    pub async fn numeric_parameters(&self, sql: &str) -> Result<BTreeSet<String>> {
+        let mut query = self.query(sql, OutputFormat::Parquet).await?;
+        self.add_result_tables(&mut query).await?;
+        self.try_out(Typing(query)).await
+    }
+
+    /// The job's own columns, if a table may have changed between the study and the pin.
+    async fn pinned_columns(&self, job: &Job, studied: &[QueryTable]) -> Result<Option<Vec<Column>>> {
+        let read = Vec::from_iter(studied.iter().filter(|it| job.pin.tables.contains_key(&it.name)));
+        if read.is_empty() {
+            return Ok(None);
+        }
+        let now = self.catalog.tables(self.deadline()).await?;
+        let is_unchanged = |table: &QueryTable| {
+            let mut pinned = now.iter().filter(|it| it.name == table.name && it.created_at < job.pin.position);
+            job.pin.results.contains_key(&table.name) || pinned.any(|it| it.definition == table.definition)
+        };
+        if read.into_iter().all(is_unchanged) {
+            return Ok(None);
+        }
+        let query = self.catalog.pinned_input(job.id.clone(), self.deadline()).await??.query;
+        Ok(Some(self.try_out(Outlining { query, all_tables: Vec::new() }).await?.columns))
     }
 
     async fn output_when_done(&self, id: &str) -> Result<OutputFile> {
@@ -113,14 +150,13 @@ impl Node {
             schedules.into_iter().map(|(name, it)| (format!("{RESULTS_PREFIX}{name}"), it.window_s)).collect();
         let all_tables = Vec::from_iter(query.tables.iter().map(|it| &it.name).chain(result_window_s.keys()).cloned());
         let mut results = self.add_result_tables(&mut query).await?;
-        let (engine, now_unix_ms) = (self.engine.clone(), query.now_unix_ms);
-        let outline = self.cpu.brief(move || engine.outline(&query, &all_tables)).await?;
+        let (tables, now_unix_ms) = (query.tables.clone(), query.now_unix_ms);
+        let outline = self.try_out(Outlining { query, all_tables }).await?;
         results.retain(|table, _| outline.tables.contains(table));
-        Ok(Study { outline, now_unix_ms, results, result_window_s })
+        Ok(Study { outline, tables, now_unix_ms, results, result_window_s })
     }
 
-    async fn pin_query(&self, who: &str, request: api::Sql) -> Result<Started> {
-        let study = self.study(&request.sql, request.format).await?;
+    async fn pin_query(&self, who: &str, study: Study, request: api::Sql) -> Result<Started> {
         let Choice { windows, of_results, passed_over, unvouched } = self.choose_windows(&request, &study).await?;
         let open: BTreeMap<_, _> =
             study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
@@ -179,7 +215,7 @@ impl Node {
             return Ok(Choice { windows: self.needed_among(named, study).await?, ..Choice::default() });
         }
         let mut choice = Choice::default();
-        let mut result_ranges = Vec::new();
+        let (mut result_ranges, mut spilling, mut unguarded) = (Vec::new(), BTreeSet::new(), Vec::new());
         for scan in &study.outline.scans {
             let result_window_s = study.result_window_s.get(&scan.table).copied();
             // A result's time is its window's start.
@@ -204,16 +240,38 @@ impl Node {
             }
             // Another window can be read only if WHERE keeps its other rows out.
             if bounded.is_some_and(|bounded| range.start <= bounded.start && bounded.end <= range.end) {
-                choice.windows.extend(needed.spilling);
+                spilling.extend(needed.spilling);
             } else {
                 choice.passed_over.extend(needed.spilling);
+                unguarded.push(scan);
             }
         }
+        for scan in unguarded {
+            self.check_untouched(scan, &spilling, study).await?;
+        }
+        choice.windows.append(&mut spilling);
         let hull =
             result_ranges.into_iter().filter(|it| !it.is_empty()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         choice.of_results = (!study.results.is_empty()).then(|| hull.unwrap_or(NO_TIME));
         choice.passed_over.retain(|window| !choice.windows.contains(window));
         check_count(choice.windows.len()).map(|()| choice)
+    }
+
+    /// A job reads the same windows of all its tables, so those that one scan adds must mean nothing to this one.
+    async fn check_untouched(&self, scan: &Scan, added: &BTreeSet<Window>, study: &Study) -> Result<()> {
+        let open = study.open_window(scan.window_s);
+        for &window in added {
+            let only = window..window_after(window, 1);
+            let found = self.catalog.windows_needed(scan.table.clone(), only, open, scan.window_s, self.deadline());
+            if !found.await??.within.is_empty() {
+                return Err(Error::invalid(format!(
+                    "rows of this time were filed under window {window}, which is outside the range: to keep its other \
+                     rows out, bound the time of each use of table {:?} in WHERE too",
+                    scan.table
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// As in a range, a window that has no rows and is not owed any is left out.

@@ -4,11 +4,13 @@ use futures::future::try_join_all;
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Table, TableChange, Totals, schedule_behind};
 use xorcast_model::engine::{Query, TableInfo};
 
+use crate::trial::TableStatement;
 use crate::{Error, ErrorKind, Node, Result, api};
 
 impl Node {
     /// The same definition again changes nothing.
     pub async fn create_table(&self, who: &str, statement: String) -> Result<api::Table> {
+        self.try_out(TableStatement::Create(statement.clone())).await?;
         let TableInfo { name, definition, is_lookup, .. } = self.table_info(statement).await?;
         if let Some(schedule) = schedule_behind(&name) {
             return Err(Error::invalid(format!("the name {name:?} is kept for the results of schedule {schedule:?}")));
@@ -19,8 +21,7 @@ impl Node {
 
     /// Jobs that are pinned already go on reading the table as it was.
     pub async fn alter_table(&self, who: &str, statement: String) -> Result<api::Table> {
-        let (engine, text) = (self.engine.clone(), statement.clone());
-        let table = self.table(&self.cpu.brief(move || engine.altered_table(&text)).await?).await?;
+        let table = self.table(&self.try_out(TableStatement::Alter(statement.clone())).await?).await?;
         let (engine, from, text) = (self.engine.clone(), table.definition.clone(), statement.clone());
         let to = self.cpu.brief(move || engine.alter_table(&from, &text)).await?;
         self.check_schedules_under(&table.name, &to).await?;
@@ -38,9 +39,13 @@ impl Node {
     }
 
     async fn change_table(&self, who: &str, name: &str, created_at: u64, change: TableChange) -> Result<()> {
-        self.propose(Command::ChangeTable { name: name.to_owned(), created_at, change, by: self.stamp(who) }).await?;
-        xorcast_spool::tell_of_change(&self.link, name).await;
-        Ok(())
+        let (node, name, by) = (self.clone(), name.to_owned(), self.stamp(who));
+        self.to_the_end(async move {
+            node.propose(Command::ChangeTable { name: name.clone(), created_at, change, by }).await?;
+            xorcast_spool::tell_of_change(&node.link, &name).await;
+            Ok(())
+        })
+        .await
     }
 
     /// A new column can widen a `SELECT *`, or make a name in a join ambiguous.

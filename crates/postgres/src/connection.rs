@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::SinkExt;
 use pgwire::api::cancel::DefaultCancelHandler;
-use pgwire::api::{ClientInfo, DefaultClient, NoopHandler, PgWireConnectionState as State};
+use pgwire::api::store::PortalStore;
+use pgwire::api::{ClientInfo, ClientPortalStore, DefaultClient, NoopHandler, PgWireConnectionState as State};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::{PgWireFrontendMessage as Message, SslNegotiationMetaMessage as Negotiation};
 use pgwire::tokio::server::{PgWireMessageServerCodec, process_error, process_message};
@@ -26,6 +27,7 @@ use crate::{Server, code, fatal};
 
 /// Four times the longest SQL.
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
+const LOGIN_MESSAGE_BYTES_MAX: usize = 16 << 10;
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Codec = PgWireMessageServerCodec<Prepared>;
@@ -36,9 +38,7 @@ pub async fn serve(
     peer: SocketAddr,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
-    tcp.set_nodelay(true)?;
-    // Without it, a client that vanished would keep its place for ever.
-    socket2::SockRef::from(&tcp).set_keepalive(true)?;
+    xorcast_node::http::tune(&tcp)?;
     let (login_by, mut unread) = (Instant::now() + LOGIN_WAIT_MAX, BytesMut::new());
     let (mut codec, session) =
         (Codec::new(DefaultClient::new(peer, false)), Session::new(server.clone(), tls.is_some()));
@@ -78,7 +78,8 @@ async fn converse(
     socket.set_state(State::AwaitingStartup);
     loop {
         let is_logging_in = matches!(socket.state(), State::AwaitingStartup | State::AuthenticationInProgress);
-        let message = tokio::select! {
+        let message = tokio::select! { biased;
+            error = session.withdrawn() => Err(error),
             message = receive(&mut reader, socket.codec_mut(), &mut unread) => message,
             () = sleep_until(login_by), if is_logging_in => return Ok(()),
         };
@@ -89,20 +90,28 @@ async fn converse(
         };
         let (is_extended, is_last) = (message.is_extended_query(), matches!(message, Message::CancelRequest(_)));
         let is_cancellable = matches!(message, Message::Query(_) | Message::Execute(_));
-        let admitted = session.held.lock().admit(&message);
-        if let (Err(error), State::ReadyForQuery) = (admitted, socket.state()) {
-            process_error(&mut socket, error, true).await?;
-            continue;
-        }
+        let ends_batch = matches!(message, Message::Query(_) | Message::Sync(_));
+        // After an error, messages are skipped until the batch ends.
+        let admitted = match socket.state() {
+            State::ReadyForQuery => session.held.lock().admit(&message),
+            _ => Ok(None),
+        };
         let [login, simple, extended] = [(); 3].map(|()| session.clone());
-        let work =
-            process_message(message, &mut socket, login, simple, extended, Arc::new(NoopHandler), canceller.clone());
+        let work = async {
+            let change = admitted?;
+            process_message(message, &mut socket, login, simple, extended, Arc::new(NoopHandler), canceller.clone())
+                .await?;
+            change.into_iter().for_each(|change| session.held.lock().apply(change));
+            Ok(())
+        };
         // Dropping the work cancels its query.
         let outcome = tokio::select! { biased;
+            error = session.withdrawn() => Err(error),
             () = session.cancelled(), if is_cancellable => Err(PgWireError::QueryCanceled),
             outcome = work => outcome,
-            () = hung_up(&mut reader, &mut unread) => return Ok(()),
+            () = hung_up(&mut reader, &mut unread), if !is_logging_in => return Ok(()),
         };
+        settle(&session, &mut socket, outcome.is_ok(), ends_batch);
         match outcome {
             // pgwire would take a failed login for a failed query, and be ready for the next.
             Err(error) if is_logging_in || error.is_fatal() => return process_error(&mut socket, error, true).await,
@@ -113,16 +122,41 @@ async fn converse(
     }
 }
 
+/// Does what a message's end means to the transaction.
+fn settle(
+    session: &Session,
+    client: &mut (impl ClientInfo + ClientPortalStore<PortalStore: PortalStore>),
+    has_succeeded: bool,
+    ends_batch: bool,
+) {
+    let mut scopes = session.scopes.lock();
+    if !has_succeeded {
+        scopes.fail();
+    } else if ends_batch {
+        scopes.end_batch();
+    }
+    client.set_transaction_status(scopes.status());
+    if scopes.take_end() {
+        client.portal_store().clear_portals();
+        session.held.lock().close_portals();
+    }
+}
+
 async fn receive(
     reader: &mut (impl AsyncRead + Unpin),
     codec: &mut Codec,
     unread: &mut BytesMut,
 ) -> PgWireResult<Option<Message>> {
+    let is_logging_in = matches!(
+        codec.client_info.state(),
+        State::AwaitingSslRequest | State::AwaitingStartup | State::AuthenticationInProgress
+    );
+    let bytes_max = if is_logging_in { LOGIN_MESSAGE_BYTES_MAX } else { MESSAGE_BYTES_MAX };
     loop {
         if let Some(message) = codec.decode(unread).map_err(|error| fatal(code::PROTOCOL_VIOLATION, error))? {
             return Ok(Some(message));
-        } else if unread.len() > MESSAGE_BYTES_MAX {
-            return Err(fatal(code::PAST_LIMIT, format!("a message may have {MESSAGE_BYTES_MAX} bytes at most")));
+        } else if unread.len() > bytes_max {
+            return Err(fatal(code::PAST_LIMIT, format!("a message may have {bytes_max} bytes at most")));
         } else if reader.read_buf(unread).await? == 0 {
             return Ok(None);
         }

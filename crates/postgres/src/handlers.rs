@@ -1,10 +1,11 @@
 //! The protocol's three conversations: logging in, simple queries, and prepared statements.
 
 use std::fmt::Debug;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
+use parking_lot::Mutex;
 use pgwire::api::auth::{self, DefaultServerParameterProvider, StartupHandler};
 use pgwire::api::portal::{Format, Portal, PortalExecutionState};
 use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler, send_partial_query_response};
@@ -17,6 +18,8 @@ use pgwire::messages::extendedquery::Execute;
 use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 
+use crate::parameters::Value;
+use crate::promise::Promise;
 use crate::session::Session;
 use crate::settings::SERVER_VERSION;
 use crate::statement::{self, Statement};
@@ -28,8 +31,17 @@ const STATEMENTS_AT_ONCE_MAX: usize = 32;
 #[derive(Clone)]
 pub struct Prepared {
     statement: Statement,
-    /// The types that the client was told before it gave the parameters, and by which it will read the rows.
-    promised: OnceLock<Vec<Type>>,
+    promised: Arc<Mutex<Option<Promise>>>,
+}
+
+impl Prepared {
+    fn promise_of(&self, fields: &[FieldInfo]) -> Promise {
+        Promise::of(fields, matches!(&self.statement, Statement::Query(text) if text.has_values()))
+    }
+
+    fn promise(&self, fields: &[FieldInfo]) {
+        *self.promised.lock() = Some(self.promise_of(fields));
+    }
 }
 
 #[async_trait]
@@ -70,7 +82,7 @@ impl Session {
         &self,
         client: &mut C,
         statement: &Statement,
-        values: &[String],
+        values: &[Value],
         format: &Format,
     ) -> PgWireResult<Response>
     where
@@ -128,7 +140,7 @@ impl QueryParser for Parser {
         if statements.len() > 1 {
             return Err(error(code::BAD_SQL, "only one statement can be prepared at a time"));
         }
-        Ok(statements.pop().map(|statement| Prepared { statement, promised: OnceLock::new() }))
+        Ok(statements.pop().map(|statement| Prepared { statement, promised: Arc::default() }))
     }
 
     fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
@@ -169,7 +181,7 @@ impl ExtendedQueryHandler for Session {
             .for_each(|(kind, given)| *kind = given.clone().unwrap_or(Type::TEXT));
         let nulls: Vec<_> = types.iter().map(parameters::null_of).collect();
         let fields = self.describe(&stored.statement.statement, &nulls, &Format::UnifiedText).await?;
-        stored.statement.promised.get_or_init(|| fields.iter().map(|field| field.datatype().clone()).collect());
+        stored.statement.promise(&fields);
         Ok(DescribeStatementResponse::new(types, fields))
     }
 
@@ -180,8 +192,10 @@ impl ExtendedQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let (statement, values) = (&portal.statement.statement.statement, parameters::literals(portal)?);
-        Ok(DescribePortalResponse::new(self.describe(statement, &values, &portal.result_column_format).await?))
+        let (prepared, values) = (&portal.statement.statement, parameters::values(portal)?);
+        let fields = self.describe(&prepared.statement, &values, &portal.result_column_format).await?;
+        prepared.promise(&fields);
+        Ok(DescribePortalResponse::new(fields))
     }
 
     async fn do_query<C>(&self, client: &mut C, portal: &Portal<Prepared>, _: usize) -> PgWireResult<Response>
@@ -191,17 +205,10 @@ impl ExtendedQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let Prepared { statement, promised } = &portal.statement.statement;
-        let response =
-            self.respond(client, statement, &parameters::literals(portal)?, &portal.result_column_format).await?;
-        if let (Response::Query(rows), Some(promised)) = (&response, promised.get())
-            && !rows.row_schema.iter().map(FieldInfo::datatype).eq(promised)
-        {
-            let advice = "prepare it again, with a type for each parameter, as in $1::bigint";
-            return Err(error(
-                code::NOT_SUPPORTED,
-                format!("the answer's types are not those of the prepared statement: {advice}"),
-            ));
+        let (prepared, values) = (&portal.statement.statement, parameters::values(portal)?);
+        let response = self.respond(client, &prepared.statement, &values, &portal.result_column_format).await?;
+        if let (Response::Query(rows), Some(promised)) = (&response, *prepared.promised.lock()) {
+            promised.check(prepared.promise_of(&rows.row_schema))?;
         }
         Ok(response)
     }

@@ -17,26 +17,36 @@ const PORTAL_BYTES_MIN: usize = HELD_BYTES_MAX / 16;
 #[derive(Default)]
 pub struct Held(BTreeMap<(u8, String), usize>);
 
+/// What a message will change, if it succeeds.
+pub struct Change((u8, String), usize);
+
 impl Held {
-    pub fn admit(&mut self, message: &PgWireFrontendMessage) -> PgWireResult<()> {
+    pub fn admit(&self, message: &PgWireFrontendMessage) -> PgWireResult<Option<Change>> {
         let (kind, name, bytes) = match message {
             PgWireFrontendMessage::Parse(it) => (STATEMENT, &it.name, it.message_length().max(STATEMENT_BYTES_MIN)),
             PgWireFrontendMessage::Bind(it) => (PORTAL, &it.portal_name, it.message_length().max(PORTAL_BYTES_MIN)),
             PgWireFrontendMessage::Close(it) => (it.target_type, &it.name, 0),
-            _ => return Ok(()),
+            _ => return Ok(None),
         };
-        let Some(key) = name.clone().map(|name| (kind, name)) else { return Ok(()) };
-        if bytes == 0 {
-            self.0.remove(&key);
-        } else if self.0.values().sum::<usize>() + bytes > HELD_BYTES_MAX {
+        let Some(key) = name.clone().map(|name| (kind, name)) else { return Ok(None) };
+        if self.0.values().sum::<usize>() - self.0.get(&key).unwrap_or(&0) + bytes > HELD_BYTES_MAX {
             return Err(error(
                 code::PAST_LIMIT,
                 "this session has too many prepared statements and portals: close some",
             ));
-        } else {
-            self.0.insert(key, bytes);
         }
-        Ok(())
+        Ok(Some(Change(key, bytes)))
+    }
+
+    pub fn apply(&mut self, Change(key, bytes): Change) {
+        match bytes {
+            0 => self.0.remove(&key),
+            _ => self.0.insert(key, bytes),
+        };
+    }
+
+    pub fn close_portals(&mut self) {
+        self.0.retain(|(kind, _), _| *kind != PORTAL);
     }
 
     /// One statement or all. Returns their names.

@@ -7,10 +7,13 @@ pub mod fuzz;
 mod handlers;
 mod held;
 mod parameters;
+mod promise;
 mod rows;
+mod scopes;
 mod session;
 mod settings;
 mod statement;
+mod untyped;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,7 +25,9 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use xorcast_node::http::Tokens;
-use xorcast_node::{ErrorKind, Node};
+use xorcast_node::{ErrorKind, Node, trial};
+
+pub const TRIAL_KINDS: [trial::Kind; 2] = [trial::answer::<catalog::Survey>, trial::answer::<catalog::Translation>];
 
 /// Connections that have not logged in count too. There are more of those, so that a full box can still be told to cancel.
 const CONNECTIONS_MAX: usize = 256;

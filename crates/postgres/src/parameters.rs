@@ -16,31 +16,41 @@ pub fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-pub fn literals<S>(portal: &Portal<S>) -> PgWireResult<Vec<String>> {
+pub struct Value {
+    pub literal: String,
+    /// The literal to take where a number is called for, if it came without a type and spells one.
+    pub as_number: Option<String>,
+}
+
+pub fn values<S>(portal: &Portal<S>) -> PgWireResult<Vec<Value>> {
     if matches!(&portal.parameter_format, Format::Individual(formats) if formats.len() != portal.parameters.len()) {
         return Err(error(code::PROTOCOL_VIOLATION, "the parameters and their formats differ in number"));
     }
-    let literal = |(index, value): (usize, &Option<bytes::Bytes>)| {
+    let value = |(index, value): (usize, &Option<bytes::Bytes>)| {
         let kind = portal.statement.parameter_types.get(index).cloned().flatten().unwrap_or(Type::UNKNOWN);
         let text = value.as_deref().map(|bytes| match portal.parameter_format.is_binary(index) {
             true => text_of(&kind, bytes),
             false => Ok(str::from_utf8(bytes)?.to_owned()),
         });
-        let literal = text.transpose().and_then(|text| literal(&kind, text.as_deref()));
-        literal.map_err(|problem| error(code::INVALID_VALUE, format!("parameter ${}: {problem}", index + 1)))
+        let value = text.transpose().and_then(|text| {
+            let untyped = text.as_deref().filter(|_| kind == Type::UNKNOWN);
+            let as_number = untyped.and_then(|text| literal(&Type::NUMERIC, Some(text)).ok());
+            Ok(Value { literal: literal(&kind, text.as_deref())?, as_number })
+        });
+        value.map_err(|problem| error(code::INVALID_VALUE, format!("parameter ${}: {problem}", index + 1)))
     };
-    portal.parameters.iter().enumerate().map(literal).collect()
+    portal.parameters.iter().enumerate().map(value).collect()
 }
 
 /// Stands for a parameter whose value is not known yet.
-pub fn null_of(kind: &Type) -> String {
-    literal(kind, None).unwrap_or_else(|_| "NULL".into())
+pub fn null_of(kind: &Type) -> Value {
+    Value { literal: literal(kind, None).unwrap_or_else(|_| "NULL".into()), as_number: None }
 }
 
 fn literal(kind: &Type, text: Option<&str>) -> Outcome<String> {
     let value = text.map_or("NULL".into(), quoted);
     let sql_type = match *kind {
-        // As in PostgreSQL, such a literal takes the type that its place calls for.
+        // The engine reads such a literal as a time or a truth value, where its place calls for one.
         Type::UNKNOWN | Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME => return Ok(value),
         // Clients choose the narrowest type that fits, and LIMIT takes only a plain number.
         Type::INT2 | Type::INT4 | Type::INT8 => match text {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{FieldInfo, Response, Tag};
 use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator};
-use pgwire::error::PgWireResult;
+use pgwire::error::{PgWireError, PgWireResult};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -17,16 +17,18 @@ use xorcast_node::http::Role;
 use xorcast_node::{Answer, api};
 
 use crate::held::Held;
+use crate::parameters::Value;
+use crate::scopes::Scopes;
 use crate::settings::Settings;
 use crate::statement::{Statement, Text};
-use crate::{SESSIONS_MAX, Server, catalog, code, error, fatal, refusal, rows};
+use crate::{SESSIONS_MAX, Server, code, error, fatal, refusal, rows, untyped};
 
 pub struct Session {
     server: Arc<Server>,
     pub needs_tls: bool,
     pub held: Mutex<Held>,
     login: OnceLock<Login>,
-    settings: Mutex<Scopes>,
+    pub scopes: Mutex<Scopes>,
 }
 
 struct Login {
@@ -36,24 +38,16 @@ struct Login {
     _place: OwnedSemaphorePermit,
 }
 
-#[derive(Default)]
-struct Scopes {
-    now: Settings,
-    at_login: Settings,
-    at_begin: Option<Settings>,
-}
-
 impl Session {
     pub fn new(server: Arc<Server>, needs_tls: bool) -> Self {
-        Self { server, needs_tls, held: Mutex::default(), login: OnceLock::new(), settings: Mutex::default() }
+        Self { server, needs_tls, held: Mutex::default(), login: OnceLock::new(), scopes: Mutex::default() }
     }
 
     pub fn log_in(&self, client: &mut impl ClientInfo, token: String) -> PgWireResult<()> {
         self.server.tokens.admit(&token, Role::Analyst).map_err(refusal)?;
         let full = |_| fatal(code::TOO_MANY_CONNECTIONS, format!("this box has {SESSIONS_MAX} sessions: try another"));
         let _place = self.server.sessions.clone().try_acquire_owned().map_err(full)?;
-        let at_login = Settings::at_login(client.metadata())?;
-        *self.settings.lock() = Scopes { now: at_login.clone(), at_login, at_begin: None };
+        *self.scopes.lock() = Scopes::new(Settings::at_login(client.metadata())?);
         let (pid, key) = self.server.cancel_keys.generate(client);
         client.set_pid_and_secret_key(pid, key.clone());
         let (canceller, _registered) = self.server.cancellers.register(pid, key);
@@ -71,21 +65,26 @@ impl Session {
         std::future::pending().await
     }
 
-    /// Asked for each statement, so that a token that is withdrawn stops working at once.
+    /// Resolves once the token that it logged in with is no longer valid.
+    pub async fn withdrawn(&self) -> PgWireError {
+        let Some(login) = self.login.get() else { return std::future::pending().await };
+        refusal(self.server.tokens.clone().withdrawn(login.token.clone(), Role::Analyst).await)
+    }
+
     fn caller(&self) -> PgWireResult<String> {
         let token = self.login.get().map_or("", |login| &login.token);
         Ok(self.server.tokens.admit(token, Role::Analyst).map_err(refusal)?.name)
     }
 
-    async fn sql(&self, text: &Text, values: &[String]) -> PgWireResult<String> {
-        let sql = text.fill(values, &self.settings.lock().now)?;
-        catalog::resolve(sql, &self.server.node).await
+    async fn sql(&self, text: &Text, values: &[Value]) -> PgWireResult<String> {
+        let settings = self.scopes.lock().now.clone();
+        untyped::statement(values, |literals| text.fill(literals, &settings), &self.server.node).await
     }
 
     pub async fn describe(
         &self,
         statement: &Statement,
-        values: &[String],
+        values: &[Value],
         format: &Format,
     ) -> PgWireResult<Vec<FieldInfo>> {
         self.caller()?;
@@ -99,18 +98,18 @@ impl Session {
         }
     }
 
-    /// `values` are the parameters, as SQL. Notices come with the response.
+    /// Notices come with the response.
     pub async fn execute(
         &self,
         statement: &Statement,
-        values: &[String],
+        values: &[Value],
         format: &Format,
     ) -> PgWireResult<(Response, Vec<String>)> {
         let who = self.caller()?;
         match statement {
             Statement::Query(text) => self.query(&who, self.sql(text, values).await?, format).await,
             Statement::Show(name) => {
-                let value = self.settings.lock().now.get(name)?;
+                let value = self.scopes.lock().now.get(name)?;
                 Ok((
                     Response::Query(rows::one_text(self.describe(statement, values, format).await?, &value)?),
                     Vec::new(),
@@ -128,15 +127,14 @@ impl Session {
                 Ok(Response::Execution(Tag::new("RESET")))
             }),
             Statement::Begin => self.change(|scopes| {
-                scopes.at_begin.get_or_insert_with(|| scopes.now.clone());
+                scopes.begin();
                 Ok(Response::TransactionStart(Tag::new("BEGIN")))
             }),
             Statement::Commit => self.change(|scopes| {
-                scopes.at_begin = None;
-                Ok(Response::TransactionEnd(Tag::new("COMMIT")))
+                Ok(Response::TransactionEnd(Tag::new(if scopes.commit() { "COMMIT" } else { "ROLLBACK" })))
             }),
             Statement::Rollback => self.change(|scopes| {
-                scopes.now = scopes.at_begin.take().unwrap_or_else(|| scopes.now.clone());
+                scopes.roll_back();
                 Ok(Response::TransactionEnd(Tag::new("ROLLBACK")))
             }),
             Statement::Deallocate(_) => Ok((Response::Execution(Tag::new("DEALLOCATE")), Vec::new())),
@@ -147,12 +145,12 @@ impl Session {
         &self,
         change: impl FnOnce(&mut Scopes) -> PgWireResult<Response>,
     ) -> PgWireResult<(Response, Vec<String>)> {
-        Ok((change(&mut self.settings.lock())?, Vec::new()))
+        Ok((change(&mut self.scopes.lock())?, Vec::new()))
     }
 
     /// The job writes Parquet, which keeps each value in its type.
     async fn query(&self, who: &str, sql: String, format: &Format) -> PgWireResult<(Response, Vec<String>)> {
-        let Settings { provisional, from, to, statement_timeout, .. } = self.settings.lock().now.clone();
+        let Settings { provisional, from, to, statement_timeout, .. } = self.scopes.lock().now.clone();
         let request = api::Sql { sql, from, to, provisional, format: OutputFormat::Parquet, ..api::Sql::default() };
         let limit = if statement_timeout.is_zero() { Duration::MAX } else { statement_timeout };
         let answer = timeout(limit, self.server.node.answer(who, request)).await;

@@ -42,6 +42,10 @@ impl Text {
         self.0.iter().map(|piece| if let Piece::Parameter(index) = piece { index + 1 } else { 0 }).max().unwrap_or(0)
     }
 
+    pub fn has_values(&self) -> bool {
+        self.0.iter().any(|piece| !matches!(piece, Piece::Sql(_)))
+    }
+
     pub fn fill(&self, values: &[String], settings: &Settings) -> PgWireResult<String> {
         let (mut sql, unbound) =
             (String::new(), |index| error(code::BAD_SQL, format!("there is no parameter ${}", index + 1)));
@@ -63,6 +67,8 @@ impl Text {
     }
 }
 
+/// Tokens take a hundred times the room of their text.
+const TEXT_BYTES_MAX: usize = 256 << 10;
 /// The engine's own limit is lower.
 const FILLED_BYTES_MAX: usize = 1 << 20;
 
@@ -70,7 +76,12 @@ const FILLED_BYTES_MAX: usize = 1 << 20;
 type Spelled<'a> = (Token, &'a str);
 
 pub fn parse(sql: &str) -> PgWireResult<Vec<Statement>> {
-    if has_hint(sql) {
+    if sql.len() > TEXT_BYTES_MAX {
+        return Err(error(
+            code::PAST_LIMIT,
+            format!("the SQL has {} bytes, and the limit is {TEXT_BYTES_MAX}", sql.len()),
+        ));
+    } else if has_hint(sql) {
         return Err(error(code::NOT_SUPPORTED, "hints in comments are not supported"));
     }
     let tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location();

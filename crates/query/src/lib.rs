@@ -18,6 +18,7 @@ mod rewrite;
 mod run;
 mod sql;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -105,5 +106,12 @@ impl Engine for SqlEngine {
 
     fn outline(&self, query: &Query, all_tables: &[String]) -> Result<Outline> {
         error::without_panic(EngineError::Invalid, || outline::of(query, all_tables))
+    }
+
+    fn numeric_parameters(&self, query: &Query) -> Result<BTreeSet<String>> {
+        let tables = query.tables.iter().map(|table| Table::parse(&table.definition)).collect::<Result<Vec<_>>>()?;
+        error::without_panic(EngineError::Invalid, || {
+            sql::numeric_parameters(&query.sql, &tables).map_err(error::invalid)
+        })
     }
 }

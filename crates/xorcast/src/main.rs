@@ -13,6 +13,7 @@ mod heap;
 mod host;
 mod input;
 mod progress;
+mod sandbox;
 mod task;
 mod tls;
 mod upgrade;
@@ -79,6 +80,9 @@ enum Command {
     /// Keep a process slow, for `cluster fault slow`
     #[command(hide = true)]
     Throttle { process: String },
+    /// Plan SQL for a box, within limits
+    #[command(hide = true)]
+    Trial { lane: sandbox::Lane },
 }
 
 fn main() -> ExitCode {
@@ -114,6 +118,7 @@ fn execute(command: Command) -> Result<()> {
             Command::Node(args) => serve::node(args).await,
             Command::Emulator(args) => serve::emulator(args).await,
             Command::Throttle { process } => serde_json::from_str::<cluster::process::Process>(&process)?.throttle(),
+            Command::Trial { lane } => sandbox::serve(lane),
         }
     });
     runtime.shutdown_background();

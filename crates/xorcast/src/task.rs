@@ -23,10 +23,10 @@ pub const REFERENCE_MEMORY_MIB: usize = 4096;
 #[derive(clap::Args)]
 pub struct TaskArgs {
     /// A folder, in which n007/ holds the files of box n007, or one file. Give one for each --schema, in the same order
-    #[arg(long, value_name = "DIR", required = true)]
+    #[arg(long, value_name = "DIR")]
     pub input: Vec<PathBuf>,
     /// One CREATE TABLE statement. Repeat it, with --input, for each table of a join
-    #[arg(long, value_name = "FILE", required = true)]
+    #[arg(long, value_name = "FILE")]
     pub schema: Vec<PathBuf>,
     #[arg(long, value_name = "FILE")]
     pub sql: PathBuf,

@@ -140,7 +140,7 @@ impl Listener for TlsListener {
         loop {
             tokio::select! {
                 (stream, peer) = Listener::accept(&mut self.tcp), if self.handshakes.len() < HANDSHAKES_AT_ONCE_MAX => {
-                    _ = stream.set_nodelay(true);
+                    _ = xorcast_node::http::tune(&stream);
                     let handshake = timeout(HANDSHAKE_WAIT_MAX, self.identity.0.lock().accept(stream));
                     self.handshakes.spawn(async move { Some((handshake.await.ok()?.ok()?, peer)) });
                 }

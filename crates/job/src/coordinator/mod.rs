@@ -110,7 +110,7 @@ impl<'a> Run<'a> {
 
     async fn all_steps(&mut self) -> Outcome<Vec<OutputPart>> {
         let (engine, query) = (self.env.engine.clone(), self.job.query.clone());
-        let plan = self.env.cpu.brief(move || engine.plan(&query)).await?;
+        let plan = self.env.cpu.planning(move || engine.plan(&query)).await?;
         let (plan, mut loan) = match self.borrowing(&plan).await? {
             Some(_) if self.is_round => return Ok(Vec::new()),
             Some((plan, loan)) => (plan, Some(loan)),
@@ -120,7 +120,7 @@ impl<'a> Run<'a> {
         loop {
             self.timeline.enter(Phase::Plan);
             let (planner, so_far) = (plan.clone(), finished.clone());
-            let info = match self.env.cpu.brief(move || planner.next_step(&so_far)).await? {
+            let info = match self.env.cpu.planning(move || planner.next_step(&so_far)).await? {
                 Step::Run(info) => info,
                 Step::Finish(_) if self.is_round => return Ok(Vec::new()),
                 Step::Finish(sources) => return self.finish(plan, sources).await,

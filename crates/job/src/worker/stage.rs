@@ -233,7 +233,7 @@ impl StageState {
                 plan.stage(&info, chunks, &env.resources)
             };
             let cpu = &self.env.cpu;
-            Outcome::Ok(if is_brief { cpu.brief(plan).await } else { cpu.heavy(plan).await }?)
+            Outcome::Ok(if is_brief { cpu.planning(plan).await } else { cpu.heavy(plan).await }?)
         };
         self.engine.get_or_try_init(plan).await
     }

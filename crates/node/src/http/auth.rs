@@ -1,13 +1,16 @@
 //! Bearer tokens. A box knows only their digests, so its disk gives none away.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
-use parking_lot::RwLock;
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::Api;
 use crate::{Error, ErrorKind, Result};
@@ -49,22 +52,22 @@ impl TokenDigest {
 
 /// The tokens that a box accepts. They can be replaced while it serves.
 #[derive(Clone)]
-pub struct Tokens(Arc<RwLock<Vec<TokenDigest>>>);
+pub struct Tokens(watch::Sender<Vec<TokenDigest>>);
 
 impl Tokens {
     pub fn new(tokens: &[TokenDigest]) -> Self {
-        Self(Arc::new(RwLock::new(tokens.into())))
+        Self(watch::Sender::new(tokens.into()))
     }
 
     pub fn replace(&self, tokens: &[TokenDigest]) {
-        *self.0.write() = tokens.into();
+        self.0.send_replace(tokens.into());
     }
 
     /// The holder of `token`, if it has at least this role.
     pub fn admit(&self, token: &str, role: Role) -> Result<TokenDigest> {
         // The time that digests take to compare says nothing about a token.
         let digest = sha256(token.trim());
-        let known = self.0.read().iter().find(|known| known.sha256 == digest).cloned();
+        let known = self.0.borrow().iter().find(|known| known.sha256 == digest).cloned();
         match known.ok_or_else(|| Error::new(ErrorKind::Unauthorized, "this needs a valid token"))? {
             known if known.role < role => {
                 Err(Error::new(ErrorKind::Forbidden, format!("this needs an {} token", role.name())))
@@ -72,12 +75,38 @@ impl Tokens {
             known => Ok(known),
         }
     }
+
+    /// Resolves once `token` is no longer admitted.
+    pub async fn withdrawn(self, token: String, role: Role) -> Error {
+        let mut changes = self.0.subscribe();
+        loop {
+            if let Err(error) = self.admit(&token, role) {
+                return error;
+            }
+            _ = changes.changed().await;
+        }
+    }
+}
+
+/// A server may put this in a request's extensions, to learn whether it came with a valid token.
+#[derive(Clone, Default)]
+pub struct Admission(Arc<AtomicBool>);
+
+impl Admission {
+    pub fn grant(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_granted(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
 /// The name of the token that a request came with.
 #[derive(Clone)]
 pub(super) struct Caller(pub String);
 
+/// A request lives only as long as its token, from its headers to the end of its answer.
 pub(super) async fn require(
     State((api, role)): State<(Api, Role)>,
     mut request: Request,
@@ -87,10 +116,22 @@ pub(super) async fn require(
     let bearer = header.and_then(|value| value.split_once(' ')).filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
     let unauthorized =
         || Error::new(ErrorKind::Unauthorized, "this needs a valid token, as `Authorization: Bearer TOKEN`");
-    let token = api.tokens.admit(bearer.ok_or_else(unauthorized)?.1, role)?;
-    request.extensions_mut().insert(Caller(token.name));
-    request.extensions_mut().insert(token.role);
-    Ok(next.run(request).await)
+    let token = bearer.ok_or_else(unauthorized)?.1.to_owned();
+    let holder = api.tokens.admit(&token, role)?;
+    request.extensions().get().inspect(|it: &&Admission| it.grant());
+    request.extensions_mut().insert(Caller(holder.name));
+    request.extensions_mut().insert(holder.role);
+    let (request, _charge) = api.bodies.charge(request, holder.role);
+    let mut withdrawn = Box::pin(api.tokens.withdrawn(token, role));
+    let response = tokio::select! { biased;
+        error = &mut withdrawn => return Err(error),
+        response = next.run(request) => response,
+    };
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    // A download then ends short of its `Content-Length`.
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(withdrawn))))
 }
 
 fn sha256(token: &str) -> Vec<u8> {

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use axum::body::Body;
 use futures::TryStreamExt;
+use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;
+use tokio::task::spawn_blocking;
 
 use crate::{Error, Result};
 
@@ -49,16 +51,16 @@ impl Inbox {
 
     /// The file gets its key only once all of it has arrived.
     pub async fn receive(&self, key: &str, body: Body) -> Result<()> {
-        self.remove_older_than(AGE_MAX)?;
-        let path = self.path_of(key)?;
-        let (file, draft) = tempfile::NamedTempFile::new_in(&self.0)?.into_parts();
+        let (inbox, path) = (self.clone(), self.path_of(key)?);
+        let create = move || inbox.remove_older_than(AGE_MAX).and_then(|()| NamedTempFile::new_in(&inbox.0));
+        let (file, draft) = spawn_blocking(create).await.map_err(Error::unavailable)??.into_parts();
         let mut file = tokio::fs::File::from_std(file);
         let mut pieces = body.into_data_stream();
         while let Some(piece) = pieces.try_next().await.map_err(Error::invalid)? {
             file.write_all(&piece).await?;
         }
         file.flush().await?;
-        draft.persist(path).map_err(Error::unavailable)
+        spawn_blocking(|| draft.persist(path)).await.map_err(Error::unavailable)?.map_err(Error::unavailable)
     }
 
     fn remove_older_than(&self, age: Duration) -> io::Result<()> {

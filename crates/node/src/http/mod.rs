@@ -2,6 +2,7 @@
 
 mod audit;
 mod auth;
+mod bodies;
 mod console;
 mod feeds;
 mod inbox;
@@ -10,6 +11,7 @@ mod openapi;
 mod queries;
 mod routes;
 mod schedules;
+mod socket;
 
 use std::io;
 use std::path::Path;
@@ -28,10 +30,12 @@ use serde::de::DeserializeOwned;
 use xorcast_model::engine::OutputFormat;
 
 use self::auth::Caller;
-pub use self::auth::{Role, TokenDigest, Tokens};
+pub use self::auth::{Admission, Role, TokenDigest, Tokens};
+use self::bodies::Bodies;
 pub use self::inbox::INBOX_FOLDER;
 use self::inbox::Inbox;
 use self::routes::Routes;
+pub use self::socket::tune;
 use crate::{Delivery, Error, ErrorKind, Node, Result, api};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -42,10 +46,11 @@ struct Api {
     node: Node,
     tokens: Tokens,
     inbox: Inbox,
+    bodies: Bodies,
 }
 
 pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router> {
-    let api = Api { node, tokens, inbox: Inbox::open(data_dir)? };
+    let api = Api { node, tokens, inbox: Inbox::open(data_dir)?, bodies: Bodies::new() };
     let mut routes = Routes::new(api);
     for add_to in [add_to, audit::add_to, feeds::add_to, monitor::add_to, queries::add_to, schedules::add_to] {
         add_to(&mut routes);
@@ -110,7 +115,10 @@ impl<T: DeserializeOwned> FromRequest<Api> for Payload<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self> {
-        let body = Bytes::from_request(request, api).await.map_err(Error::invalid)?;
+        let body = Bytes::from_request(request, api).await.map_err(|rejection| match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => Error::invalid(rejection),
+            _ => Error::unavailable(rejection),
+        })?;
         serde_json::from_slice(&body).map(Self).map_err(Error::invalid)
     }
 }
@@ -191,7 +199,8 @@ async fn found(State(api): State<Api>, Params(params): Params<FoundParams>) -> R
 }
 
 async fn recover(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Result<Json<()>> {
-    api.node.recover(&caller.0).await.map(Json)
+    let node = api.node.clone();
+    api.node.to_the_end(async move { node.recover(&caller.0).await }).await.map(Json)
 }
 
 async fn tables(State(api): State<Api>) -> Result<Json<Vec<api::Table>>> {
@@ -280,7 +289,23 @@ async fn cancel(
     api.node.cancel(&caller.0, &params.id).await.map(Json)
 }
 
-async fn output(State(api): State<Api>, Params(params): Params<OutputParams>) -> Result<Response> {
+/// A query's answer may have raw readings, which a read token cannot see.
+async fn output(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Extension(role): Extension<Role>,
+    Params(params): Params<OutputParams>,
+) -> Result<Response> {
+    if role < Role::Admin
+        && xorcast_catalog::is_query_id(&params.id)
+        && (role < Role::Analyst || api.node.find_job(&params.id).await?.submitted.who != caller.0)
+    {
+        return Err(Error::new(ErrorKind::Forbidden, "this needs an admin token, since the query is someone else's"));
+    }
+    send_output(&api, params).await
+}
+
+async fn send_output(api: &Api, params: OutputParams) -> Result<Response> {
     let file = api.node.output(&params.id, params.offset).await?;
     if file.is_provisional && !params.provisional {
         return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));

@@ -1,11 +1,12 @@
 //! The routes of schedules and their results.
 
 use axum::extract::State;
+use axum::http::HeaderValue;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 
 use super::{Api, Caller, JobParams, OutputParams, Params, Payload, Role, Routes, WAIT_MAX};
-use crate::{Result, api};
+use crate::{Error, Result, api};
 
 pub(super) fn add_to(routes: &mut Routes) {
     routes.get("/v1/schedules", Role::Read, schedules, "Lists schedules, in the order in which they go");
@@ -71,14 +72,14 @@ async fn result(
 /// The headers say which result it is.
 async fn result_output(api: State<Api>, Params(query): Params<api::ResultQuery>) -> Result<Response> {
     let job = result(api.clone(), Params(api::ResultQuery { shares: Some(false), ..query })).await?.0.job;
+    let id = HeaderValue::from_bytes(job.job_id.as_bytes()).map_err(Error::invalid)?;
     let headers = [
-        ("xorcast-job-id", job.job_id.clone()),
         ("xorcast-window", job.windows.concat()),
         ("xorcast-provisional", job.provisional.to_string()),
         ("xorcast-later-rows", job.later_rows.to_string()),
     ];
     let params = OutputParams { id: job.job_id, offset: 0, provisional: job.provisional };
-    Ok((headers, super::output(api, Params(params)).await?).into_response())
+    Ok(([("xorcast-job-id", id)], headers, super::send_output(&api, params).await?).into_response())
 }
 
 async fn missing(State(api): State<Api>, Params(params): Params<JobParams>) -> Result<Json<api::Missing>> {

@@ -1,9 +1,10 @@
-//! Whole boxes with the toy engine, without HTTP. Their network, disks and clock are simulated.
+//! Whole boxes with the toy engine, without sockets. Their network, disks and clock are simulated.
 
 mod monitoring;
 mod operations;
 mod placement;
 mod pushes;
+mod requests;
 mod revisions;
 mod schedules;
 mod shares;

@@ -3,23 +3,28 @@
 //! Each relation of the catalog becomes a list of its rows, and PostgreSQL's own functions become plain SQL. Whatever is
 //! not known here is left as it is, and the engine refuses it by name.
 
+mod quotes;
 mod relations;
 mod translate;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pgwire::error::PgWireResult;
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
-use xorcast_model::engine::{Column, RESULTS_PREFIX};
+use serde::{Deserialize, Serialize};
+use sqlparser::ast::Statement;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+use xorcast_model::engine::{Column, Engine, RESULTS_PREFIX};
+use xorcast_node::trial::Trial;
 use xorcast_node::{ErrorKind, Node};
 
-use crate::refusal;
+use crate::{code, error, refusal};
 
 const DEFAULT_SCHEMA: &str = "public";
 const TABLES_AT_ONCE_MAX: usize = 8;
 
+#[derive(Serialize, Deserialize)]
 struct Table {
-    schema: &'static str,
+    schema: String,
     name: String,
     columns: Vec<Column>,
 }
@@ -30,19 +35,53 @@ pub async fn resolve(sql: String, node: &Node) -> PgWireResult<String> {
     if !lowercase.contains("pg_") && !lowercase.contains("information_schema") {
         return Ok(sql);
     }
-    let Ok(mut statement) = Parser::new(&PostgreSqlDialect {}).try_with_sql(&sql).and_then(|mut parser| {
-        let statement = parser.parse_statement()?;
-        parser.expect_token(&sqlparser::tokenizer::Token::EOF).map(|_| statement)
-    }) else {
-        return Ok(sql);
-    };
-    let named = translate::relations_in(&statement);
+    let named = node.try_out(Survey(sql.clone())).await.map_err(refusal)?;
     if named.is_empty() {
         return Ok(sql);
     }
     let tables = tables(node, named.iter().any(|name| relations::lists_columns(name))).await.map_err(refusal)?;
-    translate::apply(&mut statement, &tables)?;
-    Ok(statement.to_string())
+    let translated = node.try_out(Translation { sql, tables }).await.map_err(refusal)?;
+    translated.map_err(|problem| error(code::NOT_SUPPORTED, format!("this query of the catalog: {problem}")))
+}
+
+/// Finds the relations of the catalog that a statement reads.
+#[derive(Serialize, Deserialize)]
+pub struct Survey(String);
+
+impl Trial for Survey {
+    const NAME: &str = "survey of the catalog";
+    type Finding = Vec<String>;
+
+    /// The engine says what is wrong with a statement that cannot be parsed.
+    fn run(self, _: &dyn Engine) -> xorcast_node::Result<Vec<String>> {
+        Ok(quotes::parse(&self.0, whole_statement).map(|it| translate::relations_in(&it)).unwrap_or_default())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Translation {
+    sql: String,
+    tables: Vec<Table>,
+}
+
+impl Trial for Translation {
+    const NAME: &str = "translation of the catalog";
+    type Finding = Result<String, String>;
+
+    fn run(self, _: &dyn Engine) -> xorcast_node::Result<Self::Finding> {
+        Ok(translation(&self.sql, &self.tables))
+    }
+}
+
+fn translation(sql: &str, tables: &[Table]) -> Result<String, String> {
+    quotes::check(sql)?;
+    let mut statement = quotes::parse(sql, whole_statement).map_err(|problem| problem.to_string())?;
+    translate::apply(&mut statement, tables).map(|()| quotes::print(&statement))
+}
+
+fn whole_statement(parser: &mut Parser) -> Result<Statement, ParserError> {
+    let statement = parser.parse_statement()?;
+    parser.expect_token(&Token::EOF).map(|_| statement)
 }
 
 async fn tables(node: &Node, with_columns: bool) -> xorcast_node::Result<Vec<Table>> {
@@ -57,7 +96,7 @@ async fn tables(node: &Node, with_columns: bool) -> xorcast_node::Result<Vec<Tab
             Err(error) if error.kind == ErrorKind::Invalid => Vec::new(),
             columns => columns?,
         };
-        Ok(Table { schema, name, columns })
+        Ok(Table { schema: schema.to_owned(), name, columns })
     };
     let described: Vec<_> = stored.chain(results).map(describe).collect();
     stream::iter(described).buffered(TABLES_AT_ONCE_MAX).try_collect().await
@@ -65,4 +104,30 @@ async fn tables(node: &Node, with_columns: bool) -> xorcast_node::Result<Vec<Tab
 
 fn results_schema() -> &'static str {
     RESULTS_PREFIX.trim_end_matches('.')
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use sqlparser::dialect::GenericDialect;
+    use sqlparser::tokenizer::Tokenizer;
+
+    use super::*;
+    use crate::parameters::quoted;
+
+    #[test]
+    fn texts_and_names_come_through_a_translation_as_they_were() {
+        let texts =
+            (1..=4).flat_map(|length| vec![["'", "\\", "\"", "x"]; length].into_iter().multi_cartesian_product());
+        for text in texts.map(|parts| parts.concat()) {
+            let (value, name) = (quoted(&format!("v{text}")), text.replace('"', "\"\""));
+            let table = Table { schema: DEFAULT_SCHEMA.into(), name: format!("t{text}"), columns: Vec::new() };
+            let sql = format!("SELECT {value} AS \"n{name}\", quote_ident({value}) FROM pg_tables");
+            let tokens = Tokenizer::new(&GenericDialect, &translation(&sql, &[table]).unwrap()).tokenize().unwrap();
+            let count = |token: Token| tokens.iter().filter(|it| **it == token).count();
+            assert_eq!(count(Token::SingleQuotedString(format!("v{text}"))), 4, "{text}");
+            assert_eq!(count(Token::SingleQuotedString(format!("t{text}"))), 1, "{text}");
+            assert_eq!(count(Token::make_word(&format!("n{text}"), Some('"'))), 1, "{text}");
+        }
+    }
 }

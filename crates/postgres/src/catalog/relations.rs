@@ -40,7 +40,7 @@ pub fn lists_columns(relation: &str) -> bool {
 pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
     let schemas = [DEFAULT_SCHEMA, results_schema()].into_iter();
     let columns = tables.iter().flat_map(|table| (1..).zip(&table.columns).map(move |(at, it)| (table, at, it)));
-    let names = |table: &Table| format!("{}, {}", quoted(table.schema), quoted(&table.name));
+    let names = |table: &Table| format!("{}, {}", quoted(&table.schema), quoted(&table.name));
     Some(match relation {
         "information_schema.schemata" => list("schema_name", "''", schemas.map(quoted), "'xorcast' AS schema_owner"),
         "information_schema.tables" => {
@@ -69,7 +69,7 @@ pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
             "0, 0, ''",
             tables
                 .iter()
-                .map(|it| format!("{}, {}, {}", oid(it.schema, &it.name), oid(it.schema, ""), quoted(&it.name))),
+                .map(|it| format!("{}, {}, {}", oid(&it.schema, &it.name), oid(&it.schema, ""), quoted(&it.name))),
             "'r' AS relkind, 'p' AS relpersistence, 'd' AS relreplident, 0 AS relowner, 0 AS relam, 0 AS relchecks, \
              0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, false AS relhasindex, false AS relhasrules, \
              false AS relhastriggers, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition",
@@ -78,7 +78,7 @@ pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
             "attrelid, attnum, attname, atttypid, atttypmod, attnotnull",
             "0, 0, '', 0, 0, false",
             columns.map(|(table, at, column)| {
-                let (table, kind) = (oid(table.schema, &table.name), type_of(&column.sql_type).oid());
+                let (table, kind) = (oid(&table.schema, &table.name), type_of(&column.sql_type).oid());
                 format!(
                     "{table}, {at}, {}, {kind}, {}, {}",
                     quoted(&column.name),

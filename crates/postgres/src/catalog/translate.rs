@@ -3,14 +3,11 @@
 use std::ops::ControlFlow;
 
 use itertools::Itertools;
-use pgwire::error::PgWireResult;
 use sqlparser::ast::*;
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 
-use super::{DEFAULT_SCHEMA, Table, relations};
+use super::{DEFAULT_SCHEMA, Table, quotes, relations};
 use crate::parameters::quoted;
-use crate::{code, error};
 
 /// Some functions repeat their argument, so nesting them would otherwise grow without bound.
 const EXPANSION_BYTES_MAX: usize = 16 << 10;
@@ -26,9 +23,9 @@ pub fn relations_in(statement: &Statement) -> Vec<String> {
     names
 }
 
-pub(super) fn apply(statement: &mut Statement, tables: &[Table]) -> PgWireResult<()> {
+pub(super) fn apply(statement: &mut Statement, tables: &[Table]) -> Result<(), String> {
     match statement.visit(&mut Translator { tables }) {
-        ControlFlow::Break(problem) => Err(error(code::NOT_SUPPORTED, format!("this query of the catalog: {problem}"))),
+        ControlFlow::Break(problem) => Err(problem),
         ControlFlow::Continue(()) => Ok(()),
     }
 }
@@ -40,7 +37,7 @@ fn plain_name(name: &ObjectName) -> String {
 }
 
 fn parsed<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Result<T, ParserError>) -> ControlFlow<String, T> {
-    match Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).and_then(|mut parser| parse(&mut parser)) {
+    match quotes::parse(sql, parse) {
         Ok(tree) => ControlFlow::Continue(tree),
         Err(problem) => ControlFlow::Break(problem.to_string()),
     }

@@ -9,6 +9,7 @@ mod functions;
 mod guards;
 mod kernel;
 mod order;
+mod parameters;
 mod picks;
 mod planner;
 mod repairs;
@@ -38,6 +39,7 @@ pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use order::{sort, total_order};
+pub use parameters::numeric_parameters;
 pub use ties::relies_on_row_order;
 pub use wording::message;
 

@@ -137,7 +137,8 @@ fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
                 }
                 _ => {}
             },
-            Token::Comma | Token::Period | Token::Number(..) | Token::SingleQuotedString(_) => {}
+            Token::Comma | Token::Period | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => {
+            }
             _ => operators += 1,
         }
         if depth > NESTING_LEVELS_MAX {

@@ -13,7 +13,7 @@ use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 /// Tells a child which process it must not outlive.
-const PARENT_VARIABLE: &str = "XORCAST_PARENT_PID";
+pub const PARENT_VARIABLE: &str = "XORCAST_PARENT_PID";
 const EXIT_WAIT_MAX: Duration = Duration::from_secs(60);
 /// A throttled process runs for the first and sleeps for the second.
 const THROTTLE_CYCLE: [(Signal, Duration); 2] =

@@ -8,7 +8,7 @@ use xorcast_model::Window;
 use xorcast_node::api::{Explain, Explanation, Job, JobState};
 use xorcast_node::{Error, ErrorKind};
 
-use super::{ClusterArg, ReportArg};
+use super::{ClusterArg, ReportArg, check_name_fits};
 use crate::exit::print;
 use crate::files::read_text;
 
@@ -74,6 +74,7 @@ pub async fn execute(command: Command) -> Result<()> {
             report.check_with(&output)?;
             let client = cluster.client()?;
             let job: Job = client.get("/v1/job", &[("id", job_id)]).await?;
+            check_name_fits(&output, job.format)?;
             if job.provisional && !provisional {
                 return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with --provisional").into());
             }

@@ -13,7 +13,7 @@ pub mod sql;
 pub mod submit;
 pub mod table;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
@@ -22,6 +22,7 @@ use xorcast_model::engine::OutputFormat;
 
 use self::report::ReportArg;
 use crate::client::Client;
+use crate::exit::bad_file;
 
 #[derive(Args)]
 pub struct ClusterArg {
@@ -48,14 +49,21 @@ pub struct OutputArgs {
 
 impl OutputArgs {
     pub fn format(&self) -> OutputFormat {
-        match self.format {
-            Some(format) => format.into(),
-            None if self.output.extension().is_some_and(|it| it.eq_ignore_ascii_case("parquet")) => {
-                OutputFormat::Parquet
-            }
-            None => OutputFormat::Csv,
-        }
+        self.format.map(Into::into).or(format_by_name(&self.output)).unwrap_or_default()
     }
+}
+
+fn format_by_name(file: &Path) -> Option<OutputFormat> {
+    FormatArg::from_str(file.extension()?.to_str()?, true).ok().map(Into::into)
+}
+
+/// A stored output is never converted, so it must not be given the other format's name.
+fn check_name_fits(file: &Path, format: OutputFormat) -> Result<()> {
+    if format_by_name(file).is_some_and(|named| named != format) {
+        let format = if format == OutputFormat::Csv { "CSV" } else { "Parquet" };
+        return Err(bad_file(file)(format!("the output is {format}: give the file another name")));
+    }
+    Ok(())
 }
 
 #[derive(Clone, Copy, ValueEnum)]

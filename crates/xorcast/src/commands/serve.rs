@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use axum::serve::ListenerExt;
 use clap::Args;
 use tracing_subscriber::EnvFilter;
 use xorcast_model::engine::Resources;
-use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId};
+use xorcast_model::{Cpu, MemoryBudget, Scratch, SegmentId, vital};
 use xorcast_net::Link;
 use xorcast_node::http::Tokens;
 use xorcast_node::{LogConfig, Node, Parts};
@@ -24,6 +24,7 @@ use crate::deploy::{BoxFile, Member, serve_http};
 use crate::exit::{bad_file, bad_input};
 use crate::heap;
 use crate::host::{self, now_unix_ms};
+use crate::sandbox::Children;
 
 const LOG_FILTER_VARIABLE: &str = "XORCAST_LOG";
 const DEFAULT_LOG_FILTER: &str = "warn,openraft=error,xorcast=info";
@@ -68,6 +69,13 @@ pub struct EmulatorArgs {
 
 pub async fn node(args: NodeArgs) -> Result<()> {
     start_logging(args.json_logs);
+    tokio::select! {
+        stopped = run_node(args) => stopped,
+        () = vital::died() => bail!("a task that this box needs has met a bug: see the panic above"),
+    }
+}
+
+async fn run_node(args: NodeArgs) -> Result<()> {
     let file = BoxFile::find(&args.config, args.name.as_deref())?;
     let dir = std::path::absolute(&args.config)?.with_file_name("");
     let (config, name) = match &file {
@@ -104,7 +112,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     heap::suit_to(threads);
     let resources = resources(config.node.memory_mib << 20, &data_dir)?;
     heap::keep_within(config.node.memory_mib << 20, resources.scratch.budget().clone())?;
-    let node = Node::start(Parts {
+    let parts = Parts {
         link: Link::open(&config.network, &keys, id).await.context("cannot join the network")?,
         disk: Arc::new(RealDisk::open(&data_dir).map_err(unusable(&data_dir))?),
         cpu: Cpu::with_threads(threads),
@@ -113,8 +121,8 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         policy: config.policy,
         clock: Arc::new(now_unix_ms),
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
-    })
-    .await?;
+    };
+    let node = Node::start_with(parts, Some(Arc::new(Children::default()))).await?;
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");
     let tokens = Tokens::new(&config.api.tokens);
@@ -122,7 +130,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let postgres = xorcast_postgres::Server::new(node.clone(), tokens.clone(), data_dir.join(SCRATCH_FOLDER));
     let serve_postgres = |tls| match postgres_listener(args.postgres_on_stdout, config.postgres_address(&name)) {
-        Ok(listener) => _ = tokio::spawn(postgres.serve(listener, tls)),
+        Ok(listener) => _ = tokio::spawn(vital::task(postgres.serve(listener, tls))),
         // Another program may have that port. Readings and forecasts must not stop for it.
         Err(error) => tracing::error!(%error, "cannot serve the PostgreSQL protocol: see api.postgres_port"),
     };
@@ -130,7 +138,7 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         Some(member) => member.serve(node, router, tokens, listener, serve_postgres).await,
         None => {
             serve_postgres(None);
-            serve_http(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await
+            serve_http(listener.tap_io(|stream| _ = xorcast_node::http::tune(stream)), router).await
         }
     }
 }

@@ -76,3 +76,41 @@ async fn a_remote_client_uploads_submits_and_resumes_a_download() {
     let (status, error) = admin.call(Method::POST, "/v1/jobs", "not JSON").await;
     assert!(status == StatusCode::BAD_REQUEST && error.contains(r#""kind":"invalid""#));
 }
+
+#[tokio::test]
+async fn a_querys_output_is_for_its_owner_and_admins() {
+    let site = Site::with_small_table();
+    let [admin, analyst, reader] =
+        ["admin", "analyst", "read"].map(|it| Caller::new(&site, &site.read(&format!("c/{it}.token"))));
+    for (owner, allowed) in [(&analyst, [true, true, false]), (&admin, [true, false, false])] {
+        let started =
+            owner.call(Method::POST, "/v1/queries", json!({ "sql": "SELECT * FROM t", "windows": [WINDOW] })).await.1;
+        let id = serde_json::from_str::<Value>(&started).unwrap()["job"]["job_id"].as_str().unwrap().to_owned();
+        owner.call(Method::GET, &format!("/v1/job?id={id}&wait_ms=60000"), "").await;
+        for (caller, is_allowed) in [&admin, &analyst, &reader].into_iter().zip(allowed) {
+            let status = caller.call(Method::GET, &format!("/v1/job/output?id={id}"), "").await.0;
+            assert_eq!(status, if is_allowed { StatusCode::OK } else { StatusCode::FORBIDDEN });
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_schedule_with_an_accent_has_its_output() {
+    let site = Site::with_small_table();
+    site.ok(&format!("schedule set --cluster c --name süd --sql sum.sql --from {WINDOW} --grace 0"));
+    site.ok(&format!("schedule backfill --cluster c --name süd --from {WINDOW} --to 2027-01-05T10:30Z"));
+    let path = format!("/v1/result/output?schedule=s%C3%BCd&window={WINDOW}&provisional=true&wait_ms=60000");
+    let answer = Caller::new(&site, &site.read("c/read.token")).call(Method::GET, &path, "").await;
+    assert_eq!(answer, (StatusCode::OK, "k,v\nx,4\ny,2\n".into()));
+}
+
+#[test]
+fn an_output_is_not_fetched_under_the_other_formats_name() {
+    let site = Site::with_small_table();
+    for (own, other) in [("csv", "parquet"), ("parquet", "CSV")] {
+        site.ok(&format!("submit --cluster c --window {WINDOW} --job-id {own} --sql sum.sql --output out.{own}"));
+        site.fails(&format!("job fetch --cluster c --job-id {own} --output x.{other}"), 2, "another name");
+        assert!(!site.path(&format!("x.{other}")).exists());
+        site.ok(&format!("job fetch --cluster c --job-id {own} --output any.dat"));
+    }
+}

@@ -1,5 +1,6 @@
 //! The audit trail, and a job's export.
 
+use crate::harness::{Site, expect};
 use crate::spool::Spools;
 
 #[test]
@@ -34,4 +35,15 @@ fn an_export_reproduces_a_job_with_its_time_and_without_later_files() {
     }
     site.fails("schedule set --cluster c --name x --sql job.sql --key feeder --count n", 2, "no column \"feeder\"");
     site.fails("schedule result --cluster c --name x --output x", 2, "no schedule");
+}
+
+#[test]
+fn the_export_of_a_job_without_tables_can_be_run() {
+    let site = Site::with_small_table();
+    site.write("one.sql", "SELECT 1 AS one");
+    site.ok("submit --cluster c --window 2027-01-05T10:15Z --job-id one --sql one.sql --output out.csv");
+    let printed = site.ok("audit export --cluster c --job-id one --to export");
+    let mut command = site.command(printed.trim_start_matches("xorcast"));
+    expect(command.current_dir(site.path("export")).spawn().unwrap(), 0);
+    assert_eq!(site.read("export/output.csv"), site.read("out.csv"));
 }

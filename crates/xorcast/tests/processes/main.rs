@@ -21,6 +21,7 @@ mod harness;
 mod namespace;
 mod one_shot;
 mod openapi;
+mod planning;
 mod random;
 mod schedules;
 mod several_machines;

@@ -160,6 +160,24 @@ fn a_window_that_is_owed_makes_the_answer_provisional_and_results_can_be_read() 
 }
 
 #[test]
+fn late_rows_of_one_table_bring_in_no_other_rows_from_outside_the_range() {
+    let site = Site::with_timed_table("");
+    site.push("10:00", &[("10:00:00", 1)], "");
+    site.push("12:00", &[("12:01:00", 16), ("10:05:00", 32)], "");
+    site.write("u.sql", "CREATE TABLE u (meter VARCHAR, ts TIMESTAMP, v BIGINT)");
+    site.ok("table create --cluster c --schema u.sql");
+    let hour = "--from 2027-01-05T10:00Z --to 2027-01-05T11:00Z";
+    let beside =
+        |other: &str| format!("SELECT sum(v) AS v, (SELECT count(*) FROM {other}) AS n FROM r WHERE {FIRST_HOUR}");
+    assert_eq!(site.sql(hour, &beside("u")), "v,n\n33,0\n");
+    site.ok("ingest --cluster c --node n001 --table u --window 2027-01-05T12:00Z r.csv");
+    for other in ["u", "r"] {
+        site.sql_says(hour, &beside(other), 2, &format!("each use of table {other:?}"));
+    }
+    assert_eq!(site.sql(hour, &beside(&format!("u WHERE {FIRST_HOUR}"))), "v,n\n33,1\n");
+}
+
+#[test]
 fn a_window_that_has_expired_is_named() {
     let site = Site::with_timed_table("WITH (window_seconds = 1)");
     site.push("10:00", &[("10:00:00", 1), ("09:00:00", 2)], "");

@@ -1,0 +1,37 @@
+//! SQL that cannot be planned is refused, and costs no box its life, memory or threads.
+
+use crate::harness::Site;
+
+const ROWS: &str = "FROM r WHERE ts > '2027-01-05'";
+
+impl Site {
+    fn peak_mib(&self, index: usize) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.node(index)["pid"])).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).expect("the box lives");
+        peak.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
+    }
+}
+
+fn nested(depth: usize, inner: &str, wrap: impl Fn(String) -> String) -> String {
+    (0..depth).fold(inner.to_owned(), |inner, _| wrap(inner))
+}
+
+/// An answer is as good as a refusal, should the planner learn to give one.
+#[test]
+fn sql_that_is_too_deep_too_large_or_too_slow_harms_no_box() {
+    let site = Site::with_timed_table("");
+    for expression in [
+        format!("meter{}", " ILIKE 1".repeat(30_000)),
+        nested(28, "v", |inner| format!("coalesce({inner}, 1)")),
+        nested(40, "meter", |inner| format!("position({inner})")),
+    ] {
+        site.write("bad.sql", &format!("SELECT {expression} {ROWS}"));
+        let output = site.command("explain --cluster c --sql bad.sql").output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 2)), "{}", String::from_utf8_lossy(&output.stderr));
+        assert!((0..5).all(|index| site.peak_mib(index) < 400));
+        assert_eq!(site.sql("", &format!("SELECT count(*) AS n {ROWS}")), "n\n0\n");
+    }
+    site.write("bad.sql", &format!("CREATE TABLE u (v BIGINT DEFAULT 1{})", " ILIKE 1".repeat(200_000)));
+    site.fails("table create --cluster c --schema bad.sql", 2, "");
+    assert!((0..5).all(|index| site.peak_mib(index) < 400));
+}
