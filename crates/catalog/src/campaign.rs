@@ -39,7 +39,7 @@ fn may_stand(context: &Context, voter: &Voter) -> bool {
     let votes = voter.metrics(|it| {
         it.membership_config.voter_ids().chain(it.committed_membership_config.voter_ids()).any(|it| it == me)
     });
-    votes && !is_needless && !voter.log.is_failing()
+    votes && !is_needless && !voter.log.is_stuck() && !voter.log.has_tentative()
 }
 
 /// Whether this box would help to elect someone.
@@ -84,9 +84,8 @@ async fn stand_when_leaderless(context: &Context, voter: &Voter) -> ! {
 
 async fn canvass(context: &Context, voter: &Voter) -> Tally {
     let (me, last) = (context.link.id(), voter.log.last());
-    let configurations = voter.metrics(|it| it.membership_config.membership().get_joint_config().clone());
     let others = Vec::from_iter(voter.raft.voter_ids().filter(|&node| node != me));
-    let mut tally = Tally::new(configurations, None, me, context.standing.lock().support());
+    let mut tally = Tally::new(voter.configurations(), None, me, context.standing.lock().support());
     let mut replies = pin!(context.survey::<Leaning>(&others, &Request::Canvass { last }));
     // After a refusal, or once it needs only a mandate, it does not wait long for the rest.
     let mut give_up = Instant::now() + context.pace.survey;

@@ -82,9 +82,12 @@ impl Catalog {
     }
 
     /// Returns once a majority of the voters has fsynced the command, and a box that does not vote has witnessed it. It
-    /// takes effect before that, and at most once, however often it has to be sent.
+    /// takes effect before that, and at most once, however often it has to be sent. The time that its bytes take to
+    /// reach the voters is added to the deadline.
     pub async fn propose(&self, command: Command, deadline: Instant) -> Result<Applied> {
         let proposal = encode_proposal(&self.context, &command)?;
+        let copies = self.context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
+        let deadline = deadline + self.context.pace.transfer_time(proposal.command.len() * copies);
         let (verdict, entry): (Verdict, _) = self.ask_leader(Request::Propose(proposal), deadline).await?;
         let (applied, is_input) = (verdict?, matches!(command, Command::Intake { .. } | Command::LoadLookup { .. }));
         match self
@@ -151,7 +154,7 @@ impl Catalog {
             leader,
             voters,
             obstacle: found.or_else(|| context.obstacle_heard.lock().clone()).filter(|_| leader.is_none()),
-            disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
+            disk_is_failing: voter.is_some_and(|voter| voter.log.is_stuck()),
         }
     }
 
@@ -162,15 +165,25 @@ impl Catalog {
     }
 
     /// An operator's word that what is out of reach may be given up. The newest log among the boxes that answer then
-    /// needs only a majority of the voters, and wiped ones count. It takes back the jobs that witnesses hold. This
-    /// does nothing while the log serves.
+    /// needs only a majority of the voters, and wiped ones count. It returns once that log has a leader, which serves
+    /// when it has taken back the jobs that witnesses hold. This does nothing while the log serves.
     pub async fn force_recovery(&self, deadline: Instant) -> Result<()> {
         founding::force(&self.context, deadline).await
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, read: Read, deadline: Instant) -> Result<T> {
-        let answer: Bytes = self.ask_leader(Request::Read(wire::encode(&read)), deadline).await?;
-        wire::decode_compressed(&answer).map_err(|error| Error::Unavailable(error.to_string()))
+        let mut met = self.parts.witness.met.subscribe();
+        loop {
+            let met_before = *met.borrow_and_update();
+            let (answer, leader): (Bytes, _) = self.ask_leader(Request::Read(wire::encode(&read)), deadline).await?;
+            // A box sweeps what is unlisted. So the log must first have had all the results that this box holds.
+            if met_before == Some(leader) || !matches!(read, Read::unlisted { .. }) {
+                return wire::decode_compressed(&answer).map_err(|error| Error::Unavailable(error.to_string()));
+            }
+            if timeout_at(deadline, met.changed()).await.is_err() {
+                return Err(Error::Unavailable("this box has yet to hand in its results to the log".into()));
+            }
+        }
     }
 
     async fn ask_leader<T: DeserializeOwned>(&self, request: Request, deadline: Instant) -> Result<T> {

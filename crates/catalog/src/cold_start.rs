@@ -4,26 +4,24 @@
 //! boxes, and stands only if its log contains every entry that they have witnessed. It writes nothing before that, so a
 //! voter that returns later with the whole log still has the newest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::timeout;
-use xorcast_model::NodeId;
+use xorcast_model::{Grid, NodeId};
 
 use crate::context::Context;
-use crate::message::{Report, Request};
+use crate::message::{Report, Reports, Request};
 use crate::parts::Parts;
 use crate::raft::LogId;
 use crate::raft::election::{Mandate, three_quarters};
 use crate::raft::standing::Clearance;
 use crate::voter::Order;
-use crate::{Obstacle, campaign, term};
+use crate::{Obstacle, campaign, succession, term};
 
 /// Longer than an election takes while a majority runs.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-
-pub type Reports = BTreeMap<NodeId, Report>;
 
 pub async fn survey_all(context: &Context) -> Reports {
     context.survey(&context.boxes(), &Request::Report).collect().await
@@ -36,8 +34,8 @@ pub async fn run(parts: &Parts) -> ! {
         let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
         let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
         let is_settled = context.leader.borrow().is_some();
-        // Boxes that have heard of no leader ask the founders why.
-        if !would_win && (is_settled || !voters.contains(&me) && !context.founders().contains(&me)) {
+        // Boxes that have heard of no leader ask the founders why, and those ask the box with the newest log.
+        if !would_win && (is_settled || voter.is_none() && !context.founders().contains(&me)) {
             continue;
         }
         let vote = voter.as_ref().and_then(|voter| voter.log.vote());
@@ -46,19 +44,45 @@ pub async fn run(parts: &Parts) -> ! {
         let found = obstacle(&reports, context.boxes().len(), &voters, contains);
         let best = reports.iter().max_by_key(|(node, report)| (report.last, **node == me));
         *context.obstacle_found.lock() = match (reports.iter().find_map(|(&node, it)| it.own_leadership(node)), best) {
-            (Some(leader), _) => leader.halted_by.map(|witness| Obstacle::Halted { witness }),
+            (Some(leader), _) => leader.obstacle(),
             // That this log lacks something is no obstacle while there is a newer one.
             (None, Some((&node, best))) if node != me => best.obstacle.clone(),
-            _ => found.clone(),
+            _ => explain(found.clone(), &reports, &context.link.grid(), context.config.s, &voters),
         };
         // Another candidate may have been quicker.
         let is_undisturbed =
             voter.is_some_and(|voter| voter.log.vote() == vote && campaign::is_leaderless(context, &voter));
         if let Some(vote) = vote.filter(|_| would_win && found.is_none() && is_undisturbed) {
             let term = term::skip_from(vote.leader_id.term, context.random()).saturating_add(1);
-            parts.log.order(Order::Stand(Clearance { term, mandate: Mandate::Witnesses }));
+            parts.log.order(Order::Stand(Clearance { term, mandate: Mandate::Witnesses }, None));
         }
     }
+}
+
+/// Adds what the voters' own election waits for, and advises no recovery that would be refused.
+fn explain(
+    found: Option<Obstacle>,
+    reports: &Reports,
+    grid: &Grid,
+    s: u16,
+    voters: &BTreeSet<NodeId>,
+) -> Option<Obstacle> {
+    let able = |node: &NodeId| reports.get(node).filter(|report| !report.disk_is_failing);
+    let proven = voters.iter().filter_map(able).filter(|report| report.is_proven).count();
+    let logs = voters.iter().filter_map(able).filter(|report| !report.is_blank).count();
+    let (left, away): (BTreeSet<_>, BTreeSet<_>) =
+        voters.iter().filter(|node| able(node).is_none()).partition(|node| !grid.members.contains_key(node));
+    let lacks_voters = 2 * proven <= voters.len() && logs < three_quarters(voters.len());
+    match found {
+        Some(Obstacle::TooFewBoxes { .. } | Obstacle::NotFounded) => return found,
+        Some(_) => {}
+        None if !lacks_voters || left.is_empty() && away.is_empty() => return None,
+        None => {}
+    }
+    succession::plan(reports, grid, s).err().or(found).or(Some(match away.is_empty() {
+        true => Obstacle::VotersLeft { left: left.len(), voters: voters.len() },
+        false => Obstacle::VotersAway { away },
+    }))
 }
 
 /// What keeps a log from being started, given which entries it `contains`.

@@ -153,6 +153,15 @@ impl Context {
         self.multicall(nodes, request).take_until(sleep(limit)).filter_map(answered)
     }
 
+    /// Every box's reply, or why there is none, however long the link waits for it.
+    pub fn call_each<T: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        request: &Request,
+    ) -> impl Stream<Item = (NodeId, Result<T, NoAnswer>)> + use<T> {
+        self.multicall(nodes, request).map(|(node, reply)| (node, decode_reply(reply)))
+    }
+
     fn multicall(&self, nodes: &[NodeId], request: &Request) -> BoxStream<'static, Reply> {
         self.link.multicall(nodes, SERVICE, Class::Control, request.encode(self.config.identity))
     }

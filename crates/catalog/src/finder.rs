@@ -9,7 +9,6 @@ use tokio::time::{sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
-use crate::Obstacle;
 use crate::context::Context;
 use crate::message::{LeaderInfo, Report, Request};
 
@@ -28,10 +27,10 @@ pub fn accept(context: &Context, info: LeaderInfo) {
         if !is_latest && context.leader.borrow().is_some() {
             return false;
         }
-        let serving = info.halted_by.is_none().then_some(info.leader);
+        let serving = info.obstacle().is_none().then_some(info.leader);
         context.leader.send_if_modified(|leader| std::mem::replace(leader, serving) != serving);
         *context.obstacle_found.lock() = None;
-        *context.obstacle_heard.lock() = info.halted_by.map(|witness| Obstacle::Halted { witness });
+        *context.obstacle_heard.lock() = info.obstacle();
         *known = Some(info);
         true
     });
@@ -78,7 +77,7 @@ pub async fn follow(context: &Context) -> ! {
 async fn verify_leader(context: &Context, node: NodeId) {
     let report =
         context.call_within::<Report>(context.pace.stretch(ASK_TIMEOUT), node, Class::Control, &Request::Report).await;
-    if report.is_ok_and(|report| report.own_leadership(node).is_none_or(|info| info.halted_by.is_some())) {
+    if report.is_ok_and(|report| report.own_leadership(node).is_none_or(|info| info.obstacle().is_some())) {
         forget(context, node);
     }
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use xorcast_model::{JobStats, NodeId};
+use xorcast_model::{JobStats, NodeId, wire};
 use xorcast_net::Class;
 
 use crate::context::Context;
@@ -22,6 +22,7 @@ const CHECK_INTERVAL_PER_RESULT: Duration = Duration::from_millis(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const CALLS_AT_ONCE_MAX: usize = 16;
 const RESULTS_PER_CALL_MAX: usize = 8;
+const NAME_BYTES: usize = 48;
 
 /// The ID of each job that a box should have, by its file's name.
 type Wanted = BTreeMap<String, String>;
@@ -49,11 +50,16 @@ async fn tell_holders(context: &Context, mut leadership: Leadership, id: String)
             leadership.changed().await;
         }
     };
-    _ = timeout(CALL_TIMEOUT, ended).await;
+    _ = timeout(context.pace.stretch(CALL_TIMEOUT), ended).await;
     let Some(job) = leadership.state(|state| bare_job(state, &id)) else { return };
     let holders = Vec::from_iter(holders_of(&job));
     let request = Request::HoldResults { entry: leadership.applied(), keep: vec![job], discard: Names::new() };
-    context.survey_within::<()>(CALL_TIMEOUT, &holders, &request).count().await;
+    context.survey_within::<()>(wait_for(context, wire::encode(&request).len()), &holders, &request).count().await;
+}
+
+/// For a call of this size, while all the others are under way.
+fn wait_for(context: &Context, bytes: usize) -> Duration {
+    context.pace.stretch(CALL_TIMEOUT) + context.pace.transfer_time(bytes * CALLS_AT_ONCE_MAX)
 }
 
 fn holders_of(job: &Job) -> BTreeSet<NodeId> {
@@ -109,11 +115,12 @@ async fn check(
 ) -> Result<Names, NoAnswer> {
     let names: Names = wanted.keys().cloned().collect();
     let ask = Request::ListResults { unless: held_results::digest_of(&names) };
-    let held: Option<Names> = context.call_within(CALL_TIMEOUT, node, Class::Repair, &ask).await?;
+    let limit = wait_for(context, names.len() * NAME_BYTES);
+    let held: Option<Names> = context.call_within(limit, node, Class::Repair, &ask).await?;
     let Some(held) = held else { return Ok(Names::new()) };
     let send = |keep, discard| async move {
         let request = Request::HoldResults { entry: leadership.applied(), keep, discard };
-        context.call_within::<()>(CALL_TIMEOUT, node, Class::Repair, &request).await
+        context.call_within::<()>(wait_for(context, wire::encode(&request).len()), node, Class::Repair, &request).await
     };
     for missing in Vec::from_iter(&names - &held).chunks(RESULTS_PER_CALL_MAX) {
         let jobs = leadership.state(|state| missing.iter().filter_map(|name| bare_job(state, &wanted[name])).collect());

@@ -1,26 +1,28 @@
 //! What a box does while Raft has it lead: it opens the log, serves, and halts if a witness knows better.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use openraft::ServerState;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
 use crate::context::Context;
 use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
-use crate::raft::{LeaderId, LogId, Replica, Vote};
+use crate::raft::{LeaderId, LogId, Proposal, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Command, Error, Job, Leadership, RecoveryChange, Rules, State, finder, holders, membership, term};
+use crate::{Command, Job, Leadership, RecoveryChange, Rules, State, finder, fitness, holders, membership, term};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
-/// A forced recovery waits this long for boxes that are up to hand in their results. Later ones are still taken.
-const HAND_IN_WAIT_MAX: Duration = Duration::from_secs(60);
+/// A forced recovery gives up on boxes that are up once none has handed in anything for this long. What they hand in
+/// later is still taken.
+const HAND_IN_PAUSE_MAX: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(100);
 const CHANGED_RESULTS_MAX: usize = 1_024;
 
@@ -83,7 +85,8 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
     };
     tokio::select! { biased;
         never = serve_until_halted => never,
-        never = membership::tend(context, voter, &leadership) => never,
+        never = membership::tend(context, voter) => never,
+        never = fitness::watch(context, voter, &leadership) => never,
     }
 }
 
@@ -94,18 +97,21 @@ async fn first_to_dispute(voter: &Voter, leader: LeaderId) -> NodeId {
 }
 
 async fn record(leadership: &Leadership, change: RecoveryChange) -> crate::Result<()> {
+    // No limit on its size, since a job with a long commit must come back too.
+    let proposal = Proposal::new(&Command::Recovery(change), leadership.context.random());
     loop {
-        match leadership.propose(Command::Recovery(change.clone())).await {
+        match leadership.write(proposal.clone()).await {
+            Ok(verdict) => return Ok(verdict.map(drop)?),
             // Raft refuses writes during a hand-over, which may come to nothing.
-            Err(Error::Unavailable(_)) if !leadership.lost.is_cancelled() => sleep(RETRY).await,
-            outcome => return outcome.map(drop),
+            Err(_) if !leadership.lost.is_cancelled() => sleep(RETRY).await,
+            Err(cause) => return Err(crate::Error::Unavailable(cause.to_string())),
         }
     }
 }
 
 async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Receiver<String>) -> ! {
     let context = &*parts.context;
-    if let Err(error) = open(context, leadership).await {
+    if let Err(error) = open(parts, leadership).await {
         tracing::warn!(%error, "could not open the log");
         std::future::pending().await
     }
@@ -117,20 +123,51 @@ async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Re
     }
 }
 
-/// Gives a log this program's rules and its identity, and finishes a forced recovery. A witness hands in its results before it answers.
-async fn open(context: &Context, leadership: &Leadership) -> crate::Result<()> {
-    let identity = context.config.identity;
+/// Gives a log this program's rules and its identity, and finishes a forced recovery.
+async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
+    let (context, identity) = (&*parts.context, parts.context.config.identity);
     if !leadership.state(|state| state.follows(Rules::LATEST)) {
         record(leadership, RecoveryChange::Rules(Rules::LATEST)).await?;
     }
     if leadership.is_recovering() {
-        let request = Request::Witness { entry: leadership.applied(), job: None };
-        let heard = context.survey_within::<()>(HAND_IN_WAIT_MAX, &context.boxes(), &request).count().await;
-        tracing::warn!(epoch = leadership.epoch(), heard, "a forced recovery has taken in what its witnesses hold");
+        let mut restored = parts.restored.subscribe();
+        let stalls = async {
+            let pause_max = context.pace.stretch(HAND_IN_PAUSE_MAX);
+            while timeout(pause_max, restored.changed()).await.is_ok() || parts.restoring.try_lock().is_err() {}
+        };
+        tokio::select! { biased;
+            () = hear_witnesses(context, leadership) => {}
+            () = stalls => {}
+            never = announce(context, leadership) => never,
+        }
+        let unheard = std::mem::take(&mut *leadership.awaited.lock());
+        tracing::warn!(epoch = leadership.epoch(), ?unheard, "a forced recovery has taken in what its witnesses hold");
     } else if leadership.state(State::identity) == Some(identity) {
         return Ok(());
     }
     record(leadership, RecoveryChange::Open { identity, epoch: leadership.epoch() }).await
+}
+
+/// Returns once every box that is up has handed in its results, which a witness does before it answers.
+async fn hear_witnesses(context: &Context, leadership: &Leadership) {
+    let mut heard = BTreeSet::new();
+    loop {
+        let awaited = Vec::from_iter(context.boxes_up().into_iter().filter(|node| !heard.contains(node)));
+        *leadership.awaited.lock() = awaited.iter().copied().collect();
+        if awaited.is_empty() {
+            return;
+        }
+        let mut replies = context.call_each(&awaited, &Request::Witness { entry: leadership.applied(), job: None });
+        while let Some((node, reply)) = replies.next().await {
+            if matches!(reply, Ok(()) | Err(NoAnswer::Disk | NoAnswer::OtherLog)) {
+                heard.insert(node);
+                leadership.awaited.lock().remove(&node);
+            }
+        }
+        if !leadership.awaited.lock().is_empty() {
+            sleep(context.pace.stretch(RETRY)).await;
+        }
+    }
 }
 
 async fn announce(context: &Context, leadership: &Leadership) -> ! {
@@ -179,8 +216,9 @@ pub async fn restore(parts: &Parts, mut committed: Vec<Job>, mut started: Vec<St
         committed.retain(|job| state.lacks_result(job));
         started.retain(|id| state.job(id).is_none());
     });
-    if committed.is_empty() && started.is_empty() {
-        return Ok(());
+    if !committed.is_empty() || !started.is_empty() {
+        record(&leadership, RecoveryChange::Restore { committed, started }).await.map_err(|_| NoAnswer::NotVoting)?;
     }
-    record(&leadership, RecoveryChange::Restore { committed, started }).await.map_err(|_| NoAnswer::NotVoting)
+    parts.restored.send_replace(());
+    Ok(())
 }

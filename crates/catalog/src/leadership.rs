@@ -1,5 +1,6 @@
 //! This box's time as leader.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,7 +9,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use openraft::ReadPolicy;
 use openraft::raft::WriteOption;
-use tokio::sync::{mpsc, oneshot, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
@@ -23,11 +25,15 @@ use crate::{Applied, Command, Error, Owner, Refusal, Result, State};
 
 const COMMAND_BYTES_MAX: usize = 8 << 20;
 const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Shorter commands are too cheap to wait for room.
+const SHORT_COMMAND_BYTES_MAX: usize = 4 << 10;
+/// Of longer commands that are in the log and not yet committed. One that is longer than that goes alone.
+const UNCOMMITTED_BATCHES_MAX: usize = 32;
 
 /// Given by [`crate::Catalog::lead`]. It is of no use once lost, even if the box leads again.
 #[derive(Clone)]
 pub struct Leadership {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     voter: Arc<Voter>,
     vote: Vote,
     replica: watch::Receiver<Replica>,
@@ -35,6 +41,10 @@ pub struct Leadership {
     /// For `holders`, which finds later what does not fit in here.
     changed_results: mpsc::Sender<String>,
     confirmations: Arc<Confirmations>,
+    /// In bytes. A proposal that is given up while it waits here costs the log nothing.
+    room: Arc<Semaphore>,
+    /// The boxes that a forced recovery waits for.
+    pub(crate) awaited: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 /// The rounds in which a majority confirms the leader, one at a time.
@@ -54,6 +64,8 @@ impl Leadership {
     ) -> Self {
         let replica = voter.machine.replica.subscribe();
         Self {
+            room: Arc::new(Semaphore::new(room_bytes(&context))),
+            awaited: Arc::default(),
             context,
             voter,
             vote,
@@ -163,7 +175,8 @@ impl Leadership {
     pub(crate) fn info(&self) -> LeaderInfo {
         let voters = self.voter.metrics(|metrics| metrics.membership_config.voter_ids().collect());
         let halted_by = self.state(State::halted_by).filter(|_| !self.is_recovering());
-        LeaderInfo { leader: self.context.link.id(), voters, applied: self.applied(), halted_by }
+        let awaited = self.is_recovering().then(|| self.awaited.lock().clone());
+        LeaderInfo { leader: self.context.link.id(), voters, applied: self.applied(), halted_by, awaited }
     }
 
     pub(crate) fn epoch(&self) -> u64 {
@@ -176,6 +189,20 @@ impl Leadership {
     }
 
     pub(crate) async fn write(&self, proposal: Proposal) -> Result<Verdict, NoAnswer> {
+        if proposal.command.len() <= SHORT_COMMAND_BYTES_MAX {
+            return self.append(proposal).await;
+        }
+        let room = self.room.clone().acquire_many_owned(proposal.command.len().min(room_bytes(&self.context)) as u32);
+        let (room, leadership) = (self.lost.run_until_cancelled(room).await.ok_or(NoAnswer::NotLeader)?, self.clone());
+        // The entry keeps its room even if its proposer leaves.
+        let append = tokio::spawn(async move {
+            let _room = room;
+            leadership.append(proposal).await
+        });
+        append.await.unwrap_or(Err(NoAnswer::NotLeader))
+    }
+
+    async fn append(&self, proposal: Proposal) -> Result<Verdict, NoAnswer> {
         let write = async {
             let option = WriteOption::default().with_leader(self.vote.leader_id);
             let mut results = self.voter.raft.client_write_many([proposal], option).await.ok()?;
@@ -206,6 +233,10 @@ impl Leadership {
         };
         self.lost.run_until_cancelled(confirm).await.ok_or(NoAnswer::NotLeader)
     }
+}
+
+fn room_bytes(context: &Context) -> usize {
+    UNCOMMITTED_BATCHES_MAX * context.pace.batch_bytes
 }
 
 pub(crate) fn encode_proposal(context: &Context, command: &Command) -> Result<Proposal, Refusal> {

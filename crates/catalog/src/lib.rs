@@ -10,19 +10,22 @@
 //! |---|---|
 //! | `state`, `config`, `error`, `voters`, `term`, `obstacle`, `pace` | Values and pure rules |
 //! | `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
-//! | `finder`, `voter`, `witness`, `held_results` | A box's parts |
-//! | `leadership`, `membership`, `holders` | The leader's handle and its chores |
-//! | `parts`, `campaign`, `leader`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `finder`, `voter`, `held_results`, `hand_in`, `witness`, `compaction` | A box's parts |
+//! | `leadership`, `membership`, `fitness`, `holders` | The leader's handle and its chores |
+//! | `parts`, `campaign`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `catalog`, `reads` | The handle that the rest of a box uses |
 
 mod campaign;
 mod catalog;
 mod cold_start;
+mod compaction;
 mod config;
 mod context;
 mod error;
 mod finder;
+mod fitness;
 mod founding;
+mod hand_in;
 mod held_results;
 mod holders;
 mod leader;
@@ -36,6 +39,7 @@ mod raft;
 mod reads;
 mod service;
 mod state;
+mod succession;
 mod supervisor;
 mod term;
 mod voter;

@@ -11,8 +11,9 @@ use xorcast_model::NodeId;
 use crate::context::Context;
 use crate::message::{Report, Request};
 use crate::raft::Metrics;
+use crate::raft::peer::Peers;
 use crate::voter::Voter;
-use crate::{Leadership, voters};
+use crate::voters;
 
 const ROUND: Duration = Duration::from_millis(500);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -24,15 +25,19 @@ const SHUNNED_FOR_TIMES: u32 = 10;
 struct Attendance {
     away_since: BTreeMap<NodeId, Instant>,
     matched: BTreeMap<NodeId, Option<u64>>,
+    taken_at: Option<Instant>,
 }
 
 impl Attendance {
-    fn take(&mut self, metrics: &Metrics, silence_max: Duration, replace_after: Duration) {
+    fn take(&mut self, metrics: &Metrics, peers: &Peers, silence_max: Duration, replace_after: Duration) {
+        let last_taken_at = self.taken_at.replace(Instant::now());
         let (Some(matched), Some(heard)) = (&metrics.replication, &metrics.heartbeat) else { return };
         let matched: BTreeMap<_, _> = matched.iter().map(|(&node, last)| (node, last.map(|it| it.index))).collect();
         for (&node, &index) in matched.iter().filter(|(node, _)| **node != metrics.id) {
             let is_heard = heard.get(&node).copied().flatten().is_some_and(|at| at.elapsed() < silence_max);
-            let is_moving = index == metrics.last_log_index || index > self.matched.get(&node).copied().flatten();
+            let is_moving = index == metrics.last_log_index
+                || index > self.matched.get(&node).copied().flatten()
+                || last_taken_at.is_some_and(|at| peers.has_advanced_since(node, at));
             if is_heard && is_moving {
                 self.away_since.remove(&node);
             } else {
@@ -45,16 +50,13 @@ impl Attendance {
     }
 }
 
-pub async fn tend(context: &Context, voter: &Voter, leadership: &Leadership) -> ! {
+pub async fn tend(context: &Context, voter: &Voter) -> ! {
     let mut attendance = Attendance::default();
     let replace_after = context.pace.stretch(context.config.replace_after);
     loop {
         sleep(ROUND).await;
-        if voter.log.is_failing() {
-            leadership.step_down().await;
-        }
         let membership = voter.metrics(|metrics| {
-            attendance.take(metrics, context.pace.stretch(SILENCE_MAX), replace_after);
+            attendance.take(metrics, &voter.peers, context.pace.stretch(SILENCE_MAX), replace_after);
             metrics.membership_config.membership().clone()
         });
         let configurations = membership.get_joint_config();

@@ -1,6 +1,6 @@
 //! What catalogs say to each other. Each reply is a `Result<_, NoAnswer>` of the type that its request names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use openraft::raft::{
@@ -11,6 +11,7 @@ use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::{CallError, Service};
 
 use crate::raft::election::Support;
+use crate::raft::parcel::Part;
 use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote};
 use crate::{Job, LogIdentity, Obstacle};
 
@@ -24,8 +25,8 @@ pub enum Request {
     Vote { request: VoteRequest<Types>, wakes_blank: bool },
     /// [`Support`]
     Support,
-    /// `Option<SnapshotResponse>`, which is there after the last part.
-    Snapshot(SnapshotPart),
+    /// `usize`: how much of the parcel the receiver has.
+    Part(Part),
     /// `TransferLeaderResponse`
     TransferLeader(TransferLeaderRequest<Types>),
     /// `Admission`
@@ -35,10 +36,10 @@ pub enum Request {
     /// `()`. The sender leads.
     Announce(LeaderInfo),
     /// `()`. An operator's word that the receiver's log is the best there is. No box in reach knows of a later term.
-    Force { after_term: u64 },
+    Force { after_term: u64, nomination: Option<Nomination> },
     /// `(Verdict, LogId)`, with a committed entry that is the proposal's or later.
     Propose(Proposal),
-    /// The answer to an encoded `Read`, compressed, as `Bytes`.
+    /// The answer to an encoded `Read`, compressed, and who gave it: `(Bytes, LeaderId)`.
     Read(Bytes),
     /// `Option<Job>`, once the job has ended, or after a while.
     WaitForJob(String),
@@ -58,6 +59,14 @@ pub enum Request {
     Canvass { last: Option<LogId> },
     /// `()`. The sender's election is waiting for disks.
     Campaigning(LeaderId),
+    /// [`Appended`]. The command of its one entry has come in parts.
+    AppendParcel { request: AppendEntriesRequest<Types>, bytes: usize },
+    /// `SnapshotResponse`. The snapshot has come in parts.
+    InstallSnapshot { vote: Vote, meta: SnapshotMeta, bytes: usize },
+    /// `bool`: whether the receiver finds the sender's port much slower than that of this neighbour.
+    ComparePorts { neighbour: NodeId },
+    /// The same `Bytes`.
+    Echo(Bytes),
 }
 
 impl Request {
@@ -123,13 +132,12 @@ pub struct Ballot {
     pub support: Support,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct SnapshotPart {
-    pub vote: Vote,
-    pub meta: SnapshotMeta,
-    pub offset: usize,
-    pub bytes: Bytes,
-    pub is_last: bool,
+/// Voters for a log that is empty, or whose own voters cannot elect it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Nomination {
+    /// The end of the log that it was made for.
+    pub after: Option<LogId>,
+    pub voters: BTreeSet<NodeId>,
 }
 
 /// What a leader says of itself.
@@ -140,6 +148,16 @@ pub struct LeaderInfo {
     /// A committed entry of its own term.
     pub applied: LogId,
     pub halted_by: Option<NodeId>,
+    /// Until a forced recovery has ended, the boxes that have yet to hand in their results.
+    pub awaited: Option<BTreeSet<NodeId>>,
+}
+
+impl LeaderInfo {
+    /// Why it does not serve.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let halted = self.halted_by.map(|witness| Obstacle::Halted { witness });
+        halted.or_else(|| self.awaited.clone().map(|awaited| Obstacle::Opening { awaited }))
+    }
 }
 
 /// What a box knows about the cluster.
@@ -153,14 +171,18 @@ pub struct Report {
     /// The last entry that it knows to be committed.
     pub witnessed: Option<LogId>,
     pub is_blank: bool,
-    /// By its own log.
-    pub is_voter: bool,
+    /// By its own log. Two sets while they are changing.
+    pub voters: Vec<BTreeSet<NodeId>>,
+    /// As it last noted them, with the entry of that time.
+    pub witnessed_voters: Option<(LogId, BTreeSet<NodeId>)>,
     pub disk_is_failing: bool,
     pub is_proven: bool,
     pub obstacle: Option<Obstacle>,
     /// The request by which it founded the log, if it has not restarted since.
     pub founding_key: Option<u64>,
 }
+
+pub type Reports = BTreeMap<NodeId, Report>;
 
 impl Report {
     /// A founder's first entry alone is a founding that did not get anywhere.

@@ -8,6 +8,8 @@ use xorcast_model::{Grid, NodeId};
 
 const NAMED_MAX: usize = 5;
 const FORCE: &str = "`xorcast cluster recover --accept-loss`";
+const OR_FORCE: &str = "To go on without those that are away, run";
+const REPLACE: &str = "Put empty boxes in the place of any that are destroyed, or revoke those";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Obstacle {
@@ -21,23 +23,68 @@ pub enum Obstacle {
     Forgotten { witnesses: BTreeSet<NodeId> },
     /// The log had gone on when this box came with a commit that it does not contain.
     Halted { witness: NodeId },
+    /// Most voters answer, but too few to start without a running majority.
+    VotersAway { away: BTreeSet<NodeId> },
+    /// Half or more do not, so not even an operator can start the log.
+    MostVotersAway { away: BTreeSet<NodeId> },
+    /// So many voters have left the grid that the rest cannot start the log.
+    VotersLeft { left: usize, voters: usize },
+    /// The box with the newest log cannot write.
+    DiskFails { node: NodeId },
+    /// A forced recovery waits for these boxes to hand in their results.
+    Opening { awaited: BTreeSet<NodeId> },
 }
 
 impl Obstacle {
     /// Whether it stays for as long as no further box returns and no operator acts.
     pub fn needs_operator(&self) -> bool {
-        !matches!(self, Self::TooFewBoxes { .. })
+        !matches!(
+            self,
+            Self::TooFewBoxes { .. } | Self::VotersAway { .. } | Self::MostVotersAway { .. } | Self::Opening { .. }
+        )
     }
 
     pub fn describe(&self, grid: &Grid) -> String {
         let way_out =
             format!("Bring back a voter that has the newest log, or give up what it alone holds with {FORCE}");
+        let names = |nodes: &BTreeSet<NodeId>| {
+            let more = if nodes.len() > NAMED_MAX { " and others" } else { "" };
+            nodes.iter().take(NAMED_MAX).map(|&node| grid.name(node)).join(", ") + more
+        };
         match self {
-            Self::TooFewBoxes { heard, needed } => format!(
-                "the log waits to hear from {needed} of the {} boxes, and hears {heard}. Bring boxes back. If they are \
-                 gone for good, run {FORCE}",
-                grid.members.len()
+            Self::TooFewBoxes { heard, needed } => {
+                let boxes = grid.members.len();
+                let or_force = if 2 * heard > boxes { format!(". {OR_FORCE} {FORCE}") } else { String::new() };
+                format!(
+                    "the log waits to hear from {needed} of the {boxes} boxes, and hears {heard}. Bring boxes back, or mend \
+                     the link. {REPLACE}{or_force}"
+                )
+            }
+            Self::VotersAway { away } => format!(
+                "the log waits for voters that are away: {}. The others have restarted, and may have old disks. Bring voters \
+                 back. {OR_FORCE} {FORCE}",
+                names(away)
             ),
+            Self::MostVotersAway { away } => {
+                format!(
+                    "the log waits for voters that are away, or cannot write: {}. Bring them back. {REPLACE}",
+                    names(away)
+                )
+            }
+            Self::VotersLeft { left, voters } => {
+                format!(
+                    "the log waits, because {left} of its {voters} voters have left the grid. Choose others with {FORCE}"
+                )
+            }
+            Self::DiskFails { node } => format!(
+                "the log waits for {}, which has the newest log and cannot write its disk. Make room on it, or move its data \
+                 folder to a sound disk",
+                grid.name(*node)
+            ),
+            Self::Opening { awaited } if awaited.is_empty() => "a forced recovery is about to end".into(),
+            Self::Opening { awaited } => {
+                format!("a forced recovery goes on, and is taking back the results that {} hold", names(awaited))
+            }
             Self::NotFounded => format!(
                 "no box in reach has a log. For a new cluster, run `xorcast cluster found`. Otherwise bring back the \
                  boxes that have one, or start an empty log with {FORCE}"
@@ -48,9 +95,7 @@ impl Obstacle {
                 )
             }
             Self::Forgotten { witnesses } => {
-                let names = witnesses.iter().take(NAMED_MAX).map(|&node| grid.name(node)).join(", ");
-                let more = if witnesses.len() > NAMED_MAX { " and others" } else { "" };
-                format!("the log waits, because it lacks commits that {names}{more} witnessed. {way_out}")
+                format!("the log waits, because it lacks commits that {} witnessed. {way_out}", names(witnesses))
             }
             Self::Halted { witness } => format!(
                 "the log is halted, because it lacks commits that {} witnessed, and has gone on without them. Job IDs may \

@@ -18,6 +18,7 @@ const SURVEY_MIN: Duration = Duration::from_secs(1);
 /// One replication message takes about this much airtime.
 const BATCH_AIRTIME: Duration = Duration::from_millis(10);
 const BATCH_BYTES: std::ops::RangeInclusive<usize> = 4 << 10..=256 << 10;
+const TRANSFER_SLACK: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -27,6 +28,7 @@ pub struct Pace {
     /// Reads that come closer together than this share one round of heartbeats.
     pub read_interval: Duration,
     pub batch_bytes: usize,
+    megabyte_airtime: Duration,
 }
 
 impl Pace {
@@ -41,7 +43,13 @@ impl Pace {
             survey: SURVEY_MIN + airtime(grid.members.len() as u64 * SURVEY_BYTES_PER_BOX) * SURVEY_SLACK,
             read_interval: airtime(voters as u64 * HEARTBEAT_BYTES) * READ_SHARE_DIVISOR,
             batch_bytes: (fitting as usize).clamp(*BATCH_BYTES.start(), *BATCH_BYTES.end()),
+            megabyte_airtime: airtime(1_000_000),
         }
+    }
+
+    /// How long to allow for this many bytes on the thinnest segment, with loss and other traffic.
+    pub fn transfer_time(&self, bytes: usize) -> Duration {
+        self.megabyte_airtime.mul_f64(bytes as f64 / 1e6) * TRANSFER_SLACK
     }
 
     /// A wait that suits a fast link, stretched for this one.

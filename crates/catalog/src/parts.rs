@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::Leadership;
 use crate::context::Context;
 use crate::message::{NoAnswer, Report};
-use crate::voter::{LocalLog, LogState};
+use crate::voter::{LocalLog, LogState, Voter};
 use crate::witness::Witness;
 
 pub struct Parts {
@@ -22,6 +22,8 @@ pub struct Parts {
     pub serving: watch::Sender<Option<Leadership>>,
     /// Held while the leader takes in a witness's results, so that each goes into the log once.
     pub restoring: tokio::sync::Mutex<()>,
+    /// Marked whenever it has.
+    pub restored: watch::Sender<()>,
     pub founding_key: Mutex<Option<u64>>,
     /// When an operator last had this box stand.
     pub operator_ordered_at: Mutex<Option<Instant>>,
@@ -29,8 +31,9 @@ pub struct Parts {
 
 impl Parts {
     pub fn new(context: Arc<Context>) -> Self {
-        let (log, witness, leading, serving, restoring, founding_key, operator_ordered_at) = Default::default();
-        Self { context, log, witness, leading, serving, restoring, founding_key, operator_ordered_at }
+        let (log, witness, leading, serving, restoring, restored, founding_key, operator_ordered_at) =
+            Default::default();
+        Self { context, log, witness, leading, serving, restoring, restored, founding_key, operator_ordered_at }
     }
 
     /// Fails if the box has not read its disk, so that it never passes for a new one.
@@ -51,8 +54,9 @@ impl Parts {
             term: voted.max(witnessed.map(|entry| entry.leader_id)).map_or(0, |leader| leader.term),
             witnessed,
             is_blank: voter.is_none(),
-            is_voter: voter.is_some_and(|voter| voter.raft.voter_ids().any(|node| node == me)),
-            disk_is_failing: voter.is_some_and(|voter| voter.log.is_failing()),
+            voters: voter.map(Voter::configurations).unwrap_or_default(),
+            witnessed_voters: self.witness.voters(),
+            disk_is_failing: voter.is_some_and(|voter| voter.log.is_stuck()),
             is_proven,
             obstacle: context.obstacle_found.lock().clone(),
             founding_key: *self.founding_key.lock(),

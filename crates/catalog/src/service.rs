@@ -5,22 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest};
+use openraft::{EntryPayload, ReadPolicy};
 use serde::Serialize;
 use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::Class;
 
 use crate::context::Heeding;
-use crate::message::{Appended, Ballot, Finding, NoAnswer, Request, SnapshotPart};
+use crate::message::{Appended, Ballot, Finding, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::election::Support;
+use crate::raft::parcel::{Parcel, Part};
 use crate::raft::standing::Admission;
-use crate::raft::{LeaderId, LogId, Proposal, Snapshot, Types, Vote};
+use crate::raft::{LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::reads::Read;
 use crate::state::Verdict;
 use crate::voter::{Order, Voter};
-use crate::{Job, Leadership, campaign, finder, founding, held_results, leader, witness};
+use crate::{Job, Leadership, campaign, finder, fitness, founding, held_results, leader, witness};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
@@ -50,7 +51,11 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
             reply(Ok(()))
         }
         Request::Support => reply(Ok(parts.context.standing.lock().support())),
-        Request::Snapshot(part) => reply(receive_snapshot(parts, from, part).await),
+        Request::Part(part) => reply(receive_part(parts, from, part).await),
+        Request::AppendParcel { request, bytes } => reply(append_parcel(parts, from, request, bytes).await),
+        Request::InstallSnapshot { vote, meta, bytes } => reply(install_snapshot(parts, from, vote, meta, bytes).await),
+        Request::ComparePorts { neighbour } => reply(fitness::compare_ports(&parts.context, from, neighbour).await),
+        Request::Echo(bytes) => reply(Ok(bytes)),
         Request::TransferLeader(request) => {
             let transfer = async { parts.log.voter()?.raft.handle_transfer_leader(request).await.ok() };
             reply(transfer.await.ok_or(NoAnswer::NotVoting))
@@ -61,7 +66,7 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
             finder::accept(&parts.context, info);
             reply(Ok(()))
         }
-        Request::Force { after_term } => reply(founding::obey_force(parts, after_term)),
+        Request::Force { after_term, nomination } => reply(founding::obey_force(parts, after_term, nomination)),
         Request::Propose(proposal) => reply(propose(parts, proposal).await),
         Request::Read(query) => reply(read(parts, &query).await),
         Request::WaitForJob(id) => reply(wait_for_job(parts, &id).await),
@@ -83,11 +88,11 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> 
     Ok((leadership.write(proposal).await?, leadership.applied()))
 }
 
-async fn read(parts: &Parts, query: &[u8]) -> Answer<Bytes> {
+async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
     let query: Read = wire::decode(query).map_err(|_| NoAnswer::Malformed)?;
     let leadership = leadership(parts)?;
     leadership.confirm().await?;
-    Ok(leadership.state(|state| query.answer(state)))
+    Ok((leadership.state(|state| query.answer(state)), leadership.applied().leader_id))
 }
 
 async fn wait_for_job(parts: &Parts, id: &str) -> Answer<Option<Job>> {
@@ -190,26 +195,43 @@ async fn append(parts: &Parts, from: NodeId, mut request: AppendEntriesRequest<T
     Ok(result.into())
 }
 
-async fn receive_snapshot(parts: &Parts, from: NodeId, part: SnapshotPart) -> Answer<Option<SnapshotResponse<Types>>> {
-    let SnapshotPart { vote, meta, offset, bytes, is_last } = part;
+async fn receive_part(parts: &Parts, from: NodeId, part: Part) -> Answer<usize> {
+    let voter = follow(parts, from, &part.leader).await?;
+    // A leader that has been replaced must not displace its successor's parcel.
+    if voter.log.vote().is_some_and(|vote| vote.leader_id > part.leader.leader_id) {
+        return Err(NoAnswer::NotVoting);
+    }
+    let _heeding = heed(parts, part.leader.leader_id);
+    Ok(voter.arriving.lock().add(part))
+}
+
+fn take_parcel(parts: &Parts, parcel: &Parcel, bytes: usize) -> Answer<Bytes> {
+    parts.log.voter().and_then(|voter| voter.arriving.lock().take(parcel, bytes)).ok_or(NoAnswer::NotVoting)
+}
+
+async fn append_parcel(
+    parts: &Parts,
+    from: NodeId,
+    mut request: AppendEntriesRequest<Types>,
+    bytes: usize,
+) -> Answer<Appended> {
+    let [entry] = &mut request.entries[..] else { return Err(NoAnswer::Malformed) };
+    let EntryPayload::Normal(proposal) = &mut entry.payload else { return Err(NoAnswer::Malformed) };
+    proposal.command = take_parcel(parts, &Parcel::Command(entry.log_id), bytes)?;
+    append(parts, from, request).await
+}
+
+async fn install_snapshot(
+    parts: &Parts,
+    from: NodeId,
+    vote: Vote,
+    meta: SnapshotMeta,
+    bytes: usize,
+) -> Answer<SnapshotResponse<Types>> {
     let voter = follow(parts, from, &vote).await?;
     let _heeding = heed(parts, vote.leader_id);
-    let snapshot = {
-        let arriving = &mut *voter.arriving_snapshot.lock();
-        let earlier =
-            arriving.take().filter(|(earlier, content)| *earlier == (vote, meta.clone()) && content.len() == offset);
-        let mut content = earlier.map(|(_, content)| content).unwrap_or_default();
-        if content.len() != offset {
-            return Err(NoAnswer::Malformed);
-        }
-        content.extend_from_slice(&bytes);
-        if !is_last {
-            *arriving = Some(((vote, meta), content));
-            return Ok(None);
-        }
-        Snapshot { meta, snapshot: content.into() }
-    };
-    voter.raft.install_full_snapshot(vote, snapshot).await.map(Some).map_err(|_| NoAnswer::NotVoting)
+    let snapshot = take_parcel(parts, &Parcel::Snapshot(vote, meta.clone()), bytes)?;
+    voter.raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.map_err(|_| NoAnswer::NotVoting)
 }
 
 /// Unless this box has voted for a later one.

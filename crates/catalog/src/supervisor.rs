@@ -1,5 +1,6 @@
 //! Runs Raft on a box that has a log, or is asked to start one.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,17 +8,17 @@ use std::time::Duration;
 use openraft::entry::RaftEntry;
 use openraft::{Instant as _, Membership};
 use tokio::time::{Instant, sleep, timeout};
+use xorcast_model::NodeId;
 
 use crate::context::Context;
 use crate::parts::Parts;
-use crate::raft::election::Mandate;
 use crate::raft::log::{self, Log};
 use crate::raft::machine::{self, Machine};
 use crate::raft::peer::Peers;
 use crate::raft::standing::{Clearance, Standing};
 use crate::raft::{self, Entry, LogId, Raft, Runtime, Vote};
 use crate::voter::{LogState, Order, Voter};
-use crate::{campaign, leader, witness};
+use crate::{campaign, compaction, leader, witness};
 
 const RETRY: Duration = Duration::from_secs(2);
 const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -67,8 +68,8 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     let _stop_machine = stop.clone().drop_guard();
     let machine = Machine::load(context.disk.clone(), context.cpu.clone(), stop).await?;
     witness::check_identity(machine.replica.borrow().state.identity(), context.config.identity)?;
-    let log = &*open_log
-        .insert(Log::load(&*context.disk, machine.applied()).await?.with_batches_of(context.pace.batch_bytes));
+    let (log, file) = Log::load(&*context.disk, machine.applied()).await?;
+    let log = &*open_log.insert(log.with_batches_of(context.pace.batch_bytes));
     let mut order = Order::Join;
     if log.vote().is_none() {
         parts.log.state.send_replace(LogState::Blank);
@@ -77,20 +78,23 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
     let serve = async {
         loop {
             log.synced().await?;
-            match order {
+            log.set_tentative(None);
+            match &order {
                 Order::Join => {}
-                Order::Stand(clearance) => prepare_to_stand(context, log, clearance),
+                Order::Stand(clearance, voters) => prepare_to_stand(context, log, *clearance, voters.clone()),
                 Order::SetAside => return Ok(()),
             }
             let voter = start(context, log, &machine).await?;
             parts.log.state.send_replace(LogState::Running(voter.clone()));
-            if matches!(order, Order::Stand(_)) {
+            if matches!(order, Order::Stand(..)) {
                 _ = voter.raft.trigger().elect(false).await;
             }
             // Only a new instance on the same log can change its term, or step down by itself.
             order = tokio::select! { biased;
                 order = order_for_running(parts) => order,
                 result = watch_over(context, &voter) => result.map(|()| Order::Join)?,
+                () = nomination_fails(context, &voter) => Order::Join,
+                never = compaction::run(&voter) => never,
                 never = leader::run(parts, &voter) => never,
                 never = campaign::run(context, &voter) => never,
             };
@@ -98,7 +102,7 @@ async fn keep_log(parts: &Parts, open_log: &mut Option<Log>) -> io::Result<()> {
         }
     };
     tokio::select! { biased;
-        never = log.write_for_ever(&*context.disk) => never,
+        never = log.write_for_ever(&*context.disk, file) => never,
         result = serve => result,
     }
 }
@@ -113,19 +117,33 @@ async fn order_for_running(parts: &Parts) -> Order {
 }
 
 /// Sets the term so that the next election is in the one that is cleared.
-fn prepare_to_stand(context: &Context, log: &Log, clearance: Clearance) {
+fn prepare_to_stand(context: &Context, log: &Log, clearance: Clearance, voters: Option<BTreeSet<NodeId>>) {
     let vote = Vote::new(clearance.term - 1, context.link.id());
     log.raise_vote(vote);
-    if log.last().is_none() && clearance.mandate == Mandate::Operator {
-        let founders = Membership::new_with_defaults(vec![context.founders()], []);
-        log.found(Entry::new_membership(LogId::new(vote.leader_id, 0), founders));
+    if let Some(voters) = voters {
+        let id = LogId::new(vote.leader_id, log.last().map_or(0, |last| last.index + 1));
+        log.set_tentative(Some(Entry::new_membership(id, Membership::new_with_defaults(vec![voters], []))));
     }
     context.standing.lock().clear(clearance);
 }
 
+/// Resolves once the election for which this box has nominated voters is lost.
+async fn nomination_fails(context: &Context, voter: &Voter) {
+    let mut at_work_at = Instant::now();
+    while voter.log.has_tentative() {
+        if voter.is_campaigning() || voter.leads() {
+            at_work_at = Instant::now();
+        } else if at_work_at.elapsed() > context.pace.heartbeat {
+            return;
+        }
+        sleep(context.pace.heartbeat / 2).await;
+    }
+    std::future::pending().await
+}
+
 async fn start(context: &Arc<Context>, log: &Log, machine: &Machine) -> io::Result<Arc<Voter>> {
     let config = Arc::new(raft::config(context.pace.heartbeat, context.config.compaction_entries));
-    let peers = Peers::new(context.clone());
+    let peers = Peers::new(context.clone(), log.clone());
     let raft = Raft::new(context.link.id(), config, peers.clone(), log.clone(), machine.clone());
     let raft = Runtime::scope(context.random(), raft).await.map_err(io::Error::other)?;
     _ = peers.metrics.set(raft.metrics());

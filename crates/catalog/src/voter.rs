@@ -1,5 +1,6 @@
 //! A box's own copy of the log, if it has one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use openraft::ServerState;
@@ -12,12 +13,11 @@ use xorcast_model::NodeId;
 use crate::message::NoAnswer;
 use crate::raft::log::Log;
 use crate::raft::machine::Machine;
+use crate::raft::parcel::Arriving;
 use crate::raft::peer::Peers;
 use crate::raft::standing::Clearance;
-use crate::raft::{LeaderId, LogId, Metrics, Raft, SnapshotMeta, Vote};
+use crate::raft::{LeaderId, LogId, Metrics, Raft, Vote};
 
-/// Its sender, and what it covers.
-type SnapshotName = (Vote, SnapshotMeta);
 /// The end of its log, and its number.
 pub type Canvasser = (Option<LogId>, NodeId);
 
@@ -29,7 +29,7 @@ pub struct Voter {
     pub peers: Peers,
     /// The highest vote that it may have granted.
     highest_asked: Mutex<Option<Vote>>,
-    pub arriving_snapshot: Mutex<Option<(SnapshotName, Vec<u8>)>>,
+    pub arriving: Mutex<Arriving>,
     /// Of those that have lately canvassed this box, the one with the newest log and then the highest number.
     pub best_canvasser: Mutex<Option<(Canvasser, Instant)>>,
     /// The last entry that a leader has called committed.
@@ -41,12 +41,17 @@ pub struct Voter {
 impl Voter {
     pub fn new(raft: Raft, log: Log, machine: Machine, peers: Peers) -> Self {
         let (highest_asked, dispute) = (Mutex::new(log.vote()), watch::Sender::new(None));
-        let (arriving_snapshot, told_committed, best_canvasser) = Default::default();
-        Self { raft, log, machine, peers, highest_asked, arriving_snapshot, told_committed, best_canvasser, dispute }
+        let (arriving, told_committed, best_canvasser) = Default::default();
+        Self { raft, log, machine, peers, highest_asked, arriving, told_committed, best_canvasser, dispute }
     }
 
     pub fn metrics<T>(&self, read: impl FnOnce(&Metrics) -> T) -> T {
         read(&self.raft.metrics().borrow_watched())
+    }
+
+    /// The voters by its log. Two sets while they are changing.
+    pub fn configurations(&self) -> Vec<BTreeSet<NodeId>> {
+        self.metrics(|it| it.membership_config.membership().get_joint_config().clone())
     }
 
     pub fn leads(&self) -> bool {
@@ -122,8 +127,8 @@ pub enum LogState {
 pub enum Order {
     /// Start one, if there is none.
     Join,
-    /// Stand for election. A box without a log founds one.
-    Stand(Clearance),
+    /// Stand for election, among other voters than the log's if they are named. A box without a log founds one.
+    Stand(Clearance, Option<BTreeSet<NodeId>>),
     /// It holds commits that a forced recovery gave up.
     SetAside,
 }

@@ -1,28 +1,29 @@
-//! What every box remembers of the log: its identity, a recent committed entry, and the IDs of recent jobs.
+//! What every box remembers of the log: its identity, a recent committed entry, the voters, and the IDs of recent jobs.
 //!
 //! A witness moves on only to a history that contains its entry, or after it has handed in the results that a forced
 //! recovery gave up. So its one entry stands for all that it has ever seen.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
 
+use crate::LogIdentity;
 use crate::context::Context;
+use crate::hand_in::HandIn;
 use crate::message::{Finding, NoAnswer, Request};
+use crate::raft::record_file::RecordFile;
 use crate::raft::{LeaderId, LogId, record};
-use crate::{LogIdentity, held_results};
 
 /// Records are appended, so a note costs one sync of one page.
 const FILE: &str = "catalog/witness";
@@ -32,7 +33,6 @@ const RECORDS_MAX: usize = 4_000;
 /// They cover the moment between a job's commit and its holders' hearing of it.
 const JOB_IDS_MAX: usize = 1_000;
 const NOTES_WAITING_MAX: usize = 256;
-const RESULTS_PER_CALL_MAX: usize = 32;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const OPTIONAL_WAIT_MAX: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
@@ -43,29 +43,42 @@ enum Record {
     Identity(LogIdentity),
     Entry(LogId),
     JobStarted(String),
+    /// The voters about the time of this entry.
+    Voters(LogId, BTreeSet<NodeId>),
 }
 
-#[derive(Default)]
 struct Notes {
+    file: RecordFile,
     identity: Option<LogIdentity>,
     entry: Option<LogId>,
+    voters: Option<(LogId, BTreeSet<NodeId>)>,
     job_ids: VecDeque<String>,
-    /// How many records the file has, if it ends in a sound one.
+    /// About how many records the file has. `None` if it should be rewritten.
     records: Option<usize>,
     /// The file was missing or damaged, so the box may hold results from after `entry`.
     is_incomplete: bool,
+    hand_in: HandIn,
 }
 
 impl Notes {
     async fn load(disk: &dyn Disk, identity: LogIdentity) -> io::Result<Self> {
-        let (mut notes, mut bytes) = (Self::default(), record::read_or_empty(disk, FILE).await?);
-        let mut records = 0;
+        let mut bytes = record::read_or_empty(disk, FILE).await?;
+        let (mut found, file_bytes) = (Vec::new(), bytes.len());
         while let Some(content) = record::take(&mut bytes)? {
-            notes.apply(record::decode(&content)?);
-            records += 1;
+            found.push(record::decode(&content)?);
         }
-        notes.records = Some(records).filter(|&records| records > 0 && bytes.is_empty());
-        notes.is_incomplete = notes.records.is_none();
+        let records = Some(found.len()).filter(|&records| records > 0 && bytes.is_empty());
+        let mut notes = Self {
+            file: RecordFile::found(FILE, file_bytes - bytes.len()),
+            identity: None,
+            entry: None,
+            voters: None,
+            job_ids: VecDeque::new(),
+            records,
+            is_incomplete: records.is_none(),
+            hand_in: HandIn::default(),
+        };
+        found.into_iter().for_each(|record| notes.apply(record));
         if notes.entry.is_none()
             && let Some(content) = record::take(&mut record::read_or_empty(disk, EARLIER_FILE).await?)?
         {
@@ -78,6 +91,7 @@ impl Notes {
         match record {
             Record::Identity(identity) => self.identity = Some(identity),
             Record::Entry(entry) => self.entry = self.entry.max(Some(entry)),
+            Record::Voters(entry, voters) => self.voters = Some((entry, voters)),
             Record::JobStarted(id) => {
                 self.job_ids.push_back(id);
                 if self.job_ids.len() > JOB_IDS_MAX {
@@ -87,22 +101,18 @@ impl Notes {
         }
     }
 
-    async fn add(&mut self, context: &Context, new: Vec<Record>) -> io::Result<()> {
-        // After a write that fails or is dropped, the file may end in half a record.
-        let count = match self.records.take().filter(|&records| records < RECORDS_MAX) {
-            Some(records) => {
-                context.disk.append(FILE, encode(&new)).await?;
-                context.disk.sync(FILE).await?;
-                records
-            }
-            None => {
-                let head = [Record::Identity(context.config.identity)].into_iter().chain(self.entry.map(Record::Entry));
-                let old: Vec<_> = head.chain(self.job_ids.iter().cloned().map(Record::JobStarted)).collect();
-                context.disk.put(FILE, encode(old.iter().chain(&new))).await?;
-                old.len()
-            }
-        };
-        self.records = Some(count + new.len());
+    async fn add(&mut self, context: &Context, mut new: Vec<Record>) -> io::Result<()> {
+        let identity = Record::Identity(context.config.identity);
+        let records = self.records.take().filter(|&records| records < RECORDS_MAX);
+        let whole = records.is_none().then(|| {
+            let voters = self.voters.clone().map(|(entry, voters)| Record::Voters(entry, voters));
+            let head = self.entry.map(Record::Entry).into_iter().chain(voters);
+            let old: Vec<_> = head.chain(self.job_ids.iter().cloned().map(Record::JobStarted)).collect();
+            encode([&identity].into_iter().chain(&old).chain(&new))
+        });
+        new.splice(..0, self.identity.is_none().then_some(identity));
+        self.file.write(&*context.disk, encode(&new), whole).await?;
+        self.records = Some(records.unwrap_or(self.job_ids.len()) + new.len());
         new.into_iter().for_each(|record| self.apply(record));
         Ok(())
     }
@@ -129,8 +139,11 @@ pub async fn check_data_folder(disk: &dyn Disk, identity: LogIdentity) -> io::Re
 pub struct Witness {
     /// Held from asking a leader about the entry until the next one is written.
     notes: tokio::sync::Mutex<Option<Notes>>,
-    /// The entry, for those who cannot wait for the disk.
+    /// The entry and the voters, for those who cannot wait for the disk.
     entry: Mutex<Option<LogId>>,
+    voters: Mutex<Option<(LogId, BTreeSet<NodeId>)>>,
+    /// The latest leader that is known to have had every result that this box holds.
+    pub met: watch::Sender<Option<LeaderId>>,
     /// The latest entry that waits for its turn, so that one sync serves all that do.
     latest_asked: Mutex<Option<LogId>>,
     places: Semaphore,
@@ -138,8 +151,8 @@ pub struct Witness {
 
 impl Default for Witness {
     fn default() -> Self {
-        let (notes, entry, latest_asked) = Default::default();
-        Self { notes, entry, latest_asked, places: Semaphore::new(NOTES_WAITING_MAX) }
+        let (notes, entry, voters, met, latest_asked) = Default::default();
+        Self { notes, entry, voters, met, latest_asked, places: Semaphore::new(NOTES_WAITING_MAX) }
     }
 }
 
@@ -147,9 +160,18 @@ impl Witness {
     pub async fn load(&self, context: &Context) -> io::Result<()> {
         let mut notes = self.notes.lock().await;
         if notes.is_none() {
-            *self.entry.lock() = notes.insert(Notes::load(&*context.disk, context.config.identity).await?).entry;
+            self.publish(notes.insert(Notes::load(&*context.disk, context.config.identity).await?));
         }
         Ok(())
+    }
+
+    fn publish(&self, notes: &Notes) {
+        *self.entry.lock() = notes.entry;
+        self.voters.lock().clone_from(&notes.voters);
+    }
+
+    pub fn voters(&self) -> Option<(LogId, BTreeSet<NodeId>)> {
+        self.voters.lock().clone()
     }
 
     pub fn entry(&self) -> Option<LogId> {
@@ -165,29 +187,39 @@ impl Witness {
         let notes = notes.as_mut().ok_or(NoAnswer::NotVoting)?;
         match ask_about(context, entry.leader_id, notes.entry).await? {
             Finding::Contained if !notes.is_incomplete => {}
-            Finding::Contained | Finding::GivenUp => hand_in(context, entry.leader_id.node_id, notes).await?,
+            Finding::Contained | Finding::GivenUp => {
+                notes.hand_in.resume(context, entry.leader_id, &notes.job_ids).await?
+            }
             Finding::Lacking => return Err(NoAnswer::Disputed),
         }
         notes.is_incomplete = false;
+        if *self.met.borrow() < Some(entry.leader_id) {
+            self.met.send_replace(Some(entry.leader_id));
+        }
         let latest = self.latest_asked.lock().filter(|latest| latest.leader_id == entry.leader_id);
         let newer = (Some(entry) > notes.entry).then(|| Record::Entry(entry.max(latest.unwrap_or(entry))));
         let started = job.filter(|id| !notes.job_ids.contains(id)).map(Record::JobStarted);
-        let new: Vec<_> = newer.into_iter().chain(started).collect();
+        let info = context.last_leader.borrow().clone().filter(|info| info.applied.leader_id == entry.leader_id);
+        let voters = info
+            .filter(|info| notes.voters.as_ref().is_none_or(|(at, known)| *at < info.applied && *known != info.voters));
+        let voters = voters.map(|info| Record::Voters(info.applied, info.voters));
+        let new: Vec<_> = newer.into_iter().chain(voters).chain(started).collect();
         if !new.is_empty() {
             notes.add(context, new).await?;
-            *self.entry.lock() = notes.entry;
+            self.publish(notes);
         }
         Ok(())
     }
 
-    /// Goes to each new leader at once, so that a box that returns is heard before the log goes much further.
+    /// Goes to each new leader at once, and whenever it announces other voters, so that a box that returns is heard before the log goes much further.
     pub async fn meet_leaders(&self, context: &Context) -> ! {
         let (mut leaders, mut met) = (context.last_leader.subscribe(), None);
         loop {
-            let entry = leaders.borrow_and_update().as_ref().map(|info| info.applied);
-            if let Some(entry) = entry.filter(|entry| Some(entry.leader_id) != met) {
+            let news =
+                leaders.borrow_and_update().clone().map(|info| (info.applied, (info.applied.leader_id, info.voters)));
+            if let Some((entry, news)) = news.filter(|(_, news)| Some(news) != met.as_ref()) {
                 match self.note(context, entry, None).await {
-                    Ok(()) | Err(NoAnswer::Disputed | NoAnswer::NotLeader) => met = Some(entry.leader_id),
+                    Ok(()) | Err(NoAnswer::Disputed | NoAnswer::NotLeader) => met = Some(news),
                     Err(_) => {
                         sleep(context.pace.stretch(RETRY)).await;
                         continue;
@@ -246,25 +278,4 @@ pub async fn ask_about(context: &Context, leader: LeaderId, entry: Option<LogId>
         }
         None => Ok(Finding::Contained),
     }
-}
-
-async fn hand_in(context: &Context, leader: NodeId, notes: &Notes) -> Result<(), NoAnswer> {
-    let restore = async |committed, started| {
-        context
-            .call_within(
-                context.pace.stretch(CALL_TIMEOUT),
-                leader,
-                Class::Control,
-                &Request::Restore { committed, started },
-            )
-            .await
-    };
-    for names in held_results::names(&*context.disk).await?.into_iter().collect_vec().chunks(RESULTS_PER_CALL_MAX) {
-        let mut committed = Vec::new();
-        for name in names {
-            committed.extend(held_results::read(&*context.disk, name).await?);
-        }
-        restore(committed, Vec::new()).await?;
-    }
-    if notes.job_ids.is_empty() { Ok(()) } else { restore(Vec::new(), notes.job_ids.iter().cloned().collect()).await }
 }

@@ -1,5 +1,6 @@
 //! The grid as this box sees it, and the way out when it cannot mend itself.
 
+use tokio::sync::oneshot;
 use xorcast_catalog::{Command, Obstacle, Role};
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -12,6 +13,9 @@ impl Node {
         if log.role == Role::Recovering || log.voters.is_empty() {
             return Err(Error::unavailable("this box is catching up with the log"));
         }
+        if log.disk_is_failing {
+            return Err(Error::unavailable("this box cannot write the log to its disk"));
+        }
         Ok(())
     }
 
@@ -23,10 +27,30 @@ impl Node {
         })
     }
 
-    /// Takes an operator's word that what is out of reach may be given up. It does nothing while the log serves.
+    /// Takes an operator's word that what is out of reach may be given up. It does nothing while the log serves. A
+    /// recovery that has much to take back goes on after this has returned, and the status says so.
     pub async fn recover(&self, who: &str) -> Result<()> {
-        self.catalog.force_recovery(self.deadline()).await?;
-        self.propose(Command::Note { what: "asked for a forced recovery".into(), by: self.stamp(who) }).await.map(drop)
+        let (node, by, (done, outcome)) = (self.clone(), self.stamp(who), oneshot::channel());
+        // The audit log gets its note even if the caller leaves.
+        self.spawn(async move {
+            if let Err(error) = node.catalog.force_recovery(node.deadline()).await {
+                _ = done.send(Err(error.into()));
+                return;
+            }
+            let (note, mut done) = (Command::Note { what: "asked for a forced recovery".into(), by }, Some(done));
+            loop {
+                let noted = node.propose(note.clone()).await.map(drop);
+                let goes_on =
+                    noted.is_err() && matches!(node.catalog.status().obstacle, Some(Obstacle::Opening { .. }));
+                if let Some(done) = done.take() {
+                    _ = done.send(if goes_on { Ok(()) } else { noted });
+                }
+                if !goes_on {
+                    return;
+                }
+            }
+        });
+        outcome.await.unwrap_or_else(|_| Err(Error::unavailable("this box is shutting down")))
     }
 
     /// Why the log does not serve, and what to do, if it is more than an election or absent voters.
@@ -48,6 +72,7 @@ impl Node {
             leader: self.catalog.leader().borrow().map(|leader| grid.name(leader)),
             log_obstacle: self.log_obstacle(),
             log_needs_operator: log.obstacle.as_ref().is_some_and(Obstacle::needs_operator),
+            log_is_recovering: matches!(log.obstacle, Some(Obstacle::Opening { .. })),
             faults_max: self.policy.faults_max,
             boxes: boxes.collect(),
         }

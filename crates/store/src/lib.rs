@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rustix::io::Errno;
 
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::{RealDisk, make_empty_folder, slow_down_syncs, timed_sync};
@@ -25,7 +26,7 @@ pub type Reader = Arc<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>;
 /// One box's files. A name is `folder/file`, and folders appear as they are needed.
 ///
 /// A missing file is `ErrorKind::NotFound`, and a full disk `ErrorKind::StorageFull`. Callers make one change to a
-/// file at a time. A change whose future is dropped may still happen.
+/// file at a time. A change whose future is dropped may still happen, but before any later change or `read` of the file.
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
     /// Creates or replaces a file, durably. A crash leaves the old content or the new.
@@ -37,6 +38,9 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Makes the file, and all that was appended to it, durable.
     async fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Cuts a file to its first `bytes`, and makes those durable even if an earlier `sync` failed. It needs no room.
+    async fn keep_prefix(&self, name: &str, bytes: u64) -> io::Result<()>;
 
     /// Up to `bytes` from `offset`: fewer if the file ends first.
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes>;
@@ -60,6 +64,16 @@ pub trait Disk: Send + Sync + 'static {
     async fn remove(&self, name: &str) -> io::Result<()>;
 
     async fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// Whether a read met a bad sector, or a checksum of the file system that is wrong.
+pub fn is_damage(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| [Errno::IO, Errno::BADMSG].contains(&errno))
+}
+
+/// Of bytes or of inodes.
+pub fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn reader_by_name(disk: Arc<impl Disk + ?Sized>, name: String) -> Reader {

@@ -25,6 +25,8 @@ pub struct DiskImage(BTreeMap<String, Bytes>);
 
 struct State {
     files: BTreeMap<String, MemoryFile>,
+    /// By file, an offset that cannot be read until the file is replaced or cut before it.
+    bad_sectors: BTreeMap<String, u64>,
     durable: DiskImage,
     boot: u64,
     capacity_bytes: u64,
@@ -102,6 +104,7 @@ impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
             files: BTreeMap::new(),
+            bad_sectors: BTreeMap::new(),
             durable: DiskImage::default(),
             boot: 0,
             capacity_bytes: u64::MAX,
@@ -160,6 +163,10 @@ impl MemoryDisk {
     /// Each takes a time drawn from this range.
     pub fn set_sync_latencies(&self, latencies: RangeInclusive<Duration>) {
         self.0.lock().sync_latency = latencies;
+    }
+
+    pub fn make_unreadable(&self, name: &str, offset: u64) {
+        self.0.lock().bad_sectors.insert(name.to_owned(), offset);
     }
 
     /// Flips one bit of a file's durable part, at `offset` or at random. False if there is no such byte.
@@ -224,6 +231,7 @@ impl Disk for Mounted {
         if content.len() as u64 > state.free_bytes() {
             return Err(ErrorKind::StorageFull.into());
         }
+        state.bad_sectors.remove(name);
         state.settle(name, content);
         Ok(())
     }
@@ -241,12 +249,25 @@ impl Disk for Mounted {
         self.state()?.sync(name)
     }
 
+    async fn keep_prefix(&self, name: &str, bytes: u64) -> io::Result<()> {
+        self.wait_for_sync().await?;
+        let mut state = self.state()?;
+        let mut content = state.file(name)?.content();
+        content.truncate(bytes as usize);
+        state.bad_sectors.retain(|file, offset| file != name || *offset < bytes);
+        state.settle(name, content);
+        Ok(())
+    }
+
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
         self.read_at_blocking(name, offset, bytes)
     }
 
     fn read_at_blocking(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
         let content = self.state()?.file(name)?.content();
+        if self.state()?.bad_sectors.get(name).is_some_and(|&bad| offset <= bad && bad - offset < bytes as u64) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let start = offset.min(content.len() as u64) as usize;
         Ok(content.slice(start..start.saturating_add(bytes).min(content.len())))
     }

@@ -7,16 +7,16 @@ use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 
-use crate::{Disk, FileInfo, Reader, folder_of, reader_by_name};
+use crate::{Disk, FileInfo, Reader, folder_of, is_lack_of_room, reader_by_name};
 
 /// Bounds threads and open files. Each folder has its own share, so that packs never hold up the log.
 const OPERATIONS_PER_FOLDER_MAX: usize = 8;
@@ -24,12 +24,15 @@ const OPERATIONS_PER_FOLDER_MAX: usize = 8;
 const OPEN_READERS_MAX: u64 = 4096;
 /// The log and the witness's notes share a folder, and take turns.
 const ENTERED_PER_FOLDER_MAX: usize = 4;
+const REWRITE_PIECE_BYTES: usize = 1 << 20;
 /// Where `put` prepares files. No caller's name can begin with a dot.
 const STAGING: &str = ".staging";
 
 pub struct RealDisk {
     files: Arc<Files>,
     turns: Mutex<BTreeMap<String, Arc<Semaphore>>>,
+    /// By file. A thread cannot be cancelled, so it holds the lock for a caller that may have gone.
+    in_use: Mutex<BTreeMap<String, Weak<RwLock<()>>>>,
     open_readers: Arc<Semaphore>,
 }
 
@@ -67,6 +70,7 @@ impl RealDisk {
         Ok(Self {
             files: Arc::new(files),
             turns: Mutex::default(),
+            in_use: Mutex::default(),
             open_readers: Arc::new(Semaphore::new(readers as usize)),
         })
     }
@@ -87,13 +91,27 @@ impl RealDisk {
         .await?
     }
 
-    async fn on_file<T: Send + 'static>(
+    fn lock_of(&self, name: &str) -> Arc<RwLock<()>> {
+        let mut in_use = self.in_use.lock();
+        in_use.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let lock = Arc::default();
+            in_use.retain(|_, lock| lock.strong_count() > 0);
+            in_use.insert(name.to_owned(), Arc::downgrade(&lock));
+            lock
+        })
+    }
+
+    async fn change(
         &self,
         name: &str,
-        work: impl FnOnce(&Files, &str) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let owned = name.to_owned();
-        self.in_folder(folder_of(name)?, move |files| work(files, &owned)).await
+        work: impl FnOnce(&Files, &str) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (owned, alone) = (name.to_owned(), self.lock_of(name).write_owned().await);
+        let work = move |files: &Files| {
+            let _alone = alone;
+            work(files, &owned)
+        };
+        self.in_folder(folder_of(name)?, work).await
     }
 }
 
@@ -101,7 +119,7 @@ impl Files {
     fn make_folder(&self, name: &str) -> io::Result<PathBuf> {
         let folder = folder_of(name)?;
         let path = self.root.join(folder);
-        if !self.folders.lock().contains(folder) {
+        if !self.folders.lock().contains(folder) || !path.exists() {
             fs::create_dir_all(&path)?;
             sync_directory(&self.root)?;
             self.folders.lock().insert(folder.to_owned());
@@ -118,6 +136,33 @@ impl Files {
             .and_then(|()| fs::rename(&staged, self.root.join(name)))
             .inspect_err(|_| drop(fs::remove_file(&staged)))?;
         sync_directory(&folder)
+    }
+
+    fn append(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let open = |create| OpenOptions::new().create(create).append(true).open(self.root.join(name));
+        if let Some(mut file) = unless_missing(open(false))? {
+            return file.write_all(content);
+        }
+        self.make_folder(name)?;
+        self.forget_entry(name);
+        open(true)?.write_all(content)
+    }
+
+    fn forget_entry(&self, name: &str) {
+        self.entered.lock().values_mut().for_each(|latest| latest.retain(|it| it != name));
+    }
+
+    /// After a sync has failed, Linux takes its pages for written. So they are written again, in place.
+    fn keep_prefix(&self, name: &str, bytes: u64) -> io::Result<()> {
+        let file = OpenOptions::new().read(true).write(true).open(self.root.join(name))?;
+        let bytes = bytes.min(file.metadata()?.len());
+        file.set_len(bytes)?;
+        let rewrite = |offset| file.write_all_at(&read_within(&file, bytes, offset, REWRITE_PIECE_BYTES)?, offset);
+        match (0..bytes).step_by(REWRITE_PIECE_BYTES).try_for_each(rewrite) {
+            // A file system that copies on write needs room even for that.
+            Err(error) if !is_lack_of_room(&error) => Err(error),
+            _ => self.sync(name),
+        }
     }
 
     /// A log that is synced again and again pays for its directory entry only once.
@@ -203,23 +248,24 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 #[async_trait]
 impl Disk for RealDisk {
     async fn put(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.on_file(name, move |files, name| files.put(name, &content)).await
+        self.change(name, move |files, name| files.put(name, &content)).await
     }
 
     async fn append(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.on_file(name, move |files, name| {
-            files.make_folder(name)?;
-            OpenOptions::new().create(true).append(true).open(files.root.join(name))?.write_all(&content)
-        })
-        .await
+        self.change(name, move |files, name| files.append(name, &content)).await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
-        self.on_file(name, Files::sync).await
+        self.change(name, Files::sync).await
+    }
+
+    async fn keep_prefix(&self, name: &str, bytes: u64) -> io::Result<()> {
+        self.change(name, move |files, name| files.keep_prefix(name, bytes)).await
     }
 
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
-        self.on_file(name, move |files, name| files.read_at(name, offset, bytes)).await
+        let (owned, _unchanging) = (name.to_owned(), self.lock_of(name).read_owned().await);
+        self.in_folder(folder_of(name)?, move |files| files.read_at(&owned, offset, bytes)).await
     }
 
     fn read_at_blocking(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
@@ -244,8 +290,8 @@ impl Disk for RealDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.on_file(name, |files, name| {
-            files.entered.lock().values_mut().for_each(|latest| latest.retain(|it| it != name));
+        self.change(name, |files, name| {
+            files.forget_entry(name);
             unless_missing(fs::remove_file(files.root.join(name))).map(drop)
         })
         .await

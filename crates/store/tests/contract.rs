@@ -23,6 +23,10 @@ async fn keeps_the_contract(disk: &dyn Disk) {
     assert_eq!(disk.read_at("log/a", 40, 1).await.unwrap(), "");
     disk.append("log/a", "!".into()).await.unwrap();
     assert_eq!(disk.read("log/a").await.unwrap(), "onetwo!");
+    disk.keep_prefix("log/a", 100).await.unwrap();
+    disk.keep_prefix("log/a", 3).await.unwrap();
+    disk.append("log/a", "!".into()).await.unwrap();
+    assert_eq!(disk.read("log/a").await.unwrap(), "one!");
     disk.remove("log/a").await.unwrap();
     disk.remove("log/a").await.unwrap();
     assert_eq!(disk.list("log").await.unwrap(), [info("log/b", 5)]);
@@ -41,6 +45,31 @@ async fn the_real_disk_keeps_the_contract_and_has_one_user() {
     assert!(RealDisk::open(&root).is_err_and(|error| error.to_string().contains("another process")));
     drop(disk);
     assert_eq!(RealDisk::open(&root).unwrap().read("log/b").await.unwrap(), "newer");
+}
+
+#[tokio::test]
+async fn a_change_that_was_dropped_never_lands_after_the_next() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(directory.path()).unwrap();
+    let slow = disk.put("log/a", vec![0; 64 << 20].into());
+    tokio::select! { biased;
+        _ = slow => {}
+        () = std::future::ready(()) => {}
+    }
+    disk.put("log/a", "later".into()).await.unwrap();
+    while std::fs::read_dir(directory.path().join(".staging")).unwrap().count() > 0 {
+        std::thread::yield_now();
+    }
+    assert!(disk.read("log/a").await.unwrap() == "later");
+}
+
+#[tokio::test]
+async fn a_folder_that_was_removed_is_made_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(directory.path()).unwrap();
+    disk.put("log/a", "old".into()).await.unwrap();
+    std::fs::remove_dir_all(directory.path().join("log")).unwrap();
+    disk.put("log/a", "new".into()).await.unwrap();
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn load_log(file: Bytes) {
         disk.put(log::FILE, file).await?;
         Log::load(&*disk, None).await
     };
-    if let Ok(log) = load.now_or_never().expect("a simulated disk has no latency unless it is given one") {
+    if let Ok((log, _)) = load.now_or_never().expect("a simulated disk has no latency unless it is given one") {
         assert!(log.last().is_none_or(|last| log.vote().is_some_and(|vote| vote.leader_id >= last.leader_id)));
     }
 }

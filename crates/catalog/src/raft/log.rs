@@ -1,4 +1,4 @@
-//! The Raft log: all in memory, and on disk as one file of changes that is rewritten after each compaction.
+//! The Raft log: all in memory, and on disk as one file of changes that is rewritten after each compaction, room allowing.
 //!
 //! One task writes, in order, and syncs once for all that queued up meanwhile. Any prefix of the file is a state
 //! that the log once had. So damage anywhere reads as an old disk, which [`super::standing`] deals with.
@@ -10,18 +10,24 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, OptionalSend};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 use xorcast_model::wire;
 use xorcast_store::Disk;
 
+use super::record_file::RecordFile;
 use super::{Entry, LogId, Types, Vote, record};
 
 pub const FILE: &str = "catalog/log";
 const RETRY: Duration = Duration::from_millis(500);
+/// A write that takes longer than this, and than its bytes take at the rate below, has met a disk that hangs.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
+const WRITTEN_BYTES_PER_S_MIN: f64 = 1e6;
 
 #[derive(Serialize, Deserialize)]
 enum Change {
@@ -36,6 +42,12 @@ struct Content {
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: VecDeque<Entry>,
+    /// The last entry is a candidate's nomination of voters. It counts, and is stored, only once another follows it.
+    is_last_tentative: bool,
+}
+
+fn bytes_of(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.command.len() } else { 0 }
 }
 
 impl Content {
@@ -67,13 +79,23 @@ impl Content {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
 
-    fn encode(&self) -> Vec<u8> {
+    fn firm_entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.range(..self.entries.len() - usize::from(self.is_last_tentative))
+    }
+
+    /// A file that was removed under a running box begins again in the middle.
+    fn has_hole(&self) -> bool {
+        let first = self.purged.map_or(0, |purged| purged.index.saturating_add(1));
+        self.entries.iter().zip(first..=u64::MAX).any(|(entry, index)| entry.log_id.index != index)
+    }
+
+    fn encode(&self) -> Bytes {
         let head = self.vote.map(Change::Vote).into_iter().chain(self.purged.map(Change::PurgeThrough));
         let mut bytes = Vec::new();
-        for change in head.chain(self.entries.iter().cloned().map(Change::Append)) {
+        for change in head.chain(self.firm_entries().cloned().map(Change::Append)) {
             bytes.extend_from_slice(&record::frame(wire::encode(&change)));
         }
-        bytes
+        bytes.into()
     }
 }
 
@@ -81,16 +103,36 @@ impl Content {
 struct Inner {
     content: Content,
     unwritten: Vec<u8>,
-    must_rewrite: bool,
+    wants_rewrite: bool,
     callbacks: Vec<IOFlushed<Types>>,
     changes: u64,
+    /// When the write that is under way should have ended.
+    write_due: Option<Instant>,
 }
 
 impl Inner {
     fn add(&mut self, change: Change) {
-        self.must_rewrite |= matches!(change, Change::PurgeThrough(_));
+        let tentative = match (self.take_tentative(), &change) {
+            (Some(entry), Change::Append(next)) if next.log_id.index > entry.log_id.index => {
+                self.add(Change::Append(entry));
+                None
+            }
+            (Some(entry), Change::PurgeThrough(last)) if last.index < entry.log_id.index => Some(entry),
+            (entry, change) => entry.filter(|_| matches!(change, Change::Vote(_))),
+        };
+        self.wants_rewrite |= matches!(change, Change::PurgeThrough(_));
         self.unwritten.extend_from_slice(&record::frame(wire::encode(&change)));
         self.content.apply(change);
+        self.put_tentative(tentative);
+    }
+
+    fn put_tentative(&mut self, entry: Option<Entry>) {
+        self.content.is_last_tentative = entry.is_some();
+        self.content.entries.extend(entry);
+    }
+
+    fn take_tentative(&mut self) -> Option<Entry> {
+        std::mem::take(&mut self.content.is_last_tentative).then(|| self.content.entries.pop_back()).flatten()
     }
 }
 
@@ -111,36 +153,43 @@ pub struct Log {
 }
 
 impl Log {
-    /// `snapshot` is the last entry that the snapshot on the same disk covers.
-    pub async fn load(disk: &dyn Disk, snapshot: Option<LogId>) -> io::Result<Self> {
+    /// `snapshot` is the last entry that the snapshot on the same disk covers. The file is for [`Self::write_for_ever`].
+    pub async fn load(disk: &dyn Disk, snapshot: Option<LogId>) -> io::Result<(Self, RecordFile)> {
         let mut bytes = record::read_or_empty(disk, FILE).await?;
-        if !bytes.is_empty() {
-            // Raft acknowledges what it finds here without writing it, and a killed process may not have synced it.
-            disk.sync(FILE).await?;
-        }
-        let mut content = Content::default();
+        let (mut inner, file_bytes) = (Inner::default(), bytes.len());
         while let Some(change) = record::take(&mut bytes)? {
-            content.apply(record::decode(&change)?);
+            inner.content.apply(record::decode(&change)?);
         }
-        if content.purged > snapshot {
-            tracing::error!("the catalog's snapshot is damaged or missing, so this box starts again without a log");
-            content = Content::default();
+        let mut file = RecordFile::found(FILE, file_bytes - bytes.len());
+        if inner.content.purged > snapshot || inner.content.has_hole() && snapshot.is_none() {
+            tracing::error!("a part of the catalog's log or its snapshot is missing, so this box starts again without");
+            (inner, file) = (Inner::default(), RecordFile::found(FILE, 0));
         }
-        if let Some(last) = snapshot.filter(|last| !content.entries.iter().any(|entry| entry.log_id == *last))
-            && content.purged != snapshot
-        {
+        let content = &inner.content;
+        let has = |last: LogId| content.purged == Some(last) || content.entries.iter().any(|it| it.log_id == last);
+        if let Some(last) = snapshot.filter(|&last| !has(last) || content.has_hole()) {
             // The snapshot was installed over a shorter or conflicting log, and the purge did not reach the disk.
-            content.entries.clear();
-            content.purged = Some(last);
+            inner.add(Change::TruncateAfter(None));
+            inner.add(Change::PurgeThrough(last));
+        } else if snapshot.is_none() && content.last().is_some_and(|last| last.index == 0) {
+            // A founding or a recovery that got nowhere. Its entry would outrank real logs.
+            inner.add(Change::TruncateAfter(None));
         }
         // Damage may have taken the vote, which is never behind the log.
-        if let Some(leader) = content.last().map(|last| last.leader_id)
-            && content.vote.is_none_or(|vote| vote.leader_id < leader)
+        if let Some(leader) = inner.content.last().map(|last| last.leader_id)
+            && inner.content.vote.is_none_or(|vote| vote.leader_id < leader)
         {
-            content.vote = Some(Vote::new(leader.term, leader.node_id));
+            inner.add(Change::Vote(Vote::new(leader.term, leader.node_id)));
         }
-        let inner = Inner { content, must_rewrite: true, ..Inner::default() };
-        Ok(Self { inner: Arc::new(Mutex::new(inner)), ..Self::default() })
+        let log = Self { inner: Arc::new(Mutex::new(inner)), ..Self::default() };
+        // Raft acknowledges what it finds here without writing it.
+        if file_bytes > 0
+            && let Err(error) = file.settle(disk).await
+        {
+            log.fail(&error);
+            log.wake.notify_one();
+        }
+        Ok((log, file))
     }
 
     pub fn with_batches_of(self, bytes: usize) -> Self {
@@ -152,7 +201,8 @@ impl Log {
     }
 
     pub fn last(&self) -> Option<LogId> {
-        self.inner.lock().content.last()
+        let content = &self.inner.lock().content;
+        content.firm_entries().next_back().map(|entry| entry.log_id).or(content.purged)
     }
 
     /// What has been purged was committed, and so is the same in every log.
@@ -162,10 +212,26 @@ impl Log {
             || content.entries.get(content.offset(id.index)).is_some_and(|entry| entry.log_id == id)
     }
 
-    /// Begins a log that has nothing in it. Like `raise_vote`, it is only for a box that is about to stand, while Raft is
-    /// not running. Its vote for itself then syncs both.
-    pub fn found(&self, first: Entry) {
-        self.change_later(Change::Append(first));
+    /// Adds an entry that names the voters, or with `None` takes that back if no other has followed it. Like
+    /// `raise_vote`, it is only for a box that is about to stand, while Raft is not running.
+    pub fn set_tentative(&self, entry: Option<Entry>) {
+        let inner = &mut *self.inner.lock();
+        inner.take_tentative();
+        inner.put_tentative(entry);
+    }
+
+    pub fn has_tentative(&self) -> bool {
+        self.inner.lock().content.is_last_tentative
+    }
+
+    /// The newest entry that must go, for those that are left up to `last` to have at most this many bytes.
+    pub fn excess_before(&self, last: LogId, bytes_max: usize) -> Option<LogId> {
+        let (content, mut bytes) = (&self.inner.lock().content, 0);
+        let is_excess = |entry: &&Entry| {
+            bytes += bytes_of(entry);
+            bytes > bytes_max
+        };
+        content.entries.range(..content.offset_after(last.index)).rev().find(is_excess).map(|entry| entry.log_id)
     }
 
     pub fn raise_vote(&self, vote: Vote) {
@@ -179,8 +245,14 @@ impl Log {
         self.progress.borrow().is_failing
     }
 
+    /// Whether it is failing, or a write is long overdue.
+    pub fn is_stuck(&self) -> bool {
+        self.is_failing() || self.inner.lock().write_due.is_some_and(|due| due < Instant::now())
+    }
+
     pub fn is_writing(&self) -> bool {
-        self.progress.borrow().changes_synced < self.inner.lock().changes
+        let changes = self.inner.lock().changes;
+        self.progress.borrow().changes_synced < changes
     }
 
     /// Waits until every change so far is on the disk.
@@ -195,34 +267,39 @@ impl Log {
         self.progress.send_modify(|progress| progress.is_closed = true);
     }
 
-    pub async fn write_for_ever(&self, disk: &dyn Disk) -> ! {
+    pub async fn write_for_ever(&self, disk: &dyn Disk, mut file: RecordFile) -> ! {
         loop {
             self.wake.notified().await;
-            while let Err(error) = self.write(disk).await {
-                if !self.is_failing() {
-                    tracing::error!(%error, "cannot write the catalog's log");
-                }
-                self.progress.send_modify(|progress| progress.is_failing = true);
-                // The file may now end in half a record, and a failed sync may have dropped earlier ones.
-                self.inner.lock().must_rewrite = true;
+            while let Err(error) = self.write(disk, &mut file).await {
+                self.fail(&error);
                 tokio::time::sleep(RETRY).await;
             }
         }
     }
 
-    async fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        let (bytes, is_whole, changes_synced, callbacks) = {
-            let inner = &mut *self.inner.lock();
-            let (unwritten, is_whole) = (std::mem::take(&mut inner.unwritten), std::mem::take(&mut inner.must_rewrite));
-            (if is_whole { inner.content.encode() } else { unwritten }, is_whole, inner.changes, inner.callbacks.len())
-        };
-        if is_whole {
-            disk.put(FILE, bytes.into()).await?;
-        } else if !bytes.is_empty() {
-            disk.append(FILE, bytes.into()).await?;
-            disk.sync(FILE).await?;
+    fn fail(&self, error: &io::Error) {
+        if !self.is_failing() {
+            tracing::error!(%error, "cannot write the catalog's log");
         }
-        self.inner.lock().callbacks.drain(..callbacks).for_each(|callback| callback.io_completed(Ok(())));
+        self.progress.send_modify(|progress| progress.is_failing = true);
+        // That may free room, and leaves bad sectors behind.
+        self.inner.lock().wants_rewrite = true;
+    }
+
+    async fn write(&self, disk: &dyn Disk, file: &mut RecordFile) -> io::Result<()> {
+        let (new, whole, changes_synced, callbacks) = {
+            let inner = &mut *self.inner.lock();
+            let whole = std::mem::take(&mut inner.wants_rewrite).then(|| inner.content.encode());
+            let bytes = whole.as_ref().map_or(inner.unwritten.len(), Bytes::len) as f64;
+            let time = WRITE_TIME_MAX + Duration::from_secs_f64(bytes / WRITTEN_BYTES_PER_S_MIN);
+            inner.write_due = Some(Instant::now() + time);
+            (Bytes::from(std::mem::take(&mut inner.unwritten)), whole, inner.changes, inner.callbacks.len())
+        };
+        let outcome = file.write(disk, new.clone(), whole).await;
+        let inner = &mut *self.inner.lock();
+        inner.write_due = None;
+        outcome.inspect_err(|_| _ = inner.unwritten.splice(..0, new))?;
+        inner.callbacks.drain(..callbacks).for_each(|callback| callback.io_completed(Ok(())));
         self.progress.send_replace(Progress { changes_synced, is_failing: false, is_closed: false });
         Ok(())
     }
@@ -250,9 +327,7 @@ impl Log {
         let mut bytes = 0;
         let fits = |entry: &&Entry| {
             let fits = bytes < bytes_max && range.contains(&entry.log_id.index);
-            if let EntryPayload::Normal(proposal) = &entry.payload {
-                bytes += proposal.command.len();
-            }
+            bytes += bytes_of(entry);
             fits
         };
         content.entries.range(first..).take_while(fits).cloned().collect()

@@ -1,8 +1,8 @@
 //! Applies committed entries to the [`Replica`], and keeps its snapshot.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,24 @@ use crate::state::Verdict;
 
 pub const FILE: &str = "catalog/snapshot";
 const RETRY: Duration = Duration::from_millis(500);
+const RETRY_MAX: Duration = Duration::from_secs(8);
+/// Other tasks get a turn after this many entries, or this many bytes of them.
+const ENTRIES_PER_TURN: usize = 32;
+const BYTES_PER_TURN: u64 = 64 << 10;
+
+/// What the snapshot file covers, and its content for as long as it is being sent to anyone.
+struct Saved {
+    meta: SnapshotMeta,
+    content: Weak<Bytes>,
+}
+
+struct Shared(Arc<Bytes>);
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 #[derive(Clone)]
 pub struct Machine {
@@ -28,10 +46,11 @@ pub struct Machine {
     disk: Arc<dyn Disk>,
     cpu: Cpu,
     stop: CancellationToken,
-    /// What the snapshot file covers. The lock is held while the file is read or replaced.
-    saved: Arc<Mutex<Option<SnapshotMeta>>>,
-    /// The bytes of commands still to be applied before another snapshot is worth the wear on the flash.
-    bytes_until_snapshot: Arc<AtomicU64>,
+    /// The lock is held while the file is read or replaced.
+    saved: Arc<Mutex<Option<Saved>>>,
+    snapshot_bytes: Arc<AtomicU64>,
+    /// Of the commands that were applied after the snapshot.
+    later_bytes: Arc<AtomicU64>,
 }
 
 impl Machine {
@@ -41,8 +60,18 @@ impl Machine {
             Some(content) => cpu.brief(move || Replica::from_snapshot(&content)).await?,
             None => Replica::default(),
         };
-        let saved = Arc::new(Mutex::new(replica.meta.last_log_id.map(|_| replica.meta.clone())));
-        Ok(Self { replica: watch::Sender::new(replica), disk, cpu, stop, saved, bytes_until_snapshot: Arc::default() })
+        let saved = replica.meta.last_log_id.map(|_| Saved { meta: replica.meta.clone(), content: Weak::new() });
+        let (saved, (snapshot_bytes, later_bytes)) = (Arc::new(Mutex::new(saved)), Default::default());
+        Ok(Self { replica: watch::Sender::new(replica), disk, cpu, stop, saved, snapshot_bytes, later_bytes })
+    }
+
+    pub fn bytes_after_snapshot(&self) -> u64 {
+        self.later_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether another is worth the wear on the flash.
+    pub fn is_snapshot_worthwhile(&self) -> bool {
+        self.bytes_after_snapshot() >= self.snapshot_bytes.load(Ordering::Relaxed) / 2
     }
 
     pub fn applied(&self) -> Option<LogId> {
@@ -55,25 +84,34 @@ impl Machine {
 
     /// Waits out a full disk, because an error would stop Raft.
     async fn save(&self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
-        let mut saved = self.saved.lock().await;
-        if saved.as_ref().is_some_and(|saved| saved.last_log_id > meta.last_log_id) {
-            return Ok(());
-        }
         let put = async {
-            while let Err(error) = self.disk.put(FILE, file.clone()).await {
+            let mut pause = RETRY;
+            while let Err(error) = self.try_to_save(meta, file.clone()).await {
                 tracing::warn!(%error, "cannot write the catalog's snapshot");
-                tokio::time::sleep(RETRY).await;
+                tokio::time::sleep(pause).await;
+                pause = RETRY_MAX.min(pause * 2);
             }
         };
-        self.stop.run_until_cancelled(put).await.ok_or_else(|| io::Error::other("the catalog is shut down"))?;
-        *saved = Some(meta.clone());
-        self.bytes_until_snapshot.store(file.len() as u64 / 2, Ordering::Relaxed);
+        self.stop.run_until_cancelled(put).await.ok_or_else(|| io::Error::other("the catalog is shut down"))
+    }
+
+    async fn try_to_save(&self, meta: &SnapshotMeta, file: Bytes) -> io::Result<()> {
+        let (mut saved, bytes) = (self.saved.lock().await, file.len() as u64);
+        if saved.as_ref().is_none_or(|saved| saved.meta.last_log_id <= meta.last_log_id) {
+            // A try that is bound to fail would take, for a moment, the room that the log appends in.
+            if self.disk.free_bytes().await? < bytes {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.disk.put(FILE, file).await?;
+            *saved = Some(Saved { meta: meta.clone(), content: Weak::new() });
+            self.snapshot_bytes.store(bytes, Ordering::Relaxed);
+            self.later_bytes.store(0, Ordering::Relaxed);
+        }
         Ok(())
     }
 
     fn apply_proposal(&self, replica: &mut Replica, proposal: &Proposal) -> io::Result<Verdict> {
-        let left = self.bytes_until_snapshot.load(Ordering::Relaxed);
-        self.bytes_until_snapshot.store(left.saturating_sub(proposal.command.len() as u64), Ordering::Relaxed);
+        self.later_bytes.fetch_add(proposal.command.len() as u64, Ordering::Relaxed);
         Ok(replica.apply_once(proposal.id, record::decode(&proposal.command)?))
     }
 }
@@ -91,7 +129,14 @@ impl RaftStateMachine<Types> for Machine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + OptionalSend,
     {
+        let (mut applied, mut turn_began_at) = (0, self.bytes_after_snapshot());
         while let Some((entry, responder)) = entries.try_next().await? {
+            // The stream never waits, and after a restart it has the whole log.
+            if applied == ENTRIES_PER_TURN || self.bytes_after_snapshot().abs_diff(turn_began_at) > BYTES_PER_TURN {
+                tokio::task::yield_now().await;
+                (applied, turn_began_at) = (0, self.bytes_after_snapshot());
+            }
+            applied += 1;
             let mut verdict = Ok(Ok(Applied::Unchanged));
             self.replica.send_modify(|replica| {
                 match entry.payload {
@@ -116,7 +161,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Frozen> {
-        (force || self.bytes_until_snapshot.load(Ordering::Relaxed) == 0).then(|| self.freeze())
+        (force || self.is_snapshot_worthwhile()).then(|| self.freeze())
     }
 
     async fn get_snapshot_builder(&mut self) -> Frozen {
@@ -135,16 +180,22 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        let saved = self.saved.lock().await;
-        let Some(meta) = saved.clone() else { return Ok(None) };
-        match record::take(&mut record::read_or_empty(&*self.disk, FILE).await?)? {
-            Some(snapshot) => Ok(Some(Snapshot { meta, snapshot })),
-            None => {
-                tracing::warn!("the catalog's snapshot is damaged, and is being made again");
-                drop(saved);
-                self.freeze().build_snapshot().await.map(Some)
-            }
+        let mut guard = self.saved.lock().await;
+        let Some(saved) = &mut *guard else { return Ok(None) };
+        let content = match saved.content.upgrade() {
+            Some(content) => Some(content),
+            None => record::take(&mut record::read_or_empty(&*self.disk, FILE).await?)?.map(Arc::new),
+        };
+        if let Some(content) = content {
+            saved.content = Arc::downgrade(&content);
+            return Ok(Some(Snapshot { meta: saved.meta.clone(), snapshot: Bytes::from_owner(Shared(content)) }));
         }
+        tracing::warn!("the catalog's snapshot is damaged, and is being made again");
+        drop(guard);
+        // No entry is applied meanwhile, so this does not wait for room.
+        let (meta, file) = self.freeze().encode().await;
+        _ = self.try_to_save(&meta, file.clone()).await;
+        Ok(Some(Snapshot { meta, snapshot: file.slice(record::HEADER_BYTES..) }))
     }
 }
 
@@ -154,12 +205,18 @@ pub struct Frozen {
     machine: Machine,
 }
 
+impl Frozen {
+    async fn encode(&self) -> (SnapshotMeta, Bytes) {
+        let replica = self.replica.clone();
+        (replica.meta.clone(), self.machine.cpu.heavy(move || record::frame(replica.to_snapshot())).await)
+    }
+}
+
 impl RaftSnapshotBuilder<Types> for Frozen {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (replica, meta) = (self.replica.clone(), self.replica.meta.clone());
-        let file = self.machine.cpu.heavy(move || record::frame(replica.to_snapshot())).await;
+        let (meta, file) = self.encode().await;
         self.machine.save(&meta, file.clone()).await?;
         Ok(Snapshot { meta, snapshot: file.slice(record::HEADER_BYTES..) })
     }

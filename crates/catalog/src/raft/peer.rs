@@ -1,10 +1,12 @@
 //! Openraft's calls to one other voter.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
@@ -13,29 +15,44 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::type_config::alias::WatchReceiverOf;
-use openraft::{EmptyNode, OptionalSend};
+use openraft::{EmptyNode, EntryPayload, OptionalSend};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xorcast_model::NodeId;
 use xorcast_net::Class;
 
 use super::election::{Mandate, PATIENCE, Support, Tally};
+use super::log::Log;
+use super::parcel::{Parcel, Part};
 use super::{Metrics, Snapshot, Types, Vote};
 use crate::context::Context;
-use crate::message::{Appended, Ballot, NoAnswer, Request, SnapshotPart};
+use crate::message::{Appended, Ballot, NoAnswer, Request};
 
 /// The link notices a dead box by itself. These are for a box that is alive but stuck.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const SNAPSHOT_PART_TIMEOUT: Duration = Duration::from_secs(60);
-const SNAPSHOT_PART_BYTES: usize = 4 << 20;
+const PART_TIMEOUT: Duration = Duration::from_secs(60);
+/// In batches. A longer command goes in parts.
+const WHOLE_COMMAND_BATCHES_MAX: usize = 4;
+const PART_BATCHES: usize = 16;
+/// Openraft sends no heartbeat while one is pending. So another follows after 2, then 4, then 8 intervals.
+const HEARTBEAT_REPEATS_MAX: u32 = 3;
 
 #[derive(Clone)]
 pub struct Peers {
     context: Arc<Context>,
     pub metrics: Arc<OnceLock<WatchReceiverOf<Types, Metrics>>>,
+    log: Log,
     campaign: Arc<Mutex<Option<Campaign>>>,
+    transfers: Arc<Mutex<BTreeMap<NodeId, Transfer>>>,
+}
+
+/// The furthest that a box's latest parcel has come. Sending it again is no progress.
+struct Transfer {
+    parcel: Parcel,
+    bytes: usize,
+    advanced_at: Instant,
 }
 
 struct Campaign {
@@ -46,8 +63,12 @@ struct Campaign {
 }
 
 impl Peers {
-    pub fn new(context: Arc<Context>) -> Self {
-        Self { context, metrics: Arc::default(), campaign: Arc::default() }
+    pub fn new(context: Arc<Context>, log: Log) -> Self {
+        Self { context, log, metrics: Arc::default(), campaign: Arc::default(), transfers: Arc::default() }
+    }
+
+    pub fn has_advanced_since(&self, node: NodeId, since: Instant) -> bool {
+        self.transfers.lock().get(&node).is_some_and(|transfer| transfer.advanced_at >= since)
     }
 
     pub fn was_elected_with(&self, leader: &Vote, voter: NodeId, run: u64) -> bool {
@@ -98,8 +119,62 @@ impl Peer {
         context.call_within(context.pace.stretch(CALL_TIMEOUT), self.node, Class::Control, &request).await
     }
 
-    async fn ask_for_vote(&self, request: VoteRequest<Types>) -> Result<VoteResponse<Types>, NoAnswer> {
+    async fn send_in_parts(&self, leader: Vote, parcel: Parcel, content: &Bytes, class: Class) -> Result<(), NoAnswer> {
+        let (context, mut offset) = (&self.peers.context, 0);
+        while offset < content.len() {
+            let bytes = content.slice(offset..content.len().min(offset + PART_BATCHES * context.pace.batch_bytes));
+            let part = Request::Part(Part { leader, parcel: parcel.clone(), offset, bytes });
+            offset = context.call_within(context.pace.stretch(PART_TIMEOUT), self.node, class, &part).await?;
+            let transfers = &mut *self.peers.transfers.lock();
+            if transfers.get(&self.node).is_none_or(|it| it.parcel != parcel || it.bytes < offset) {
+                let transfer = Transfer { parcel: parcel.clone(), bytes: offset, advanced_at: Instant::now() };
+                transfers.insert(self.node, transfer);
+            }
+        }
+        Ok(())
+    }
+
+    async fn append(&self, mut request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
+        let bytes_max = WHOLE_COMMAND_BATCHES_MAX * self.peers.context.pace.batch_bytes;
+        // A batch ends at the entry that fills it, so only its last can be long.
+        let Some(last) = request.entries.last_mut() else { return self.send_heartbeat(request).await };
+        let (parcel, command) = match &mut last.payload {
+            EntryPayload::Normal(proposal) if proposal.command.len() > bytes_max => {
+                (Parcel::Command(last.log_id), std::mem::take(&mut proposal.command))
+            }
+            _ => return self.call(Request::Append(request)).await,
+        };
+        // What comes before goes first, and shows whether the long entry fits the voter's log.
+        let long = request.entries.split_off(request.entries.len() - 1);
+        let prev_log_id = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+        let rest = AppendEntriesRequest { prev_log_id, entries: long, ..request };
+        match self.call(Request::Append(request)).await? {
+            Appended::Through(_) => self.send_in_parts(rest.vote, parcel, &command, Class::Control).await?,
+            refusal => return Ok(refusal),
+        }
+        match self.call(Request::AppendParcel { request: rest, bytes: command.len() }).await? {
+            // The voter has lost what it took a moment ago, and Raft did not ask about this entry.
+            Appended::Conflict(..) => Err(NoAnswer::NotVoting),
+            appended => Ok(appended),
+        }
+    }
+
+    async fn send_heartbeat(&self, request: AppendEntriesRequest<Types>) -> Result<Appended, NoAnswer> {
+        let mut sent = FuturesUnordered::new();
+        for repeats in 1..=HEARTBEAT_REPEATS_MAX {
+            sent.push(self.call(Request::Append(request.clone())));
+            if let Ok(Some(answer)) = timeout(self.peers.context.pace.heartbeat * (1 << repeats), sent.next()).await {
+                return answer;
+            }
+        }
+        sent.push(self.call(Request::Append(request)));
+        sent.next().await.unwrap_or(Err(NoAnswer::TimedOut))
+    }
+
+    async fn ask_for_vote(&self, mut request: VoteRequest<Types>) -> Result<VoteResponse<Types>, NoAnswer> {
         let context = &self.peers.context;
+        // Voters compare the log as it is stored, without the entry that nominates them.
+        request.last_log_id = request.last_log_id.min(self.peers.log.last());
         let (tally, call) = self.peers.join_campaign(request.vote).ok_or(NoAnswer::NotLeader)?;
         let wait_until = async |is_reached: fn(&Tally) -> bool| {
             let mut tally = tally.subscribe();
@@ -154,7 +229,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.call(Request::Append(request)).await.map_err(unreachable)? {
+        match self.append(request).await.map_err(unreachable)? {
             Appended::HigherVote(vote) => Ok(Appended::HigherVote(as_hearsay(vote)).into()),
             appended => Ok(appended.into()),
         }
@@ -176,23 +251,11 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let send = async {
-            let mut response = None;
-            for offset in (0..snapshot.len()).step_by(SNAPSHOT_PART_BYTES) {
-                let end = snapshot.len().min(offset + SNAPSHOT_PART_BYTES);
-                let (bytes, is_last) = (snapshot.slice(offset..end), end == snapshot.len());
-                let part = Request::Snapshot(SnapshotPart { vote, meta: meta.clone(), offset, bytes, is_last });
-                response = self
-                    .peers
-                    .context
-                    .call_within(
-                        self.peers.context.pace.stretch(SNAPSHOT_PART_TIMEOUT),
-                        self.node,
-                        Class::Repair,
-                        &part,
-                    )
-                    .await?;
-            }
-            let SnapshotResponse::<Types> { vote: theirs } = response.ok_or(NoAnswer::Malformed)?;
+            self.send_in_parts(vote, Parcel::Snapshot(vote, meta.clone()), &snapshot, Class::Repair).await?;
+            // However long its disk takes. A voter that is stuck is replaced.
+            let install = Request::InstallSnapshot { vote, meta, bytes: snapshot.len() };
+            let SnapshotResponse::<Types> { vote: theirs } =
+                self.peers.context.call(self.node, Class::Control, &install).await?;
             Ok(SnapshotResponse::new(if theirs == vote { vote } else { as_hearsay(theirs) }))
         };
         tokio::select! { biased;

@@ -5,9 +5,11 @@ use std::io;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use xorcast_model::{Digest, wire};
+use xorcast_store::{Disk, is_damage};
 
 const VERSION: u8 = 1;
 pub const HEADER_BYTES: usize = 21;
+const SECTOR_BYTES: usize = 4096;
 
 /// Works in place if `content` is not shared, since a snapshot is tens of megabytes.
 pub fn frame(content: Bytes) -> Bytes {
@@ -43,9 +45,23 @@ pub fn decode<T: DeserializeOwned>(content: &[u8]) -> io::Result<T> {
     wire::decode(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
-pub async fn read_or_empty(disk: &dyn xorcast_store::Disk, name: &str) -> io::Result<Bytes> {
+/// A bad sector is damage like any other: the file reads as ending before it.
+pub async fn read_or_empty(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
     match disk.read(name).await {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Bytes::new()),
+        Err(error) if is_damage(&error) => {
+            tracing::error!(name, %error, "a part of this file cannot be read");
+            let mut content = Vec::new();
+            loop {
+                match disk.read_at(name, content.len() as u64, SECTOR_BYTES).await {
+                    Ok(piece) if piece.is_empty() => return Ok(content.into()),
+                    Ok(piece) => content.extend_from_slice(&piece),
+                    // So that it does not pass for a whole file, should a record end here.
+                    Err(error) if is_damage(&error) => return Ok([&content[..], &[0]].concat().into()),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
         read => read,
     }
 }

@@ -16,9 +16,9 @@ use super::*;
 
 async fn open(disk: &MemoryDisk) -> (AbortOnDropHandle<()>, Log) {
     let disk = disk.mount();
-    let log = Log::load(&*disk, None).await.unwrap();
+    let (log, file) = Log::load(&*disk, None).await.unwrap();
     let writer = log.clone();
-    (AbortOnDropHandle::new(tokio::spawn(async move { writer.write_for_ever(&*disk).await })), log)
+    (AbortOnDropHandle::new(tokio::spawn(async move { writer.write_for_ever(&*disk, file).await })), log)
 }
 
 async fn open_machine(disk: &MemoryDisk) -> Machine {

@@ -28,6 +28,11 @@ pub fn create_table(name: &str) -> Command {
     Command::CreateTable { name: name.into(), definition: name.into(), is_lookup: false, by: Stamp::default() }
 }
 
+/// A command of about this many bytes, which the state keeps.
+pub fn set(name: impl ToString, bytes: usize) -> Command {
+    Command::SetSetting { name: name.to_string(), replaces_version: 0, value: vec![7; bytes], by: Stamp::default() }
+}
+
 impl Cluster {
     /// No box is running yet.
     pub fn new(segments: u16, nodes_per_segment: u16, config: Config) -> Self {
@@ -75,6 +80,32 @@ impl Cluster {
             let (link, disk) = (self.network.attach(node), self.disks[&node].mount());
             self.running.insert(node, Catalog::start(link, disk, Cpu::simulated(), self.config.clone()));
         }
+    }
+
+    /// A power cut, after which the segments have another share.
+    pub fn restart_at(&mut self, bits_per_second: u64) {
+        self.crash(&self.nodes());
+        self.network = Network::with_rate(Grid::clone(&self.network.grid()), self.config.seed, bits_per_second);
+        self.start(&self.nodes());
+    }
+
+    /// The boxes stop, and leave the grid for good. The others restart without them.
+    pub fn revoke(&mut self, nodes: &[NodeId]) {
+        self.crash(&self.nodes());
+        let mut grid = Grid::clone(&self.network.grid());
+        grid.members.retain(|node, _| !nodes.contains(node));
+        self.disks.retain(|node, _| !nodes.contains(node));
+        self.network = Network::new(grid, self.config.seed);
+        self.start(&self.nodes());
+    }
+
+    /// What the last box gives as the reason why the log does not serve.
+    pub fn reason(&self) -> String {
+        self.client().status().obstacle.map_or_else(String::new, |it| it.describe(&self.network.grid()))
+    }
+
+    pub fn file_bytes(&self, node: NodeId, name: &str) -> u64 {
+        self.disks[&node].files().iter().find(|file| file.name == name).map_or(0, |file| file.bytes)
     }
 
     pub fn crash(&mut self, nodes: &[NodeId]) {

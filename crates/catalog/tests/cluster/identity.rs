@@ -10,10 +10,10 @@ use xorcast_store::DiskImage;
 
 use crate::harness::*;
 
-const VOTERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
-const HOLDERS: [NodeId; 2] = [NodeId(6), NodeId(7)];
+pub const VOTERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+pub const HOLDERS: [NodeId; 2] = [NodeId(6), NodeId(7)];
 
-fn output(content: &str) -> Output {
+pub fn output(content: &str) -> Output {
     let keepers = HOLDERS.map(|node| Keeper { node, shard: 0 }).into();
     let cell = Cell { members: HOLDERS.into(), design: Design::Subsets { r: 2 } };
     let placement = Placement { cell, first_slot: 0, k: 1, shards: 1, keepers };
@@ -30,16 +30,16 @@ fn output(content: &str) -> Output {
 
 impl Cluster {
     /// Three voters, and five more boxes.
-    async fn of_eight() -> Self {
+    pub async fn of_eight() -> Self {
         Self::up(1, 8, Config::new(1, 1)).await
     }
 
-    fn images(&self) -> BTreeMap<NodeId, DiskImage> {
+    pub fn images(&self) -> BTreeMap<NodeId, DiskImage> {
         self.disks.iter().map(|(&node, disk)| (node, disk.snapshot())).collect()
     }
 
     /// They come back empty, unless there are `images`.
-    fn reimage(&mut self, nodes: &[NodeId], images: Option<&BTreeMap<NodeId, DiskImage>>) {
+    pub fn reimage(&mut self, nodes: &[NodeId], images: Option<&BTreeMap<NodeId, DiskImage>>) {
         self.crash(nodes);
         for node in nodes {
             images.map_or_else(|| self.disks[node].wipe(), |images| self.disks[node].roll_back(&images[node]));
@@ -48,7 +48,7 @@ impl Cluster {
     }
 
     /// Runs the job as a leader would, and gives the output that its ID then has.
-    async fn run(&self, id: &str, content: &str) -> Result<Output, Error> {
+    pub async fn run(&self, id: &str, content: &str) -> Result<Output, Error> {
         let submission = Submission { id: id.into(), sql: "SELECT 1".into(), ..Submission::default() };
         self.client().propose(Command::Submit(submission), within(10)).await?;
         let lead = self.running[&self.leader()].lead().await;
@@ -58,7 +58,7 @@ impl Cluster {
         Ok(applied.into_job().unwrap().output().unwrap().clone())
     }
 
-    async fn commit(&self, id: &str, content: &str) {
+    pub async fn commit(&self, id: &str, content: &str) {
         assert_eq!(self.run(id, content).await, Ok(output(content)));
         wait(1).await;
     }
@@ -72,11 +72,11 @@ impl Cluster {
         obstacle
     }
 
-    async fn force(&self) {
+    pub async fn force(&self) {
         self.client().force_recovery(within(10)).await.unwrap();
     }
 
-    async fn assert_first_output_stands(&self) {
+    pub async fn assert_first_output_stands(&self) {
         assert_eq!(self.run("job", "second").await, Ok(output("first")));
         self.commit("another", "another").await;
     }

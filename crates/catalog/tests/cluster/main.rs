@@ -1,7 +1,10 @@
 //! The replicated log under faults, on a simulated clock.
 
+mod disks;
 mod failover;
+mod forcing;
 mod harness;
 mod identity;
 mod recovery;
+mod transfers;
 mod upkeep;

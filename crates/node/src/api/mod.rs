@@ -245,6 +245,9 @@ pub struct Status {
     pub log_obstacle: Option<String>,
     /// Whether that stays so unless a box returns or an operator acts.
     pub log_needs_operator: bool,
+    /// Whether it is a forced recovery that is taking back results, and ends by itself.
+    #[serde(default)]
+    pub log_is_recovering: bool,
     pub faults_max: u8,
     pub boxes: Vec<BoxStatus>,
 }

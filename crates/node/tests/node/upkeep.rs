@@ -427,3 +427,15 @@ async fn a_survey_does_not_pass_for_one_of_a_grid_that_a_box_has_left() {
     let found = cluster.redundancy().await;
     assert!(found.is_about(&Grid::uniform(1, 5)) && !found.is_about(&Grid::uniform(1, 4)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_cannot_write_is_not_ready() {
+    let cluster = Cluster::of(2, 5, 1).await;
+    let is_follower = |node: &Node| node.catalog.status().role == xorcast_catalog::Role::Follower;
+    let voter = cluster.nodes.iter().position(is_follower).unwrap();
+    cluster.nodes[voter].ready().await.unwrap();
+    cluster.disks[voter].set_capacity(Some(0));
+    cluster.nodes[cluster.leader()].create_table("test", "u".into()).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.nodes[voter].ready().await.unwrap_err();
+}

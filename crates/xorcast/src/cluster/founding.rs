@@ -1,16 +1,23 @@
 //! Founds a cluster's log, and has its folder remember that. Boxes refuse a second founding too, but not once they have
-//! all been wiped.
+//! all been wiped. And forces a log's recovery.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
+use tokio::time::{Instant, sleep};
+use xorcast_node::api::Status;
 use xorcast_node::{Error, ErrorKind};
 
 use crate::client::Client;
+use crate::exit::print;
 use crate::files::WholeFile;
 
 const MARKER_FILE: &str = "founded";
 const MARKER_TEXT: &str = "This cluster's log has been founded. Keep this file: it stops a second one being founded.\n";
+
+const RECOVERY_POLL: Duration = Duration::from_millis(500);
+const RECOVERY_REPORT_EVERY: Duration = Duration::from_secs(30);
 
 pub fn is_founded(dir: &Path) -> bool {
     dir.join(MARKER_FILE).exists()
@@ -32,4 +39,21 @@ pub async fn found(dir: &Path, client: &Client) -> Result<()> {
         mark_founded(dir)?;
     }
     Ok(outcome?)
+}
+
+/// Returns once the log serves, however long it takes to get back what the boxes hold.
+pub async fn recover(client: &Client) -> Result<()> {
+    client.post::<()>("/v1/recover", &()).await?;
+    let mut next_report = Instant::now();
+    loop {
+        let status: Status = client.get("/v1/status", &()).await?;
+        let Some(obstacle) = status.log_obstacle.filter(|_| status.log_is_recovering) else {
+            return Ok(client.get::<serde_json::Value>("/v1/tables", &()).await.map(drop)?);
+        };
+        if Instant::now() >= next_report {
+            print(format_args!("Waiting: {obstacle}."))?;
+            next_report = Instant::now() + RECOVERY_REPORT_EVERY;
+        }
+        sleep(RECOVERY_POLL).await;
+    }
 }

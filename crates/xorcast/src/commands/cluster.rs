@@ -99,7 +99,7 @@ pub async fn execute(command: Command) -> Result<()> {
             founding::found(&cluster.dir, &cluster.client()?).await?;
             print("The cluster's log has started.")
         }
-        Command::Recover { cluster, .. } => Ok(cluster.client()?.post("/v1/recover", &()).await?),
+        Command::Recover { cluster, .. } => founding::recover(&cluster.client()?).await,
         Command::Init(args) => init(args),
         Command::Deploy(command) => crate::deploy::commands::execute(command).await,
     }

@@ -1,0 +1,69 @@
+//! A witness gives a leader the jobs that a forced recovery may have given up. Queries are left out: the log forgets those
+//! by itself, and nothing must bring them back.
+
+use std::collections::VecDeque;
+
+use xorcast_model::wire;
+use xorcast_net::Class;
+
+use crate::context::Context;
+use crate::message::{NoAnswer, Request};
+use crate::raft::LeaderId;
+use crate::{held_results, is_query_id};
+
+const RESULTS_PER_CALL_MAX: usize = 256;
+const BATCHES_PER_CALL: usize = 8;
+
+/// How far it has come with one leader, so that it goes on from there after a break.
+#[derive(Default)]
+pub struct HandIn {
+    leader: Option<LeaderId>,
+    /// The name of the last result that the leader has taken.
+    after: String,
+    is_done: bool,
+}
+
+impl HandIn {
+    pub async fn resume(
+        &mut self,
+        context: &Context,
+        leader: LeaderId,
+        job_ids: &VecDeque<String>,
+    ) -> Result<(), NoAnswer> {
+        if self.leader != Some(leader) {
+            *self = Self { leader: Some(leader), ..Self::default() };
+        }
+        if self.is_done {
+            return Ok(());
+        }
+        // It may queue behind a call from every other box. The link gives up if the leader goes.
+        let restore = async |committed, started| {
+            context.call::<()>(leader.node_id, Class::Control, &Request::Restore { committed, started }).await
+        };
+        let mut names = held_results::names(&*context.disk).await?;
+        names.retain(|name| *name > self.after);
+        let (mut committed, mut bytes) = (Vec::new(), 0);
+        while let Some(name) = names.pop_first() {
+            match held_results::read(&*context.disk, &name).await {
+                Ok(Some(job)) if !is_query_id(&job.id) => {
+                    bytes += wire::encode(&job).len();
+                    committed.push(job);
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(name, %error, "cannot hand in this result"),
+            }
+            let is_full =
+                committed.len() >= RESULTS_PER_CALL_MAX || bytes >= BATCHES_PER_CALL * context.pace.batch_bytes;
+            if is_full || names.is_empty() {
+                restore(std::mem::take(&mut committed), Vec::new()).await?;
+                (self.after, bytes) = (name, 0);
+            }
+        }
+        let started = Vec::from_iter(job_ids.iter().filter(|id| !is_query_id(id)).cloned());
+        if !started.is_empty() {
+            restore(Vec::new(), started).await?;
+        }
+        self.is_done = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! Entries and snapshots that take long to send.
+
+use futures::future::join_all;
+use xorcast_catalog::{Config, Role};
+use xorcast_model::NodeId;
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_long_entry_crosses_a_thin_link_within_the_usual_deadline_and_changes_no_voter() {
+    let cluster = Cluster::with_rate(1, 8, Config::new(2, 1), 1_000_000).founded().await;
+    let (voters, lead) = (cluster.client().status().voters, cluster.running[&cluster.leader()].lead().await);
+    cluster.client().propose(set("long", 2 << 20), cluster.client().deadline()).await.unwrap();
+    cluster.client().propose(create_table("second"), within(60)).await.unwrap();
+    wait(60).await;
+    assert_eq!(cluster.client().status().voters, voters);
+    assert!(futures::FutureExt::now_or_never(lead.lost()).is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_ends_in_a_long_entry_starts_on_a_thin_link() {
+    let mut cluster = Cluster::up(1, 5, Config::new(2, 1)).await;
+    let lead = cluster.running[&cluster.leader()].lead().await;
+    cluster.crash(&cluster.with_role(Role::Follower));
+    lead.propose(set("long", 1 << 20)).await.unwrap_err();
+    cluster.restart_at(1_000_000);
+    cluster.client().propose(create_table("second"), within(120)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_proposals_that_were_given_up_do_not_pile_up_in_the_log() {
+    let cluster = Cluster::with_rate(1, 6, Config::new(2, 1), 1_000_000).founded().await;
+    let leader = &cluster.running[&cluster.leader()];
+    let impatient = |name| tokio::time::timeout_at(within(5), leader.propose(set(name, 500_000), within(5)));
+    join_all((0..20).map(impatient)).await;
+    cluster.client().propose(create_table("second"), within(60)).await.unwrap();
+}
+
+/// The snapshot takes over a minute to send.
+async fn with_a_large_snapshot_on_a_thin_link() -> Cluster {
+    let mut cluster = Cluster::up(1, 6, Config { compaction_entries: 2, ..Config::new(1, 1) }).await;
+    for name in 0..10 {
+        cluster.client().propose(set(name, 1 << 20), within(10)).await.unwrap();
+    }
+    wait(5).await;
+    cluster.restart_at(1_000_000);
+    cluster.client().propose(create_table("second"), within(60)).await.unwrap();
+    wait(15).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_voter_is_replaced_however_long_the_snapshot_takes() {
+    let mut cluster = with_a_large_snapshot_on_a_thin_link().await;
+    let dead = cluster.with_role(Role::Follower)[0];
+    cluster.crash(&[dead]);
+    wait(180).await;
+    assert!(!cluster.client().status().voters.contains(&dead));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wiped_voter_resumes_its_snapshot_after_a_break_and_keeps_its_place() {
+    let mut cluster = with_a_large_snapshot_on_a_thin_link().await;
+    let wiped = cluster.with_role(Role::Follower)[0];
+    cluster.reimage(&[wiped], None);
+    wait(50).await;
+    cluster.network.cut(wiped);
+    wait(12).await;
+    cluster.network.heal(wiped);
+    wait(70).await;
+    assert_eq!(cluster.running[&wiped].status().role, Role::Follower);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_long_entries_are_compacted_like_many_short_ones() {
+    let cluster = Cluster::up(1, 4, Config::new(1, 1)).await;
+    for _ in 0..80 {
+        // All but the first are refused, so the state stays small.
+        _ = cluster.client().propose(set("long", 1 << 20), within(10)).await;
+    }
+    wait(2).await;
+    assert!(cluster.file_bytes(NodeId(0), "catalog/log") < 32 << 20);
+}
