@@ -215,15 +215,25 @@ proptest! {
         quotes_all: bool,
         copies in prop::sample::select(vec![1, 500]),
     ) {
-        let write = |builder: &mut csv::WriterBuilder| {
+        let write = |builder: &mut csv::WriterBuilder, rows: &[(String, String)]| {
             let mut writer = builder.from_writer(Vec::new());
             rows.iter().try_for_each(|(a, b)| writer.write_record([a, b])).unwrap();
-            String::from_utf8(writer.into_inner().unwrap()).unwrap().repeat(copies)
+            String::from_utf8(writer.into_inner().unwrap()).unwrap()
         };
         let style = if quotes_all { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
-        let text = write(csv::WriterBuilder::new().delimiter(delimiter).quote_style(style));
-        let rows = read("(a VARCHAR, b VARCHAR)", format!("a{}b\n{text}", char::from(delimiter)));
-        prop_assert!(rows == Ok(write(&mut csv::WriterBuilder::new())));
+        let text = |rows: &[_]| write(csv::WriterBuilder::new().delimiter(delimiter).quote_style(style), rows);
+        let read = |text: String| read("(a VARCHAR, b VARCHAR)", format!("a{}b\n{text}", char::from(delimiter)));
+        // The same bytes can be two or more rows with ditto marks. Only those may be refused.
+        let is_refused_as_rows = |row: &(String, String)| {
+            let text = text(std::slice::from_ref(row));
+            let lines = Vec::from_iter(text.trim_end().split(['\r', '\n']));
+            let has_delimiter = |line: &str| line.contains(char::from(delimiter));
+            let are_rows = lines.len() > 1 && has_delimiter(lines[0]) && has_delimiter(lines[lines.len() - 1]);
+            are_rows && read(text.clone()).is_err_and(|message| message.contains("look like rows"))
+        };
+        let rows = Vec::from_iter(rows.into_iter().filter(|row| !is_refused_as_rows(row)));
+        let expected = write(&mut csv::WriterBuilder::new(), &rows).repeat(copies);
+        prop_assert!(read(text(&rows).repeat(copies)) == Ok(expected));
     }
 
     #[test]
@@ -276,6 +286,7 @@ fn a_file_is_examined_for_unread_columns_and_an_open_last_line() {
     assert_eq!(examine("", b",meter_id,Power Factor,kw\n0,A,1,2\n").unread_columns, ["power_factor"]);
     let open = "meter_id,kw\nA,1\nB,9";
     assert_eq!(examine("", open.as_bytes()).open_last_line.as_deref(), Some("line 3"));
+    assert_eq!(examine("", b"meter_id,kw,\nA,1\nB,9").open_last_line.as_deref(), Some("line 3"));
     assert_eq!(examine("WITH (trust_last_line = true)", open.as_bytes()).open_last_line, None);
     for whole in [&gzip(open)[..], b"meter_id,kw\nB,\"9\"", b"meter_id,kw,note\nB,9,x", b"meter_id,kw"] {
         assert_eq!(examine("", whole).open_last_line, None);

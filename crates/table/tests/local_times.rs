@@ -170,6 +170,11 @@ fn a_date_and_a_time_in_separate_columns_make_the_timestamp() {
 fn a_lookup_table_does_not_merge_the_passes() {
     let table = new_york("repeated_hour = 'earlier', lookup = true");
     assert_refused(&table, file(AUTUMN, "00:45 01:30 01:30"), "the file has it twice");
+    for ratio in ["INT", "DOUBLE"] {
+        let table = table.replace("VARCHAR", "BIGINT").replace("DECIMAL(3, 1)", ratio);
+        assert!(read(&table, file(AUTUMN, "01:00,1001,40 01:00,1002,40")).is_ok());
+        assert_refused(&table, file(AUTUMN, "01:00,1001,40 01:00,1001,40"), "the file has it twice");
+    }
 }
 
 #[test]
@@ -182,9 +187,18 @@ fn an_only_file_is_refused_if_it_shows_the_other_pass() {
 
 #[test]
 fn an_echoed_or_swapped_row_is_not_taken_for_the_change() {
-    for rows in ["00:45 01:00 01:15 01:15 01:30", "01:00 01:00 01:01", "01:00 01:02 01:01 01:03", "00:59 01:00 01:00"] {
+    for rows in [
+        "00:45 01:00 01:15 01:15 01:30",
+        "01:00 01:00 01:01",
+        "01:00 01:02 01:01 01:03",
+        "00:59 01:00 01:00",
+        "00:15 01:00 01:01 01:01 01:02 01:03",
+        "01:10 01:10",
+    ] {
         assert_refused(&new_york(IN_ORDER), file(AUTUMN, rows), "order cannot tell");
     }
+    assert_eq!(times(IN_ORDER, AUTUMN, "01:10 01:10 02:10"), "05:10 06:10 07:10");
+    assert_eq!(times(IN_ORDER, AUTUMN, "00:00 01:00 01:00 01:05 02:00"), "04:00 05:00 06:00 06:05 07:00");
     assert_refused(&new_york(IN_ORDER), file(AUTUMN, "01:15 01:00 00:45"), "not in order");
 }
 
@@ -206,12 +220,43 @@ fn a_long_interval_starts_where_the_one_before_ended() {
 }
 
 #[test]
+fn long_intervals_follow_the_clock_that_stamped_them() {
+    for (zone, hours, ends, starts) in [
+        ("Europe/London", 24, "10-25T00:00Z 10-26T00:00Z", "10-24T00 10-25T00"),
+        ("Europe/London", 24, "10-26T00:00Z", "10-25T00"),
+        ("Europe/London", 24, "10-25T00:00+01:00 10-26T00:00+00:00", "10-23T23 10-24T23"),
+        ("Europe/Paris", 2, "03-29T02:00Z", "03-29T00"),
+        ("Europe/Paris", 24, "03-29T22:00Z", "03-28T23"),
+        // This meter keeps winter time all year.
+        ("Europe/Paris", 24, "10-25T23:00Z 10-24T23:00Z", "10-24T23 10-23T23"),
+        ("Europe/Paris", 3, "03-29T00:00 03-29T03:00 03-29T06:00", "03-28T20 03-28T23 03-29T01"),
+    ] {
+        let table = format!("(ts TIMESTAMP) WITH (time_zone = '{zone}', interval_end_seconds = {})", hours * 3600);
+        let rows = read(&table, format!("ts\n2026-{}\n", ends.replace(' ', "\n2026-"))).unwrap();
+        assert_eq!(Vec::from_iter(rows.lines().map(|row| &row[5..13])).join(" "), starts, "{zone} {ends}");
+    }
+}
+
+#[test]
 fn a_zero_at_the_end_of_the_skipped_hour_is_a_filler_only_beside_the_same_intervals_reading() {
     let options = "interval_end_seconds = 900, skipped_hour = 'filler'";
     assert_eq!(times(options, SPRING, "01:45,A,0 03:00,A,0 03:15,A,0"), "06:30 06:45 07:00");
-    assert_eq!(times(options, SPRING, "02:00,A,1 02:45,A,0 03:00,A,0 03:00,B,0 03:15,A,1"), "06:45 06:45 07:00");
+    let two_meters = "01:45,B,0 02:00,A,1 02:45,A,0 03:00,A,0 03:00,B,0 03:15,A,1";
+    assert_eq!(times(options, SPRING, two_meters), "06:30 06:45 06:45 07:00");
     assert_eq!(times(options, SPRING, "02:45,A,0 03:00,A,0"), "");
-    assert_refused(&new_york(options), file(SPRING, "03:00,A,0 02:00,A,1"), "may be a filler");
+    assert_eq!(times(options, SPRING, "03:00,A,0"), "");
+    assert_eq!(times(options, SPRING, "02:00,A,0 03:00,A,0"), "06:45");
+    assert_eq!(times(options, SPRING, "03:15,A,0 03:00,A,0 01:45,A,0"), "07:00 06:45 06:30");
+    // Each meter's two stamps are blocks apart.
+    let rows = |row: &str| {
+        String::from_iter((0..20_000).map(|id| format!("{SPRING} {}\n", row.replace('A', &id.to_string()))))
+    };
+    for stamps in [["02:00,A,0", "03:00,A,7"], ["02:00,A,", "03:00,A,7"], ["02:00,A,7", "03:00,A,0"]] {
+        for [first, second] in [stamps, [stamps[1], stamps[0]]] {
+            let read = read(&new_york(options), format!("ts,id,kw\n{}{}", rows(first), rows(second))).unwrap();
+            assert_eq!((read.lines().count(), read.matches(",7.0\n").count()), (20_000, 20_000), "{first} {second}");
+        }
+    }
 }
 
 #[test]

@@ -81,3 +81,93 @@ fn a_total_is_seen_at_the_end_of_any_part() {
         assert_refused(READINGS, text, "line 3: the last row looks like a total");
     }
 }
+
+#[test]
+fn ditto_marks_swallow_no_rows() {
+    let with_number = "(meter VARCHAR, feeder VARCHAR, kva INT)";
+    for (table, text) in [
+        (REGISTER, "meter,feeder\nM1,\"\nM2,\"\n"),
+        (REGISTER, "meter,feeder\nM1,\"\nM2,F2\nM3,\"\n"),
+        (REGISTER, "meter,feeder\nM1, \"\r\nM2, F2\r\nM3, \"\r\n"),
+        (REGISTER, "meter,feeder\n\",F1\n\",F2\n"),
+        (REGISTER, "meter,feeder\nM1,\"\nM2,6\"\n"),
+        (REGISTER, "meter,feeder\nM1,\"see below\nM2,F2\nM3,as above\"\n"),
+        (REGISTER, "meter,feeder,note\nM1,F1,\"\n\nM2,F2,x\nM3,F2,\"\n"),
+        (with_number, "meter,feeder,kva\nM1,\",\nM2,F2,\nM3,\",\n"),
+        (with_number, "meter,feeder,kva\nM1,\",n/a\nM2,\",5\n"),
+        ("(feeder VARCHAR)", "feeder\n\"\nF2\n\"\n"),
+    ] {
+        assert_refused(table, text, "line 2: a quoted cell takes in lines that look like rows");
+    }
+}
+
+#[test]
+fn addresses_and_notes_may_span_lines() {
+    for note in [
+        "Mr Smith\n12 High St, Leeds, UK",
+        "Mr Smith\n12 High St,Leeds,UK",
+        "\n12 High St, Leeds, 90210",
+        "Mr Smith\nFlat 2, 12, High St\nLeeds, Yorkshire,",
+        "Visited\nJan 5, 2027, all well",
+        "Visited\nJan 5, 2027, all well\n\nFeb 5, 2027, at 10:30",
+    ] {
+        let text = format!("meter,kw,note\nM1,5,\"{note}\"\n");
+        assert_eq!(read("(meter VARCHAR, kw VARCHAR)", &text).as_deref(), Ok("M1,5\n"), "{note}");
+        assert_eq!(read("(meter VARCHAR, kw INT, note VARCHAR)", &text), Ok(format!("M1,5,\"{note}\"\n")));
+    }
+    assert!(read("(note VARCHAR)", "note\n\"one\ntwo\nthree\nfour 4\"\n").is_ok());
+}
+
+#[test]
+fn rows_with_gaps_are_not_taken_for_titles() {
+    let (table, header) = ("(site VARCHAR, feeder VARCHAR, note VARCHAR)", "site,feeder,note\n");
+    for (above, below) in [
+        ("High Street 7,F7,\n", ""),
+        ("M-07,,\n", ""),
+        ("Abbey Road,F1,\nHigh Street,F2,\nMill Lane,F3,\n", ""),
+        ("Abbey Road,F1,\n", "the Wharf,F2,old\n"),
+        ("Meter01,,\n", "Meter02,F2,\n"),
+        ("Meter01,,\nMeter02,,\nMeter03,,\n", ""),
+        ("#7,F1,x\n", ""),
+    ] {
+        assert_refused(table, format!("{above}{header}{below}"), "line 1: a row of data stands above the header");
+    }
+    let names = String::from_iter(('A'..='Z').map(|initial| format!("{initial} Street,,\n")));
+    assert_refused(table, names + header, "a row of data stands above the header");
+}
+
+#[test]
+fn a_title_is_told_from_the_rows_below_it() {
+    let numbers = "(meter VARCHAR, a INT, b INT)";
+    for (table, title, header, row) in [
+        ("(meter VARCHAR)", "Meters to exclude", "meter", "M1"),
+        ("(meter VARCHAR)", "Register\n2027-01-05", "meter", "M1"),
+        (numbers, "Export_2027,,", "meter,a,b", "M1,1,2"),
+        (numbers, "Sheet1,,", "meter,a,b", "M1,1,2"),
+        (numbers, "Load report,,\nNorth region,,\nAll meters,,\n2027,,", "meter,a,b", "M1,1,2"),
+        (REGISTER, "# exported by tool, version 2", "meter,feeder", "M1,F1"),
+        (REGISTER, "Site:,North\nExported,2027-01-05", "meter,feeder", "M1,F1"),
+        (READINGS, "Name,Smith,\nAccount number,123,", "meter,site,kw", "M1,x,1"),
+    ] {
+        let text = format!("{title}\n{header}\n{row}\n");
+        assert_eq!(read(table, &text), Ok(format!("{row}\n")), "{title}");
+        assert_eq!(read(table, text.repeat(2)), Ok(format!("{row}\n").repeat(2)), "{title}");
+    }
+}
+
+#[test]
+fn a_later_part_with_another_header_or_encoding_is_refused() {
+    for (table, text) in [
+        (REGISTER, "meter,feeder\nM1,F1\nFeeder,Meter\nF2,M2\n"),
+        (REGISTER, "meter,feeder,x\nM1,F1,1\nmeter,feeder,y\nM2,F2,2\n"),
+        ("(meter VARCHAR)", "meter,x\nM1,1\nmeter,y\nM2,2\n"),
+        ("(meter VARCHAR)", "meter,x\nM1,1\nx,meter\n2,M2\n"),
+    ] {
+        assert_refused(table, text, "line 3: it is a header that differs from the first");
+    }
+    assert_eq!(read("(meter VARCHAR)", "meter,kind\nM1,meter\n").as_deref(), Ok("M1\n"));
+    for encoding in ["windows-1252", "gbk"] {
+        let table = format!("{REGISTER} WITH (encoding = '{encoding}', header = 'none')");
+        assert_refused(&table, "M1,F1\n\u{feff}Mühle,F2\n", "a later part of it has the byte-order mark of UTF-8");
+    }
+}

@@ -71,3 +71,12 @@ fn parquet_marks_its_times_as_utc_and_has_no_name_twice() {
     assert_eq!(Vec::from_iter(reader.schema().fields().iter().map(|field| field.name().as_str())), ["ts", "ts_1"]);
     assert!(matches!(reader.schema().field(0).data_type(), DataType::Timestamp(_, Some(_))));
 }
+
+#[test]
+fn the_end_of_the_day_reads_back() {
+    let times = arrow::array::Time64MicrosecondArray::from(vec![Some(86_400_000_000), None, Some(1)]);
+    let rows = RecordBatch::try_from_iter([("v", Arc::new(times) as ArrayRef)]).unwrap();
+    for format in [OutputFormat::Csv, OutputFormat::Parquet] {
+        assert_eq!(read_back(&rows, format, "v TIME").unwrap().column(0), rows.column(0));
+    }
+}

@@ -91,3 +91,12 @@ fn the_columns_of_a_wide_file_take_turns_and_keep_their_rows() {
     }
     assert_eq!(done, ROWS as usize);
 }
+
+#[test]
+fn a_large_marker_is_known_in_a_float() {
+    for (marker, kind) in [(9.9e37, "INTEGER"), (1e30, "DECIMAL(9, 0)"), (9.96921e36, "DECIMAL(38, 0)")] {
+        let table = format!("(v {kind}) WITH (null = '{marker:e}')");
+        assert_eq!(read(&table, of(Float64Array::from(vec![marker, 1.0]))).as_deref(), Ok("\"\"\n1\n"));
+        assert_eq!(read(&table, of(Float32Array::from(vec![marker as f32, 1.0]))).as_deref(), Ok("\"\"\n1\n"));
+    }
+}

@@ -11,6 +11,7 @@ use super::local_time::LocalTimes;
 use super::markers::Markers;
 use super::number::Numbers;
 use super::rows::Span;
+use super::spring_ends::SpringEnds;
 use super::{Fault, advice};
 use crate::options::{Options, SkippedHour};
 use crate::{Table, excerpt};
@@ -54,6 +55,10 @@ impl Assembler {
         format!("column {}", excerpt(self.schema.field(column).name().as_bytes()))
     }
 
+    pub fn spring_ends(&mut self) -> Option<&mut SpringEnds> {
+        self.local_times.as_mut()?.spring_ends.as_mut()
+    }
+
     pub fn assemble(&mut self, columns: Vec<Converted>) -> Result<RecordBatch, BadValue> {
         let was_local = self.interval_end.as_ref().map(|it| columns[it.column].is_local.clone());
         let (mut arrays, dropped) = match &mut self.local_times {
@@ -69,7 +74,8 @@ impl Assembler {
                 return Err(BadValue { column, cell: BadCell { row, problem: advice::MISSING.into() } });
             }
         }
-        if let Some((interval @ &IntervalEnd { column, .. }, was_local)) = self.interval_end.as_ref().zip(was_local) {
+        if let Some((interval, was_local)) = self.interval_end.as_mut().zip(was_local) {
+            let column = interval.column;
             arrays[column] = interval.starts(&arrays[column], &was_local).map_err(|cell| BadValue { column, cell })?;
         }
         if !dropped.is_empty() {

@@ -10,7 +10,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 /// Held back until more follows, so that a file's last row is always judged beside the rows before it.
 const TAIL_BYTES: usize = 4 << 10;
 
-const MARK: &[u8] = "\u{feff}".as_bytes();
+pub const MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The part of the file that is in memory.
 pub struct Text {

@@ -2,6 +2,7 @@
 
 mod ends;
 mod hidden_rows;
+mod tall_cells;
 
 use std::ops::ControlFlow;
 
@@ -16,6 +17,7 @@ use super::origin::Origin;
 use super::rows::{self, Span};
 use super::sieve::{Misfit, Sieve};
 use super::text::Decoded;
+use super::titles::Neighbours;
 use super::{Fault, advice};
 use crate::limits::FOOTER_LINES_MAX;
 use crate::options::{Headless, Options};
@@ -27,7 +29,8 @@ pub struct CsvFile {
     options: Options,
     pub header: Header,
     sieve: Sieve,
-    assembler: Assembler,
+    pub assembler: Assembler,
+    neighbours: Neighbours,
     cells: Vec<Span>,
     pub is_compressed: bool,
     /// What is wrong with the last row so far, should its part end with it.
@@ -53,9 +56,20 @@ impl CsvFile {
         let has_header = header.headless != Some(Headless::Absent);
         let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
         let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
-        let (cells, odd_ending, open_last_line) = Default::default();
-        let mut file =
-            Self { text, options, header, sieve, assembler, cells, is_compressed, odd_ending, open_last_line };
+        let (neighbours, cells, odd_ending, open_last_line) = Default::default();
+        let mut file = Self {
+            text,
+            options,
+            header,
+            sieve,
+            assembler,
+            neighbours,
+            cells,
+            is_compressed,
+            odd_ending,
+            open_last_line,
+        };
+        file.note_neighbours(has_header);
         if has_header {
             file.note_titles()?;
         }
@@ -70,6 +84,7 @@ impl CsvFile {
                 self.options.decimal_mark = self.decimal_mark_shown();
             }
             self.check_swallowed_rows()?;
+            self.check_later_headers()?;
             self.check_ends(self.text.is_all_read && used == self.text.bytes.len())?;
             let batch = self.convert(&self.cells).and_then(|columns| self.assembler.assemble(columns));
             let batch = batch.map_err(|bad| self.refuse(bad))?;

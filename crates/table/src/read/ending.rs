@@ -37,19 +37,6 @@ pub fn is_total(cell: &[u8]) -> bool {
     ["total", "totals", "grand total", "sum"].iter().any(|word| word.as_bytes().eq_ignore_ascii_case(text))
 }
 
-/// Whether a line of text alone is a title or a note, and not a row that has no reading. It has more than one cell.
-pub fn looks_like_title<'a>(row: impl Iterator<Item = &'a [u8]>) -> bool {
-    let filled = row.map(content).filter(|cell| !cell.is_empty()).collect_vec();
-    let is_id = |cell: &[u8]| {
-        cell.iter().any(u8::is_ascii_digit) && cell.iter().all(|byte| byte.is_ascii_alphanumeric() || *byte == b'_')
-    };
-    match filled[..] {
-        [] => true,
-        [only] => !is_id(only),
-        [first, ..] => is_words(first) || first.ends_with(b":") || first.starts_with(b"#"),
-    }
-}
-
 pub fn is_words(cell: &[u8]) -> bool {
     let text = content(cell);
     text.contains(&b' ') && !text[0].is_ascii_digit()

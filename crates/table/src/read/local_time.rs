@@ -15,6 +15,7 @@ use rustc_hash::FxBuildHasher;
 use super::assemble::BadValue;
 use super::column::{BadCell, Converted};
 use super::one_pass::{Doubt, Evidence, OnePass, Series};
+use super::spring_ends::{Readings, SpringEnds, Stamp};
 use super::time;
 use crate::definition::match_key;
 use crate::limits::REPEATED_HOUR_ENTRIES_MAX;
@@ -30,9 +31,12 @@ pub struct LocalTimes {
     skipped_hour: Option<SkippedHour>,
     /// The column that says when a row happened: the time column, or else the first TIMESTAMP.
     main_column: usize,
-    marks_end: bool,
+    /// The length of the intervals whose ends it marks.
+    interval_us: Option<i64>,
     series_columns: Vec<usize>,
-    /// Those of them that were declared, or are text.
+    /// What tells rows of one time apart, where a repeated hour is mapped one way.
+    key_columns: Vec<usize>,
+    /// Those of them that cannot be mere counts of rows.
     certain_series_columns: Vec<usize>,
     reading_columns: Vec<usize>,
     /// A zone's rules are slow to search, but neighbouring rows share a few times.
@@ -45,8 +49,8 @@ pub struct LocalTimes {
     passes: BTreeMap<(usize, i64, Series), Pass>,
     /// By series, its last instant shortly before a repeated hour that is read in order.
     last_before: BTreeMap<Series, i64>,
-    /// By the day of a change to summer time and by series, the clock that stamped the interval which ends there.
-    spring_ends: BTreeMap<(i64, Series), SpringEnd>,
+    /// Where times mark ends, and the source writes fillers.
+    pub spring_ends: Option<SpringEnds>,
 }
 
 /// How far a series has come through a repeated hour.
@@ -56,6 +60,9 @@ struct Pass {
     change: Option<Change>,
     /// The longest time between two of its rows, from the last before the hour on, but for the change.
     step_us: Option<i64>,
+    /// How many more of its steps are long than are short, with the one that leaves the hour.
+    long_steps_ahead: i64,
+    has_left: bool,
 }
 
 /// Where a series' clock went back.
@@ -64,13 +71,6 @@ struct Change {
     /// The time between the rows on its two sides.
     gap_us: i64,
     length_us: i64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum SpringEnd {
-    OldClock,
-    /// With a reading of 0, which could also have been a filler.
-    NewClock,
 }
 
 struct Cell<'a> {
@@ -93,16 +93,25 @@ impl LocalTimes {
         });
         let series_columns = series_columns.collect_vec();
         let numeric_columns = fields.iter().positions(|field| field.data_type().is_numeric());
-        let is_certain = |&column: &usize| !options.series.is_empty() || !fields[column].data_type().is_integer();
+        // A register has each meter once, and any of its integers may be the ID.
+        let is_register = options.is_lookup && options.series.is_empty();
+        let is_key = |column: &usize| {
+            series_columns.contains(column) || (is_register && fields[*column].data_type().is_integer())
+        };
+        let key_columns = (0..fields.len()).filter(is_key).collect_vec();
+        let is_certain =
+            |&column: &usize| is_register || !options.series.is_empty() || !fields[column].data_type().is_integer();
+        let has_fillers = matches!(options.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop));
         let is_earlier = options.repeated_hour == Some(RepeatedHour::Earlier);
         Some(Self {
             zone: options.time_zone?,
             repeated_hour: options.repeated_hour,
             skipped_hour: options.skipped_hour,
             main_column: table.time_column().or(first_timestamp)?,
-            marks_end: options.interval_end_s.is_some(),
+            interval_us: options.interval_end_s.map(|seconds| i64::from(seconds) * SECOND_US),
             reading_columns: numeric_columns.filter(|column| !series_columns.contains(column)).collect(),
-            certain_series_columns: series_columns.iter().copied().filter(is_certain).collect(),
+            certain_series_columns: key_columns.iter().copied().filter(is_certain).collect(),
+            key_columns,
             series_columns,
             recent: [None; 64],
             previous_us: None,
@@ -114,7 +123,7 @@ impl LocalTimes {
             }),
             passes: BTreeMap::new(),
             last_before: BTreeMap::new(),
-            spring_ends: BTreeMap::new(),
+            spring_ends: (has_fillers && options.interval_end_s.is_some()).then(SpringEnds::default),
         })
     }
 
@@ -176,24 +185,13 @@ impl LocalTimes {
     fn instant(&mut self, cell: &Cell) -> Result<Option<i64>, String> {
         let is_main = cell.column == self.main_column;
         let mut instants = self.instants(cell.clock_us);
-        if self.marks_end && is_main {
+        if let Some(interval_us) = self.interval_us.filter(|_| is_main) {
             // An interval that ends just as the clocks change may be stamped by the old clock or by the new.
             let by_old_clock = self.instants(cell.clock_us - 1).map(|instant_us| instant_us + 1);
+            if self.spring_ends.is_some() && self.is_filler_end(cell, interval_us, by_old_clock, instants)? {
+                return Ok(None);
+            }
             instants = match (by_old_clock, instants) {
-                (LocalResult::None, LocalResult::Single(at_us))
-                    if self.is_spare_end(cell, at_us, SpringEnd::NewClock)? =>
-                {
-                    return Ok(None);
-                }
-                (LocalResult::Single(at_us), LocalResult::None)
-                    if self.is_spare_end(cell, at_us, SpringEnd::OldClock)? =>
-                {
-                    return Ok(None);
-                }
-                (LocalResult::None, LocalResult::None) if self.drops(cell, SkippedHour::Filler) => {
-                    self.note_filler(cell);
-                    return Ok(None);
-                }
                 (LocalResult::None, by_new_clock) => by_new_clock,
                 (_, both @ LocalResult::Ambiguous(..)) if self.repeated_hour == Some(RepeatedHour::InOrder) => both,
                 _ => by_old_clock,
@@ -214,33 +212,35 @@ impl LocalTimes {
         }
     }
 
-    /// The interval that ends as the clocks go forward has two stamps. If a series has both, the one without a reading is a filler.
-    fn is_spare_end(&mut self, cell: &Cell, instant_us: i64, stamp: SpringEnd) -> Result<bool, String> {
-        let key = (instant_us.div_euclid(DAY_US), cell.series(&self.series_columns));
-        let (seen, is_nothing) = (self.spring_ends.get(&key).copied(), self.drops(cell, SkippedHour::Filler));
-        let is_empty = self.reading_columns.iter().all(|&column| cell.arrays[column].is_null(cell.row));
-        match (stamp, seen) {
-            _ if !self.has_fillers() => Ok(false),
-            (SpringEnd::NewClock, _) if !is_nothing => Ok(false),
-            (SpringEnd::NewClock, _) if is_empty || seen == Some(SpringEnd::OldClock) => Ok(true),
-            (SpringEnd::OldClock, Some(SpringEnd::NewClock)) if is_nothing => Ok(true),
-            (SpringEnd::OldClock, Some(SpringEnd::NewClock)) => Err("ends the same interval as an earlier row, which \
-                reads 0 and may be a filler; put the oldest rows first, or leave fillers empty"
-                .into()),
-            _ if self.spring_ends.len() >= REPEATED_HOUR_ENTRIES_MAX => Err(too_many()),
-            _ => {
-                self.spring_ends.insert(key, stamp);
-                Ok(false)
+    fn is_filler_end(
+        &mut self,
+        cell: &Cell,
+        interval_us: i64,
+        by_old_clock: LocalResult<i64>,
+        by_new_clock: LocalResult<i64>,
+    ) -> Result<bool, String> {
+        let next_us = time::in_range(cell.clock_us + interval_us).unwrap_or(cell.clock_us);
+        let (change_us, stamp) = match (by_old_clock, by_new_clock) {
+            (LocalResult::Single(at_us), LocalResult::None) => (at_us, Stamp::OldClock(self.readings(cell))),
+            (LocalResult::None, LocalResult::Single(at_us)) => (at_us, Stamp::NewClock(self.readings(cell))),
+            (LocalResult::Single(_), _)
+                if [next_us, next_us - 1].iter().any(|&it| self.instants(it) == LocalResult::None) =>
+            {
+                (self.by_old_clock(next_us), Stamp::Previous)
             }
-        }
+            _ => return Ok(false),
+        };
+        let key = (change_us.div_euclid(DAY_US), cell.series(&self.series_columns));
+        self.spring_ends.as_mut().and_then(|ends| ends.is_filler(key, stamp)).ok_or_else(too_many)
     }
 
-    /// A series that has fillers for the skipped hour goes by the old clock to its end.
-    fn note_filler(&mut self, cell: &Cell) {
-        if self.spring_ends.len() < REPEATED_HOUR_ENTRIES_MAX {
-            let key = (self.by_old_clock(cell.clock_us).div_euclid(DAY_US), cell.series(&self.series_columns));
-            self.spring_ends.entry(key).or_insert(SpringEnd::OldClock);
-        }
+    fn readings(&self, cell: &Cell) -> Readings {
+        let of = |&column: &usize| match cell.text(column).parse::<f64>() {
+            Ok(value) if value != 0.0 => Readings::Real,
+            Ok(_) => Readings::Zero,
+            Err(_) => Readings::Empty,
+        };
+        self.reading_columns.iter().map(of).max().unwrap_or(Readings::Empty)
     }
 
     fn by_old_clock(&self, clock_us: i64) -> i64 {
@@ -266,8 +266,13 @@ impl LocalTimes {
         if self.passes.is_empty() {
             return Ok(());
         }
-        match self.passes.get(&(cell.column, night(cell.clock_us), cell.series(&self.series_columns))) {
+        match self.passes.get_mut(&(cell.column, night(cell.clock_us), cell.series(&self.series_columns))) {
             Some(pass) if instant_us < pass.instant_us => Err(format!("follows the repeated hour, so {}", disorder())),
+            Some(pass) if !pass.has_left => {
+                pass.long_steps_ahead += vote(instant_us - pass.instant_us);
+                pass.has_left = true;
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -293,23 +298,13 @@ impl LocalTimes {
         }
     }
 
-    /// Whether a table that drops rows drops this one under `rule`.
-    fn drops(&self, cell: &Cell, rule: SkippedHour) -> bool {
-        let is_nothing = |&column: &usize| cell.text(column).parse().map_or(true, |value: f64| value == 0.0);
-        self.has_fillers() && (rule == SkippedHour::Drop || self.reading_columns.iter().all(is_nothing))
-    }
-
-    fn has_fillers(&self) -> bool {
-        matches!(self.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop))
-    }
-
     fn skipped(&self, cell: &Cell) -> Result<Option<i64>, String> {
         let cure = match self.skipped_hour {
             None => "declare skipped_hour = 'filler' if the file has rows without readings for that hour",
             Some(rule) if rule == SkippedHour::Shift || cell.column != self.main_column => {
                 return Ok(Some(self.by_old_clock(cell.clock_us)));
             }
-            Some(rule) if self.drops(cell, rule) => return Ok(None),
+            Some(rule) if rule == SkippedHour::Drop || self.readings(cell) < Readings::Real => return Ok(None),
             Some(_) => "as this row has a reading, declare skipped_hour = 'drop' or 'shift'",
         };
         Err(format!("never happened in {}, as the clocks went forward; check time_zone or {cure}", self.zone))
@@ -318,7 +313,7 @@ impl LocalTimes {
     fn repeated(&mut self, cell: &Cell, earlier_us: i64, later_us: i64) -> Result<i64, String> {
         let entries = self.one_pass.as_ref().map_or(self.passes.len(), OnePass::rows);
         let is_new = (self.one_pass.as_mut().filter(|_| cell.column == self.main_column)).is_none_or(|it| {
-            it.add_row(cell.series(&self.series_columns), cell.series(&self.certain_series_columns), cell.clock_us)
+            it.add_row(cell.series(&self.key_columns), cell.series(&self.certain_series_columns), cell.clock_us)
         });
         let outcome = match self.repeated_hour {
             None => {
@@ -349,7 +344,11 @@ impl LocalTimes {
             }
             let before = self.last_before.get(&key.2).filter(|_| cell.column == self.main_column);
             let step_us = before.map(|before_us| earlier_us - before_us).filter(|&step_us| step_us > 0);
-            self.passes.insert(key, Pass { clock_us, instant_us: earlier_us, change: None, step_us });
+            let long_steps_ahead = step_us.map_or(0, vote);
+            self.passes.insert(
+                key,
+                Pass { clock_us, instant_us: earlier_us, change: None, step_us, long_steps_ahead, has_left: false },
+            );
             return Ok(earlier_us);
         };
         let instant_us = [earlier_us, later_us].into_iter().find(|&it| it > pass.instant_us).ok_or_else(disorder)?;
@@ -358,6 +357,7 @@ impl LocalTimes {
             pass.change = Some(Change { gap_us, length_us: later_us - earlier_us });
         } else {
             pass.step_us = pass.step_us.max(Some(gap_us));
+            pass.long_steps_ahead += vote(gap_us);
         }
         *pass = Pass { clock_us, instant_us, ..*pass };
         Ok(instant_us)
@@ -368,9 +368,20 @@ impl Pass {
     /// A row that is sent twice, or two that are swapped, would look like the change too. But they would leave a gap of
     /// about an hour in a series whose steps are much shorter.
     fn shows_both(&self) -> bool {
-        let fits = |it: Change| self.step_us.is_none_or(|step_us| it.gap_us <= (it.length_us / 2).max(step_us * 3 / 2));
-        self.change.is_some_and(fits)
+        let Some(Change { gap_us, length_us }) = self.change else { return false };
+        let is_sparse = match self.step_us {
+            Some(step_us) => gap_us <= step_us * 3 / 2 && self.long_steps_ahead > 0,
+            // One time twice, and nothing else, is an hourly meter's only if it is on the hour.
+            None if !self.has_left => gap_us < length_us || self.clock_us.rem_euclid(length_us) < 60 * SECOND_US,
+            None => gap_us < length_us || self.long_steps_ahead > 0,
+        };
+        gap_us <= length_us / 2 || is_sparse
     }
+}
+
+/// No shorter step explains a gap of over half an hour.
+fn vote(step_us: i64) -> i64 {
+    if step_us > 1_200 * SECOND_US { 1 } else { -1 }
 }
 
 impl Cell<'_> {

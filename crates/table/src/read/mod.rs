@@ -16,11 +16,14 @@ mod origin;
 mod parquet;
 mod parquet_batches;
 mod parquet_column;
+mod parquet_sizes;
 mod plain_rows;
 mod rows;
 mod sieve;
+mod spring_ends;
 mod text;
 mod time;
+mod titles;
 
 use std::fmt::Display;
 use std::fs::File;
@@ -47,11 +50,37 @@ enum Source {
     Parquet(Box<parquet::ParquetFile>),
 }
 
+impl Source {
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
+        match self {
+            Self::Csv(file) => file.next_batch(),
+            Self::Parquet(file) => file.next_batch(),
+        }
+    }
+
+    fn spring_ends(&mut self) -> Option<&mut spring_ends::SpringEnds> {
+        match self {
+            Self::Csv(file) => file.assembler.spring_ends(),
+            Self::Parquet(file) => file.assembler.spring_ends(),
+        }
+    }
+}
+
 impl Table {
     /// Opens CSV (plain, gzip or zstd) or Parquet, going by the content. Errors call the file `name`, and folders
     /// in that name such as `day=2027-01-05/` give the columns that the file lacks.
     pub fn read(&self, path: &Path, name: &str) -> engine::Result<Reader> {
-        let source = open(self, path, name).map_err(|fault| fault.in_file(name))?;
+        let mut source = open(self, path, name).map_err(|fault| fault.in_file(name))?;
+        if let Some(spring_ends) = source.spring_ends().filter(|_| path.is_file()) {
+            let (table, path, name) = (self.clone(), path.to_owned(), name.to_owned());
+            spring_ends.look_ahead_with(move || {
+                let mut again = open(&table, &path, &name).ok()?;
+                again.spring_ends()?.is_looking_ahead = true;
+                // The first reading will meet any fault too, and report it.
+                while let Ok(Some(_)) = again.next_batch() {}
+                again.spring_ends().map(std::mem::take)
+            });
+        }
         let width = match &source {
             Source::Parquet(file) => origin::width(self, &file.origins),
             Source::Csv(file) => origin::width(self, &file.header.origins),
@@ -89,10 +118,7 @@ impl Iterator for Reader {
     type Item = engine::Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let batch = match self.source.as_mut()? {
-            Source::Csv(file) => file.next_batch(),
-            Source::Parquet(file) => file.next_batch(),
-        };
+        let batch = self.source.as_mut()?.next_batch();
         if !matches!(batch, Ok(Some(_))) {
             self.source = None;
         }

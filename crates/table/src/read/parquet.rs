@@ -14,8 +14,9 @@ use parquet::file::metadata::ParquetMetaData;
 
 use super::assemble::{self, Assembler, BadValue};
 use super::origin::{self, Origin};
-use super::parquet_batches::{Batches, LARGE_PAGE};
+use super::parquet_batches::Batches;
 use super::parquet_column::{self, Target};
+use super::parquet_sizes::LARGE_PAGE;
 use super::{Fault, check_size};
 use crate::definition::{match_key, type_name};
 use crate::limits::PARQUET_PAGE_BYTES_MAX;
@@ -27,7 +28,7 @@ pub struct ParquetFile {
     /// nanoseconds, which may wrap round, and this in milliseconds.
     int96_batches: Option<Batches>,
     table: Table,
-    assembler: Assembler,
+    pub assembler: Assembler,
     /// The match key of each of the file's columns.
     pub keys: Vec<String>,
     pub origins: Vec<Origin>,

@@ -1,38 +1,31 @@
 //! Reads a Parquet file's columns in bounded memory, however wide it is and however well its text was packed.
 
 use std::fs::File;
-use std::io::BufReader;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, GenericByteViewArray};
 use arrow::compute::{cast, concat};
-use arrow::datatypes::{DataType, Field, Schema};
-use bytes::Bytes;
+use arrow::datatypes::{ByteViewType, DataType, Field, Schema};
 use itertools::Itertools;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
-use parquet::errors::ParquetError;
-use parquet::file::reader::{ChunkReader, Length};
 
 use super::Fault;
 use super::parquet::guarded;
-use crate::limits::{PARQUET_PAGE_BYTES_MAX, PARQUET_ROW_BYTES_MAX};
+use super::parquet_sizes::{CheckedPages, Size};
+use crate::limits::PARQUET_ROW_BYTES_MAX;
 
 const BATCH_ROWS_MAX: u64 = 8192;
 const BATCH_BYTES: u64 = 1 << 20;
-/// What an open column holds at most, if its writer kept to the usual sizes: a dictionary, as read and decoded, and a page.
-const OPEN_COLUMN_BYTES: u64 = 3 << 20;
 /// For the columns that are open at once.
 const OPEN_BYTES_MAX: u64 = 96 << 20;
 /// The rows that are put together at once, where the columns take turns.
 const SLAB_BYTES: u64 = 32 << 20;
-pub const LARGE_PAGE: &str = "a page is over the limit";
 
 pub struct Batches {
-    file: CheckedPages,
+    file: Arc<File>,
     found: ArrowReaderMetadata,
     /// The file's columns, in sets that can be open at once.
     turns: Vec<Vec<usize>>,
@@ -62,22 +55,30 @@ impl Batches {
         });
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields.collect_vec())));
         let found = guarded("its footer", || ArrowReaderMetadata::try_new(found.metadata().clone(), options))?;
-        let (mut turns, mut open_bytes, mut row_bytes) = (vec![Vec::new()], 0, 1);
-        for &root in roots {
-            let size = Size::of(&found, root);
-            row_bytes += size.row_bytes;
+        let sizes: Vec<_> = guarded("a page", || roots.iter().map(|&root| Size::of(file, &found, root)).collect())?;
+        let (mut turns, mut open_bytes) = (Vec::<Vec<usize>>::new(), 0);
+        for (&root, size) in roots.iter().zip(&sizes) {
             open_bytes += size.open_bytes;
-            if open_bytes > OPEN_BYTES_MAX {
+            if turns.is_empty() || open_bytes > OPEN_BYTES_MAX {
                 turns.push(Vec::new());
                 open_bytes = size.open_bytes;
             }
-            turns.last_mut().expect("it starts with one").push(root);
+            turns.last_mut().expect("one was pushed").push(root);
         }
-        let batch_rows = match turns.len() {
+        let row_bytes = 1 + sizes.iter().map(|size| size.row_bytes).sum::<u64>();
+        // Each slab inflates its pages anew, so large pages need large slabs.
+        let slab_bytes =
+            sizes.iter().map(|size| 2 * size.open_bytes).max().unwrap_or(0).clamp(SLAB_BYTES, OPEN_BYTES_MAX);
+        let usual_rows = match turns.len() {
             1 => (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX),
-            _ => (SLAB_BYTES / row_bytes).max(1),
+            _ => (slab_bytes / row_bytes).max(1),
         };
-        let (file, batch_rows) = (CheckedPages(file.clone()), batch_rows as usize);
+        // Long texts may come in a run.
+        let fits =
+            |&rows: &u64| sizes.iter().map(|size| size.text_bytes(rows)).fold(0, u64::saturating_add) <= slab_bytes;
+        let batch_rows =
+            std::iter::successors(Some(usual_rows), |rows| (*rows > 1).then_some(rows / 2)).find(fits).unwrap_or(1);
+        let (file, batch_rows) = (file.clone(), batch_rows as usize);
         Ok(Self { file, found, turns, open: None, batch_rows, rows_read: 0, waiting: Vec::new() })
     }
 
@@ -135,7 +136,8 @@ impl Batches {
         for roots in &self.turns {
             let mut reader = self.open.take().map_or_else(|| self.reader(roots), Ok)?;
             let Some(batch) = guarded("a page", || reader.next().transpose())? else { return Ok(false) };
-            self.waiting.extend_from_slice(batch.columns());
+            let own = |array: &ArrayRef| if self.turns.len() == 1 { array.clone() } else { without_pages(array) };
+            self.waiting.extend(batch.columns().iter().map(own));
             self.open = (self.turns.len() == 1).then_some(reader);
         }
         if !self.waiting.iter().map(|array| array.len()).all_equal() {
@@ -151,73 +153,26 @@ impl Batches {
         while let Some(rest) = groups.get(first).and_then(|it| offset.checked_sub(it.num_rows() as usize)) {
             (first, offset) = (first + 1, rest);
         }
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(self.file.clone(), self.found.clone())
-            .with_projection(ProjectionMask::roots(self.found.parquet_schema(), roots.iter().copied()))
-            .with_row_groups((first..groups.len()).collect())
-            .with_batch_size(self.batch_rows);
+        let builder =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(CheckedPages::new(&self.file), self.found.clone())
+                .with_projection(ProjectionMask::roots(self.found.parquet_schema(), roots.iter().copied()))
+                .with_row_groups((first..groups.len()).collect())
+                .with_batch_size(self.batch_rows);
         guarded("its footer", || if offset == 0 { builder } else { builder.with_offset(offset) }.build())
     }
+}
+
+/// Views keep their whole pages alive. The texts are copied out, unless they repeat so often that this takes more.
+fn without_pages(array: &ArrayRef) -> ArrayRef {
+    fn copied<T: ByteViewType>(texts: &GenericByteViewArray<T>) -> Option<ArrayRef> {
+        let page_bytes: usize = texts.data_buffers().iter().map(|buffer| buffer.len()).sum();
+        (texts.total_buffer_bytes_used() < page_bytes).then(|| Arc::new(texts.gc()) as ArrayRef)
+    }
+    let texts = array.as_string_view_opt().and_then(copied);
+    texts.or_else(|| array.as_binary_view_opt().and_then(copied)).unwrap_or_else(|| array.clone())
 }
 
 fn views(array: &ArrayRef) -> Option<&[u128]> {
     let texts = array.as_string_view_opt().map(|it| &it.views()[..]);
     texts.or_else(|| array.as_binary_view_opt().map(|it| &it.views()[..]))
-}
-
-/// Of one column, in the row group where each is largest.
-struct Size {
-    open_bytes: u64,
-    row_bytes: u64,
-}
-
-impl Size {
-    fn of(found: &ArrowReaderMetadata, root: usize) -> Self {
-        let leaves = found.parquet_schema();
-        let leaf = (0..leaves.num_columns()).find(|&leaf| leaves.get_column_root_idx(leaf) == root);
-        let chunks = found.metadata().row_groups().iter().filter_map(|group| group.columns().get(leaf?));
-        let sizes = chunks.map(|it| (it.uncompressed_size().unsigned_abs(), it.num_values().unsigned_abs().max(1)));
-        let decoded_bytes = match found.schema().field(root).data_type() {
-            DataType::FixedSizeBinary(bytes) => bytes.unsigned_abs().into(),
-            other => other.primitive_width().unwrap_or(size_of::<u128>()) as u64,
-        };
-        Self {
-            open_bytes: sizes.clone().map(|(bytes, _)| bytes.min(OPEN_COLUMN_BYTES)).max().unwrap_or(0),
-            row_bytes: sizes.map(|(bytes, rows)| bytes / rows).max().unwrap_or(0).clamp(decoded_bytes, u32::MAX.into()),
-        }
-    }
-}
-
-/// The library inflates a page of any size. It asks for a reader at the start of each, so the size is checked there.
-#[derive(Clone)]
-struct CheckedPages(Arc<File>);
-
-impl Length for CheckedPages {
-    fn len(&self) -> u64 {
-        Length::len(&*self.0)
-    }
-}
-
-impl ChunkReader for CheckedPages {
-    type T = BufReader<File>;
-
-    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        const NEXT_INTEGER: u8 = 0x15;
-        let mut header = [0; 8];
-        self.0.read_at(&mut header, start)?;
-        // In Thrift's compact form: the page's type, and then twice its inflated size, seven bits to a byte.
-        if let [NEXT_INTEGER, _, NEXT_INTEGER, size @ ..] = header {
-            let groups = size.iter().take_while_inclusive(|&&byte| byte >= 0x80).zip((0..).step_by(7));
-            if groups.map(|(&byte, shift)| u64::from(byte & 0x7f) << shift).sum::<u64>() / 2 > PARQUET_PAGE_BYTES_MAX {
-                return Err(ParquetError::General(LARGE_PAGE.into()));
-            }
-        }
-        self.0.get_read(start)
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        if length as u64 > 2 * PARQUET_PAGE_BYTES_MAX {
-            return Err(ParquetError::General(LARGE_PAGE.into()));
-        }
-        self.0.get_bytes(start, length)
-    }
 }

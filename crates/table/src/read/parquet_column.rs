@@ -100,6 +100,9 @@ impl Target<'_> {
             let digits = cell.iter().take_while(|&&byte| byte != b'e').filter(|byte| byte.is_ascii_digit());
             let is_long = digits.skip_while(|&&digit| digit == b'0').count() > digits_kept;
             match value {
+                Some(_) if self.markers.has_values() && self.markers.has(cell, Numbers::PLAIN, self.options) => {
+                    printed.push("")
+                }
                 Some(value)
                     if (is_long || value.fract() == 0.0) && (value * 2f64.powi(places as i32)).fract() == 0.0 =>
                 {

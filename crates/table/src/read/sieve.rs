@@ -68,6 +68,11 @@ impl Sieve {
         self.padded_titles.push(line.to_vec());
     }
 
+    /// The cells that the file's rows have, before they are padded.
+    pub fn row_width(&self) -> Option<usize> {
+        self.row_width
+    }
+
     pub fn has_padded_titles(&self) -> bool {
         !self.padded_titles.is_empty()
     }
@@ -166,7 +171,7 @@ pub fn begins_with_any(line: &[u8], starts: &[String]) -> bool {
     })
 }
 
-fn is_name(cell: &[u8], key: &str) -> bool {
+pub fn is_name(cell: &[u8], key: &str) -> bool {
     let content = rows::content(cell);
     // Most cells differ in their first byte or their length, which spares making their key.
     let may_be = !content.is_ascii() || content.len() >= key.len();

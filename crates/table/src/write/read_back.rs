@@ -20,7 +20,7 @@ use xorcast_model::engine::{EngineError, OutputFormat, Result, ResultFile};
 use super::csv_records::Records;
 use super::{distinct_names, plain_type, text};
 use crate::definition::{match_key, quoted, type_name};
-use crate::{CHECKED_CAST, SECOND_US, Table};
+use crate::{CHECKED_CAST, DAY_US, SECOND_US, Table};
 
 const BATCH_ROWS: usize = 8_192;
 const WINDOW_START: &str = "window_start";
@@ -124,9 +124,22 @@ fn exact_cast(array: &ArrayRef, name: &str, to: &DataType) -> std::result::Resul
     let print = |array: &ArrayRef| text::texts(array, name).map_err(|error| error.to_string());
     let printed = if *array.data_type() == DataType::Utf8 { array.clone() } else { print(array)? };
     let texts = printed.as_string::<i32>();
-    let result = match to.is_integer() {
-        true => cast(&texts.iter().map(|text| text.map(without_zero_fraction)).collect::<StringArray>(), to)?,
-        false => cast(texts, to)?,
+    let result = match to {
+        _ if to.is_integer() => {
+            cast(&texts.iter().map(|text| text.map(without_zero_fraction)).collect::<StringArray>(), to)?
+        }
+        // Arrow's cast does not know the end of the day, but takes a count of microseconds.
+        DataType::Time64(_) => {
+            let day_us = DAY_US.to_string();
+            cast(
+                &texts
+                    .iter()
+                    .map(|text| text.map(|it| if it == "24:00:00" { &day_us } else { it }))
+                    .collect::<StringArray>(),
+                to,
+            )?
+        }
+        _ => cast(texts, to)?,
     };
     let is_exact = match to {
         DataType::Decimal128(_, scale) => texts.iter().flatten().all(|text| {

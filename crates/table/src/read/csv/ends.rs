@@ -42,14 +42,15 @@ impl CsvFile {
             return Err(Fault::at(last_line, CUT));
         }
         let last_row = &self.cells[self.cells.len().saturating_sub(width)..];
-        let Some(last_cell) = last_row.last().filter(|span| span.end as usize + 1 == text.bytes.len()) else {
+        let last = self.sieve.row_width().map_or(width, |cells| cells.min(width)) - 1;
+        let Some(last_cell) = last_row.get(last).filter(|span| span.end as usize + 1 == text.bytes.len()) else {
             return Ok(());
         };
         if self.options.trusts_last_line || self.is_compressed {
             return Ok(());
         }
-        let is_read = self.header.origins.iter().any(|origin| origin.positions().contains(&(width - 1)));
-        if ending::looks_cut(&self.column(&self.cells, width - 1).iter().collect_vec(), is_read) {
+        let is_read = self.header.origins.iter().any(|origin| origin.positions().contains(&last));
+        if ending::looks_cut(&self.column(&self.cells, last).iter().collect_vec(), is_read) {
             let cures = format!(", or declare trust_last_line = true{}", self.footer_advice(last_row));
             return Err(Fault::at(last_line, format!("{CUT}{cures}")));
         }

@@ -1,4 +1,4 @@
-//! Refuses a file in which a row would be skipped: as a title, as part of a footer, or inside another row's quotes.
+//! Refuses a file in which a row would be skipped as a title or as part of a footer, or a header would be taken for a row.
 
 use arrow::datatypes::DataType;
 use itertools::Itertools;
@@ -7,11 +7,15 @@ use super::CsvFile;
 use crate::read::number::Numbers;
 use crate::read::origin::Origin;
 use crate::read::rows::{self, Span};
-use crate::read::{Fault, advice, ending, header, sieve};
+use crate::read::titles::Line;
+use crate::read::{Fault, header, sieve};
+
+/// What a title or a footer is compared with.
+const NEIGHBOURS_MAX: usize = 100;
 
 /// How a line's cells suit the table's columns that are not text.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Fit {
+pub enum Fit {
     No,
     /// They are empty, or the table has none.
     TextAlone,
@@ -19,6 +23,35 @@ enum Fit {
 }
 
 impl CsvFile {
+    pub(super) fn note_neighbours(&mut self, has_header: bool) {
+        let (text, Span { start, end }) = (&self.text.bytes, self.header.span);
+        if start == 0 && self.options.footers.is_empty() {
+            return;
+        }
+        let delimiter = self.header.delimiter;
+        let rows_in = |from: usize, to: usize| {
+            let starts = header::line_starts(&text[from..to]).map(move |start| from + start);
+            let starts = starts.filter(|&start| !sieve::begins_with_any(&text[start..], &self.options.comments));
+            starts.take(NEIGHBOURS_MAX).filter_map(move |start| header::row_at(&text[..to], start, delimiter))
+        };
+        let above =
+            rows_in(0, start as usize).filter(|row| self.fit(row) != Fit::No).map(|row| self.line(&row)).collect_vec();
+        let is_in_part = |row: &Vec<Span>| {
+            let line = Span { start: row[0].start, end: row[row.len() - 1].end }.of(text);
+            !(sieve::begins_with_any(line, &self.options.footers) || (has_header && line == self.header.span.of(text)))
+        };
+        let below = rows_in(if has_header { end } else { start } as usize, text.len()).take_while(is_in_part);
+        let is_filled = |row: &Vec<Span>| row.iter().any(|cell| !rows::content(cell.of(text)).is_empty());
+        let rows = below.filter(|row| self.has_row_width(row) && is_filled(row)).map(|row| self.line(&row));
+        // The titles come again in a joined file.
+        self.neighbours.rows = rows.filter(|row| !above.contains(row)).collect();
+        self.neighbours.above = above;
+    }
+
+    fn line(&self, row: &[Span]) -> Line {
+        Line::new(row.iter().map(|cell| cell.of(&self.text.bytes)), self.named_width())
+    }
+
     /// Lines above the header are skipped, so none of them may be a row. Nor may a header whose names are ignored.
     pub(super) fn note_titles(&mut self) -> Result<(), Fault> {
         let (text, header) = (&self.text.bytes, &self.header);
@@ -56,69 +89,52 @@ impl CsvFile {
         }
     }
 
-    /// Looks at every cell that spans lines, whether the table reads its column or not.
-    pub(super) fn check_swallowed_rows(&self) -> Result<(), Fault> {
-        let (text, width) = (&self.text.bytes, self.header.keys.len());
-        if memchr::memchr(b'"', text).is_none() {
+    /// The first header says where the columns are, and columns of text would take another's names for values.
+    pub(super) fn check_later_headers(&self) -> Result<(), Fault> {
+        let mut columns = self.assembler.columns().zip(&self.header.origins);
+        if columns.any(|((field, _), origin)| *field.data_type() != DataType::Utf8 && !origin.positions().is_empty()) {
             return Ok(());
         }
-        for row in self.cells.chunks_exact(width) {
-            let whole = Span { start: row[0].start, end: row[width - 1].end };
-            if !sieve::spans_lines(whole.of(text)) {
-                continue;
+        let (text, keys) = (&self.text.bytes, &self.header.keys);
+        let read = self.header.origins.iter().flat_map(Origin::positions).collect_vec();
+        let is_header = |row: &&[Span]| {
+            let has = |key: &String| row.iter().any(|cell| sieve::is_name(cell.of(text), key));
+            match read[..] {
+                // One name may well be a value of another column.
+                [only] => sieve::is_name(row[only].of(text), &keys[only]) || keys.iter().all(has),
+                _ => read.iter().all(|&position| has(&keys[position])),
             }
-            let tall = row.iter().positions(|cell| sieve::spans_lines(cell.of(text))).collect_vec();
-            if let Some(&stray) = tall.iter().find(|&&position| rows::has_stray_quote(row[position].of(text))) {
-                return Err(Fault::at(self.text.line_at(row[stray].start), advice::STRAY_QUOTE));
-            }
-            // Ditto marks and inches can pair up into quotes that are well-formed.
-            let fits = self.unquoted_lines(whole).map(|line| self.fit(&line)).collect_vec();
-            let is_read = |position| self.header.origins.iter().any(|it| it.positions().contains(position));
-            // The last line of any such cell ends like a row, so by itself that shows nothing.
-            let below = &fits[1..fits.len() - usize::from(fits[0] == Fit::No)];
-            if below.contains(&Fit::Typed) || !(fits.contains(&Fit::No) || tall.iter().any(is_read)) {
-                let problem = "a quoted cell takes in lines that look like rows; if its quote is part of the text, \
-                               put the cell in quotes and double that one";
-                return Err(Fault::at(self.text.line_at(row[tall[0]].start), problem));
-            }
-        }
-        Ok(())
-    }
-
-    /// The cells that each line of `whole` has by itself. A quote that it leaves open is an ordinary character.
-    fn unquoted_lines(&self, whole: Span) -> impl Iterator<Item = Vec<Span>> {
-        let (text, delimiter) = (&self.text.bytes, self.header.delimiter);
-        header::line_starts(whole.of(text)).map(move |start| {
-            let start = whole.start as usize + start;
-            let end = memchr::memchr2(b'\n', b'\r', &text[start..]).map_or(text.len(), |length| start + length);
-            header::row_at(&text[..text.len().min(end + 1)], start, delimiter).unwrap_or_else(|| {
-                let ends = memchr::memchr_iter(delimiter, &text[start..end]).map(|at| start + at).chain([end]);
-                let mut next = start;
-                ends.map(|end| Span { start: std::mem::replace(&mut next, end + 1) as u32, end: end as u32 }).collect()
-            })
-        })
+        };
+        let problem = "it is a header that differs from the first; send the parts as separate files";
+        let header = self.cells.chunks_exact(keys.len()).find(is_header);
+        header.map_or(Ok(()), |row| Err(Fault::at(self.text.line_at(row[0].start), problem)))
     }
 
     /// Whether a line fits the table, and does not read as a title.
     pub(super) fn may_be_row(&self, row: &[Span]) -> bool {
-        let cells = row.iter().map(|cell| cell.of(&self.text.bytes));
         match self.fit(row) {
             Fit::No => false,
             Fit::Typed => true,
             Fit::TextAlone if row.len() == self.header.keys.len() && self.convert(row).is_err() => false,
-            Fit::TextAlone => {
-                cells.clone().all(|cell| !rows::content(cell).is_empty()) || !ending::looks_like_title(cells)
-            }
+            Fit::TextAlone => !self.neighbours.is_title(&self.line(row)),
         }
     }
 
-    fn fit(&self, row: &[Span]) -> Fit {
-        let width = self.header.keys.len();
+    /// Without the padding at the header's end.
+    fn named_width(&self) -> usize {
+        self.header.keys.iter().rposition(|key| !key.is_empty()).map_or(1, |last| last + 1)
+    }
+
+    pub(super) fn has_row_width(&self, row: &[Span]) -> bool {
         let is_empty = |cell: &Span| rows::content(cell.of(&self.text.bytes)).is_empty();
-        let named = self.header.keys.iter().rposition(|key| !key.is_empty()).map_or(0, |last| last + 1);
-        if row.len() < named.max(1) || !row.iter().skip(width).all(is_empty) {
+        row.len() >= self.named_width() && row.iter().skip(self.header.keys.len()).all(is_empty)
+    }
+
+    pub(super) fn fit(&self, row: &[Span]) -> Fit {
+        if !self.has_row_width(row) {
             return Fit::No;
         }
+        let width = self.header.keys.len();
         let row = row.iter().copied().chain(std::iter::repeat(Span::default())).take(width).collect_vec();
         let under = |numbers| {
             let types = self.assembler.columns().map(|(field, _)| field.data_type());
