@@ -34,8 +34,9 @@ pub async fn run(parts: &Parts) -> ! {
         let voter = parts.log.voter().filter(|voter| voter.log.last().is_some());
         let voters = voter.as_ref().map_or_else(|| context.founders(), |voter| voter.raft.voter_ids().collect());
         let is_settled = context.leader.borrow().is_some();
-        // Boxes that have heard of no leader ask the founders why, and those ask the box with the newest log.
-        if !would_win && (is_settled || voter.is_none() && !context.founders().contains(&me)) {
+        // Boxes that have heard of no leader ask a voter why, or else the first box that is up.
+        let is_asked = || voter.is_some() || context.founders().contains(&me) || context.first_box_up() == Some(me);
+        if !would_win && (is_settled || !is_asked()) {
             continue;
         }
         let vote = voter.as_ref().and_then(|voter| voter.log.vote());

@@ -111,6 +111,10 @@ impl Context {
         self.link.grid().nodes().filter(|&node| self.link.is_up(node)).collect()
     }
 
+    pub fn first_box_up(&self) -> Option<NodeId> {
+        self.link.grid().nodes().find(|&node| self.link.is_up(node))
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         node: NodeId,

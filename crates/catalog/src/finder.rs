@@ -88,6 +88,7 @@ async fn ask_around(context: &Context) {
     let mut asked = Vec::from_iter(last.as_ref().map(|last| last.leader));
     let voters = last.map_or_else(|| context.founders(), |last| last.voters);
     let voter = voters.into_iter().filter(|&node| context.link.is_up(node)).choose(&mut *context.rng.lock());
+    let voter = voter.or_else(|| context.first_box_up());
     asked.extend(voter);
     asked.extend(context.link.grid().nodes().choose(&mut *context.rng.lock()));
     asked.retain(|&node| context.link.is_up(node));

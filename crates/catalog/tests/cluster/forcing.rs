@@ -18,6 +18,7 @@ async fn a_recovery_that_is_tried_while_most_voters_are_down_leaves_nothing() {
         wiped.iter().for_each(|node| cluster.disks[node].wipe());
         cluster.start(&Vec::from_iter(cluster.nodes().into_iter().filter(|node| !late.contains(node))));
         cluster.client().force_recovery(within(10)).await.unwrap_err();
+        assert!(cluster.reason().contains("the log waits"), "{boxes} boxes: {}", cluster.reason());
         cluster.start(late);
         assert_eq!(cluster.tables().await.unwrap(), ["first"], "{boxes} boxes");
     }
