@@ -27,7 +27,10 @@ impl Node {
                 from: window.to_string(),
                 to: Window { start_unix_s: window.close_unix_ms(table.window_s) / 1000 }.to_string(),
                 is_initial: feed.is_before_its_time(*window, shortfall),
-                reason: shortfall.to_string(),
+                reason: match feed.expired.contains(window) {
+                    true => format!("{shortfall} since its earlier files expired"),
+                    false => shortfall.to_string(),
+                },
             };
             api::Feed {
                 node: grid.name(feed.source.node),
@@ -59,6 +62,12 @@ impl Node {
         let window = request.window.map(|window| window.parse().map_err(Error::invalid)).transpose()?;
         let window_s = self.table_info(self.table(&table).await?.definition).await?.window_s;
         let (before, by) = (Window::containing(self.grid_unix_ms().await? / 1000, window_s), self.stamp(who));
+        if let Some(open) = window.filter(|&window| window >= before) {
+            return Err(Error::new(
+                ErrorKind::NotNow,
+                format!("window {open} has not closed, so its readings may yet come"),
+            ));
+        }
         self.take_in(&table, Intake::DeclareLost { node, source: request.source, window, before, by }).await
     }
 

@@ -13,6 +13,8 @@ use crate::api::{self, Acknowledged};
 use crate::{Error, ErrorKind, Node, Result};
 
 const REFUSALS_NAMED_MAX: usize = 10;
+/// Clocks that agree may differ by this much.
+const RECEIPT_LEAD_S_MAX: i64 = 60;
 /// Picks the cell for a lookup table, which has no window of its own.
 const LOOKUP_WINDOW: Window = Window { start_unix_s: 0 };
 
@@ -65,6 +67,11 @@ impl Node {
         let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
         let table = self.table_info(self.table(&request.table).await?.definition).await?;
         let window = check_start(window, table.window_s)?;
+        if window.start_unix_s > self.settled_unix_ms().await / 1000 + RECEIPT_LEAD_S_MAX {
+            let reason =
+                format!("window {window} has not begun, so nobody can vouch for it: is the sender's clock right?");
+            return Err(Error::new(ErrorKind::NotNow, reason));
+        }
         Ok(self.ingester().send_receipt(&table, Source::INGEST, window, receipt).await?)
     }
 

@@ -160,6 +160,15 @@ impl Node {
         if request.retention_s < least_s {
             return Err(Error::invalid(format!("input must be kept for at least two windows, which is {least_s} s")));
         }
+        for of in self.catalog.ranked_schedules(self.deadline()).await? {
+            let read_s = u64::from(of.schedule.window_s) + u64::from(of.reach.lookback_s);
+            if !table.is_lookup && of.schedule.tables.contains(&table.name) && read_s > request.retention_s {
+                return Err(Error::invalid(format!(
+                    "each job of schedule {:?} reads {read_s} s of this table",
+                    of.name
+                )));
+            }
+        }
         let (table, retention_s) = (table.name, Some(request.retention_s));
         self.propose(Command::SetRetention { table, retention_s, by: self.stamp(who) }).await.map(drop)
     }

@@ -22,7 +22,7 @@ use crate::history::Lane;
 use crate::queue::{Kind, Queue};
 use crate::readiness::{Readiness, Verdict};
 use crate::take::{Taken, Taker};
-use crate::take_receipt::is_marker;
+use crate::take_receipt::{EarlyReceipts, is_marker};
 use crate::unnamed::UnnamedFiles;
 use crate::{Spool, Status, left_alone};
 
@@ -68,6 +68,7 @@ struct Feed {
     readiness: Readiness,
     unnamed: UnnamedFiles,
     last_receipt: Window,
+    early_receipts: EarlyReceipts,
     queue: Queue,
     history_turn: Arc<Mutex<()>>,
     /// Files are known by the paths that they have once claimed.
@@ -95,6 +96,7 @@ impl Feed {
             readiness,
             unnamed,
             last_receipt,
+            early_receipts: EarlyReceipts::NONE,
             queue,
             history_turn,
             takes,
@@ -232,6 +234,9 @@ impl Feed {
     }
 
     fn take_receipt(&mut self, mut taker: Taker) -> Option<BoxFuture<'static, Result<Taken>>> {
+        if self.early_receipts.hold_back(&taker.entry.name, taker.now_unix_s, self.table.window_s) {
+            return None;
+        }
         taker.entry = match taker.entry.claim() {
             Ok(claimed) => claimed?,
             Err(error) => return Some(std::future::ready(Err(error.into())).boxed()),

@@ -20,6 +20,32 @@ pub(crate) fn is_receipt(name: &OsStr) -> bool {
     Label::bare(&name.to_string_lossy()).ends_with(ENDING)
 }
 
+/// Holds back the receipts of a collector whose clock is fast, each until its window has closed. If the box dies before
+/// that, results must not be final on its word.
+pub(crate) struct EarlyReceipts {
+    /// The last window that had not begun when its receipt came.
+    through: Window,
+}
+
+impl EarlyReceipts {
+    pub const NONE: Self = Self { through: Window::EARLIEST };
+
+    pub fn hold_back(&mut self, name: &OsStr, now_unix_s: i64, window_s: u32) -> bool {
+        let window = window_in(&name.to_string_lossy(), window_s).ok();
+        let Some(window) = window.filter(|it| plausible_windows(now_unix_s, window_s).contains(it)) else {
+            return false;
+        };
+        if window.start_unix_s > now_unix_s {
+            self.through = self.through.max(window);
+        }
+        window <= self.through && now_unix_s * 1000 < window.close_unix_ms(window_s)
+    }
+}
+
+fn window_in(name: &str, window_s: u32) -> Result<Window> {
+    check_start(Label::bare(name).trim_end_matches(ENDING).parse().map_err(Error::invalid)?, window_s)
+}
+
 /// How collectors ended a window before there were receipts.
 pub(crate) fn is_marker(name: &OsStr) -> bool {
     name.to_string_lossy().strip_suffix(".end").is_some_and(|window| window.parse::<Window>().is_ok())
@@ -61,11 +87,27 @@ impl Taker {
     }
 
     fn receipt_window(&self) -> Result<Window> {
-        let (name, window_s) = (Label::bare(&self.name()), self.table.window_s);
-        let window = check_start(name.trim_end_matches(ENDING).parse().map_err(Error::invalid)?, window_s)?;
+        let (window, window_s) = (window_in(&self.name(), self.table.window_s)?, self.table.window_s);
         if !plausible_windows(self.now_unix_s, window_s).contains(&window) {
             return Err(Error::invalid(format!("window {window} is over a year ago or over a day ahead")));
         }
         Ok(window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn once_a_receipt_comes_before_its_window_has_begun_each_waits_for_its_close() {
+        let mut early = EarlyReceipts::NONE;
+        let mut waits = |start_unix_s, now_unix_s| {
+            early.hold_back(OsStr::new(&format!("{}{ENDING}", Window { start_unix_s })), now_unix_s, 900)
+        };
+        assert_eq!(
+            [waits(0, 899), waits(1_800, 899), waits(900, 1_799), waits(900, 1_800)],
+            [false, true, true, false]
+        );
     }
 }

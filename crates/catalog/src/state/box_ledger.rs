@@ -86,6 +86,10 @@ impl SourceRecord {
         window < self.excused_before || self.accounts.get(&window).is_some_and(Account::is_vouched_for)
     }
 
+    pub fn has_sent_receipt(&self, window: Window) -> bool {
+        self.accounts.get(&window).is_some_and(|account| account.has_receipt)
+    }
+
     fn is_spool(&self) -> bool {
         self.name != Source::INGEST
     }

@@ -25,6 +25,20 @@ pub struct File {
     pub objects: Vec<Object>,
 }
 
+impl File {
+    /// Joins the same file's next excerpt to this one. A job over a day would otherwise have each late file 96 times.
+    pub(super) fn take_in_sequel(&mut self, next: &File) -> bool {
+        let ([own], [sequel]) = (&mut self.objects[..], &next.objects[..]) else { return false };
+        let follows = own.excerpt.zip(sequel.excerpt).is_some_and(|(a, b)| a.first_chunk + own.chunks == b.first_chunk);
+        let is_sequel = follows && own.id == sequel.id && (self.node, &self.name) == (next.node, &next.name);
+        if let Some(first) = own.excerpt.filter(|_| is_sequel) {
+            *own = own.whole().excerpt(first.first_chunk, own.chunks + sequel.chunks, own.bytes + sequel.bytes);
+            self.rows += next.rows;
+        }
+        is_sequel
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RefusedFile {
     pub window: Window,

@@ -62,15 +62,17 @@ impl State {
             }
             let windows = self.windows_read(name, &job.windows, readings_range(&job.id, &job.pin.range));
             let data = self.tables.get(name).filter(|it| it.table.created_at < job.pin.position).ok_or_else(expired)?;
-            let mut pinned = Vec::new();
+            let (mut pinned, mut now) = (Vec::<File>::new(), Totals::default());
             let version = job.pin.versions.get(name);
             visit_files(data, version, &windows, job.pin.position, |file, _| {
                 if data.table.is_lookup || !job.pin.gaps.left_out.contains(&file.segment) {
-                    pinned.push(file.clone());
+                    now.add(file);
+                    if !pinned.last_mut().is_some_and(|last| last.take_in_sequel(file)) {
+                        pinned.push(file.clone());
+                    }
                 }
             });
             // Files from before the pin can go, but none can come, so equal totals mean the same files.
-            let mut now = Totals::of(&pinned);
             if self.follows(Rules::Second) {
                 // A lost file that is stored again may take other bytes.
                 now.bytes = totals.bytes;
@@ -135,6 +137,15 @@ impl State {
                     return Ok(Applied::Job(Box::new(job)));
                 }
                 self.pinned_input(&job.id)?;
+                // It could become the window's first job that committed, whose query the window keeps.
+                let last =
+                    job.schedule.iter().zip(job.windows.last()).flat_map(|(name, &it)| self.revisions(name, it)).next();
+                if self.follows(Rules::Second) && last.is_some_and(|last| last.pin.position > job.pin.position) {
+                    return Err(Refusal::Invalid(format!(
+                        "a later job of its window has taken the place of job {:?}",
+                        job.id
+                    )));
+                }
                 Job { attempt: job.attempt + 1, options: submission.options, state: running, ..job }
             }
             None => Job {
@@ -271,5 +282,5 @@ fn visit_files(
     mut visit: impl FnMut(&File, u64),
 ) {
     version.and_then(|it| data.versions.get(it)).into_iter().flat_map(|it| &it.files).for_each(|file| visit(file, 0));
-    windows.iter().for_each(|&window| data.visit(window, before, &mut visit));
+    data.visit(windows, before, visit);
 }

@@ -102,14 +102,14 @@ impl LateFiles {
         windows: &BTreeSet<Window>,
         node: NodeId,
         is_meant: impl Fn(&File) -> bool,
-    ) -> Vec<(Window, Listed)> {
+    ) -> impl Iterator<Item = (Window, Listed)> {
         let overlaps = |block: &&Arc<Block>| windows.range(block.windows.0..).next().is_some_and(|&it| block.spans(it));
         let files = self.by_box.get(&node).into_iter().flatten().filter(overlaps).flat_map(|block| block.unpack());
         let of_file = |file: LateFile| {
             let parts = file.parts.iter().filter(|part| windows.contains(&part.window) && self.counts(&file, part));
             Vec::from_iter(parts.map(|part| (part.window, file.listing(part))))
         };
-        files.filter(|file| is_meant(&file.listed.file)).flat_map(of_file).collect()
+        files.filter(move |file| is_meant(&file.listed.file)).flat_map(of_file)
     }
 
     pub fn get(&self, window: Window, node: NodeId, name: &str) -> Option<Listed> {
@@ -145,7 +145,7 @@ impl LateFiles {
         now: Position,
     ) -> Vec<(Window, Listed)> {
         self.settle();
-        let listings = self.listings_in(windows, node, |file| file.name == name);
+        let listings = Vec::from_iter(self.listings_in(windows, node, |file| file.name == name));
         let gone = BTreeSet::from_iter(listings.iter().map(|(window, listed)| (*window, listed.added_at)));
         if !gone.is_empty() {
             self.change(node, name, now, |file| {

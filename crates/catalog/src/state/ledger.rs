@@ -60,6 +60,8 @@ pub struct Feed {
     pub receipts: Option<(Window, Window)>,
     /// For the table's windows that start before the time asked for, newest first.
     pub shortfalls: Vec<(Window, Shortfall)>,
+    /// Those of these windows that have expired, with whatever the source had sent for them.
+    pub expired: BTreeSet<Window>,
 }
 
 impl Feed {
@@ -117,6 +119,11 @@ impl Ledger {
         self.boxes.values().flat_map(|it| it.sources()).map(|source| source.excused_before).min()
     }
 
+    /// An operator's word does not count here.
+    pub fn has_every_receipt(&self, window: Window) -> bool {
+        self.boxes.values().flat_map(|it| it.sources()).all(|source| source.has_sent_receipt(window))
+    }
+
     pub fn has_receipt(&self, window: Window) -> bool {
         self.boxes.values().any(|it| it.has_receipt(window))
     }
@@ -169,11 +176,11 @@ impl State {
                 let owed = |&window: &Window| Some((window, source.shortfall(window)?));
                 let recorded = data.windows.range(..before).rev().filter_map(|(window, _)| owed(window));
                 let silent = silent.iter().filter_map(owed).take(SHORTFALLS_PER_FEED_MAX);
-                Feed {
-                    source: Source::new(node, &source.name),
-                    receipts: source.receipts,
-                    shortfalls: recorded.take(SHORTFALLS_PER_FEED_MAX).merge_by(silent, |a, b| a.0 > b.0).collect(),
-                }
+                let shortfalls =
+                    Vec::from_iter(recorded.take(SHORTFALLS_PER_FEED_MAX).merge_by(silent, |a, b| a.0 > b.0));
+                let expired =
+                    shortfalls.iter().map(|&(window, _)| window).filter(|&it| data.tombstones.has(it)).collect();
+                Feed { source: Source::new(node, &source.name), receipts: source.receipts, shortfalls, expired }
             })
             .collect()
     }

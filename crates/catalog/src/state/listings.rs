@@ -61,7 +61,7 @@ impl TableData {
         node: NodeId,
         is_meant: impl Fn(&File) -> bool,
     ) -> Vec<(Window, File)> {
-        let late = self.late.listings_in(windows, node, &is_meant).into_iter().map(|(window, it)| (window, it.file));
+        let late = self.late.listings_in(windows, node, &is_meant).map(|(window, it)| (window, it.file));
         let mut found = Vec::from_iter(late.filter(|(window, _)| self.windows.contains_key(window)));
         for (&window, files) in windows.iter().filter_map(|window| self.windows.get_key_value(window)) {
             let listings = files.files();
@@ -88,15 +88,21 @@ impl TableData {
     }
 
     /// Gives the files that counted just `before` a position, each with the number of its rows that were set aside.
-    pub fn visit(&self, window: Window, before: Position, mut visit: impl FnMut(&File, u64)) {
-        let Some(files) = self.windows.get(&window) else { return };
-        let own = files.files();
-        let late = self.late.listings(window, None, 0).map(Cow::Owned);
-        for listed in own.values().map(Cow::Borrowed).chain(late) {
+    /// The late files come last, each with all its windows in a row.
+    pub fn visit(&self, windows: &BTreeSet<Window>, before: Position, mut visit: impl FnMut(&File, u64)) {
+        let mut offer = |files: &WindowFiles, listed: &Listed| {
             let key = (listed.file.node, listed.file.name.clone());
             if listed.added_at < before && files.withdrawn_at.get(&key).is_none_or(|&at| at >= before) {
                 visit(&listed.file, files.set_aside_rows.get(&key).copied().unwrap_or(0));
             }
+        };
+        for files in windows.iter().filter_map(|window| self.windows.get(window)) {
+            files.files().values().for_each(|listed| offer(files, listed));
+        }
+        for (window, listed) in
+            self.late.boxes_from(NodeId(0)).flat_map(|node| self.late.listings_in(windows, node, |_| true))
+        {
+            self.windows.get(&window).into_iter().for_each(|files| offer(files, &listed));
         }
     }
 

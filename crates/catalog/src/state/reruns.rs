@@ -29,15 +29,17 @@ impl State {
         })
     }
 
-    /// Whether a window of this result has expired, and has fewer rows again than the result read. An operator may have
-    /// called it whole by mistake, since the same command dismisses refused files.
+    /// Whether a window of this result has expired, and has not got back every source's receipt and as many rows. An
+    /// operator may have called it whole by mistake, since the same command dismisses refused files.
     pub fn lacks_expired_input(&self, result: &Job) -> bool {
         result.pin.readings().any(|(name, pinned)| {
             let Some(data) = self.tables.get(name) else { return false };
             let kept = || data.windows.range(result.span());
-            kept().any(|(&window, _)| data.tombstones.has_had(window))
-                && kept().fold(0, |rows: u64, (_, files)| rows.saturating_add(files.totals.rows)) < pinned.rows
+            let mut refilled = kept().map(|(&window, _)| window).filter(|&it| data.tombstones.has_had(it)).peekable();
+            let rows = || kept().fold(0, |rows: u64, (_, files)| rows.saturating_add(files.totals.rows));
+            refilled.peek().is_some()
                 && !self.has_withdrawn_input(result)
+                && (rows() < pinned.rows || !refilled.all(|window| data.ledger.has_every_receipt(window)))
         })
     }
 

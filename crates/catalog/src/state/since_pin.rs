@@ -69,7 +69,11 @@ impl State {
         // If the window expired under an earlier release, only its later jobs show what came.
         let revisions = job.schedule.iter().zip(job.windows.last()).flat_map(|(name, &it)| self.revisions(name, it));
         let later = revisions.take_while(|it| it.pin.position > job.pin.position).filter(|other| other.sql == job.sql);
-        let pinned = later.map(|other| other.pin.window_rows()).max().unwrap_or(0);
+        let pinned = later
+            .filter(|other| !self.has_withdrawn_input(other))
+            .map(|other| other.pin.window_rows())
+            .max()
+            .unwrap_or(0);
         counted.max(pinned.saturating_sub(job.pin.window_rows()))
     }
 

@@ -64,7 +64,9 @@ fn an_expired_window_that_is_called_whole_replaces_no_result_that_read_more() {
     apply(&mut state, [expire(1 << 40), expire(1 << 41), push(nth(1), file(0, 3))]);
     state.apply(intake(Intake::Dismiss { window: nth(1), by: Stamp::default() })).unwrap();
     assert!(state.lacks_expired_input(&result));
-    state.apply(push(nth(1), file(0, 4))).unwrap();
+    apply(&mut state, [push(nth(1), file(0, 4)), declare_lost(None)]);
+    assert!(state.lacks_expired_input(&result), "as many rows may be other ones");
+    apply(&mut state, vouched(nth(1), 4));
     assert!(!state.lacks_expired_input(&result));
 }
 

@@ -94,3 +94,13 @@ fn the_same_lookup_file_restores_a_lost_version_and_makes_a_new_one_after_a_new_
     state.apply(Command::ChangeTable { name: "names".into(), created_at, change, by: Stamp::default() }).unwrap();
     assert_eq!([4, 5].map(|id| state.apply(load(id))), [Ok(Applied::Changed), Ok(Applied::Unchanged)]);
 }
+
+#[test]
+fn a_job_over_many_windows_has_a_late_file_once() {
+    let part = |index: u32| (nth(index.into()), File { objects: vec![object(1).excerpt(index, 1, 9)], ..file(0, 1) });
+    let mut state = after([intake(Intake::Deliver(delivery(Source::SPOOL, (0..96).map(part).collect())))]);
+    let windows = (1..96).filter(|&index| index != 50).map(nth).collect();
+    state.apply(Command::Submit(Submission { windows, provisional: true, ..submission("j") })).unwrap();
+    let expected = [object(1).excerpt(1, 49, 49 * 9), object(1).excerpt(51, 45, 45 * 9)];
+    assert!(state.pinned_input("j").unwrap().objects(TABLE).eq(&expected));
+}

@@ -177,3 +177,11 @@ fn a_final_result_is_withheld_while_a_later_one_may_have_been_lost() {
     apply(&mut state, [intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })]);
     assert_eq!(state.results("s", None, true, 1)[0].id, id);
 }
+
+#[test]
+fn a_scheduled_job_that_another_has_followed_is_not_tried_again() {
+    let mut state = after([add(file(0, 1)), Command::Submit(scheduled("j")), cancel()]);
+    assert!(job(&mut state.clone(), Command::Submit(scheduled("j"))).is_running());
+    run(&mut state, Submission { sql: "mended".into(), ..scheduled("j.2") });
+    assert!(state.apply(Command::Submit(scheduled("j"))).unwrap_err().to_string().contains("a later job"));
+}

@@ -635,3 +635,14 @@ async fn a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid() {
     let refusal = site.nodes[0].withdraw("test", request).await.unwrap_err();
     assert!(refusal.message.contains("has no file"), "the log was not asked: {refusal}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nobody_vouches_for_a_window_that_is_still_to_come() {
+    let site = Site::small().await;
+    let (table, text) = (|| "t".to_owned(), "none".into());
+    let receipt = xorcast_node::api::SendReceipt { table: table(), window: window(2).to_string(), text };
+    assert!(site.nodes[0].push_receipt(receipt).await.unwrap_err().message.contains("has not begun"));
+    let (node, window) = (NodeId(1).to_string(), Some(window(0).to_string()));
+    let lost = xorcast_node::api::DeclareLost { table: table(), node, source: None, window };
+    assert!(site.nodes[0].declare_lost("test", lost).await.unwrap_err().message.contains("has not closed"));
+}

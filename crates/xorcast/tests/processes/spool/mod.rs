@@ -13,6 +13,7 @@ mod odd_places;
 mod old_folders;
 mod pushed;
 mod refusals;
+mod roll_ups;
 mod shares;
 mod sources;
 mod unknowable;
