@@ -2,15 +2,21 @@
 -- Meters need not report together: each holds its last value, so the load is the running sum of their changes.
 WITH ranked AS (
   SELECT *, row_number() OVER (
-    PARTITION BY feeder_id, meter_id, ts ORDER BY rev DESC, kw DESC NULLS LAST) AS pick
+    PARTITION BY meter_id, ts ORDER BY rev DESC, kw DESC NULLS LAST, feeder_id) AS pick
   FROM readings),
-changes AS (
-  SELECT feeder_id, ts,
-         kw - coalesce(lag(kw) OVER meter, 0) AS change_kw,
-         CASE WHEN row_number() OVER meter = 1 THEN max(kw) OVER (PARTITION BY feeder_id, meter_id) END AS own_peak_kw
+held AS (
+  SELECT feeder_id, ts, kw,
+         CASE WHEN lag(feeder_id) OVER meter = feeder_id THEN lag(kw) OVER meter ELSE 0 END AS previous_kw,
+         CASE WHEN lead(feeder_id) OVER meter <> feeder_id THEN lead(ts) OVER meter END AS left_at,
+         CASE WHEN ts = min(ts) OVER own THEN max(kw) OVER own END AS own_peak_kw
   FROM ranked
   WHERE pick = 1 AND kw IS NOT NULL
-  WINDOW meter AS (PARTITION BY feeder_id, meter_id ORDER BY ts)),
+  WINDOW meter AS (PARTITION BY meter_id ORDER BY ts), own AS (PARTITION BY meter_id, feeder_id)),
+changes AS (
+  SELECT feeder_id, ts, kw - previous_kw AS change_kw, own_peak_kw FROM held
+  UNION ALL
+  -- A meter that is switched to another feeder takes its load along.
+  SELECT feeder_id, left_at, -kw, NULL FROM held WHERE left_at IS NOT NULL),
 instants AS (
   SELECT feeder_id, ts, sum(change_kw) AS change_kw, sum(own_peak_kw) AS own_peaks_kw
   FROM changes

@@ -1,38 +1,36 @@
 -- Mean kW and kWh by feeder and quarter hour, from meters that report at any rate and at any instant.
--- A reading holds until the meter's next one, for 15 minutes at most. The last holds until its quarter ends.
+-- A reading holds until the meter's next one, on any feeder, for 15 minutes at most. The last holds until its quarter ends.
 WITH ranked AS (
   SELECT *, row_number() OVER (
-    PARTITION BY feeder_id, meter_id, ts ORDER BY rev DESC, kw DESC NULLS LAST) AS pick
+    PARTITION BY meter_id, ts ORDER BY rev DESC, kw DESC NULLS LAST, feeder_id) AS pick
   FROM readings),
 latest AS (
-  SELECT feeder_id, meter_id, kw,
-         date_bin(INTERVAL '15 minutes', ts) AS quarter,
-         CAST(round(date_part('epoch', ts) * 1000) AS BIGINT) AS from_ms
+  SELECT feeder_id, meter_id, kw, ts, date_bin(INTERVAL '15 minutes', ts) AS quarter
   FROM ranked
   WHERE pick = 1),
 held AS (
   SELECT feeder_id, meter_id, kw, quarter,
-         900000 - from_ms % 900000 AS quarter_left_ms,
-         lead(from_ms) OVER (PARTITION BY feeder_id, meter_id ORDER BY from_ms) - from_ms AS gap_ms
+         900000000 - date_diff('microsecond', quarter, ts) AS quarter_left_us,
+         date_diff('microsecond', ts, lead(ts) OVER (PARTITION BY meter_id ORDER BY ts)) AS gap_us
   FROM latest),
 pieces AS (
-  SELECT feeder_id, meter_id, kw, quarter, least(coalesce(gap_ms, 900000), quarter_left_ms) AS ms
+  SELECT feeder_id, meter_id, kw, quarter, least(coalesce(gap_us, 900000000), quarter_left_us) AS us
   FROM held
   UNION ALL
   -- What a reading holds of the next quarter.
-  SELECT feeder_id, meter_id, kw, quarter + INTERVAL '15 minutes', least(gap_ms, 900000) - quarter_left_ms
+  SELECT feeder_id, meter_id, kw, quarter + INTERVAL '15 minutes', least(gap_us, 900000000) - quarter_left_us
   FROM held
-  WHERE gap_ms IS NOT NULL),
+  WHERE gap_us IS NOT NULL),
 meters AS (
-  SELECT feeder_id, quarter, CAST(sum(kw * ms) AS DOUBLE) AS kw_ms, CAST(sum(ms) AS DOUBLE) AS ms
+  SELECT feeder_id, quarter, CAST(sum(kw * us) AS DOUBLE) AS kw_us, CAST(sum(us) AS DOUBLE) AS us
   FROM pieces
-  WHERE kw IS NOT NULL AND ms > 0
+  WHERE kw IS NOT NULL AND us > 0
   GROUP BY feeder_id, meter_id, quarter)
 SELECT feeder_id, quarter,
        count(*) AS meters,
-       round(sum(kw_ms / ms), 3) AS mean_kw,
-       round(sum(kw_ms) / 3600000, 3) AS kwh,
-       round(avg(ms) / 900000, 3) AS coverage
+       round(sum(kw_us / us), 3) AS mean_kw,
+       round(sum(kw_us) / 3600000000, 3) AS kwh,
+       round(avg(us) / 900000000, 3) AS coverage
 FROM meters
 GROUP BY 1, 2
 ORDER BY 1, 2

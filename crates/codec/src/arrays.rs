@@ -169,7 +169,10 @@ impl Lane {
     fn to_other_array(&self, data_type: &DataType) -> ArrayResult {
         let converter = row_converter(data_type)?;
         let parser = converter.parser();
-        let arrays = converter.convert_rows((0..self.len()).map(|row| parser.parse(self.bytes_at(row))))?;
+        // A row that a lookup did not match has no bytes.
+        let null = converter.convert_columns(&[arrow::array::new_null_array(data_type, 1)])?;
+        let bytes_at = |row| Some(self.bytes_at(row)).filter(|bytes| !bytes.is_empty()).unwrap_or(null.row(0).data());
+        let arrays = converter.convert_rows((0..self.len()).map(|row| parser.parse(bytes_at(row))))?;
         arrays[0].to_data().validate_full()?;
         // Dictionaries come back as their values.
         cast(&arrays[0], data_type)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
@@ -15,6 +15,16 @@ pub fn with_inputs(node: &LogicalPlan, inputs: impl IntoIterator<Item = LogicalP
 
 pub fn columns(schema: &DFSchema) -> Vec<Expr> {
     schema.columns().into_iter().map(Expr::Column).collect()
+}
+
+/// In nodes.
+pub fn size(expr: &Expr) -> usize {
+    let mut size = 0;
+    _ = expr.apply(|_| {
+        size += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    size
 }
 
 pub fn named(name: impl Into<String>) -> Expr {

@@ -93,6 +93,48 @@ fn energy_weighs_each_reading_by_how_long_it_held() {
 }
 
 #[test]
+fn a_reading_just_before_a_quarter_ends_holds_in_the_next() {
+    let rows = ["10:00:00,M1,F1,0,4,,", "10:14:59.9997,M1,F1,0,400,,", "10:30:00,M1,F1,0,4,,"];
+    let expected = ["F1,10:00:00Z,1,4.0,1.0,1.0", "F1,10:15:00Z,1,400.0,100.0,1.0", "F1,10:30:00Z,1,4.0,1.0,1.0"];
+    assert_eq!(on_readings(example!("recipes/energy"), &rows)[1..], expected);
+}
+
+#[test]
+fn a_meter_that_is_switched_to_another_feeder_leaves_the_old_one() {
+    let rows = ["10:00:00,M1,F1,0,100,,200", "10:03:00,M1,F2,0,100,,240", "10:06:00,M2,F1,0,60,,240"];
+    // 100 kW x 3 minutes + 60 kW x 9 minutes, and 100 kW x 12 minutes.
+    let energy = ["F1,10:00:00Z,2,160.0,14.0,0.4", "F2,10:00:00Z,1,100.0,20.0,0.8"];
+    assert_eq!(on_readings(example!("recipes/energy"), &rows)[1..], energy);
+    let peaks = ["F1,10:00:00Z,100.000,160.000", "F2,10:03:00Z,100.000,100.000"];
+    assert_eq!(on_readings(example!("recipes/coincident_peak"), &rows)[1..], peaks);
+    assert_eq!(
+        on_readings(example!("recipes/voltage_excursions"), &rows)[1..],
+        ["F1,M1,sag,10:00:00Z,10:03:00Z,1,200.0"]
+    );
+}
+
+#[test]
+fn an_hour_that_lacks_a_quarter_is_provisional_and_an_empty_one_is_not_the_hour_before() {
+    let load = "CREATE TABLE \"results.load\" (minute TIMESTAMP, feeder_id VARCHAR, kw_sum INTEGER, feeder_peak_kw INTEGER, \
+                readings INTEGER, provisional BOOLEAN)";
+    let hourly = |rows: &[&str]| {
+        run(load, "minute,feeder_id,kw_sum,feeder_peak_kw,readings,provisional", rows, example!("recipes/hourly"))
+            .split_off(1)
+    };
+    let quarters =
+        ["10:00,F1,900,1,1,false", "10:15,F1,900,1,1,false", "10:30,F1,900,1,1,false", "10:45,F1,900,1,1,false"];
+    assert_eq!(hourly(&quarters), ["F1,10:00:00Z,1.0,1,4,False"]);
+    assert_eq!(hourly(&quarters[1..]), ["F1,10:00:00Z,0.75,1,3,True"]);
+    assert_eq!(hourly(&[]), [",,,,,"]);
+
+    let hours = "CREATE TABLE \"results.hourly\" (window_start TIMESTAMP, provisional BOOLEAN, feeder_id VARCHAR, hour TIMESTAMP, \
+                 kwh DOUBLE, peak_kw DOUBLE, is_provisional BOOLEAN)";
+    let header = "window_start,provisional,feeder_id,hour,kwh,peak_kw,is_provisional";
+    let rows = ["10:00,false,F1,2027-01-05T10:00,1,1,false", "11:00,false,,,,,"];
+    assert_eq!(run(hours, header, &rows, example!("recipes/hourly_beside_last_week")).len(), 1);
+}
+
+#[test]
 fn a_register_that_resets_or_blinks_gives_only_what_was_used() {
     let rows = [
         // 1.5 + 0.5, and not 5,002 for the rise from zero.
@@ -120,7 +162,7 @@ fn a_register_that_resets_or_blinks_gives_only_what_was_used() {
 
 #[test]
 fn a_blip_or_a_swapped_meter_books_no_energy() {
-    let meters: [(&str, &[&str], &str); 10] = [
+    let meters: [(&str, &[&str], &str); 12] = [
         ("blip", &["8200", "0.001", "8200.2"], "0.200,0"),
         ("blip_first", &["0.001", "8200", "8200.2"], "0.200,1"),
         ("blip_long", &["8200", "0.001", "0.002", "0.001", "8200.4"], "0.400,0"),
@@ -128,6 +170,8 @@ fn a_blip_or_a_swapped_meter_books_no_energy() {
         ("large", &["1000", "1030", "1060", "1095"], "95.000,0"),
         ("one_value", &["5"], ",0"),
         ("spike", &["8200", "99999", "8200.2"], "0.200,0"),
+        ("spike_and_dip", &["40", "99999", "0.001", "43"], "3.000,0"),
+        ("spikes", &["40", "41", "99999", "43", "44", "45", "99999", "47"], "7.000,0"),
         // 0.2 on the old meter and 0.1 on the new one.
         ("swap_down", &["9000", "9000.2", "6000", "6000.1"], "0.300,1"),
         ("swap_low", &["9000", "9000.2", "400", "400.1"], "0.300,1"),

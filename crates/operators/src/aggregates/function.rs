@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use datafusion::common::{Result, ScalarValue, internal_datafusion_err, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, AggregateFunctionSimplification, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
@@ -256,7 +256,11 @@ impl AggregateUDFImpl for Function {
     fn coerce_types(&self, args: &[DataType]) -> Result<Vec<DataType>> {
         use DataType::{Float64, Interval, Null};
         let float = |arg: &DataType| (arg.is_numeric() || *arg == Null).then_some(Float64);
-        let continuous = |arg: &DataType| if can_interpolate(arg) { Some(arg.clone()) } else { float(arg) };
+        let continuous = |arg: &DataType| match arg {
+            Interval(_) => Some(DataType::Duration(TimeUnit::Microsecond)),
+            _ if can_interpolate(arg) => Some(arg.clone()),
+            _ => float(arg),
+        };
         let is_single = matches!(self.kind, Kind::Statistic(Statistic::Variance { .. } | Statistic::Deviation { .. }));
         let coerced = match (&self.kind, args.iter().map(plain).collect::<Vec<_>>().as_slice()) {
             _ if self.takes_counts => return Ok(args.to_vec()),

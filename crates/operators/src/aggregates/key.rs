@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, new_null_array};
 use arrow::buffer::ScalarBuffer;
+use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::Result;
@@ -130,7 +131,8 @@ impl Key for i64 {
 pub type RowKey = Box<[u8]>;
 
 fn converter(data_type: &DataType) -> Result<RowConverter> {
-    Ok(RowConverter::new(vec![SortField::new(data_type.clone())])?)
+    let nulls_last = SortOptions { descending: false, nulls_first: false };
+    Ok(RowConverter::new(vec![SortField::new_with_options(data_type.clone(), nulls_last)])?)
 }
 
 impl Key for RowKey {

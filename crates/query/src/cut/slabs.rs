@@ -83,7 +83,11 @@ impl Slabs {
             let sum = when(before.clone().is_null(), within.clone())
                 .when(within.clone().is_null(), before.clone())
                 .otherwise(before + within)?;
-            results.push(checked(cast(sum, field.data_type().clone()), joined.schema(), field.name())?);
+            results.push(checked(
+                cast(sum, field.data_type().clone()),
+                joined.schema(),
+                &field.name().as_str().into(),
+            )?);
         }
         project(joined, aliased(results, &self.result))
     }

@@ -1,11 +1,12 @@
 //! Arithmetic and casts that fail instead of wrapping, and name their column when they do.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Scalar};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Datum, Scalar};
 use arrow::compute::kernels::numeric;
-use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Field, FieldRef, Float64Type};
+use arrow::compute::{CastOptions, cast, cast_with_options, nullif};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Date32Type, Decimal128Type, Field, FieldRef, Float64Type};
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, exec_err};
 use datafusion::logical_expr::{
@@ -14,6 +15,9 @@ use datafusion::logical_expr::{
 };
 
 use super::time;
+
+/// The years 1 to 9999, counted from 1970.
+const DAYS: RangeInclusive<i32> = -719_162..=2_932_896;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Operation {
@@ -31,12 +35,12 @@ struct Checked {
     operation: Operation,
     result: DataType,
     /// Where in the query this is, for the error.
-    place: String,
+    place: Arc<str>,
     signature: Signature,
 }
 
 /// Replaces the top of `expr`, if it could overflow or would round otherwise than SQL does.
-pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
+pub fn checked(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
     use Operator::{Divide, Minus, Modulo, Multiply, Plus};
     let is_exact = |expr: &Expr| expr.get_type(schema).is_ok_and(|t| t.is_integer() || t.is_decimal());
     let is_risky = |from: &Expr, to: &FieldRef| from.get_type(schema).is_ok_and(|t| cast_is_risky(&t, to.data_type()));
@@ -46,7 +50,7 @@ pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
         {
             (Operation::Binary(*op), vec![*left.clone(), *right.clone()])
         }
-        Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) if matches!(&**right, Expr::Cast(cast) if is_exact(&cast.expr) && may_be_zero(&cast.expr)) => {
+        Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) if may_be_exact_zero(right, schema) => {
             (Operation::Quotient, vec![*left.clone(), *right.clone()])
         }
         Expr::Negative(value) if is_exact(value) => (Operation::Negate, vec![*value.clone()]),
@@ -57,19 +61,24 @@ pub fn checked(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
         _ => return Ok(expr),
     };
     let signature = Signature::variadic_any(Volatility::Immutable);
-    let function = Checked { operation, result: expr.get_type(schema)?, place: place.to_owned(), signature };
+    let function = Checked { operation, result: expr.get_type(schema)?, place: place.clone(), signature };
     Ok(ScalarUDF::new_from_impl(function).call(args))
 }
 
-fn may_be_zero(divisor: &Expr) -> bool {
-    divisor
-        .as_literal()
-        .is_none_or(|constant| ScalarValue::new_zero(&constant.data_type()).is_ok_and(|zero| zero == *constant))
+/// Whether a divisor is made from an integer or a decimal that may be zero.
+pub fn may_be_exact_zero(divisor: &Expr, schema: &DFSchema) -> bool {
+    let Expr::Cast(cast) = divisor else { return false };
+    let is_zero =
+        |constant: &ScalarValue| ScalarValue::new_zero(&constant.data_type()).is_ok_and(|zero| zero == *constant);
+    cast.expr.get_type(schema).is_ok_and(|it| it.is_integer() || it.is_decimal())
+        && cast.expr.as_literal().is_none_or(is_zero)
 }
 
 pub fn cast_is_risky(from: &DataType, to: &DataType) -> bool {
     let is_narrowing = from.is_numeric() && !(from.is_integer() && from.primitive_width() <= to.primitive_width());
     (from.is_string() && (to.is_numeric() || to.is_temporal()))
+        || (from.is_numeric() && *to == DataType::Date32)
+        || (*from == DataType::Float64 && *to == DataType::Float32)
         || (to.is_integer() && is_narrowing && from != to)
         || (to.is_decimal() && (from.is_floating() || whole_digits(from) > whole_digits(to)))
 }
@@ -98,27 +107,22 @@ impl Checked {
                 let (values, options) = (array(0)?, CastOptions { safe: or_null, ..CastOptions::default() });
                 match time::read_all(&values, &self.result, or_null) {
                     Some(times) => times?,
-                    None => cast_with_options(&rounded(values, &self.result, &options)?, &self.result, &options)?,
+                    None => {
+                        let results = cast_with_options(
+                            &rounded(values.clone(), &self.result, &options)?,
+                            &self.result,
+                            &options,
+                        )?;
+                        within_range(&values, results, or_null)?
+                    }
                 }
             }
             Operation::Quotient => {
                 let both = ColumnarValue::values_to_arrays(args)?;
-                let (dividends, divisors) =
-                    (both[0].as_primitive::<Float64Type>(), both[1].as_primitive::<Float64Type>());
-                if dividends.iter().zip(divisors).any(|(dividend, divisor)| dividend.is_some() && divisor == Some(0.0))
-                {
-                    return exec_err!("division by zero: write a / nullif(b, 0) to get NULL instead");
-                }
-                numeric::div(dividends, divisors)?
+                quotient(&both[0], &both[1])?
             }
             Operation::Binary(operator) => {
-                let kernel = match operator {
-                    Operator::Plus => numeric::add,
-                    Operator::Minus => numeric::sub,
-                    Operator::Multiply => numeric::mul,
-                    Operator::Divide => numeric::div,
-                    _ => numeric::rem,
-                };
+                let kernel = kernel_of(operator);
                 match args {
                     [ColumnarValue::Scalar(_), ColumnarValue::Array(right)] => kernel(&Scalar::new(array(0)?), right)?,
                     [ColumnarValue::Array(left), ColumnarValue::Scalar(_)] => kernel(left, &Scalar::new(array(1)?))?,
@@ -126,12 +130,57 @@ impl Checked {
                 }
             }
         };
-        // Any narrower result type was chosen wide enough for its operands.
-        if let DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) = result.data_type() {
-            result.as_primitive::<Decimal128Type>().validate_decimal_precision(DECIMAL128_MAX_PRECISION)?;
-        }
-        Ok(result)
+        check_precision(&result).map(|()| result)
     }
+}
+
+/// Of doubles whose divisors were integers or decimals.
+pub fn quotient(dividends: &ArrayRef, divisors: &ArrayRef) -> Result<ArrayRef> {
+    let (dividends, divisors) = (dividends.as_primitive::<Float64Type>(), divisors.as_primitive::<Float64Type>());
+    if dividends.iter().zip(divisors).any(|(dividend, divisor)| dividend.is_some() && divisor == Some(0.0)) {
+        return exec_err!("division by zero: write a / nullif(b, 0) to get NULL instead");
+    }
+    Ok(numeric::div(dividends, divisors)?)
+}
+
+pub fn kernel_of(operator: Operator) -> fn(&dyn Datum, &dyn Datum) -> Result<ArrayRef, ArrowError> {
+    match operator {
+        Operator::Plus => numeric::add,
+        Operator::Minus => numeric::sub,
+        Operator::Multiply => numeric::mul,
+        Operator::Divide => numeric::div,
+        _ => numeric::rem,
+    }
+}
+
+/// Any narrower result type was chosen wide enough for its operands.
+pub fn check_precision(result: &ArrayRef) -> Result<()> {
+    if let DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) = result.data_type() {
+        result.as_primitive::<Decimal128Type>().validate_decimal_precision(DECIMAL128_MAX_PRECISION)?;
+    }
+    Ok(())
+}
+
+/// Arrow would make a large number an infinite FLOAT, or a date past the year 9999.
+fn within_range(values: &ArrayRef, results: ArrayRef, or_null: bool) -> Result<ArrayRef> {
+    let (misfits, what) = match (values.data_type(), results.data_type()) {
+        (DataType::Float64, DataType::Float32) => {
+            let is_misfit = |value: f64| value.is_finite() && (value as f32).is_infinite();
+            (
+                BooleanArray::from_unary(values.as_primitive::<Float64Type>(), is_misfit),
+                "a number is too large for a FLOAT",
+            )
+        }
+        (_, DataType::Date32) => (
+            BooleanArray::from_unary(results.as_primitive::<Date32Type>(), |day| !DAYS.contains(&day)),
+            "a number cast to DATE counts days from 1970, up to the year 9999: for 20270105 write n::VARCHAR::DATE",
+        ),
+        _ => return Ok(results),
+    };
+    if !or_null && misfits.true_count() > 0 {
+        return exec_err!("{what}");
+    }
+    Ok(nullif(&results, &misfits)?)
 }
 
 /// Arrow would cut the fraction off.

@@ -21,8 +21,13 @@ use itertools::Itertools;
 use xorcast_model::engine::{RESULTS_PREFIX, Source};
 use xorcast_table::Table;
 
+use super::kernel::Kernel;
 use super::planner::Planner;
+use super::{lists, names, repairs, time};
 use crate::leaf::{Leaf, Origin};
+
+/// Functions that only the rewriting of the text calls.
+const RESPELLED: [Kernel; 5] = [names::COLUMN, names::NAMED, repairs::TYPED, lists::ANY, time::ROUND];
 
 /// It holds no tables and no data, so all jobs share it.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -44,7 +49,7 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     for function in xorcast_operators::aggregate_functions().into_iter().chain(super::picks::functions()) {
         state.register_udaf(function).expect("a session accepts any function");
     }
-    for function in super::functions::portable_maths().into_iter().chain(super::time::functions()) {
+    for function in super::functions::portable_maths().into_iter().chain(time::functions()) {
         state.register_udf(Arc::new(function)).expect("a session accepts any function");
     }
     state
@@ -117,7 +122,9 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        SESSION.scalar_functions().get(name).cloned()
+        let respelled =
+            || RESPELLED.into_iter().find(|kernel| kernel.name == name).map(|kernel| Arc::new(kernel.udf()));
+        SESSION.scalar_functions().get(name).cloned().or_else(respelled)
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -166,7 +173,7 @@ impl TypePlanner for TypesOfTables {
         use ast::DataType::{Datetime, Decimal, Numeric, Time, Timestamp};
         use ast::TimezoneInfo::{Tz, WithTimeZone};
         let data_type = match sql_type {
-            Timestamp(None, Tz | WithTimeZone) => super::time::timestamp_in_utc(),
+            Timestamp(None, Tz | WithTimeZone) => time::timestamp_in_utc(),
             Time(None, ast::TimezoneInfo::None | ast::TimezoneInfo::WithoutTimeZone) => {
                 DataType::Time64(TimeUnit::Microsecond)
             }

@@ -1,4 +1,4 @@
-//! Turns into joins the correlated subqueries that DataFusion cannot, such as `(SELECT ... ORDER BY ts DESC LIMIT 1)`.
+//! Turns into joins the correlated subqueries that DataFusion cannot, or gets wrong: all but the plainest.
 //!
 //! The distinct values of the outer columns are the *domain*. It is joined in at the bottom of the subquery, and its
 //! columns are carried to the top: a group or a LIMIT on the way then holds for each of its rows apart. This is the
@@ -7,8 +7,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::BooleanArray;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::Int64Type;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result, exec_err, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
@@ -17,13 +16,14 @@ use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Distinct, Expr, ExprFunctionExt, ExprSchemable, FetchType, Filter, Join, JoinType, Limit,
-    LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery, Window, binary_expr, lit, when,
+    LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery, Union, Window, binary_expr, lit, when,
 };
 use itertools::Itertools;
 
-use super::SESSION;
 use super::kernel::Kernel;
+use super::repeats::repeatable;
 use super::text::READS_MAX;
+use super::{SESSION, comparisons};
 use crate::rewrite::{aliased, columns, keeping_names, named, project, with_inputs};
 
 /// Its first argument, unless its second counts several rows.
@@ -39,24 +39,17 @@ const ONLY: Kernel = Kernel {
         Ok(args.arrays[0].clone())
     },
 };
-/// Always true. It keeps the optimizer from dropping its arguments.
-const KEEP: Kernel = Kernel {
-    name: "keep",
-    takes: "anything",
-    types: |args| Some((args.to_vec(), DataType::Boolean)),
-    compute: |args| Ok(Arc::new(BooleanArray::from(vec![true; args.rows]))),
-};
 
 /// It runs after types are coerced.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut names = Names::default();
     let rewritten = plan.transform_up_with_subqueries(|node| match node {
         LogicalPlan::Join(join) => in_join(join, &mut names).map(Transformed::yes),
-        LogicalPlan::Projection(_)
-        | LogicalPlan::Filter(_)
-        | LogicalPlan::Aggregate(_)
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => in_expressions(node, &mut names).map(Transformed::yes),
+        LogicalPlan::Aggregate(_)
         | LogicalPlan::Window(_)
-        | LogicalPlan::Sort(_) => in_expressions(node, &mut names).map(Transformed::yes),
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Distinct(Distinct::On(_)) => in_a_select_list(node, &mut names).map(Transformed::yes),
         other => Ok(Transformed::no(other)),
     })?;
     Ok(rewritten.data)
@@ -72,7 +65,42 @@ impl Names {
     }
 }
 
+/// DataFusion makes joins only of the subqueries in filters and select lists. So the others move to one below their node.
+fn in_a_select_list(node: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
+    let (input, mut moved) = (node.inputs()[0].clone(), Vec::new());
+    let mut lower = |part: Expr| {
+        if let Expr::AggregateFunction(call) = &part
+            && call.params.args.iter().any(Expr::contains_outer)
+            && !part.any_column_refs()
+        {
+            return plan_err!("an aggregate in a subquery must use a column of that subquery");
+        }
+        if !is_joined(&part) {
+            return Ok(Transformed::no(part));
+        }
+        let name = names.next();
+        moved.push(part.alias(&name));
+        Ok(Transformed::yes(named(name)))
+    };
+    let new = keeping_names(node.clone(), |expr| expr.transform_down(&mut lower))?.data;
+    if moved.is_empty() {
+        return Ok(node);
+    }
+    let exprs = [columns(input.schema()), moved].concat();
+    let new = with_inputs(&new, [in_expressions(project(input, exprs)?, names)?])?.recompute_schema()?;
+    project(new, columns(node.schema()))
+}
+
+/// Whether the top of `expr` is a subquery that will become a join.
+pub fn is_joined(expr: &Expr) -> bool {
+    match expr {
+        Expr::ScalarSubquery(subquery) => !subquery.outer_ref_columns.is_empty(),
+        other => matches!(other, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)),
+    }
+}
+
 fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
+    let node = keeping_names(node, |expr| expr.transform_up(|part| with_own_name(part, names)))?.data;
     let (input, mut subqueries) = (node.inputs()[0], Vec::new());
     node.apply_expressions(|expr| {
         expr.apply(|part| {
@@ -103,11 +131,20 @@ fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
     if new.schema().columns() == node.schema().columns() { Ok(new) } else { project(new, columns(node.schema())) }
 }
 
+/// DataFusion puts the two sides of ANY and ALL in one filter, where their names could clash.
+fn with_own_name(mut expr: Expr, names: &mut Names) -> Result<Transformed<Expr>> {
+    let Expr::SetComparison(SetComparison { subquery, .. }) = &mut expr else { return Ok(Transformed::no(expr)) };
+    let values = columns(subquery.subquery.schema()).into_iter().map(|value| value.alias(names.next())).collect();
+    subquery.subquery = Arc::new(project((*subquery.subquery).clone(), values)?);
+    Ok(Transformed::yes(expr))
+}
+
 /// The subquery at the top of `expr`, if it is one that DataFusion cannot plan.
 fn hard_subquery<'a>(expr: &'a Expr, outer: &LogicalPlan) -> Option<&'a Subquery> {
     let subquery = match expr {
         // It knows that such a LIMIT changes nothing.
-        Expr::Exists(test) if matches!(*test.subquery.subquery, LogicalPlan::Limit(Limit { skip: None, .. })) => {
+        Expr::Exists(test) if matches!(&*test.subquery.subquery, LogicalPlan::Limit(Limit { skip: None, input, .. }) if is_plain(input, false)) =>
+        {
             return None;
         }
         Expr::ScalarSubquery(subquery)
@@ -121,10 +158,7 @@ fn hard_subquery<'a>(expr: &'a Expr, outer: &LogicalPlan) -> Option<&'a Subquery
 
 /// The tests of an inner join may as well come after it, where a subquery can be planned.
 fn in_join(mut join: Join, names: &mut Names) -> Result<LogicalPlan> {
-    let is_correlated = |test: &Expr| {
-        let is_one = |part: &Expr| matches!(part, Expr::ScalarSubquery(it) if !it.outer_ref_columns.is_empty());
-        test.exists(|part| Ok(is_one(part))).unwrap_or(false)
-    };
+    let is_correlated = |test: &Expr| test.exists(|part| Ok(is_joined(part))).unwrap_or(false);
     let Some(tests) = join.filter.take_if(|tests| join.join_type == JoinType::Inner && is_correlated(tests)) else {
         return in_lateral_join(join, names);
     };
@@ -164,19 +198,6 @@ fn check_reads(plan: &LogicalPlan) -> Result<()> {
     .map(drop)
 }
 
-/// Ties are broken by the columns that are read. So the domain and the outer query must read the same ones.
-fn repeatable(outer: LogicalPlan) -> Result<LogicalPlan> {
-    let breaks_ties = outer.exists(|node| {
-        Ok(match node {
-            LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::AsOfJoin(_) => true,
-            LogicalPlan::Distinct(distinct) => matches!(distinct, Distinct::On(_)),
-            LogicalPlan::Aggregate(aggregate) => aggregate.aggr_expr.iter().any(super::ties::sees_order),
-            _ => false,
-        })
-    })?;
-    if breaks_ties { filter(KEEP.call(columns(outer.schema())), outer) } else { Ok(outer) }
-}
-
 fn filter(test: Expr, input: LogicalPlan) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Filter(Filter::try_new(test, Arc::new(input))?))
 }
@@ -202,32 +223,49 @@ fn column_of(reference: &Expr) -> Column {
     if let Expr::OuterReferenceColumn(_, column) = reference { column.clone() } else { Column::new_unqualified("") }
 }
 
-/// DataFusion lifts correlated filters out of a subquery, and through a group only if they are equalities.
-fn needs_domain(subquery: &LogicalPlan, outer: &LogicalPlan, is_scalar: bool) -> bool {
-    fn can_lift(plan: &LogicalPlan, is_grouped: bool) -> bool {
-        let inputs = |is_grouped| plan.inputs().into_iter().all(|input| can_lift(input, is_grouped));
-        let is_equality = |test: &Expr| match test {
-            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => [(left, right), (right, left)]
-                .iter()
-                .any(|(inner, outer)| matches!(***inner, Expr::Column(_)) && !outer.any_column_refs()),
-            _ => false,
-        };
-        match plan {
-            _ if references(plan).is_empty() => true,
-            LogicalPlan::Filter(filter) => {
-                let tests = split_conjunction(&filter.predicate);
-                (!is_grouped || tests.into_iter().filter(|test| test.contains_outer()).all(is_equality))
-                    && inputs(is_grouped)
-            }
-            _ if plan.contains_outer_reference() => false,
-            LogicalPlan::Aggregate(_) => inputs(true),
-            LogicalPlan::Limit(_) | LogicalPlan::Sort(_) | LogicalPlan::Window(_) | LogicalPlan::Unnest(_) => false,
-            _ => inputs(is_grouped),
+/// Whether outer columns stand only in filters, with nothing above them that sees more than one row at a time.
+/// Below an aggregate, they must also be keys.
+fn is_plain(plan: &LogicalPlan, is_grouped: bool) -> bool {
+    let is_equality = |test: &Expr| match test {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => [(left, right), (right, left)]
+            .iter()
+            .any(|(inner, outer)| matches!(***inner, Expr::Column(_)) && !outer.any_column_refs()),
+        _ => false,
+    };
+    let is_step = match plan {
+        _ if references(plan).is_empty() => return true,
+        LogicalPlan::Filter(filter) => {
+            !is_grouped
+                || split_conjunction(&filter.predicate)
+                    .into_iter()
+                    .filter(|test| test.contains_outer())
+                    .all(is_equality)
         }
+        _ if plan.contains_outer_reference() => false,
+        LogicalPlan::Join(join) => join.join_type == JoinType::Inner,
+        other => matches!(other, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)),
+    };
+    is_step && plan.inputs().into_iter().all(|input| is_plain(input, is_grouped))
+}
+
+/// One aggregate of a key's rows, and nothing more.
+fn is_plain_value(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(node) => {
+            node.expr.iter().all(|expr| matches!(expr.clone().unalias_nested().data, Expr::Column(_)))
+                && is_plain_value(&node.input)
+        }
+        LogicalPlan::Aggregate(node) => {
+            node.group_expr.is_empty() && !plan.contains_outer_reference() && is_plain(&node.input, true)
+        }
+        _ => false,
     }
+}
+
+fn needs_domain(subquery: &LogicalPlan, outer: &LogicalPlan, is_scalar: bool) -> bool {
     let references = references(subquery);
     let is_bound = references.iter().all(|reference| outer.schema().has_column(&column_of(reference)));
-    !references.is_empty() && is_bound && (!can_lift(subquery, false) || (is_scalar && subquery.max_rows() != Some(1)))
+    !references.is_empty() && is_bound && !if is_scalar { is_plain_value(subquery) } else { is_plain(subquery, false) }
 }
 
 struct Domain<'a> {
@@ -263,8 +301,8 @@ impl<'a> Domain<'a> {
         let (plan, value) = if subquery.max_rows().is_some_and(|rows| rows <= 1) {
             (project(plan, [self.keys.clone(), vec![value.alias(&value_name)]].concat())?, named(value_name))
         } else {
-            let call = |name: &str, arg| SESSION.aggregate_functions()[name].call(vec![arg]);
-            let calls = vec![call("min", value).alias(&value_name), call("count", lit(1_i64)).alias(&count_name)];
+            let count = SESSION.aggregate_functions()["count"].call(vec![lit(1_i64)]).alias(&count_name);
+            let calls = vec![comparisons::least(value, plan.schema()).alias(&value_name), count];
             let plan = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(plan), self.keys.clone(), calls)?);
             (plan, ONLY.call(vec![named(value_name), named(count_name)]))
         };
@@ -339,8 +377,59 @@ impl<'a> Domain<'a> {
                 let join = LogicalPlan::Join(Join { left: Arc::new(left), filter, ..join.clone() });
                 Ok((join.recompute_schema()?, Vec::new()))
             }
+            LogicalPlan::Join(join)
+                if matches!(
+                    join.join_type,
+                    JoinType::Inner | JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti
+                ) =>
+            {
+                Ok((self.join_both(join)?, Vec::new()))
+            }
+            LogicalPlan::Union(union) => {
+                let branch = |input: &Arc<LogicalPlan>| {
+                    let exprs = [aliased(columns(input.schema()), &union.schema), keys.clone()].concat();
+                    project(self.push(input)?.0, exprs).map(Arc::new)
+                };
+                let all = LogicalPlan::Union(Union::try_new_with_loose_types(
+                    union.inputs.iter().map(branch).try_collect()?,
+                )?);
+                let values = aliased(columns(all.schema()), &union.schema);
+                Ok((project(all, [values, keys].concat())?, Vec::new()))
+            }
+            LogicalPlan::Distinct(Distinct::On(node)) => {
+                let place = self.names.next();
+                let order = node.sort_expr.clone().unwrap_or_default();
+                let number = row_number().partition_by(node.on_expr.clone()).order_by(order.clone()).build()?;
+                let numbered = LogicalPlan::Window(Window::try_new(vec![number.alias(&place)], node.input.clone())?);
+                let firsts = super::sort(filter(named(place).eq(lit(1_u64)), numbered)?, order, None);
+                self.push(&project(firsts, aliased(node.select_expr.clone(), &node.schema))?)
+            }
             _ => plan_err!("this subquery uses the outer query's columns in a way that is not supported: write a join"),
         }
+    }
+
+    /// Each side gets the domain, and rows meet only within one of its rows.
+    fn join_both(&mut self, join: &Join) -> Result<LogicalPlan> {
+        if join.right.exists(|node| Ok(matches!(node, LogicalPlan::Subquery(_))))? {
+            return plan_err!("a lateral join inside a subquery cannot use the outer query's columns: write a join");
+        }
+        let twins = self.keys.iter().map(|_| self.names.next()).collect_vec();
+        let renamed = self.keys.iter().zip(&twins).map(|(key, twin)| key.clone().alias(twin));
+        let exprs = columns(join.right.schema()).into_iter().chain(renamed).collect();
+        let (left, right) = (self.push(&join.left)?.0, project(self.push(&join.right)?.0, exprs)?);
+        let mut tests = self
+            .keys
+            .iter()
+            .zip(twins)
+            .map(|(key, twin)| binary_expr(key.clone(), Operator::IsNotDistinctFrom, named(twin)))
+            .collect_vec();
+        let op =
+            if join.null_equality == NullEquality::NullEqualsNull { Operator::IsNotDistinctFrom } else { Operator::Eq };
+        tests.extend(
+            join.on.iter().map(|(left, right)| binary_expr(left.clone(), op, right.clone())).chain(join.filter.clone()),
+        );
+        let test = conjunction(tests).map(|test| self.bound(test)).transpose()?;
+        LogicalPlanBuilder::from(left).join_on(right, join.join_type, test)?.build()
     }
 
     /// Projects `exprs`, the domain's columns, and the keys of the input's order.

@@ -5,11 +5,16 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{ExprSchemable, WindowFrameBound, WindowFrameUnits, cast};
 
+use super::comparisons;
 use super::time::{TIMESTAMP, timestamp_in_utc};
 
 /// It runs before types are coerced, while the offsets are still text.
 pub fn fit_key(call: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
     let (frame, Some(key)) = (&mut call.window_frame, call.order_by.first_mut()) else { return Ok(()) };
+    // Coercion would refuse a row before it is given its key.
+    if matches!(key.expr.get_type(schema), Ok(DataType::Struct(_))) {
+        key.expr = comparisons::key(std::mem::take(&mut key.expr), schema);
+    }
     let offsets = [&mut frame.start_bound, &mut frame.end_bound].into_iter().filter_map(|bound| match bound {
         WindowFrameBound::Preceding(ScalarValue::Utf8(text)) | WindowFrameBound::Following(ScalarValue::Utf8(text)) => {
             text.as_mut()

@@ -11,6 +11,24 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
     Volatility,
 };
+use itertools::Itertools;
+
+use super::kernel::{IDENTITY, Kernel};
+
+/// `coalesce`, with all its arguments worked out.
+pub const FIRST_KNOWN: Kernel = Kernel {
+    name: "first_known",
+    compute: |args| {
+        let nulls = args.arrays.iter().map(|array| array.logical_nulls()).collect_vec();
+        let pick = |row: usize| {
+            let places = args.arrays.iter().enumerate().map(|(arg, array)| (arg, row.min(array.len() - 1)));
+            places.find_or_last(|&(arg, row)| nulls[arg].as_ref().is_none_or(|nulls| nulls.is_valid(row)))
+        };
+        let arrays = args.arrays.iter().map(AsRef::as_ref).collect_vec();
+        Ok(arrow::compute::interleave(&arrays, &(0..args.rows).filter_map(pick).collect_vec())?)
+    },
+    ..IDENTITY
+};
 
 type Unary = fn(f64) -> f64;
 

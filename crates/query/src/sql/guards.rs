@@ -6,14 +6,29 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
 
-use super::arithmetic::cast_is_risky;
+use super::arithmetic::{cast_is_risky, may_be_exact_zero};
 use super::functions::is_total;
-use crate::rewrite::keeping_names;
+use crate::rewrite::{keeping_names, size};
 
-const TOTAL_FUNCTIONS: [&str; 6] = ["lower", "upper", "character_length", "starts_with", "ends_with", "contains"];
+const TOTAL_FUNCTIONS: [&str; 11] = [
+    "lower",
+    "upper",
+    "left",
+    "character_length",
+    "starts_with",
+    "ends_with",
+    "contains",
+    "coalesce",
+    "first_known",
+    "key",
+    "in_days",
+];
+/// They have a value for every time, which is their second argument.
+const TOTAL_FOR_TIMES: [&str; 5] = ["date_trunc", "date_bin", "time_bucket", "date_part", "timezone"];
 
 /// The optimizer would undo it, so this runs last.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -39,14 +54,6 @@ fn guard_filter(predicate: Expr, schema: &DFSchema) -> Result<Expr> {
 
 fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let (left, op, right) = match expr {
-        Expr::AggregateFunction(mut call) => {
-            guard_arguments(&mut call.params.args, call.params.filter.as_deref(), schema)?;
-            return Ok(Transformed::yes(Expr::AggregateFunction(call)));
-        }
-        Expr::WindowFunction(mut call) => {
-            guard_arguments(&mut call.params.args, call.params.filter.as_deref(), schema)?;
-            return Ok(Transformed::yes(Expr::WindowFunction(call)));
-        }
         Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })
             if can_fail(&right, schema) =>
         {
@@ -65,43 +72,56 @@ fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     guarded.map(Transformed::yes)
 }
 
-/// An aggregate's arguments are worked out even for the rows that its FILTER turns away.
-fn guard_arguments(args: &mut [Expr], filter: Option<&Expr>, schema: &DFSchema) -> Result<()> {
-    let Some(filter) = filter else { return Ok(()) };
-    for arg in args.iter_mut().filter(|arg| can_fail(arg, schema)) {
-        *arg = when(filter.clone(), std::mem::take(arg)).end()?;
-    }
-    Ok(())
-}
-
-fn size(expr: &Expr) -> usize {
-    let mut size = 0;
-    _ = expr.apply(|_| {
-        size += 1;
-        Ok(TreeNodeRecursion::Continue)
-    });
-    size
-}
-
 /// Whatever is not known to work for every value is taken to fail for some.
 pub fn can_fail(expr: &Expr, schema: &DFSchema) -> bool {
-    use Operator::{And, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
-    let is_total = |part: &Expr| match part {
-        Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::ScalarSubquery(_) => true,
+    expr.exists(|part| Ok(!top_is_total(part, schema))).unwrap_or(true)
+}
+
+/// The same, while constants have yet to be folded.
+pub fn can_fail_for_some_row(expr: &Expr, schema: &DFSchema) -> bool {
+    let walk = expr.apply(|part| {
+        Ok(match part {
+            _ if top_is_total(part, schema) => TreeNodeRecursion::Continue,
+            _ if part.any_column_refs() || part.contains_outer() => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Jump,
+        })
+    });
+    !walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
+}
+
+fn top_is_total(part: &Expr, schema: &DFSchema) -> bool {
+    use Operator::{And, Divide, Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq, Or};
+    match part {
+        Expr::Column(_)
+        | Expr::OuterReferenceColumn(..)
+        | Expr::Literal(..)
+        | Expr::Alias(_)
+        | Expr::ScalarSubquery(_) => true,
         Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::IsTrue(_) | Expr::IsNotTrue(_) => true,
         Expr::IsFalse(_) | Expr::IsNotFalse(_) | Expr::Between(_) | Expr::InList(_) | Expr::Case(_) => true,
         Expr::Like(like) => like.pattern.as_literal().is_some(),
-        Expr::BinaryExpr(binary) => {
-            matches!(binary.op, And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
-                || part.get_type(schema).is_ok_and(|result| result.is_floating())
-        }
+        Expr::BinaryExpr(binary) => match binary.op {
+            And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => true,
+            Divide if may_be_exact_zero(&binary.right, schema) => false,
+            _ => part.get_type(schema).is_ok_and(|result| result.is_floating()),
+        },
         Expr::Cast(cast) => cast.expr.get_type(schema).is_ok_and(|from| cast_is_total(&from, cast.field.data_type())),
-        Expr::ScalarFunction(call) => is_total(&call.func) || TOTAL_FUNCTIONS.contains(&call.name()),
+        Expr::ScalarFunction(call) => call_is_total(call),
         _ => false,
-    };
-    expr.exists(|part| Ok(!is_total(part))).unwrap_or(true)
+    }
+}
+
+fn call_is_total(call: &ScalarFunction) -> bool {
+    // A unit, a width or a zone that comes from a column may be a wrong one.
+    let is_fixed = |(place, arg): (usize, &Expr)| place == 1 || !arg.any_column_refs();
+    is_total(&call.func)
+        || TOTAL_FUNCTIONS.contains(&call.name())
+        || (TOTAL_FOR_TIMES.contains(&call.name()) && call.args.iter().enumerate().all(is_fixed))
 }
 
 fn cast_is_total(from: &DataType, to: &DataType) -> bool {
-    (from.is_string() && to.is_string()) || (from.is_numeric() && to.is_numeric() && !cast_is_risky(from, to))
+    let is_time = |it: &DataType| matches!(it, DataType::Timestamp(..) | DataType::Date32);
+    (from.is_string() && to.is_string())
+        || (is_time(from) && is_time(to))
+        || (from.is_numeric() && to.is_numeric() && !cast_is_risky(from, to))
 }

@@ -26,6 +26,14 @@ pub struct Kernel {
     pub compute: fn(&Args) -> Result<ArrayRef>,
 }
 
+/// Gives its first argument.
+pub const IDENTITY: Kernel = Kernel {
+    name: "identity",
+    takes: "a value",
+    types: |args| Some((args.to_vec(), args.first()?.clone())),
+    compute: |args| Ok(args.arrays[0].clone()),
+};
+
 impl Kernel {
     pub fn udf(self) -> ScalarUDF {
         ScalarUDF::new_from_impl(Function(self, Signature::user_defined(Volatility::Immutable)))

@@ -2,36 +2,40 @@
 
 mod arithmetic;
 mod catalog;
+mod chains;
+mod clauses;
+mod comparisons;
 mod correlated;
 mod dialect;
 mod frames;
 mod functions;
 mod guards;
 mod kernel;
+mod layers;
+mod lists;
+mod names;
+mod numbers;
+mod optimizer;
 mod order;
 mod parameters;
 mod picks;
 mod planner;
 mod repairs;
+mod repeats;
 mod resort;
 mod semantics;
 mod shares;
+mod sliding;
 mod spellings;
 mod text;
 mod ties;
 mod time;
 mod wording;
 
-use std::sync::Arc;
-
-use chrono::{DateTime, Utc};
 use datafusion::common::Result;
-use datafusion::common::alias::AliasGenerator;
-use datafusion::common::config::ConfigOptions;
-use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
-use datafusion::optimizer::{Optimizer, OptimizerConfig};
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
+use datafusion::sql::sqlparser::ast::Statement;
 use xorcast_table::Table;
 
 pub use arithmetic::checked;
@@ -42,9 +46,6 @@ pub use order::{sort, total_order};
 pub use parameters::numeric_parameters;
 pub use ties::relies_on_row_order;
 pub use wording::message;
-
-/// The first would round a float sum twice. The second moves a LIMIT to where its rows have no order.
-const RULES_LEFT_OUT: [&str; 2] = ["single_distinct_aggregation_to_group_by", "push_down_limit"];
 
 #[derive(Clone)]
 pub struct Compiled {
@@ -61,47 +62,41 @@ pub struct Compiled {
 
 pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled> {
     let options = SESSION.config_options();
-    let parsed = text::parse(sql)?;
-    let catalog = catalog::Catalog::new(tables, parsed.is_recursive);
-    let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&options.sql_parser))
-        .sql_statement_to_plan(parsed.statement)?;
-    let tables = catalog.used();
-    let header = plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), &tables)).collect();
-
+    let (plan, header, tables) = read(sql, tables, |_| {})?;
+    let plan = repairs::apply(repeats::in_ctes(&plan)?)?;
     // Rule by rule, as the analyzer's own check would refuse the subqueries that are about to become joins.
-    let plan =
-        SESSION.analyzer().rules.iter().try_fold(repairs::apply(plan)?, |plan, rule| rule.analyze(plan, options))?;
-    let plan = semantics::apply(correlated::apply(time::microseconds::apply(plan)?)?)?;
-    let now = DateTime::from_timestamp_millis(now_unix_ms).unwrap_or_default();
-    let context = Context { now, aliases: Arc::default() };
-    let rules = SESSION.optimizers().iter().filter(|rule| !RULES_LEFT_OUT.contains(&rule.name()));
-    let plan = Optimizer::with_rules(rules.cloned().collect()).optimize(plan, &context, |_, _| {})?;
+    let plan = SESSION.analyzer().rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
+    let passes = [
+        time::microseconds::apply,
+        comparisons::apply,
+        layers::apply,
+        correlated::apply,
+        semantics::apply,
+        time::zones::in_output,
+    ];
+    let plan = optimizer::optimize(passes.iter().try_fold(plan, |plan, pass| pass(plan))?, now_unix_ms)?;
 
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
     let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();
     Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect(), lookups })
 }
 
-/// The shared session would number aliases across jobs, and boxes would then plan differently.
-struct Context {
-    now: DateTime<Utc>,
-    aliases: Arc<AliasGenerator>,
-}
-
-impl OptimizerConfig for Context {
-    fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
-        Some(self.now)
-    }
-
-    fn alias_generator(&self) -> &Arc<AliasGenerator> {
-        &self.aliases
-    }
-
-    fn options(&self) -> Arc<ConfigOptions> {
-        SESSION.config_options().clone()
-    }
-
-    fn function_registry(&self) -> Option<&dyn FunctionRegistry> {
-        Some(&*SESSION)
-    }
+/// The plan as written, its header, and the tables that it names.
+fn read<'a>(
+    sql: &str,
+    tables: &'a [Table],
+    prepare: fn(&mut Statement),
+) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
+    let attempt = |has_clash| {
+        let mut parsed = text::parse(sql, names::Names { has_clash })?;
+        prepare(&mut parsed.statement);
+        let catalog = catalog::Catalog::new(tables, parsed.is_recursive);
+        let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
+            .sql_statement_to_plan(parsed.statement)?;
+        let tables = catalog.used();
+        let header =
+            plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), &tables)).collect();
+        Ok((plan, header, tables))
+    };
+    attempt(false).or_else(|error| if wording::is_clash_of_names(&error) { attempt(true) } else { Err(error) })
 }

@@ -8,15 +8,20 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
 
-use super::ties;
+use super::{comparisons, ties};
 use crate::rewrite::{aliased, columns, project, renamed};
 
 /// The plan may gain columns at its end, for the order's sake.
 pub fn of_output(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
     let width = plan.schema().fields().len();
     let (plan, keys) = lift(plan)?;
-    let order = total_order(keys, columns(plan.schema()).into_iter().take(width));
-    Ok((plan, order))
+    let (schema, outputs) = (plan.schema().clone(), columns(plan.schema()));
+    let by_value = outputs.iter().zip(schema.fields()).take(width).flat_map(|(column, field)| {
+        let length = comparisons::has_interval(field.data_type()).then(|| comparisons::key(column.clone(), &schema));
+        length.into_iter().chain([column.clone()])
+    });
+    let order = total_order(keys, by_value);
+    if order.iter().all(|key| outputs.contains(&key.expr)) { Ok((plan, order)) } else { carry(plan, outputs, order) }
 }
 
 /// Breaks the ties of `keys` by `columns`, ascending with NULLs last.
@@ -29,7 +34,8 @@ pub fn total_order(mut keys: Vec<SortExpr>, columns: impl IntoIterator<Item = Ex
     keys
 }
 
-pub fn sort(input: LogicalPlan, order: Vec<SortExpr>, fetch: Option<usize>) -> LogicalPlan {
+pub fn sort(input: LogicalPlan, mut order: Vec<SortExpr>, fetch: Option<usize>) -> LogicalPlan {
+    order.iter_mut().for_each(|key| key.expr = comparisons::sortable(std::mem::take(&mut key.expr), input.schema()));
     if order.is_empty() {
         return input;
     }

@@ -8,25 +8,14 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
-use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Value};
 use xorcast_table::Table;
 
 use super::planner::UNIFY_ARGUMENTS;
-use super::{SESSION, catalog, dialect, text};
+use super::{dialect, read};
 
 pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String>> {
-    let mut parsed = text::parse(sql)?;
-    // DataFusion would give these the other side's type.
-    _ = ast::visit_expressions_mut(&mut parsed.statement, |expr| {
-        if let ast::Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } = expr {
-            [left, right].into_iter().filter(|it| is_parameter(it)).for_each(|it| **it = dialect::text(""));
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    let catalog = catalog::Catalog::new(tables, parsed.is_recursive);
-    let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
-        .sql_statement_to_plan(parsed.statement)?;
+    let (plan, ..) = read(sql, tables, without_joined_parameters)?;
     let mut found = Found::default();
     plan.apply_with_subqueries(|node| {
         let mut schema = merge_schema(&node.inputs());
@@ -40,6 +29,16 @@ pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String
         })
     })?;
     Ok(found.0)
+}
+
+/// DataFusion would give a parameter beside `||` the other side's type.
+fn without_joined_parameters(statement: &mut ast::Statement) {
+    _ = ast::visit_expressions_mut(statement, |expr| {
+        if let ast::Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } = expr {
+            [left, right].into_iter().filter(|it| is_parameter(it)).for_each(|it| **it = dialect::text(""));
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 fn is_parameter(expr: &ast::Expr) -> bool {

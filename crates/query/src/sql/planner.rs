@@ -3,10 +3,11 @@
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
+use super::{chains, names, numbers, repairs};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -16,8 +17,12 @@ pub struct Planner;
 
 impl ExprPlanner for Planner {
     /// `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a timestamp.
-    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Plus};
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{And, BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Or, Plus};
+        let mut raw = match chains::extend(raw, schema) {
+            PlannerResult::Original(raw) if !matches!(raw.op, And | Or) => raw,
+            settled => return Ok(settled),
+        };
         let type_of = |side: &Expr| side.get_type(schema).ok();
         let (Some(mut left), Some(mut right)) = (type_of(&raw.left), type_of(&raw.right)) else {
             return Ok(PlannerResult::Original(raw));
@@ -25,7 +30,7 @@ impl ExprPlanner for Planner {
         let both = |test: fn(&DataType) -> bool| [&left, &right].iter().all(|side| test(side) || side.is_null());
         let double = |expr| cast(expr, DataType::Float64);
         Ok(PlannerResult::Planned(match raw.op {
-            Divide if both(DataType::is_numeric) => double(raw.left) / double(raw.right),
+            Divide if both(|side| side.is_numeric() || side.is_string()) => double(raw.left) / double(raw.right),
             Divide if is_span(&left) => intervals::DIVIDE.call(vec![raw.left, raw.right]),
             Multiply if is_span(&left) => intervals::MULTIPLY.call(vec![raw.left, raw.right]),
             Multiply if is_span(&right) => intervals::MULTIPLY.call(vec![raw.right, raw.left]),
@@ -58,8 +63,20 @@ impl ExprPlanner for Planner {
     }
 
     fn plan_scalar(&self, mut call: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
-        if call.func.name() == "now" {
-            return Ok(PlannerResult::Planned(cast(call.func.call(call.args), time::timestamp_in_utc())));
+        let is_integer = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| it.is_integer());
+        let planned = |expr| Ok(PlannerResult::Planned(expr));
+        match (call.func.name(), &mut call.args[..]) {
+            ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),
+            (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
+            (name, [case]) if name == repairs::TYPED.name => {
+                return planned(repairs::unify(std::mem::take(case), schema)?);
+            }
+            ("to_date", [days]) if is_integer(days) => return planned(cast(std::mem::take(days), DataType::Date32)),
+            ("trunc", [value, places @ ..]) if is_integer(value) && places.len() < 2 => {
+                let places = places.first().cloned().unwrap_or(lit(0_i64));
+                return planned(numbers::TRUNCATE.call(vec![std::mem::take(value), places]));
+            }
+            _ => {}
         }
         if UNIFY_ARGUMENTS.contains(&call.func.name()) {
             let times = call.args.iter().flat_map(|arg| arg.get_type(schema)).filter(DataType::is_temporal);
@@ -69,7 +86,8 @@ impl ExprPlanner for Planner {
                 texts.for_each(|text| *text = cast(std::mem::take(text), wanted.clone()));
             }
         }
-        Ok(PlannerResult::Original(call))
+        // Left to DataFusion, a call by another of its names gets an alias that repeats all its arguments.
+        planned(repairs::unify(call.func.call(call.args), schema)?)
     }
 }
 
@@ -77,7 +95,7 @@ fn is_span(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Interval(_) | DataType::Duration(_))
 }
 
-fn quoted(expr: &Expr) -> Option<&str> {
+pub fn quoted(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
 }
 

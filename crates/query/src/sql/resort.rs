@@ -15,6 +15,8 @@ type Rule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
 /// DataFusion's rules, with ours before the last, which checks the plan.
 pub fn physical_rules() -> Vec<Rule> {
     let mut rules = PhysicalOptimizer::new().rules;
+    // Filters are where they belong already. Moved again, one could lose what guards it.
+    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
     rules.insert(rules.len() - 1, Arc::new(Resort));
     rules
 }

@@ -1,16 +1,26 @@
 //! Refuses what cannot be repeated, and makes arithmetic exact.
 
+use std::sync::Arc;
+
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, WindowFunctionDefinition, lit, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, WindowFunctionDefinition, lit,
+};
 
 use super::arithmetic::checked;
-use super::functions::canonical;
+use super::functions::{FIRST_KNOWN, canonical};
+use super::guards::can_fail_for_some_row;
 use super::kernel::try_constants;
+use super::numbers;
 use super::time::{self, intervals};
-use crate::rewrite::{aliased, columns, keeping_names, project};
+use crate::rewrite::{aliased, columns, keeping_names, project, size};
+
+/// Of the expression that an error names.
+const PLACE_LETTERS_MAX: usize = 200;
+const REPEATED_NODES_MAX: usize = 30;
 
 /// What `trim` takes off, as in DuckDB: Unicode's spaces, such as a spreadsheet's no-break space, but not tabs.
 const SPACES: &str = " \u{a0}\u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2007}\u{2008}\u{2009}\
@@ -21,14 +31,10 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewritten = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         let node = keeping_names(node, |expr| {
-            let place = place(&expr);
+            let place: Arc<str> = place(&expr).chars().take(PLACE_LETTERS_MAX).collect::<String>().into();
             expr.transform_up(|expr| rewrite(expr, &schema, &place).map(Transformed::yes))
         })?;
-        let mut node = node.data;
-        if let LogicalPlan::Sort(sort) = &mut node {
-            sort.expr.iter_mut().for_each(|key| key.expr = intervals::comparable(key.expr.clone(), &schema));
-        }
-        canonical_results(node).map(Transformed::yes)
+        canonical_results(node.data).map(Transformed::yes)
     })?;
     Ok(rewritten.data)
 }
@@ -41,10 +47,18 @@ fn place(expr: &Expr) -> String {
     }
 }
 
-fn rewrite(expr: Expr, schema: &DFSchema, place: &str) -> Result<Expr> {
+fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
     check(&expr)?;
+    time::zones::check(&expr, schema)?;
     let expr = match &expr {
         Expr::ScalarFunction(call) => replacement(call, schema)?.unwrap_or(expr),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftLeft, right }) => {
+            numbers::SHIFT_LEFT.call(vec![*left.clone(), *right.clone()])
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftRight, right }) => {
+            numbers::SHIFT_RIGHT.call(vec![*left.clone(), *right.clone()])
+        }
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => return Ok(expr),
         _ => expr,
     };
     let makes_a_value = matches!(
@@ -69,7 +83,16 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         }
         // DataFusion panics on a length below zero.
         ("lpad" | "rpad", [_, length, ..]) => {
-            *length = when(length.clone().lt(lit(0_i64)), lit(0_i64)).otherwise(length.clone())?;
+            *length = numbers::AT_LEAST_ZERO.call(vec![std::mem::take(length)]);
+        }
+        ("round", [value, _]) if value.get_type(schema)?.is_floating() => {
+            return Ok(Some(numbers::ROUND.call(args)));
+        }
+        // DataFusion writes each argument but the last twice, which doubles with each level of nesting.
+        ("coalesce" | "nvl", [first, others @ ..])
+            if size(first) > REPEATED_NODES_MAX && !others.iter().any(|other| can_fail_for_some_row(other, schema)) =>
+        {
+            return Ok(Some(FIRST_KNOWN.call(args)));
         }
         _ => return Ok(time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema))),
     }

@@ -3,15 +3,17 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, DateTimeField, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    Interval, Query, SelectItem, SetExpr, TableAlias, TableFactor, TimezoneInfo, UnaryOperator, Value, ValueWithSpan,
-    Visit, Visitor,
+    BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Ident, Interval, Query, SelectItem, SetExpr, TableAlias, TableFactor, TimezoneInfo,
+    UnaryOperator, Value, ValueWithSpan, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-use super::dialect::{Verdict, cast, text};
-use super::time::AT_ZONE;
+use super::clauses::Verdict;
+use super::dialect::{cast, text};
+use super::lists::ANY;
+use super::time::{AT_ZONE, ROUND};
 
 /// Each `part(time)` is `date_part('part', time)`.
 const DATE_PARTS: [(&str, &str); 18] = [
@@ -61,11 +63,29 @@ pub fn respell(expr: &mut Expr) -> Verdict {
         Expr::AtTimeZone { timestamp, time_zone }
             if !matches!(**time_zone, Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. })) =>
         {
-            *expr = call(AT_ZONE.name, [*time_zone.clone(), *timestamp.clone()].map(argument).into());
+            *expr = call_of(AT_ZONE.name, [*time_zone.clone(), *timestamp.clone()]);
         }
         Expr::Interval(interval) => {
             if let Some(product) = counted_interval(interval)? {
                 *expr = product;
+            }
+        }
+        // Between brackets, DataFusion does not see the columns of an outer query.
+        Expr::Array(list) if has_column(&list.elem) => {
+            *expr = call("make_array", list.elem.drain(..).map(argument).collect())
+        }
+        Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
+            *expr = quantified(left, compare_op, right, false)?;
+        }
+        Expr::AllOp { left, compare_op, right } if !matches!(**right, Expr::Subquery(_)) => {
+            *expr = quantified(left, compare_op, right, true)?;
+        }
+        Expr::Cast { data_type: to @ DataType::Float(ExactNumberInfo::Precision(25..)), .. } => {
+            *to = DataType::Double(ExactNumberInfo::None);
+        }
+        Expr::Cast { data_type: DataType::Timestamp(digits, _), .. } => {
+            if let Some(digits) = digits.take() {
+                *expr = call_of(ROUND.name, [expr.clone(), Expr::value(Value::Number(digits.to_string(), false))]);
             }
         }
         _ => {}
@@ -73,8 +93,28 @@ pub fn respell(expr: &mut Expr) -> Verdict {
     ControlFlow::Continue(())
 }
 
+/// `value op ANY (list)`, or `ALL`, which holds unless the opposite holds for any.
+fn quantified(value: &Expr, op: &BinaryOperator, list: &Expr, is_all: bool) -> ControlFlow<String, Expr> {
+    let (holds, fails) = match op {
+        BinaryOperator::Eq => ("=", "<>"),
+        BinaryOperator::NotEq => ("<>", "="),
+        BinaryOperator::Lt => ("<", ">="),
+        BinaryOperator::LtEq => ("<=", ">"),
+        BinaryOperator::Gt => (">", "<="),
+        BinaryOperator::GtEq => (">=", "<"),
+        other => return ControlFlow::Break(format!("not supported: {other} with ANY or ALL")),
+    };
+    let any = match (if is_all { fails } else { holds }, list) {
+        ("=", Expr::Array(items)) if !items.elem.is_empty() => {
+            Expr::InList { expr: Box::new(value.clone()), list: items.elem.clone(), negated: false }
+        }
+        (signs, _) => call_of(ANY.name, [value.clone(), list.clone(), text(signs)]),
+    };
+    ControlFlow::Continue(if is_all { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(any) } } else { any })
+}
+
 /// Returns whether the call reads a time that names its zone, which makes it an instant.
-fn respell_call(call: &mut Function) -> ControlFlow<&'static str, bool> {
+fn respell_call(call: &mut Function) -> ControlFlow<String, bool> {
     let name = call.name.to_string().to_lowercase();
     let find = |names: &[(&str, &'static str)]| names.iter().find(|(theirs, _)| *theirs == name).map(|(_, ours)| *ours);
     let FunctionArguments::List(list) = &mut call.args else { return ControlFlow::Continue(false) };
@@ -94,11 +134,20 @@ fn respell_call(call: &mut Function) -> ControlFlow<&'static str, bool> {
                 |pattern: &mut String| pattern.replace("%%", "").to_lowercase().replace(':', "").contains("%z");
             return ControlFlow::Continue(args.iter_mut().skip(1).filter_map(pattern_of).any(has_zone));
         }
+        "list_sort" | "array_sort" => {
+            let defaults = ["ASC", "NULLS LAST"].into_iter().skip(args.len().saturating_sub(1));
+            args.extend(defaults.map(|default| argument(text(default))));
+            "array_sort"
+        }
+        "list_distinct" | "array_distinct" => {
+            *args = vec![argument(self::call("array_compact", std::mem::take(args)))];
+            "array_distinct"
+        }
         "timezone" if !starts_with_text => AT_ZONE.name,
         // A sum, so that it is NULL for no rows, as in DuckDB.
         "count_if" | "countif" => {
             let [FunctionArg::Unnamed(FunctionArgExpr::Expr(test))] = &mut args[..] else {
-                return ControlFlow::Break("count_if takes one condition");
+                return ControlFlow::Break("count_if takes one condition".into());
             };
             let negated = |expr| Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(expr) };
             *test = cast(negated(negated(Expr::Nested(Box::new(test.clone())))), DataType::BigInt(None));
@@ -124,7 +173,7 @@ fn respell_call(call: &mut Function) -> ControlFlow<&'static str, bool> {
 /// In DuckDB `%f` is microseconds and `%g` milliseconds. Chrono would read ".25" as 25 nanoseconds, and `%g` as a year.
 fn respell_fractions(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
     let Some(pattern) = pattern_of(argument) else {
-        return ControlFlow::Break("the pattern of strftime or strptime must be text in quotes");
+        return ControlFlow::Break("the pattern of strftime or strptime must be text in quotes".into());
     };
     let respell = |part: &str| {
         let part = if is_parsing { part.replace(".%f", "%.f").replace(".%g", "%.f") } else { part.to_owned() };
@@ -135,14 +184,14 @@ fn respell_fractions(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
 }
 
 /// `INTERVAL (n) HOUR` is `n * INTERVAL '1' HOUR`.
-fn counted_interval(interval: &mut Interval) -> ControlFlow<&'static str, Option<Expr>> {
+fn counted_interval(interval: &mut Interval) -> ControlFlow<String, Option<Expr>> {
     match &*interval.value {
         // A window frame takes `INTERVAL '30' SECOND`, but not `INTERVAL 30 SECOND`.
         Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => *interval.value = text(digits),
         Expr::Value(_) => {}
         Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Value(_)) => {}
         _ if interval.leading_field.is_none() => {
-            return ControlFlow::Break("write a computed interval as n * INTERVAL '1 minute'");
+            return ControlFlow::Break("write a computed interval as n * INTERVAL '1 minute'".into());
         }
         count => {
             use DateTimeField::{Millisecond, Milliseconds, Second, Seconds};
@@ -169,7 +218,7 @@ pub fn respell_series(table: &mut TableFactor) {
     if !matches!(name.as_str(), "generate_series" | "range") || args.iter().all(is_integer) {
         return;
     }
-    let lateral = args.visit(&mut FindsColumn::default()).is_break();
+    let lateral = has_column(args);
     let mut subquery = parser("SELECT 1").parse_query().expect("it is SQL");
     if let SetExpr::Select(select) = &mut *subquery.body {
         let expr = call("unnest", vec![argument(call(&name, args.clone()))]);
@@ -177,6 +226,10 @@ pub fn respell_series(table: &mut TableFactor) {
     }
     let unnamed = TableAlias { explicit: true, name: Ident::new(name), columns: Vec::new(), at: None };
     *table = TableFactor::Derived { lateral, subquery, alias: Some(alias.take().unwrap_or(unnamed)), sample: None };
+}
+
+pub fn has_column(node: &impl Visit) -> bool {
+    node.visit(&mut FindsColumn::default()).is_break()
 }
 
 /// Stops at the first column that is not inside a subquery.
@@ -204,7 +257,7 @@ impl Visitor for FindsColumn {
     }
 }
 
-fn parser(sql: &str) -> Parser<'static> {
+pub fn parser(sql: &str) -> Parser<'static> {
     Parser::new(&GenericDialect).try_with_sql(sql).expect("it is SQL")
 }
 
@@ -214,6 +267,10 @@ fn call(name: &str, args: Vec<FunctionArg>) -> Expr {
         (*own, list.args) = (Ident::new(name).into(), args);
     }
     call
+}
+
+pub fn call_of<const N: usize>(name: &str, args: [Expr; N]) -> Expr {
+    call(name, args.map(argument).into())
 }
 
 fn argument(expr: Expr) -> FunctionArg {

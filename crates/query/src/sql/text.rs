@@ -1,19 +1,22 @@
 //! Parses a query within limits, and gives its columns the names that DuckDB would.
 
+use std::any::TypeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, ObjectName, Query, SelectItem, SetExpr, Statement, VisitMut, VisitorMut,
+    Expr, Ident, ObjectName, Query, SelectItem, SetExpr, Statement, Visit, VisitMut, VisitorMut,
 };
-use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::dialect::{self, GenericDialect};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use xorcast_table::Table;
 
+use super::clauses::Clauses;
 use super::dialect::Dialect;
+use super::names::Names;
 
 const SQL_BYTES_MAX: usize = 256 << 10;
 const NESTING_LEVELS_MAX: usize = 100;
@@ -89,14 +92,57 @@ fn default_name(expr: &Expr) -> String {
     }
 }
 
-pub fn parse(sql: &str) -> Result<Parsed> {
+/// The generic dialect's words, but `1_000` is one number, and `/*! ... */` is a comment like any other.
+#[derive(Debug)]
+struct Words;
+
+impl dialect::Dialect for Words {
+    fn dialect(&self) -> TypeId {
+        GenericDialect.dialect()
+    }
+
+    fn is_delimited_identifier_start(&self, letter: char) -> bool {
+        GenericDialect.is_delimited_identifier_start(letter)
+    }
+
+    fn is_identifier_start(&self, letter: char) -> bool {
+        GenericDialect.is_identifier_start(letter)
+    }
+
+    fn is_identifier_part(&self, letter: char) -> bool {
+        GenericDialect.is_identifier_part(letter)
+    }
+
+    fn supports_nested_comments(&self) -> bool {
+        true
+    }
+
+    fn supports_numeric_literal_underscores(&self) -> bool {
+        true
+    }
+
+    fn supports_string_escape_constant(&self) -> bool {
+        true
+    }
+
+    fn supports_unicode_string_literal(&self) -> bool {
+        true
+    }
+}
+
+pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     if sql.len() > SQL_BYTES_MAX {
         return plan_err!("the SQL has {} bytes, and the limit is {SQL_BYTES_MAX}", sql.len());
     }
     let sql = sql.trim_start_matches('\u{feff}');
-    let mut tokens = Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    let mut tokens = Tokenizer::new(&Words, sql).tokenize_with_location().map_err(ParserError::from)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_size(&tokens)?;
+    for token in &mut tokens {
+        if let Token::Number(digits, _) = &mut token.token {
+            digits.retain(|digit| digit != '_');
+        }
+    }
     drop_hints(&mut tokens);
     let is_recursive = tokens.iter().any(|token| is(token, Keyword::RECURSIVE));
     let mut spellings = Spellings::default();
@@ -111,10 +157,15 @@ pub fn parse(sql: &str) -> Result<Parsed> {
         return plan_err!("a job is one SELECT statement; `xorcast explain` and `xorcast table` take others");
     };
     spellings.name_columns(&mut query.body);
-    if let ControlFlow::Break(refusal) = query.visit(&mut Dialect::default()) {
+    let mut respell = || {
+        Visit::visit(&query, &mut Clauses)?;
+        VisitMut::visit(&mut query, &mut Dialect::default())
+    };
+    if let ControlFlow::Break(refusal) = respell() {
         return plan_err!("{refusal}");
     }
-    if query.visit(&mut Reads::default()).is_break() {
+    _ = VisitMut::visit(&mut query, &mut names);
+    if VisitMut::visit(&mut query, &mut Reads::default()).is_break() {
         return plan_err!("the SQL reads tables more than {READS_MAX} times, once its CTEs are written out");
     }
     Ok(Parsed { statement: Statement::Query(query), spellings, is_recursive })

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use xorcast_operators::{first_rows_of, without_sort};
 
 use super::order::total_order;
-use super::{picks, shares};
+use super::{comparisons, picks, shares, sliding};
 use crate::rewrite::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
@@ -37,16 +37,25 @@ pub fn break_all(node: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
-/// Whether ties between rows can decide this aggregate's result.
+/// Whether ties between rows can decide the result of this aggregate or window function.
 pub fn sees_order(call: &Expr) -> bool {
-    let sees = |name: &str| SEE_ORDER.contains(&name) || name.starts_with("arg_");
-    call.exists(|part| Ok(matches!(part, Expr::AggregateFunction(call) if sees(call.func.name())))).unwrap_or(true)
+    let sees = |name: &str| SEE_ORDER.contains(&name) || COUNT_ROWS.contains(&name) || name.starts_with("arg_");
+    let is_one = |part: &Expr| match part {
+        Expr::AggregateFunction(call) => sees(call.func.name()),
+        Expr::WindowFunction(call) => {
+            let WindowFrame { units, start_bound, end_bound, .. } = &call.params.window_frame;
+            sees(call.fun.name())
+                || (*units == WindowFrameUnits::Rows && !(start_bound.is_unbounded() && end_bound.is_unbounded()))
+        }
+        _ => false,
+    };
+    call.exists(|part| Ok(is_one(part))).unwrap_or(true)
 }
 
 /// The optimizer puts shared subexpressions first. They follow from the other columns, so they go last.
 fn tie_breakers(input: &DFSchema) -> Vec<Expr> {
     let is_shared = |column: &Expr| column.try_as_col().is_some_and(|column| column.name.starts_with("__common_expr"));
-    columns(input).into_iter().sorted_by_key(is_shared).collect()
+    columns(input).into_iter().sorted_by_key(is_shared).map(|column| comparisons::sortable(column, input)).collect()
 }
 
 /// Stands in for `any_value`.
@@ -117,8 +126,9 @@ fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
             return plan_err!("{expr} is not a window function");
         };
         let mut expr = expr.clone();
-        if call.fun.name() == "any_value" {
-            call.fun = least().into();
+        let any_value = (call.fun.name() == "any_value").then(least);
+        if let Some(function) = any_value.or_else(|| sliding::replacement(&call, window.input.schema())) {
+            call.fun = function.into();
             let name = expr.schema_name().to_string();
             expr = Expr::WindowFunction(call.clone()).alias(name);
         }

@@ -92,6 +92,13 @@ const TYPES: &[(&str, &str)] = &[
     ("Struct", "STRUCT"),
 ];
 
+pub fn is_clash_of_names(error: &DataFusionError) -> bool {
+    match error.find_root() {
+        DataFusionError::SchemaError(error, _) => !matches!(**error, SchemaError::FieldNotFound { .. }),
+        other => other.message().contains("unique expression names"),
+    }
+}
+
 pub fn message(error: &DataFusionError) -> String {
     let text = match error.find_root() {
         DataFusionError::SQL(error, _) => match &**error {

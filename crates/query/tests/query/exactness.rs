@@ -73,6 +73,8 @@ fn arithmetic_that_does_not_fit_names_its_column() {
         ("DECIMAL(38, 0)", &nines, "v::DECIMAL(9, 3)"),
         ("DOUBLE", "1e30", "v::BIGINT"),
         ("VARCHAR", "twelve", "v::INTEGER"),
+        ("DOUBLE", "1e300", "v::FLOAT"),
+        ("INTEGER", "20270105", "v::DATE"),
     ] {
         let error = answer(column_type, &[value], &format!("SELECT {expr} AS result FROM t")).unwrap_err();
         assert!(error.contains("column result"), "{expr}: {error}");
@@ -112,6 +114,32 @@ fn a_test_that_cannot_fail_guards_a_whole_filter() {
         "m\n3.0\n"
     );
     assert!(answer("BIGINT", &values, "SELECT count(*) FROM t WHERE 9 // v > 1 AND k = 'a'").is_err());
+}
+
+#[test]
+fn a_shift_that_does_not_fit_fails() {
+    assert!(answer("BIGINT", &["6"], "SELECT v << 62 FROM t").unwrap_err().contains("overflow"));
+}
+
+#[test]
+fn a_guard_holds_wherever_the_optimizer_would_move_what_it_guards() {
+    let positive = "SELECT v FROM t WHERE v > 0";
+    for rest in [
+        &*format!("FROM t WHERE v IN ({positive}) AND 6 // v > 2"),
+        "FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.v = t.v + 1 AND b.v > 1) AND 6 // v > 2",
+        "FROM t WHERE abs(v) > 0 AND 6 // v IN (SELECT v FROM t WHERE v = 3)",
+        "FROM (SELECT (v = 2 AND 6 // v > 2) OR (v = 3 AND 6 // v > 2) AS b FROM t) HAVING count(*) FILTER (WHERE b) = 1",
+        "FROM t a LEFT JOIN t b ON a.v <> 0 AND 6 // a.v = b.v WHERE coalesce(b.v, 0) = 3",
+        "FROM t a JOIN t b ON a.v + 1 = b.v + 1 WHERE b.v <> 0 AND 6 // a.v > 2",
+        "FROM (SELECT v FROM t GROUP BY v HAVING max(v) > 0 AND 6 // v > 2)",
+        "FROM t HAVING first(v ORDER BY 6 // v) FILTER (WHERE v <> 0) = 3",
+    ] {
+        assert_eq!(
+            answer("BIGINT", &["0", "2", "3"], &format!("SELECT 1 AS n {rest}")).as_deref(),
+            Ok("n\n1\n"),
+            "{rest}"
+        );
+    }
 }
 
 #[test]

@@ -70,6 +70,41 @@ fn mistakes_are_named() {
 }
 
 #[test]
+fn what_would_be_passed_over_or_misread() {
+    assert_refused(&[
+        ("SELECT rev FROM readings GROUP BY rev WITH ROLLUP", "GROUP BY ROLLUP"),
+        ("SELECT rev FROM readings PREWHERE rev > 0", "PREWHERE"),
+        ("SELECT rev FROM readings LIMIT 1 BY rev", "LIMIT BY"),
+        ("SELECT * FROM generate_series(5, 6) WITH ORDINALITY", "WITH ORDINALITY"),
+        ("SELECT count(r.*) FROM readings r", "name one of its columns"),
+        ("SELECT abs(kw) FILTER (WHERE rev = 1) FROM readings", "no aggregate"),
+        ("SELECT 1 FROM meters POSITIONAL JOIN feeders", "needs ON"),
+        ("SELECT * FROM (meters z LEFT JOIN feeders f USING (feeder_id))", "list its columns"),
+        ("SELECT rev | 1 & 2 FROM readings", "add brackets"),
+        (r"SELECT meter_id LIKE 'C:\%' FROM readings", "ESCAPE"),
+        ("SELECT rev::TIMESTAMP FROM readings", "to_timestamp"),
+        ("SELECT CASE WHEN rev = 0 THEN kw ELSE meter_id END FROM readings", "mix text and numbers"),
+        ("SELECT (SELECT max(m.installed)) FROM meters m", "a column of that subquery"),
+        ("SELECT array_max([(rev, kw)]) FROM readings", "unnest it first"),
+    ]);
+}
+
+#[test]
+fn the_day_of_an_instant_that_has_no_one_zone() {
+    let (paris, tokyo) = ("ts AT TIME ZONE 'Europe/Paris'", "ts AT TIME ZONE 'Asia/Tokyo'");
+    for instant in [
+        format!("CASE WHEN rev = 0 THEN {paris} ELSE {tokyo} END AS t FROM readings"),
+        format!("coalesce({paris}, now()) AS t FROM readings"),
+        format!("{paris} AS t FROM readings UNION ALL SELECT {tokyo} FROM readings"),
+        "ts AT TIME ZONE meter_id AS t FROM readings".to_owned(),
+    ] {
+        for part in ["t::DATE", "hour(t)", "date_trunc('day', t)", "t + INTERVAL '1 day'", "t > '2027-01-05'"] {
+            assert_refused(&[(&format!("SELECT {part} FROM (SELECT {instant})"), "differs from row to row")]);
+        }
+    }
+}
+
+#[test]
 fn patterns_of_other_dialects() {
     assert_refused(&[
         ("SELECT to_char(ts, 'YYYY-MM') FROM readings", "to_char: the pattern 'YYYY-MM' would be copied"),
@@ -110,6 +145,7 @@ fn sql_past_the_limits() {
         (&format!("SELECT {}true", "NOT ".repeat(5000)), "operators"),
         (&format!("SELECT 1{}", " + 1".repeat(5000)), "operators"),
         (&format!("SELECT 1{}", " UNION SELECT 1".repeat(5000)), "SELECTs"),
+        (&format!("SELECT 1 FROM readings GROUP BY CUBE ({})", ["rev"; 25].join(", ")), "4096 grouping sets"),
         (&doubling_ctes(30), "once its CTEs are written out"),
         (&stacked_subqueries(30), "once its subqueries are written out"),
     ]);
@@ -131,11 +167,21 @@ fn doubling_ctes(levels: usize) -> String {
 #[test]
 fn sql_near_the_limits_runs() {
     let meters = (0..5000).map(|n| format!("'M{n:02}'")).collect::<Vec<_>>().join(", ");
+    let quoted = (1..10_000).map(|n| format!("'{n}'")).collect::<Vec<_>>().join(", ");
+    let step = |n| format!(", t{} AS (SELECT CASE WHEN n > {n} THEN n - 1 ELSE n END AS n FROM t{n})", n + 1);
+    let steps: String = (0..30).map(step).collect();
     let tables = corpus::tables(0);
     let run = || {
         for (sql, expected) in [
             (format!("SELECT count(DISTINCT meter_id) AS n FROM readings WHERE meter_id IN ({meters})"), "n\n24\n"),
             (format!("SELECT max(rev{}) AS n FROM readings", " + 1".repeat(300)), "n\n301\n"),
+            (format!("SELECT max({}) AS n FROM readings", ["rev"; 1900].join(" + ")), "n\n1900\n"),
+            (format!("SELECT min(rev) AS n FROM readings WHERE rev IN ({quoted})"), "n\n1\n"),
+            (format!("SELECT max({}grp{}) AS n FROM samples", "ifnull(".repeat(30), ", 7)".repeat(30)), "n\n7\n"),
+            (
+                format!("WITH t0 AS (SELECT id AS n FROM samples){steps} SELECT max(n) AS n FROM t30 WHERE n > 0"),
+                "n\n89\n",
+            ),
             (format!("SELECT {}1{} AS n", "(".repeat(80), ")".repeat(80)), "n\n1\n"),
             (format!("SELECT 1 AS n{}", " UNION SELECT max(rev) FROM readings".repeat(100)), "n\n1\n"),
         ] {

@@ -236,3 +236,16 @@ fn bin(args: &Args) -> Result<ArrayRef> {
         Some(step.floor(*times.get(row)?, origin))
     })
 }
+
+/// A cast to `TIMESTAMP(digits)`.
+pub const ROUND: Kernel = Kernel {
+    name: "#round_time",
+    compute: |args| {
+        let (times, digits) = (args.times(0)?, args.values::<arrow::datatypes::Int64Type>(1)?);
+        args.each_time(|row| {
+            let (time, unit) = (*times.get(row)?, 10_i64.pow(6 - *digits.get(row)?.min(&6) as u32));
+            Some(Ok(time.saturating_add(time.signum() * (unit / 2)) / unit * unit))
+        })
+    },
+    ..crate::sql::kernel::IDENTITY
+};

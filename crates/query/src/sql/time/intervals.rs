@@ -4,27 +4,45 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, IntervalMonthDayNanoArray};
+use arrow::array::{ArrayRef, AsArray, Float64Array, IntervalMonthDayNanoArray};
 use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, exec_err, plan_err};
-use datafusion::logical_expr::{
-    AggregateUDF, BinaryExpr, Expr, ExprSchemable, Operator, SortExpr, WindowFunctionDefinition, binary_expr, lit,
-};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, lit};
 use itertools::Itertools;
 
 use super::clock::{self, DAY_US};
 use super::{DURATION, INTERVAL, TIMESTAMP};
-use crate::sql::SESSION;
 use crate::sql::kernel::{Args, Kernel, Types};
+use crate::sql::planner::quoted;
 
 /// As in DuckDB and PostgreSQL.
 const MONTH_DAYS: i64 = 30;
 
-const IN_DAYS: Kernel =
+pub const IN_DAYS: Kernel =
     Kernel { name: "in_days", takes: "an interval", types: |args| Some((args.to_vec(), INTERVAL)), compute: in_days };
-const LONGEST: Kernel = Kernel { name: "longest", compute: |args| extreme(args, -1), ..IN_DAYS };
-const SHORTEST: Kernel = Kernel { name: "shortest", compute: |args| extreme(args, 1), ..IN_DAYS };
+pub const LONGEST: Kernel = Kernel { name: "longest", compute: |args| extreme(args, -1), ..IN_DAYS };
+pub const SHORTEST: Kernel = Kernel { name: "shortest", compute: |args| extreme(args, 1), ..IN_DAYS };
+const LENGTH: Kernel = Kernel {
+    name: "length_of",
+    types: |args| Some((args.to_vec(), DURATION)),
+    compute: |args| {
+        let spans = args.values::<IntervalMonthDayNanoType>(0)?;
+        args.each_time(|row| Some(length_us(spans.get(row)?).try_into().map_err(|_| clock::out_of_range())))
+    },
+    ..IN_DAYS
+};
+/// As in DuckDB and PostgreSQL, twelve months count as 365.25 days here.
+const EPOCH: Kernel = Kernel {
+    name: "epoch",
+    types: |args| Some((args.to_vec(), DataType::Float64)),
+    compute: |args| {
+        let seconds =
+            |span: &IntervalMonthDayNano| length_us(span) as f64 / 1e6 + f64::from(span.months / 12) * 5.25 * 86_400.0;
+        let spans = args.values::<IntervalMonthDayNanoType>(0)?;
+        Ok(Arc::new(args.each::<_, Float64Array>(|row| spans.get(row).map(seconds).map(Ok))?))
+    },
+    ..IN_DAYS
+};
 const SHIFT: Kernel = Kernel {
     name: "date_add",
     takes: "a timestamp and an interval",
@@ -62,11 +80,13 @@ fn in_days(args: &Args) -> Result<ArrayRef> {
             lengths.get(row).map(|length| interval(0, (length / DAY_US).into(), (length % DAY_US).into()))
         });
     }
-    let spans = args.values::<IntervalMonthDayNanoType>(0)?;
-    each_interval(args, |row| {
-        let length = length_us(spans.get(row)?);
-        Some(interval(0, length.div_euclid(DAY_US.into()), length.rem_euclid(DAY_US.into())))
-    })
+    lengths_in_days(args.arrays[0].as_primitive())
+}
+
+pub fn lengths_in_days(spans: &IntervalMonthDayNanoArray) -> Result<ArrayRef> {
+    let day = i128::from(DAY_US);
+    let one = |span| interval(0, length_us(&span).div_euclid(day), length_us(&span).rem_euclid(day));
+    Ok(Arc::new(spans.try_unary::<_, IntervalMonthDayNanoType, _>(one)?))
 }
 
 fn length_us(span: &IntervalMonthDayNano) -> i128 {
@@ -143,64 +163,23 @@ pub fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             Ok(IN_DAYS.call(vec![*cast.expr]))
         }
         Expr::BinaryExpr(sum) if matches!(sum.op, Operator::Plus | Operator::Minus) => Ok(shifted(sum, schema)),
-        Expr::ScalarFunction(call) if call.name() == "greatest" && has_type(&call.args[0], &INTERVAL, schema) => {
-            Ok(LONGEST.call(call.args))
+        Expr::Cast(cast) if *cast.field.data_type() == DURATION && has_type(&cast.expr, &INTERVAL, schema) => {
+            Ok(LENGTH.call(vec![*cast.expr]))
         }
-        Expr::ScalarFunction(call) if call.name() == "least" && has_type(&call.args[0], &INTERVAL, schema) => {
-            Ok(SHORTEST.call(call.args))
+        Expr::ScalarFunction(mut call) if call.name() == "date_part" => {
+            check_part(&call.args, schema)?;
+            let is_epoch = quoted(&call.args[0]).is_some_and(|part| part.eq_ignore_ascii_case("epoch"));
+            if is_epoch && has_type(&call.args[1], &INTERVAL, schema) {
+                return Ok(EPOCH.call(call.args.split_off(1)));
+            }
+            Ok(Expr::ScalarFunction(call))
         }
-        other => by_length(other, schema),
+        other => Ok(other),
     }
 }
 
 fn has_type(expr: &Expr, data_type: &DataType, schema: &DFSchema) -> bool {
     expr.get_type(schema).is_ok_and(|found| found == *data_type)
-}
-
-/// What to compare or sort by in place of `expr`.
-pub fn comparable(expr: Expr, schema: &DFSchema) -> Expr {
-    if has_type(&expr, &INTERVAL, schema) { IN_DAYS.call(vec![expr]) } else { expr }
-}
-
-fn by_length(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let sort_by_length = |order: &mut Vec<SortExpr>| {
-        order.iter_mut().for_each(|key| key.expr = comparable(std::mem::take(&mut key.expr), schema));
-    };
-    let compares = match &mut expr {
-        Expr::BinaryExpr(binary) => !binary.op.is_numerical_operators(),
-        Expr::Between(_) | Expr::InList(_) => true,
-        Expr::ScalarFunction(call) if call.name() == "date_part" => check_part(&call.args, schema).map(|()| false)?,
-        Expr::AggregateFunction(call) => {
-            sort_by_length(&mut call.params.order_by);
-            extreme_by_length(&mut call.func, &mut call.params.args, schema)?;
-            false
-        }
-        Expr::WindowFunction(call) => {
-            sort_by_length(&mut call.params.order_by);
-            if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
-                extreme_by_length(function, &mut call.params.args, schema)?;
-            }
-            false
-        }
-        _ => false,
-    };
-    if !compares {
-        return Ok(expr);
-    }
-    Ok(expr.map_children(|operand| Ok(Transformed::yes(comparable(operand, schema))))?.data)
-}
-
-/// The longest interval keeps its own months and days.
-fn extreme_by_length(function: &mut Arc<AggregateUDF>, args: &mut Vec<Expr>, schema: &DFSchema) -> Result<()> {
-    if matches!(function.name(), "min" | "max") && has_type(&args[0], &INTERVAL, schema) {
-        let name = format!("arg_{}", function.name());
-        *function = SESSION.aggregate_functions().get(&name).ok_or_else(|| exec_datafusion_err!("no {name}"))?.clone();
-        args.push(args[0].clone());
-    }
-    if let ("arg_min" | "arg_max", [_, key]) = (function.name(), &mut args[..]) {
-        *key = comparable(std::mem::take(key), schema);
-    }
-    Ok(())
 }
 
 /// For the minutes of 90 minutes, Arrow gives 90 and DuckDB 30.

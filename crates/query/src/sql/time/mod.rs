@@ -8,7 +8,7 @@ pub mod microseconds;
 mod patterns;
 mod series;
 mod text;
-mod zones;
+pub mod zones;
 
 use std::sync::Arc;
 
@@ -22,9 +22,10 @@ use datafusion::logical_expr::ScalarUDF;
 
 use super::kernel::{Args, Kernel, Values};
 use clock::DAY_US;
-pub use grid::plain_truncation;
+pub use grid::{ROUND, plain_truncation};
 pub use patterns::with_our_parser;
 pub use text::{is_time, read_all};
+
 pub use zones::{AT_ZONE, TIMEZONE};
 
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);

@@ -1,14 +1,17 @@
-//! Casts of text to dates, timestamps and times of day.
+//! Casts of text to dates, timestamps, times of day and intervals.
+
+use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
 use arrow::compute::cast;
+use arrow::compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config};
 use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{NaiveDate, NaiveTime};
 use datafusion::common::{Result, exec_err};
 
 use super::clock::{self, DAY_US, Repeated};
-use super::{TIME, of_type, zone_in};
+use super::{INTERVAL, TIME, of_type, zone_in};
 
 const DATES: [&str; 3] = ["%Y-%m-%d", "%Y/%m/%d", "%Y%m%d"];
 const CLOCKS: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M"];
@@ -19,6 +22,7 @@ type Read = fn(&str, Option<Tz>) -> Option<i64>;
 pub fn read_all(texts: &ArrayRef, to: &DataType, or_null: bool) -> Option<Result<ArrayRef>> {
     let (example, read): (_, Read) = match to {
         _ if !texts.data_type().is_string() => return None,
+        &INTERVAL => return Some(intervals(texts, or_null)),
         DataType::Date32 => ("a date such as '2027-01-05'", |text, _| Some(parts(text)?.0)),
         DataType::Timestamp(TimeUnit::Microsecond, _) => ("a timestamp such as '2027-01-05 10:15:00'", instant),
         &TIME => ("a time such as '10:15:00'", |text, _| time_of_day(text)),
@@ -33,6 +37,18 @@ pub fn read_all(texts: &ArrayRef, to: &DataType, or_null: bool) -> Option<Result
         of_type(texts.as_string::<i32>().iter().map(one).collect::<Result<_>>()?, to)
     };
     Some(all())
+}
+
+/// A number with no unit counts seconds. Arrow's cast would count months.
+fn intervals(texts: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
+    let read = |text| parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second));
+    let one = |text: Option<_>| text.map(read).transpose().or_else(|error| if or_null { Ok(None) } else { Err(error) });
+    let texts = cast(texts, &DataType::Utf8)?;
+    Ok(Arc::new(texts.as_string::<i32>().iter().map(one).collect::<Result<IntervalMonthDayNanoArray, _>>()?))
+}
+
+pub fn names_a_zone(text: &str) -> bool {
+    parts(text).is_some_and(|(.., zone)| zone.is_some())
 }
 
 pub fn is_time(text: &str) -> bool {

@@ -1,17 +1,46 @@
 //! `AT TIME ZONE`, which turns a clock reading into an instant, and an instant into a clock reading.
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
-use datafusion::common::Result;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast};
+use itertools::Itertools;
 
 use super::clock::{self, Repeated};
-use super::{TIMESTAMP, as_text, as_timestamp, timestamp_in_utc};
+use super::text::names_a_zone;
+use super::{INTERVAL, TIMESTAMP, as_text, as_timestamp, timestamp_in_utc};
+use crate::rewrite::{aliased, columns, project};
 use crate::sql::kernel::{Args, Kernel, Types};
+use crate::sql::planner::quoted;
+
+/// The zone in the type of instants that have no one zone. RFC 3339 writes an unknown offset so.
+const NO_ZONE: &str = "-00:00";
+/// They read the calendar or the clock of their argument's zone.
+const READ_CLOCKS: [&str; 14] = [
+    "date_part",
+    "date_trunc",
+    "datetrunc",
+    "date_diff",
+    "datediff",
+    "date_bin",
+    "time_bucket",
+    "strftime",
+    "to_char",
+    "date_format",
+    "to_date",
+    "to_time",
+    "to_local_time",
+    "generate_series",
+];
 
 /// With a zone in quotes, which the type of an instant remembers.
 pub const TIMEZONE: Kernel = Kernel { name: "timezone", takes: "a zone's name and a timestamp", types, compute };
-/// With a zone that may differ from row to row. Its instants are in UTC.
-pub const AT_ZONE: Kernel = Kernel { name: "at_time_zone", ..TIMEZONE };
+/// With a zone that may differ from row to row. Its instants have no one zone.
+pub const AT_ZONE: Kernel = Kernel {
+    name: "at_time_zone",
+    types: |args| types(args).map(|(args, result)| (args, if result == TIMESTAMP { result } else { in_no_zone() })),
+    ..TIMEZONE
+};
 
 fn types(args: &[DataType]) -> Types {
     let [zone, time] = args else { return None };
@@ -26,4 +55,62 @@ fn compute(args: &Args) -> Result<ArrayRef> {
         let (zone, time) = (Some(*zones.get(row)?), *times.get(row)?);
         Some(if gives_readings { clock::reading(zone, time) } else { clock::instant(zone, time, Repeated::Later) })
     })
+}
+
+fn in_no_zone() -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some(NO_ZONE.into()))
+}
+
+/// The type for timestamps of these types in one column, if their zones differ.
+pub fn of_mixture(types: &[DataType]) -> Option<DataType> {
+    let mut zones = types.iter().filter_map(|it| match it {
+        DataType::Timestamp(_, zone) => Some(zone.as_deref().filter(|zone| !matches!(*zone, "UTC" | "+00:00"))),
+        _ => None,
+    });
+    (!zones.all_equal()).then(in_no_zone)
+}
+
+/// Refuses the top of `expr`, if it needs the zone of an instant that has none.
+pub fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
+    let has_none = |expr: &Expr| expr.get_type(schema).is_ok_and(|it| it == in_no_zone());
+    let moves_days = |span: &Expr| match span.as_literal() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(span))) => span.months != 0 || span.days != 0,
+        _ => span.get_type(schema).is_ok_and(|it| it == INTERVAL),
+    };
+    let needs_zone = match expr {
+        Expr::ScalarFunction(call) if READ_CLOCKS.contains(&call.name()) || call.name() == "range" => {
+            let is_epoch = call.args.first().and_then(quoted).is_some_and(|part| part.eq_ignore_ascii_case("epoch"));
+            !is_epoch && call.args.iter().any(has_none)
+        }
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => match field.data_type() {
+            DataType::Date32 | DataType::Time32(_) | DataType::Time64(_) => has_none(expr),
+            to if *to == in_no_zone() => {
+                let is_reading = expr.get_type(schema).is_ok_and(|from| from.is_string() || from == DataType::Date32);
+                is_reading && !quoted(expr).is_some_and(names_a_zone)
+            }
+            _ => false,
+        },
+        Expr::BinaryExpr(sum) if matches!(sum.op, Operator::Plus | Operator::Minus) => {
+            (moves_days(&sum.right) && has_none(&sum.left)) || (has_none(&sum.right) && moves_days(&sum.left))
+        }
+        _ => false,
+    };
+    if needs_zone {
+        return plan_err!(
+            "this needs the zone of an instant whose zone differs from row to row: \
+             take its clock reading first, with AT TIME ZONE"
+        );
+    }
+    Ok(())
+}
+
+/// Readers of the output are given a zone that they know.
+pub fn in_output(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = plan.schema().clone();
+    let has_none = schema.fields().iter().map(|field| *field.data_type() == in_no_zone()).collect_vec();
+    if !has_none.contains(&true) {
+        return Ok(plan);
+    }
+    let in_utc = |(column, has_none)| if has_none { cast(column, timestamp_in_utc()) } else { column };
+    project(plan, aliased(columns(&schema).into_iter().zip(has_none).map(in_utc).collect(), &schema))
 }

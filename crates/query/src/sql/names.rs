@@ -1,0 +1,190 @@
+//! Makes names mean what they do in DuckDB, where DataFusion would take them otherwise or confuse two.
+//!
+//! The text does not say which columns a table has. So a doubtful name becomes a call of [`COLUMN`], which the planner
+//! settles once it knows.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::logical_expr as logical;
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, JoinConstraint, OrderByKind, Query, Select, SelectItem,
+    SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+};
+use itertools::Itertools;
+
+use super::clauses::constraints;
+use super::dialect::text;
+use super::kernel::{IDENTITY, Kernel};
+use super::spellings::{call_of, has_column, parser};
+
+/// Takes a name, how many tables may share it, and what it means if they do not have it.
+pub const COLUMN: Kernel = Kernel { name: "#column", ..IDENTITY };
+/// Its second argument tells its first from others of the same name. DataFusion leaves casts and brackets out of names.
+pub const NAMED: Kernel = Kernel { name: "#named", ..IDENTITY };
+
+pub fn settle(mut args: Vec<logical::Expr>, schema: &DFSchema) -> logical::Expr {
+    let other = args.pop().unwrap_or_default();
+    let [logical::Expr::Literal(name, _), logical::Expr::Literal(ScalarValue::Int64(Some(most)), _)] = &args[..] else {
+        return other;
+    };
+    let mut found = schema.qualified_fields_with_unqualified_name(&name.to_string());
+    found.retain(|(table, _)| table.is_some());
+    if !(1..=*most).contains(&(found.len() as i64)) || matches!(other, logical::Expr::LambdaVariable(_)) {
+        return other;
+    }
+    logical::Expr::Column(Column::from(found[0]))
+}
+
+pub struct Names {
+    /// Whether to go to the lengths that only a query with a clash of names needs.
+    pub has_clash: bool,
+}
+
+impl VisitorMut for Names {
+    type Break = Infallible;
+
+    /// A bare name in ORDER BY means an alias first. Inside an expression it means a table's column first.
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by) else {
+            return ControlFlow::Continue(());
+        };
+        let OrderByKind::Expressions(keys) = &mut order.kind else { return ControlFlow::Continue(()) };
+        let (shared, mut hidden) = (Shared::of(select), Vec::new());
+        let alias = |item: &SelectItem| match item {
+            SelectItem::ExprWithAlias { expr, alias } => Some((alias.value.to_lowercase(), expr.clone())),
+            _ => None,
+        };
+        let aliases: BTreeMap<_, _> = select.projection.iter().filter_map(alias).collect();
+        // One select list cannot hold both an alias and the column that it hides, so the key becomes a column.
+        let hides = self.has_clash && matches!(select.distinct, None | Some(Distinct::All));
+        for key in keys.iter_mut().map(|key| &mut key.expr) {
+            while let Expr::Nested(inner) = key {
+                *key = *inner.clone();
+            }
+            if matches!(key, Expr::Identifier(_) | Expr::Value(_)) {
+                continue;
+            }
+            replace_names(key, |name, written| match aliases.get(name) {
+                Some(meaning) => Some(shared.column(name, if hides { meaning } else { written })),
+                None => shared.replacement(name, written),
+            });
+            if hides {
+                let alias = Ident::with_quote('"', format!("#sort{}", hidden.len()));
+                let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
+                select.projection.push(SelectItem::ExprWithAlias { expr, alias: alias.clone() });
+                hidden.push(alias);
+            }
+        }
+        if !hidden.is_empty() {
+            let sql = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1) AS sorted", hidden.iter().join(", "));
+            let inner = std::mem::replace(query, *parser(&sql).parse_query().expect("it is SQL"));
+            if let SetExpr::Select(outer) = &mut *query.body
+                && let TableFactor::Derived { subquery, .. } = &mut outer.from[0].relation
+            {
+                **subquery = inner;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// DataFusion knows neither the type of a column of USING, nor in a WHERE which one is meant.
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        let shared = Shared::of(select);
+        let replace = |name: &str, written: &Expr| shared.replacement(name, written);
+        let items = select.projection.iter_mut().filter_map(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        let groups =
+            if let GroupByExpr::Expressions(groups, _) = &mut select.group_by { &mut groups[..] } else { &mut [] };
+        let tests = [&mut select.selection, &mut select.having, &mut select.qualify].into_iter().flatten();
+        items.chain(groups).chain(tests).for_each(|expr| replace_names(expr, replace));
+        replace_names(&mut select.from, replace);
+        replace_names(&mut select.named_window, replace);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        let mark = match &*expr {
+            _ if !self.has_clash => return ControlFlow::Continue(()),
+            Expr::Cast { data_type, .. } => data_type.to_string(),
+            Expr::Nested(inner) if matches!(**inner, Expr::BinaryOp { .. }) => "()".to_owned(),
+            Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => "//".to_owned(),
+            _ => return ControlFlow::Continue(()),
+        };
+        if has_column(expr) {
+            *expr = call_of(NAMED.name, [expr.clone(), text(&mark)]);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// The columns that the joins of a SELECT merge.
+struct Shared {
+    using: Vec<String>,
+    natural_joins: usize,
+}
+
+impl Shared {
+    fn of(select: &Select) -> Self {
+        let mut shared = Self { using: Vec::new(), natural_joins: 0 };
+        for on in select.from.iter().flat_map(constraints) {
+            match on {
+                JoinConstraint::Using(names) => {
+                    let names = names.iter().filter_map(|name| name.0.last()?.as_ident());
+                    shared.using.extend(names.map(|name| name.value.to_lowercase()));
+                }
+                JoinConstraint::Natural => shared.natural_joins += 1,
+                _ => {}
+            }
+        }
+        shared
+    }
+
+    fn tables_with(&self, name: &str) -> usize {
+        1 + self.natural_joins + self.using.iter().filter(|shared| *shared == name).count()
+    }
+
+    fn column(&self, name: &str, otherwise: &Expr) -> Expr {
+        let most = Expr::value(Value::Number(self.tables_with(name).to_string(), false));
+        call_of(COLUMN.name, [text(name), most, otherwise.clone()])
+    }
+
+    fn replacement(&self, name: &str, written: &Expr) -> Option<Expr> {
+        (self.tables_with(name) > 1).then(|| self.column(name, written))
+    }
+}
+
+/// Replaces names that have no table before them, but not those in subqueries.
+fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> Option<Expr>) {
+    struct Replacer<F> {
+        depth: usize,
+        replace: F,
+    }
+    impl<F: Fn(&str, &Expr) -> Option<Expr>> VisitorMut for Replacer<F> {
+        type Break = Infallible;
+
+        fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+            self.depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+            if let (0, Expr::Identifier(name)) = (self.depth, &*expr)
+                && let Some(new) = (self.replace)(&name.value.to_lowercase(), expr)
+            {
+                *expr = new;
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    _ = node.visit(&mut Replacer { depth: 0, replace });
+}
