@@ -10,4 +10,6 @@
 
 **Test.** `a_log_starts_and_goes_on_with_no_room_for_a_copy_of_it` in `crates/catalog/tests/cluster/disks.rs`.
 
+With the real program, disks that 0.4.0 had filled beside a log of 68 MiB started, and a table could be dropped.
+
 **Cost.** The log is not compacted until there is room.

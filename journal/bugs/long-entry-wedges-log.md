@@ -14,4 +14,6 @@ back.
 and `long_proposals_that_were_given_up_do_not_pile_up_in_the_log` in `crates/catalog/tests/cluster/transfers.rs`. It was found twice, also as
 `large-entry-stops-log`.
 
+With the real program, a grid that was stuck under 0.4.0 took writes again 34 s after it was stopped for the upgrade.
+
 **Cost.** Two more round trips for an entry of over 40 ms of airtime.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::DropGuard;
-use xorcast_model::{Cpu, NodeId, wire};
+use xorcast_model::{Cpu, NodeId, vital, wire};
 use xorcast_net::{CallError, Class, Link};
 use xorcast_store::Disk;
 
@@ -63,11 +63,11 @@ impl Catalog {
         let parts = Arc::new(Parts::new(context.clone()));
         let (served, watched) = (parts.clone(), parts.clone());
         context.link.serve(SERVICE, move |from, request| service::handle(served.clone(), from, request));
-        tokio::spawn(supervisor::run(parts.clone()));
-        tokio::spawn(context.stop.clone().run_until_cancelled_owned(async move {
+        tokio::spawn(vital::task(supervisor::run(parts.clone())));
+        tokio::spawn(context.stop.clone().run_until_cancelled_owned(vital::task(async move {
             let Parts { context, witness, .. } = &*watched;
             tokio::join!(biased; finder::follow(context), witness.meet_leaders(context), cold_start::run(&watched));
-        }));
+        })));
         Self { _stop: Arc::new(context.stop.clone().drop_guard()), context, parts }
     }
 

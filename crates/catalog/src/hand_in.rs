@@ -9,7 +9,7 @@ use xorcast_net::Class;
 use crate::context::Context;
 use crate::message::{NoAnswer, Request};
 use crate::raft::LeaderId;
-use crate::{held_results, is_query_id};
+use crate::{Job, held_results, is_query_id};
 
 const RESULTS_PER_CALL_MAX: usize = 256;
 const BATCHES_PER_CALL: usize = 8;
@@ -20,7 +20,8 @@ pub struct HandIn {
     leader: Option<LeaderId>,
     /// The name of the last result that the leader has taken.
     after: String,
-    is_done: bool,
+    has_given_results: bool,
+    has_given_ids: bool,
 }
 
 impl HandIn {
@@ -33,13 +34,22 @@ impl HandIn {
         if self.leader != Some(leader) {
             *self = Self { leader: Some(leader), ..Self::default() };
         }
-        if self.is_done {
+        // The IDs go even if the disk fails, so that none is used twice.
+        let results = self.give_results(context, leader).await;
+        if matches!(results, Ok(()) | Err(NoAnswer::Disk)) && !self.has_given_ids {
+            let started = Vec::from_iter(job_ids.iter().filter(|id| !is_query_id(id)).cloned());
+            if !started.is_empty() {
+                restore(context, leader, Vec::new(), started).await?;
+            }
+            self.has_given_ids = true;
+        }
+        results
+    }
+
+    async fn give_results(&mut self, context: &Context, leader: LeaderId) -> Result<(), NoAnswer> {
+        if self.has_given_results {
             return Ok(());
         }
-        // It may queue behind a call from every other box. The link gives up if the leader goes.
-        let restore = async |committed, started| {
-            context.call::<()>(leader.node_id, Class::Control, &Request::Restore { committed, started }).await
-        };
         let mut names = held_results::names(&*context.disk).await?;
         names.retain(|name| *name > self.after);
         let (mut committed, mut bytes) = (Vec::new(), 0);
@@ -55,15 +65,21 @@ impl HandIn {
             let is_full =
                 committed.len() >= RESULTS_PER_CALL_MAX || bytes >= BATCHES_PER_CALL * context.pace.batch_bytes;
             if is_full || names.is_empty() {
-                restore(std::mem::take(&mut committed), Vec::new()).await?;
+                restore(context, leader, std::mem::take(&mut committed), Vec::new()).await?;
                 (self.after, bytes) = (name, 0);
             }
         }
-        let started = Vec::from_iter(job_ids.iter().filter(|id| !is_query_id(id)).cloned());
-        if !started.is_empty() {
-            restore(Vec::new(), started).await?;
-        }
-        self.is_done = true;
+        self.has_given_results = true;
         Ok(())
     }
+}
+
+/// It may queue behind a call from every other box. The link gives up if the leader goes.
+async fn restore(
+    context: &Context,
+    leader: LeaderId,
+    committed: Vec<Job>,
+    started: Vec<String>,
+) -> Result<(), NoAnswer> {
+    context.call(leader.node_id, Class::Control, &Request::Restore { committed, started }).await
 }

@@ -97,6 +97,40 @@ async fn a_flipped_bit_anywhere_leaves_a_prefix_of_the_log() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_tentative_entry_is_stored_only_with_its_successor_and_a_lone_first_entry_is_dropped() {
+    let disk = MemoryDisk::new(0);
+    let (vote, (_writer, mut log)) = (Vote::new(1, NodeId(0)), open(&disk).await);
+    let ids = [0, 1, 2, 3].map(|index| LogId::new(vote.leader_id, index));
+    let stored = async || {
+        let copy = MemoryDisk::new(0);
+        copy.roll_back(&disk.snapshot());
+        open(&copy).await.1.last()
+    };
+    log.blocking_append([Entry::new_blank(ids[0])]).await.unwrap();
+    assert_eq!(stored().await, None);
+    log.blocking_append([Entry::new_blank(ids[1])]).await.unwrap();
+    log.set_tentative(Some(Entry::new_blank(ids[2])));
+    log.save_vote(&vote).await.unwrap();
+    assert_eq!([log.last(), stored().await], [Some(ids[1]); 2]);
+    log.blocking_append([Entry::new_blank(ids[3])]).await.unwrap();
+    assert_eq!(stored().await, Some(ids[3]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_receivers_share_one_copy_of_the_snapshot() {
+    let disk = MemoryDisk::new(0);
+    let mut machine = open_machine(&disk).await;
+    let first = Entry::new_blank(LogId::new(Vote::new(1, NodeId(0)).leader_id, 0));
+    machine.apply(futures::stream::iter([Ok((first, None))])).await.unwrap();
+    machine.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    let one = machine.get_current_snapshot().await.unwrap().unwrap();
+    // Reading the file again would now give other memory.
+    assert!(disk.corrupt("catalog/snapshot", None));
+    let other = machine.get_current_snapshot().await.unwrap().unwrap();
+    assert_eq!(one.snapshot.as_ptr(), other.snapshot.as_ptr());
+}
+
 #[test]
 fn a_record_of_a_later_version_is_an_error_and_not_damage() {
     let body = [2, 0];

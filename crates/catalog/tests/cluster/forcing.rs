@@ -190,3 +190,15 @@ async fn a_witness_with_a_torn_file_brings_back_no_forgotten_query() {
     wait(10).await;
     assert_eq!(cluster.client().job(id, within(5)).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_whose_disks_have_become_read_only_still_keep_an_id_from_being_used_again() {
+    let mut cluster = Cluster::of_eight().await;
+    cluster.commit("job", "first").await;
+    HOLDERS.iter().for_each(|node| cluster.disks[node].set_read_only(true));
+    cluster.reimage(&cluster.nodes()[..6], None);
+    wait(1).await;
+    cluster.force().await;
+    assert_ne!(cluster.run("job", "second").await, Ok(output("second")));
+    cluster.write("second").await.unwrap();
+}
