@@ -13,7 +13,8 @@ can be stopped from outside. So a box parses no statement that a child process h
 
 There are two lanes, each with one trial at a time. The quick one keeps its process between statements, and gives up after 200 ms or
 64 MiB. The long one starts a new process for each statement, so that its verdict depends on nothing earlier. Its death by a limit is
-`invalid`, so no client asks another box. Any other death is `unavailable`.
+`invalid`, so no client asks another box. Any other death is `unavailable`. The kinds of trial take turns in each lane, so a
+flood of `explain` costs a job one trial of waiting.
 
 The child does all the work that gives only data: a query's columns and bounds, `explain`, and the translation of PostgreSQL's catalog.
 The leader tries a job again once it is pinned, since sizes and `now()` change a plan. A schedule is tried when it is set, and its jobs wait for no trial.

@@ -198,6 +198,16 @@ class Psycopg(unittest.TestCase):
             connection.execute("DEALLOCATE ALL")
             self.assertEqual(prepare(b"more"), b"")
 
+    def test_silent_connections_keep_nobody_out(self) -> None:
+        silent = [socket.create_connection((address()["host"], int(address()["port"]))) for _ in range(600)]
+        with connect() as connection:
+            self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
+        self.assertEqual(silent[0].recv(1), b"")
+        # It did not have to wait for the others to time out.
+        self.assertRaises(BlockingIOError, silent[200].recv, 1, socket.MSG_DONTWAIT)
+        for it in silent:
+            it.close()
+
     def test_cancelling(self) -> None:
         with connect() as connection:
 
@@ -303,6 +313,11 @@ class Parameters(unittest.TestCase):
                 ("SELECT $1 IN (SELECT kw FROM t)", ["8.5"]),
                 ("SELECT max(kw * $1), max(kw // $2) FROM t", ["0.5", "7"]),
                 ("SELECT count(*) FROM t, (VALUES (1), ($1)) v (low) WHERE kw > low", ["8.5"]),
+                ("SELECT count(*) FROM t, (SELECT $1 AS low) WHERE kw > low", ["8.5"]),
+                ("SELECT count(*) FROM t JOIN (VALUES ($1), ($2)) v (kw) USING (kw)", ["8.5", "99"]),
+                ("SELECT kw FROM t EXCEPT SELECT $1", ["8.5"]),
+                ("SELECT round(max(power(kw, $1)), $2) FROM t", ["0.5", "1"]),
+                ("SELECT DATE '2027-01-05' + INTERVAL $1 DAY, count(*) FROM t WHERE kw > $2", ["2", "8.5"]),
                 ("SELECT kw FROM t ORDER BY 1 LIMIT $1", ["2"]),
             ]:
                 sql = written = f"WITH t AS (SELECT * FROM {rows}) {sql}"

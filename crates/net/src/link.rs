@@ -56,6 +56,7 @@ impl Link {
         let (config, (opened, outcome)) = (config.clone(), oneshot::channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = move || {
+            let _vital = xorcast_model::vital::Guard;
             _ = rustix::process::nice(NICENESS);
             runtime.block_on(driver::run(shared, &config, addresses, opened));
         };

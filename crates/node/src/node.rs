@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 use xorcast_catalog::{Applied, Catalog, Command, Stamp};
 use xorcast_job::{Env, Worker};
 use xorcast_model::engine::{Engine, Resources};
-use xorcast_model::{Cpu, NodeId, Scratch, vital};
+use xorcast_model::{Cpu, DiskReserve, NodeId, Scratch, vital};
 use xorcast_net::Link;
 use xorcast_store::Disk;
 use xorcast_vault::{Vault, VaultConfig};
@@ -146,6 +146,10 @@ impl Node {
         let (done, outcome) = tokio::sync::oneshot::channel();
         self.spawn_for_request(async move { drop(done.send(change.await)) });
         outcome.await.map_err(|_| Error::unavailable("this box is shutting down"))?
+    }
+
+    pub fn disk_reserve(&self) -> &DiskReserve {
+        self.scratch.disk_reserve()
     }
 
     pub(crate) fn deadline(&self) -> Instant {

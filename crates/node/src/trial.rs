@@ -25,7 +25,8 @@ pub trait Trial: Serialize + DeserializeOwned + Send + 'static {
 #[async_trait]
 pub trait Sandbox: Send + Sync {
     /// What [`answer`] gives there. Work that passes a limit is `Invalid`. Dropping the future stops it.
-    async fn run(&self, request: Bytes) -> Result<Bytes>;
+    /// The kinds take turns, so that a flood of one, such as a read token's `explain`, holds up no other for long.
+    async fn run(&self, kind: &'static str, request: Bytes) -> Result<Bytes>;
 }
 
 /// Answers a request, if it is for one kind of trial.
@@ -45,7 +46,7 @@ impl Node {
             let engine = self.engine.clone();
             return self.cpu.planning(move || trial.run(&*engine)).await;
         };
-        wire::decode(&sandbox.run(wire::encode(&(T::NAME, trial))).await?).map_err(Error::unavailable)?
+        wire::decode(&sandbox.run(T::NAME, wire::encode(&(T::NAME, trial))).await?).map_err(Error::unavailable)?
     }
 }
 

@@ -5,7 +5,6 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::SinkExt;
@@ -17,7 +16,6 @@ use pgwire::messages::{PgWireFrontendMessage as Message, SslNegotiationMetaMessa
 use pgwire::tokio::server::{PgWireMessageServerCodec, process_error, process_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::codec::{Decoder, Framed};
 
@@ -28,37 +26,35 @@ use crate::{Server, code, fatal};
 /// Four times the longest SQL.
 const MESSAGE_BYTES_MAX: usize = 1 << 20;
 const LOGIN_MESSAGE_BYTES_MAX: usize = 16 << 10;
-const LOGIN_WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Codec = PgWireMessageServerCodec<Prepared>;
 
 pub async fn serve(
-    server: Arc<Server>,
+    server: &Server,
+    session: Arc<Session>,
     mut tcp: TcpStream,
     peer: SocketAddr,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
     xorcast_node::http::tune(&tcp)?;
-    let (login_by, mut unread) = (Instant::now() + LOGIN_WAIT_MAX, BytesMut::new());
-    let (mut codec, session) =
-        (Codec::new(DefaultClient::new(peer, false)), Session::new(server.clone(), tls.is_some()));
+    let (mut codec, mut unread) = (Codec::new(DefaultClient::new(peer, false)), BytesMut::new());
     loop {
-        match (timeout_at(login_by, receive(&mut tcp, &mut codec, &mut unread)).await??, &tls) {
+        match (receive(&mut tcp, &mut codec, &mut unread).await?, &tls) {
             (Some(Message::SslNegotiation(Negotiation::PostgresSsl(_))), Some(tls)) => {
                 tcp.write_all(b"S").await?;
                 // Whatever came before the handshake was not encrypted, and is dropped.
-                let stream = timeout_at(login_by, tls.accept(tcp)).await??;
+                let stream = tls.accept(tcp).await?;
                 let codec = Codec::new(DefaultClient::new(peer, true));
-                return converse(&server, session, stream, codec, BytesMut::new(), login_by).await;
+                return converse(server, session, stream, codec, BytesMut::new()).await;
             }
             (Some(Message::SslNegotiation(Negotiation::PostgresSsl(_) | Negotiation::PostgresGss(_))), _) => {
-                timeout_at(login_by, tcp.write_all(b"N")).await??
+                tcp.write_all(b"N").await?
             }
             (Some(Message::CancelRequest(request)), _) => {
                 server.cancellers.cancel(request.pid, &request.secret_key).await;
                 return Ok(());
             }
-            (Some(_), _) => return converse(&server, session, tcp, codec, unread, login_by).await,
+            (Some(_), _) => return converse(server, session, tcp, codec, unread).await,
             (None, _) => return Ok(()),
         }
     }
@@ -66,14 +62,13 @@ pub async fn serve(
 
 async fn converse(
     server: &Server,
-    session: Session,
+    session: Arc<Session>,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + Sync + 'static,
     codec: Codec,
     mut unread: BytesMut,
-    login_by: Instant,
 ) -> io::Result<()> {
     let (mut reader, writer) = tokio::io::split(stream);
-    let (mut socket, session) = (Framed::new(writer, codec), Arc::new(session));
+    let mut socket = Framed::new(writer, codec);
     let canceller = Arc::new(DefaultCancelHandler::new(server.cancellers.clone()));
     socket.set_state(State::AwaitingStartup);
     loop {
@@ -81,7 +76,6 @@ async fn converse(
         let message = tokio::select! { biased;
             error = session.withdrawn() => Err(error),
             message = receive(&mut reader, socket.codec_mut(), &mut unread) => message,
-            () = sleep_until(login_by), if is_logging_in => return Ok(()),
         };
         let message = match message {
             Ok(None | Some(Message::Terminate(_))) => return socket.close().await,

@@ -24,13 +24,16 @@ use pgwire::error::{ErrorInfo, PgWireError};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
-use xorcast_node::http::Tokens;
+use xorcast_node::http::{Lobby, Tokens};
 use xorcast_node::{ErrorKind, Node, trial};
+
+use self::session::Session;
 
 pub const TRIAL_KINDS: [trial::Kind; 2] = [trial::answer::<catalog::Survey>, trial::answer::<catalog::Translation>];
 
-/// Connections that have not logged in count too. There are more of those, so that a full box can still be told to cancel.
-const CONNECTIONS_MAX: usize = 256;
+/// Those that have not logged in. A full box can still be told to cancel.
+const STRANGERS_MAX: usize = 512;
+const LOGIN_WAIT_MAX: Duration = Duration::from_secs(10);
 const SESSIONS_MAX: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -55,18 +58,27 @@ impl Server {
 
     /// With `tls`, a client that does not use it is refused before it is asked for its password. This never returns.
     pub async fn serve(self, listener: TcpListener, tls: Option<Tls>) {
-        let (server, room) = (Arc::new(self), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
-        while let Ok(place) = room.clone().acquire_owned().await {
+        let (server, mut lobby) = (Arc::new(self), Lobby::new(STRANGERS_MAX, LOGIN_WAIT_MAX));
+        loop {
             let Ok((stream, peer)) = listener.accept().await else {
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             };
             let (server, tls) = (server.clone(), tls.as_ref().map(|acceptor| acceptor()));
+            let (session, turned_out) = (Arc::new(Session::new(server.clone(), tls.is_some())), lobby.enter());
             tokio::spawn(async move {
-                if let Err(error) = connection::serve(server, stream, peer, tls).await {
-                    tracing::debug!(%peer, %error, "a PostgreSQL connection broke");
+                let stays_a_stranger = async {
+                    tokio::select! { biased;
+                        () = session.logged_in() => false,
+                        () = turned_out => true,
+                    }
+                };
+                tokio::select! {
+                    outcome = connection::serve(&server, session.clone(), stream, peer, tls) => if let Err(error) = outcome {
+                        tracing::debug!(%peer, %error, "a PostgreSQL connection broke");
+                    },
+                    true = stays_a_stranger => {}
                 }
-                drop(place);
             });
         }
     }

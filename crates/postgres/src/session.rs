@@ -1,6 +1,6 @@
 //! What a connection remembers, and what its statements do.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -10,7 +10,7 @@ use pgwire::api::results::{FieldInfo, Response, Tag};
 use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator};
 use pgwire::error::{PgWireError, PgWireResult};
 use tokio::io::AsyncWriteExt;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, SetOnce};
 use tokio::time::timeout;
 use xorcast_model::engine::OutputFormat;
 use xorcast_node::http::Role;
@@ -27,7 +27,7 @@ pub struct Session {
     server: Arc<Server>,
     pub needs_tls: bool,
     pub held: Mutex<Held>,
-    login: OnceLock<Login>,
+    login: SetOnce<Login>,
     pub scopes: Mutex<Scopes>,
 }
 
@@ -40,7 +40,7 @@ struct Login {
 
 impl Session {
     pub fn new(server: Arc<Server>, needs_tls: bool) -> Self {
-        Self { server, needs_tls, held: Mutex::default(), login: OnceLock::new(), scopes: Mutex::default() }
+        Self { server, needs_tls, held: Mutex::default(), login: SetOnce::new(), scopes: Mutex::default() }
     }
 
     pub fn log_in(&self, client: &mut impl ClientInfo, token: String) -> PgWireResult<()> {
@@ -51,7 +51,7 @@ impl Session {
         let (pid, key) = self.server.cancel_keys.generate(client);
         client.set_pid_and_secret_key(pid, key.clone());
         let (canceller, _registered) = self.server.cancellers.register(pid, key);
-        self.login.get_or_init(|| Login { token, canceller, _registered, _place });
+        _ = self.login.set(Login { token, canceller, _registered, _place });
         Ok(())
     }
 
@@ -63,6 +63,10 @@ impl Session {
             return;
         }
         std::future::pending().await
+    }
+
+    pub async fn logged_in(&self) {
+        self.login.wait().await;
     }
 
     /// Resolves once the token that it logged in with is no longer valid.
@@ -158,6 +162,7 @@ impl Session {
         let Answer { columns, notices, mut file } = answer.map_err(refusal)?;
         let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.scratch_dir)?);
         while let Some(piece) = file.pieces.try_next().await.map_err(refusal)? {
+            self.server.node.disk_reserve().admit(piece.len())?;
             parquet.write_all(&piece).await?;
         }
         parquet.flush().await?;

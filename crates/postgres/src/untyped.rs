@@ -1,11 +1,15 @@
 //! A parameter that came without a type is text, unless it spells a number and its place calls for one. Then it is
 //! written out, for in quotes it would be rounded to its neighbour's type, or make its neighbour text.
 
+use std::collections::BTreeSet;
+
 use pgwire::error::PgWireResult;
 use xorcast_node::{ErrorKind, Node};
 
 use crate::parameters::Value;
 use crate::{catalog, code, error, refusal};
+
+const ASKED_SINGLY_MAX: usize = 32;
 
 /// `fill` makes the statement from its parameters' literals.
 pub async fn statement(
@@ -17,14 +21,28 @@ pub async fn statement(
     let mut open = Vec::from_iter(values.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_number.as_ref()?))));
     // One number can show that another parameter is one too.
     while !open.is_empty() {
-        let (mut marked, name) = (literals.clone(), |at: usize| format!("${}", at + 1));
-        open.iter().for_each(|&(at, _)| marked[at] = name(at));
-        let found = match node.numeric_parameters(&catalog::resolve(fill(&marked)?, node).await?).await {
-            Err(problem) if problem.kind == ErrorKind::Invalid => {
+        let ask = async |asked: &[(usize, &String)]| {
+            let mut marked = literals.clone();
+            asked.iter().for_each(|&(at, _)| marked[at] = name(at));
+            match node.numeric_parameters(&catalog::resolve(fill(&marked)?, node).await?).await {
+                Err(problem) if problem.kind == ErrorKind::Invalid => Ok(None),
+                found => found.map(Some).map_err(refusal),
+            }
+        };
+        let found = match ask(&open).await? {
+            Some(found) => found,
+            // Some places take only a literal, as in `INTERVAL $1 DAY`.
+            None if open.len() <= ASKED_SINGLY_MAX => {
+                let mut found = BTreeSet::new();
+                for one in 0..open.len() {
+                    found.extend(ask(&open[one..=one]).await?.unwrap_or_default());
+                }
+                found
+            }
+            None => {
                 node.columns_of(&catalog::resolve(fill(&literals)?, node).await?).await.map_err(refusal)?;
                 return Err(error(code::BAD_SQL, "give each number's parameter a type, as in $1::bigint"));
             }
-            found => found.map_err(refusal)?,
         };
         let numbers = Vec::from_iter(open.extract_if(.., |(at, _)| found.contains(&name(*at))));
         if numbers.is_empty() {
@@ -33,4 +51,8 @@ pub async fn statement(
         numbers.into_iter().for_each(|(at, number)| literals[at] = number.clone());
     }
     catalog::resolve(fill(&literals)?, node).await
+}
+
+fn name(index: usize) -> String {
+    format!("${}", index + 1)
 }

@@ -13,12 +13,12 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::server::TlsStream;
+use xorcast_node::http::{Lobby, tune};
 
 use crate::config::Config;
 use crate::exit::bad_file;
@@ -26,7 +26,7 @@ use crate::files::WholeFile;
 
 const CERTIFICATE_FILE: &str = "api.crt";
 const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(5);
-const HANDSHAKES_AT_ONCE_MAX: usize = 256;
+const HANDSHAKES_AT_ONCE_MAX: usize = 1_024;
 
 /// The grid's own certificate authority. Its key never leaves the operator.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,13 +90,19 @@ pub fn trusted_certificate(dir: &Path) -> Result<reqwest::Certificate> {
 pub struct TlsListener {
     tcp: TcpListener,
     identity: ServedIdentity,
+    lobby: Lobby,
     handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
 }
 
 impl TlsListener {
     pub fn new(tcp: TcpListener, identity: &Identity) -> Result<Self> {
         let identity = ServedIdentity(Arc::new(Mutex::new(identity.acceptor()?)));
-        Ok(Self { tcp, identity, handshakes: JoinSet::new() })
+        Ok(Self {
+            tcp,
+            identity,
+            lobby: Lobby::new(HANDSHAKES_AT_ONCE_MAX, HANDSHAKE_WAIT_MAX),
+            handshakes: JoinSet::new(),
+        })
     }
 
     pub fn identity(&self) -> ServedIdentity {
@@ -139,10 +145,15 @@ impl Listener for TlsListener {
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {
         loop {
             tokio::select! {
-                (stream, peer) = Listener::accept(&mut self.tcp), if self.handshakes.len() < HANDSHAKES_AT_ONCE_MAX => {
-                    _ = xorcast_node::http::tune(&stream);
-                    let handshake = timeout(HANDSHAKE_WAIT_MAX, self.identity.0.lock().accept(stream));
-                    self.handshakes.spawn(async move { Some((handshake.await.ok()?.ok()?, peer)) });
+                (stream, peer) = Listener::accept(&mut self.tcp) => {
+                    _ = tune(&stream);
+                    let (handshake, turned_out) = (self.identity.0.lock().accept(stream), self.lobby.enter());
+                    self.handshakes.spawn(async move {
+                        tokio::select! {
+                            stream = handshake => Some((stream.ok()?, peer)),
+                            () = turned_out => None,
+                        }
+                    });
                 }
                 Some(handshake) = self.handshakes.join_next() => {
                     if let Ok(Some(connection)) = handshake {

@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;
 use tokio::task::spawn_blocking;
+use xorcast_model::DiskReserve;
 
 use crate::{Error, Result};
 
@@ -50,13 +51,15 @@ impl Inbox {
     }
 
     /// The file gets its key only once all of it has arrived.
-    pub async fn receive(&self, key: &str, body: Body) -> Result<()> {
+    pub async fn receive(&self, key: &str, body: Body, reserve: &DiskReserve) -> Result<()> {
+        reserve.admit(0)?;
         let (inbox, path) = (self.clone(), self.path_of(key)?);
         let create = move || inbox.remove_older_than(AGE_MAX).and_then(|()| NamedTempFile::new_in(&inbox.0));
         let (file, draft) = spawn_blocking(create).await.map_err(Error::unavailable)??.into_parts();
         let mut file = tokio::fs::File::from_std(file);
         let mut pieces = body.into_data_stream();
         while let Some(piece) = pieces.try_next().await.map_err(Error::invalid)? {
+            reserve.admit(piece.len())?;
             file.write_all(&piece).await?;
         }
         file.flush().await?;
@@ -83,6 +86,15 @@ impl Drop for Claimed {
 mod tests {
     use super::*;
     use crate::ErrorKind;
+
+    #[tokio::test]
+    async fn an_upload_leaves_the_log_its_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let (inbox, reserve) = (Inbox::open(dir.path()).unwrap(), DiskReserve::on(dir.path().into()));
+        inbox.receive("a", "rows".into(), &reserve).await.unwrap();
+        reserve.note_log_bytes(1 << 60);
+        assert_eq!(inbox.receive("b", "rows".into(), &reserve).await.unwrap_err().kind, ErrorKind::Unavailable);
+    }
 
     #[test]
     fn an_upload_that_a_restart_removed_can_be_sent_again() {

@@ -35,7 +35,7 @@ use self::bodies::Bodies;
 pub use self::inbox::INBOX_FOLDER;
 use self::inbox::Inbox;
 use self::routes::Routes;
-pub use self::socket::tune;
+pub use self::socket::{Lobby, tune};
 use crate::{Delivery, Error, ErrorKind, Node, Result, api};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
@@ -239,7 +239,7 @@ async fn windows(
 }
 
 async fn upload(State(api): State<Api>, Params(params): Params<UploadParams>, body: Body) -> Result<Json<()>> {
-    api.inbox.receive(&params.key, body).await.map(Json)
+    api.inbox.receive(&params.key, body, api.node.disk_reserve()).await.map(Json)
 }
 
 async fn ingest(

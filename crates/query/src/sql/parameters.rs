@@ -3,16 +3,19 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Value};
 use xorcast_table::Table;
 
 use super::planner::UNIFY_ARGUMENTS;
 use super::{dialect, read};
+
+/// Each try copies the call.
+const ARGUMENTS_TRIED_MAX: usize = 8;
 
 pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String>> {
     let (plan, ..) = read(sql, tables, without_joined_parameters)?;
@@ -20,15 +23,16 @@ pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String
     plan.apply_with_subqueries(|node| {
         let mut schema = merge_schema(&node.inputs());
         schema.merge(node.schema());
-        found.in_node(node, &schema);
+        let place = Place { node, schema };
+        found.in_node(&place);
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
-                found.in_expr(expr, &schema);
+                found.in_expr(expr, &place);
                 Ok(TreeNodeRecursion::Continue)
             })
         })
     })?;
-    Ok(found.0)
+    Ok(found.names)
 }
 
 /// DataFusion would give a parameter beside `||` the other side's type.
@@ -45,20 +49,40 @@ fn is_parameter(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Value(it) if matches!(it.value, Value::Placeholder(_)))
 }
 
+struct Place<'a> {
+    node: &'a LogicalPlan,
+    schema: DFSchema,
+}
+
+impl Place<'_> {
+    fn has_number(&self, expr: &Expr) -> bool {
+        expr.get_type(&self.schema).is_ok_and(|it| it.is_numeric())
+    }
+}
+
 #[derive(Default)]
-struct Found(BTreeSet<String>);
+struct Found {
+    names: BTreeSet<String>,
+    /// There can be very many ways to one column.
+    followed: BTreeSet<(*const LogicalPlan, usize)>,
+}
 
 impl Found {
-    fn in_node(&mut self, node: &LogicalPlan, schema: &DFSchema) {
+    fn in_node(&mut self, place @ Place { node, .. }: &Place) {
         match node {
-            LogicalPlan::Limit(limit) => limit.skip.iter().chain(&limit.fetch).for_each(|it| self.add(it)),
-            LogicalPlan::Values(values) => (0..values.schema.fields().len()).for_each(|column| {
-                let uncast = values.values.iter().map(|row| match &row[column] {
-                    Expr::Cast(cast) => &*cast.expr,
-                    other => other,
-                });
-                self.among(uncast.collect(), schema)
-            }),
+            LogicalPlan::Limit(limit) => limit.skip.iter().chain(&limit.fetch).for_each(|it| self.add(it, node)),
+            LogicalPlan::Values(values) => (0..values.schema.fields().len())
+                .for_each(|column| self.among(values.values.iter().map(|row| uncast(&row[column])).collect(), place)),
+            LogicalPlan::Join(join) => {
+                let is_number =
+                    |expr: &Expr, side: &LogicalPlan| expr.get_type(side.schema()).is_ok_and(|it| it.is_numeric());
+                for (left, right) in &join.on {
+                    if is_number(left, &join.left) || is_number(right, &join.right) {
+                        self.add_over(left, &[&join.left]);
+                        self.add_over(right, &[&join.right]);
+                    }
+                }
+            }
             LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
                 for column in 0..node.schema().fields().len() {
                     if node.inputs().iter().any(|side| side.schema().field(column).data_type().is_numeric()) {
@@ -70,59 +94,97 @@ impl Found {
         }
     }
 
-    fn in_expr(&mut self, expr: &Expr, schema: &DFSchema) {
+    fn in_expr(&mut self, expr: &Expr, place: &Place) {
         match expr {
             Expr::BinaryExpr(binary) if binary.op != Operator::StringConcat => {
-                self.among(vec![&binary.left, &binary.right], schema)
+                self.among(vec![&binary.left, &binary.right], place)
             }
-            Expr::Negative(value) => self.add(value),
-            Expr::Between(between) => self.among(vec![&between.expr, &between.low, &between.high], schema),
-            Expr::InList(test) => self.among(test.list.iter().chain([&*test.expr]).collect(), schema),
+            Expr::Negative(value) => self.add(value, place.node),
+            Expr::Between(between) => self.among(vec![&between.expr, &between.low, &between.high], place),
+            Expr::InList(test) => self.among(test.list.iter().chain([&*test.expr]).collect(), place),
             Expr::InSubquery(InSubquery { expr, subquery, .. })
             | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
                 if subquery.subquery.schema().field(0).data_type().is_numeric() {
-                    self.add(expr);
-                } else if is_number(expr, schema) {
+                    self.add(expr, place.node);
+                } else if place.has_number(expr) {
                     self.add_column(&subquery.subquery, 0);
                 }
             }
             Expr::Case(case) => {
                 let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
-                self.among(whens.chain(case.expr.as_deref()).collect(), schema);
+                self.among(whens.chain(case.expr.as_deref()).collect(), place);
             }
             _ => {}
         }
-        self.among(outcomes(expr), schema);
+        self.among(outcomes(expr), place);
+        self.in_call(expr, &place.schema);
     }
 
-    /// These are brought to one type.
-    fn among(&mut self, exprs: Vec<&Expr>, schema: &DFSchema) {
-        if exprs.iter().any(|expr| is_number(expr, schema)) {
-            exprs.into_iter().for_each(|expr| self.add(expr));
+    /// An argument is a number if the call takes no text there.
+    fn in_call(&mut self, call: &Expr, schema: &DFSchema) {
+        let arguments = match call {
+            Expr::ScalarFunction(call) if call.args.len() <= ARGUMENTS_TRIED_MAX => call.args.iter().collect(),
+            Expr::AggregateFunction(call) => call.params.args.iter().collect(),
+            Expr::WindowFunction(call) => call.params.args.iter().collect(),
+            Expr::BinaryExpr(binary) => vec![&*binary.left, &*binary.right],
+            _ => Vec::new(),
+        };
+        for argument in arguments {
+            let Expr::Placeholder(parameter) = argument else { continue };
+            let takes = |value: Expr| {
+                let put = |child| Ok(Transformed::yes(if child == *argument { value.clone() } else { child }));
+                call.clone().map_children(put).is_ok_and(|call| call.data.get_type(schema).is_ok())
+            };
+            if !takes(lit("1")) && takes(lit(1_i64)) {
+                self.names.insert(parameter.id.clone());
+            }
         }
     }
 
-    fn add(&mut self, expr: &Expr) {
+    /// These are brought to one type.
+    fn among(&mut self, exprs: Vec<&Expr>, place: &Place) {
+        if exprs.iter().any(|expr| place.has_number(expr)) {
+            exprs.into_iter().for_each(|expr| self.add(expr, place.node));
+        }
+    }
+
+    fn add(&mut self, expr: &Expr, node: &LogicalPlan) {
+        self.add_over(expr, &node.inputs());
+    }
+
+    /// Adds the parameters whose value `expr` may have.
+    fn add_over(&mut self, expr: &Expr, inputs: &[&LogicalPlan]) {
         match expr {
-            Expr::Placeholder(parameter) => _ = self.0.insert(parameter.id.clone()),
-            Expr::Alias(alias) => self.add(&alias.expr),
+            Expr::Placeholder(parameter) => _ = self.names.insert(parameter.id.clone()),
+            Expr::Alias(alias) => self.add_over(&alias.expr, inputs),
             Expr::ScalarSubquery(subquery) => self.add_column(&subquery.subquery, 0),
-            _ => outcomes(expr).into_iter().for_each(|expr| self.add(expr)),
+            Expr::Column(column) => {
+                for input in inputs {
+                    input.schema().maybe_index_of_column(column).into_iter().for_each(|at| self.add_column(input, at));
+                }
+            }
+            _ => outcomes(expr).into_iter().for_each(|expr| self.add_over(expr, inputs)),
         }
     }
 
     fn add_column(&mut self, plan: &LogicalPlan, column: usize) {
+        if !self.followed.insert((plan, column)) {
+            return;
+        }
         match plan {
-            LogicalPlan::Projection(projection) => self.add(&projection.expr[column]),
-            LogicalPlan::Values(values) => values.values.iter().for_each(|row| self.add(&row[column])),
-            LogicalPlan::Union(_)
-            | LogicalPlan::RecursiveQuery(_)
-            | LogicalPlan::Distinct(_)
-            | LogicalPlan::Limit(_)
-            | LogicalPlan::Sort(_) => plan.inputs().into_iter().for_each(|input| self.add_column(input, column)),
-            _ => {}
+            LogicalPlan::Projection(projection) => self.add(&projection.expr[column], plan),
+            LogicalPlan::Values(values) => values.values.iter().for_each(|row| self.add(&row[column], plan)),
+            LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) | LogicalPlan::SubqueryAlias(_) => {
+                plan.inputs().into_iter().for_each(|input| self.add_column(input, column))
+            }
+            _ => self.add(&Expr::from(plan.schema().qualified_field(column)), plan),
         }
     }
+}
+
+/// `VALUES` casts each value to its column's type.
+fn uncast(expr: &Expr) -> &Expr {
+    if let Expr::Cast(cast) = expr { &cast.expr } else { expr }
 }
 
 /// The parts of which one becomes the value of `expr`.
@@ -132,8 +194,4 @@ fn outcomes(expr: &Expr) -> Vec<&Expr> {
         Expr::ScalarFunction(call) if UNIFY_ARGUMENTS.contains(&call.name()) => call.args.iter().collect(),
         _ => Vec::new(),
     }
-}
-
-fn is_number(expr: &Expr, schema: &DFSchema) -> bool {
-    expr.get_type(schema).is_ok_and(|it| it.is_numeric())
 }

@@ -122,7 +122,13 @@ fn service(
             Ok(piece) if !admission.is_granted() => guests.count_body(id, piece.len()),
             _ => {}
         };
-        router.call(request.map(|body| Body::from_stream(while_it_moves(Body::new(body)).inspect(count))))
+        let answer = router.call(request.map(|body| Body::from_stream(while_it_moves(Body::new(body)).inspect(count))));
+        async {
+            // The runtime polls its sockets meanwhile, and so learns if the client has left. Such a request may be an
+            // old copy of one that another box has answered, and would undo what has been done since.
+            tokio::task::yield_now().await;
+            answer.await
+        }
     })
 }
 

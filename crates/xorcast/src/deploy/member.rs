@@ -15,7 +15,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,7 @@ use crate::tls::TlsListener;
 
 pub const BOX_FILE_VERSION: u32 = 1;
 const ROSTER_FILE: &str = "roster";
+const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
 const PEERS_AT_START: usize = 8;
 const START_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A box that has missed a change of keys hears no one, and asks this often.
@@ -112,7 +113,8 @@ pub struct Member {
     roster: watch::Sender<Arc<Roster>>,
     /// The roster that the link, the tokens and TLS follow.
     obeyed: watch::Sender<Arc<Roster>>,
-    saving: Mutex<()>,
+    /// The serial number of the roster at `path`, and the right to write there.
+    saved: Arc<Mutex<u64>>,
     /// Since it started, another box has answered it.
     is_in_touch: AtomicBool,
 }
@@ -128,9 +130,9 @@ impl Member {
         let (path, roster) = (data_dir.join(ROSTER_FILE), Arc::new(file.roster()?));
         let peers = Peers::new(file.operator.clone())?;
         let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
-        let member = Self { file, path, peers, roster, obeyed, saving: Mutex::default(), is_in_touch: false.into() };
+        let member = Self { file, path, peers, roster, obeyed, saved: Arc::default(), is_in_touch: false.into() };
         if let Ok(bytes) = fs::read(&member.path)
-            && let Err(error) = member.offer(bytes.into())
+            && let Err(error) = member.offer(bytes.into()).await
         {
             tracing::warn!(%error, "ignoring the saved roster");
         }
@@ -201,7 +203,7 @@ impl Member {
         let ask = async |address: SocketAddr| {
             let serial = self.roster.borrow().serial();
             let Ok(newer) = self.peers.fetch(address, serial).await else { return };
-            match newer.map_or(Ok(()), |roster| self.adopt(roster)) {
+            match OptionFuture::from(newer.map(|roster| self.adopt(roster))).await.unwrap_or(Ok(())) {
                 Ok(()) => self.is_in_touch.store(true, Ordering::Relaxed),
                 Err(error) => tracing::warn!(%error, "cannot take a newer roster"),
             }
@@ -209,20 +211,31 @@ impl Member {
         join_all(chosen.into_iter().map(|it| ask(config.api_address(&it.name)))).await;
     }
 
-    fn offer(&self, bytes: Bytes) -> Result<()> {
-        self.adopt(Roster::verify(bytes, &self.file.operator)?)
+    async fn offer(&self, bytes: Bytes) -> Result<()> {
+        self.adopt(Roster::verify(bytes, &self.file.operator)?).await
     }
 
     /// An older roster changes nothing, so replaying one brings no key back.
-    fn adopt(&self, roster: Roster) -> Result<()> {
-        let _alone = self.saving.lock();
-        if roster.serial() > self.roster.borrow().serial() {
-            roster.open(self.file.id, &self.file.secret)?;
-            // A full disk must not keep a stolen key alive. After a restart, other boxes have the roster.
-            if let Err(error) = WholeFile::create(&self.path).and_then(|file| file.finish_with(roster.bytes())) {
-                tracing::warn!(%error, "cannot save the roster");
+    async fn adopt(&self, roster: Roster) -> Result<()> {
+        if roster.serial() <= self.roster.borrow().serial() {
+            return Ok(());
+        }
+        roster.open(self.file.id, &self.file.secret)?;
+        let roster = Arc::new(roster);
+        let (path, saved, copy) = (self.path.clone(), self.saved.clone(), roster.clone());
+        let save = tokio::task::spawn_blocking(move || {
+            let mut serial = saved.lock();
+            if copy.serial() > *serial {
+                match WholeFile::create(&path).and_then(|file| file.finish_with(copy.bytes())) {
+                    Ok(()) => *serial = copy.serial(),
+                    Err(error) => tracing::warn!(%error, "cannot save the roster"),
+                }
             }
-            self.roster.send_replace(Arc::new(roster));
+        });
+        // A full or hung disk must not keep a stolen key alive. After a restart, other boxes have the roster.
+        _ = timeout(SAVE_WAIT_MAX, save).await;
+        if roster.serial() > self.roster.borrow().serial() {
+            self.roster.send_replace(roster);
         }
         Ok(())
     }
@@ -254,7 +267,7 @@ async fn give(State(member): State<Arc<Member>>, Query(After { after }): Query<A
 /// Answers once the roster is in force.
 async fn take(State(member): State<Arc<Member>>, bytes: Bytes) -> Response {
     let receipt = async {
-        member.offer(bytes)?;
+        member.offer(bytes).await?;
         let (serial, mut obeyed) = (member.roster.borrow().serial(), member.obeyed.subscribe());
         let roster = obeyed.wait_for(|roster| roster.serial() >= serial).await.context("the box is stopping")?;
         anyhow::Ok(member.file.secret.receipt(&roster))

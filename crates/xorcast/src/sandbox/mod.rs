@@ -1,6 +1,7 @@
 //! Runs a box's trials of SQL in child processes, which have limits on memory, stack and processor time.
 
 mod child;
+mod turns;
 
 use std::os::unix::process::ExitStatusExt;
 use std::process::{ExitStatus, Stdio};
@@ -10,30 +11,30 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
-use tokio::sync::Mutex;
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 use xorcast_node::trial::Sandbox;
 use xorcast_node::{Error, Result};
 
 pub use self::child::{Lane, serve};
+use self::turns::Turns;
 use crate::cluster::process::PARENT_VARIABLE;
 
 /// One trial runs in each lane at a time. All start in the quick one, so a plain statement never waits long for a costly one.
 #[derive(Default)]
 pub struct Children {
     /// Kept between statements, until it ends for lack of them.
-    quick: Mutex<Option<Running>>,
-    long: Mutex<()>,
+    quick: Turns<Option<Running>>,
+    long: Turns<()>,
 }
 
 #[async_trait]
 impl Sandbox for Children {
-    async fn run(&self, request: Bytes) -> Result<Bytes> {
-        if let Some(reply) = self.try_quickly(request.clone()).await? {
+    async fn run(&self, kind: &'static str, request: Bytes) -> Result<Bytes> {
+        if let Some(reply) = self.try_quickly(kind, request.clone()).await? {
             return Ok(reply);
         }
         // A new process, so that its verdict does not depend on what came before.
-        let (_turn, mut running) = (self.long.lock().await, Running::start("long")?);
+        let (_turn, mut running) = (self.long.take(kind).await, Running::start("long")?);
         match running.ask(request).await {
             Some(reply) => Ok(reply),
             None => Err(cause_of(running.process.wait().await?)),
@@ -42,8 +43,8 @@ impl Sandbox for Children {
 }
 
 impl Children {
-    async fn try_quickly(&self, request: Bytes) -> Result<Option<Bytes>> {
-        let mut kept = self.quick.lock().await;
+    async fn try_quickly(&self, kind: &'static str, request: Bytes) -> Result<Option<Bytes>> {
+        let (mut kept, _turn) = self.quick.take(kind).await;
         let alive = kept.take().and_then(|mut it| matches!(it.process.try_wait(), Ok(None)).then_some(it));
         let mut running = alive.map_or_else(|| Running::start("quick"), Ok)?;
         let reply = running.ask(request).await;

@@ -1,5 +1,7 @@
 //! The HTTP API, as a client other than ours meets it.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 
 use reqwest::{Method, StatusCode};
@@ -112,5 +114,28 @@ fn an_output_is_not_fetched_under_the_other_formats_name() {
         site.fails(&format!("job fetch --cluster c --job-id {own} --output x.{other}"), 2, "another name");
         assert!(!site.path(&format!("x.{other}")).exists());
         site.ok(&format!("job fetch --cluster c --job-id {own} --output any.dat"));
+    }
+}
+
+#[tokio::test]
+async fn a_request_whose_client_left_while_the_box_stood_still_is_not_carried_out() {
+    let site = Site::with_small_table();
+    let admin = Caller::new(&site, &site.read("c/admin.token"));
+    site.ok("schedule set --cluster c --name s --sql sum.sql");
+    for _ in 0..3 {
+        site.ok("cluster fault pause --cluster c n003");
+        let (body, token) = (r#"{"name": "s"}"#, &admin.token);
+        let head = format!("Host: a\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
+        let mut stream = TcpStream::connect(admin.api.trim_start_matches("http://")).unwrap();
+        stream.write_all(format!("POST /v1/schedule/remove HTTP/1.1\r\n{head}\r\n\r\n{body}").as_bytes()).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        site.ok("cluster fault resume --cluster c n003");
+        _ = stream.read_to_end(&mut Vec::new());
+        // This follows it through the same box.
+        assert_eq!(
+            admin.call(Method::POST, "/v1/tables", json!({ "statement": site.read("t.sql") })).await.0,
+            StatusCode::OK
+        );
+        assert!(admin.call(Method::GET, "/v1/schedules", "").await.1.contains(r#""name":"s""#));
     }
 }
