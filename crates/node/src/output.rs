@@ -31,6 +31,7 @@ const READER_WAIT_MAX: Duration = Duration::from_millis(250);
 pub struct OutputFile {
     pub format: OutputFormat,
     pub is_provisional: bool,
+    pub since_pin: xorcast_catalog::SincePin,
     /// What `pieces` add up to.
     pub bytes: u64,
     /// Each was checked against the digest in the log.
@@ -107,7 +108,13 @@ impl Node {
             stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(end)
         };
         let pieces = stream::once(start).flatten().boxed();
-        Ok(OutputFile { format: job.format, is_provisional: job.is_provisional(), bytes, pieces })
+        Ok(OutputFile {
+            format: job.format,
+            is_provisional: job.is_provisional(),
+            since_pin: job.since_pin,
+            bytes,
+            pieces,
+        })
     }
 
     fn inflated(&self, parts: Arc<[OutputPart]>, offset: u64) -> BoxStream<'static, Result<Bytes>> {

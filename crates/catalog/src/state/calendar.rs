@@ -50,11 +50,11 @@ impl State {
         for (name, data) in self.tables.iter().filter(|(_, data)| data.ledger.expects_receipts()) {
             let has_receipts = data.ledger.first_receipt().is_some();
             let is_awaited = |&window: &Window| {
-                let refused = data.ledger.refused_files(window).count();
+                let refused = || data.ledger.refused_files(window).count();
                 let mut shortfalls =
                     data.ledger.shortfalls(window).filter(|(source, _)| has_receipts || is_away(source.node));
                 !data.tombstones.has(window)
-                    && shortfalls.any(|(_, it)| it.lacks_receipt || it.awaited_files as usize > refused)
+                    && shortfalls.any(|(_, it)| it.lacks_receipt || it.awaited_files as usize > refused())
             };
             let newest = data.windows.keys().rev().take(PAGE_ITEMS_MAX).copied();
             let mut windows = BTreeSet::from_iter(newest.filter(is_awaited));

@@ -171,7 +171,7 @@ fn a_roll_up_keeps_its_lookup_version_or_is_withheld_once_it_cannot_follow_a_rev
     let mut state = rolled_up(after([create("names", true), load_names(100)]));
     state.apply(set("named", &["results.sum", "names"], nth(0), 1_800, 0)).unwrap();
     let first = run(&mut state, "named", nth(0));
-    apply(&mut state, [load_names(101), expire(1 << 40), expire(1 << 41)]);
+    apply(&mut state, [load_names(101), expire(1 << 39), expire(1 << 40), expire(1 << 41)]);
     assert!(state.can_run_again(&first));
     for id in 102..140 {
         state.apply(load_names(id)).unwrap();

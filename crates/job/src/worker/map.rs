@@ -20,6 +20,8 @@ use crate::protocol::*;
 use crate::{Env, slots};
 
 const UNIT_BYTES_MAX: u64 = 4 << 20;
+/// A chunk of a few late rows takes many times its bytes while it is mapped.
+const UNIT_CHUNKS_MAX: usize = 2_048;
 /// Enough to hide the round trips of rebuilding batches from shards.
 pub const UNITS_MAPPED_AT_ONCE: usize = 8;
 /// A holder that has lost more than this share of its objects, and more than these bytes, leaves the stage to others.
@@ -238,10 +240,11 @@ impl CellInput {
             let chunk_bytes = object.bytes.div_ceil(object.chunks.max(1).into());
             for (chunk, batch) in (0..).zip(batches.of_chunks(object, entry.held_mask())) {
                 let units = &mut by_batch[batch as usize];
-                if units
-                    .last()
-                    .is_none_or(|it| (it.input, it.layer) != (input, layer) || it.bytes + chunk_bytes > UNIT_BYTES_MAX)
-                {
+                if units.last().is_none_or(|it| {
+                    (it.input, it.layer) != (input, layer)
+                        || it.bytes + chunk_bytes > UNIT_BYTES_MAX
+                        || it.chunks.len() >= UNIT_CHUNKS_MAX
+                }) {
                     units.push(Unit { input, layer, ..Default::default() });
                 }
                 let unit = units.last_mut().expect("just made sure");

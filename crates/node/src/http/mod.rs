@@ -310,7 +310,11 @@ async fn send_output(api: &Api, params: OutputParams) -> Result<Response> {
     if file.is_provisional && !params.provisional {
         return Err(Error::new(ErrorKind::NotNow, "the result is provisional: ask with provisional=true"));
     }
-    send_file(file).await
+    let headers = [
+        ("xorcast-withdrawn-input", file.since_pin.has_withdrawn_input.to_string()),
+        ("xorcast-revised-input", file.since_pin.has_revised_input.to_string()),
+    ];
+    Ok((headers, send_file(file).await?).into_response())
 }
 
 /// A failure after the first piece breaks the connection short of `Content-Length`, so no client takes it for whole.

@@ -91,10 +91,10 @@ pub async fn execute(command: Command) -> Result<()> {
 }
 
 fn print_line(job: &Job) -> Result<()> {
-    let state = if job.provisional && job.state == JobState::Committed {
-        "Provisional".into()
-    } else {
-        format!("{:?}", job.state)
+    let state = match job.state {
+        JobState::Committed if job.withdrawn_input => "Withdrawn".into(),
+        JobState::Committed if job.provisional => "Provisional".into(),
+        state => format!("{state:?}"),
     };
     let submitted = chrono::DateTime::from_timestamp_millis(job.submitted_unix_ms).unwrap_or_default();
     let seconds =

@@ -125,3 +125,18 @@ fn a_table_keeps_its_input_for_as_long_as_a_roll_up_reads_it() {
     spools.site.fails("table retention --cluster c --table t --seconds 50", 2, "reads 60 s");
     spools.operate("retention --seconds 60");
 }
+
+#[tokio::test]
+async fn a_job_that_is_fetched_by_its_id_says_that_it_holds_a_withdrawn_file() {
+    let spools = Spools::new(&[SOURCE]);
+    spools.deliver_whole(SOURCE, 0, &spools.file("a.csv", "a", 0..3));
+    spools.site.ok(&spools.submit(0));
+    spools.operate(&format!("withdraw --node {SOURCE} --window {} --file a.csv", spools.window(0)));
+    assert!(spools.run("job fetch --job-id j0 --output out.csv").contains("has been withdrawn"));
+    assert!(spools.run("job list").lines().any(|line| line.contains("j0") && line.contains("withdrawn")));
+    let url = format!("{}/v1/job/output?id=j0", spools.site.node(1)["api"].as_str().unwrap());
+    let request = reqwest::Client::builder().no_proxy().build().unwrap().get(url);
+    let response = request.bearer_auth(spools.site.read("c/read.token").trim()).send().await.unwrap();
+    assert_eq!(response.headers()["xorcast-withdrawn-input"], "true");
+    assert_eq!(response.text().await.unwrap(), "k,n,v\na,3,3\n");
+}
