@@ -235,6 +235,11 @@ pub fn opened_len(schema: &Schema, chunks: &[Bytes]) -> usize {
     chunks.iter().map(|chunk| opened(chunk).unwrap_or(chunk.len())).sum()
 }
 
+pub fn count_rows(schema: &Schema, chunk: &Bytes) -> Result<usize> {
+    let kinds = Kind::all(schema);
+    Ok(read_heads(&kinds, chunk, &vec![false; kinds.len()])?.row_count()?)
+}
+
 /// The listed columns of a chunk that was written with this schema.
 pub fn read_chunk(schema: &SchemaRef, chunk: &[u8], projection: &[usize]) -> Result<RecordBatch> {
     read_chunks(schema, &mut std::iter::once(Ok(Bytes::copy_from_slice(chunk))), projection)

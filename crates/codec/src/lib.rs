@@ -41,7 +41,9 @@ mod stream;
 mod templates;
 mod terse;
 
-pub use chunk::{ChunkWriter, HeadColumns, check_widening, opened_len, read_chunk, read_chunks, retain_runs};
+pub use chunk::{
+    ChunkWriter, HeadColumns, check_widening, count_rows, opened_len, read_chunk, read_chunks, retain_runs,
+};
 pub use lane::Lane;
 pub use layout::TimeGrain;
 pub use lookup::{Join, JoinKind, Lookup};

@@ -16,6 +16,8 @@ use crate::record::{Format, Record, take_heads};
 
 /// A reader holds one frame at a time. A frame ends at the run that takes it past this.
 const FRAME_BYTES_MAX: usize = 128 << 10;
+/// One heavy key may have most of all map output, which is kept uncompressed.
+const READ_BYTES_MAX: usize = 8 << 20;
 /// On disk, spans this close are read together.
 const READ_GAP_BYTES_MAX: usize = 4 << 10;
 /// The processor foresees the rest of a longer span.
@@ -64,20 +66,28 @@ pub fn write_stream(mapped: &[&dyn Mapped], ranges: &[TokenRange], out: &mut Vec
 }
 
 /// The same, for the tokens of some slots only.
-pub fn write_slots<'a>(
-    mapped: &[&'a dyn Mapped],
-    ranges: &[TokenRange],
-    slots: Slots,
-    out: &mut Vec<u8>,
-) -> Result<()> {
+pub fn write_slots(mut mapped: &[&dyn Mapped], ranges: &[TokenRange], slots: Slots, out: &mut Vec<u8>) -> Result<()> {
+    while !mapped.is_empty() {
+        mapped = &mapped[write_first(mapped, ranges, slots, out)?..];
+    }
+    Ok(())
+}
+
+/// Writes as many of `mapped` as can be read at once, and says how many.
+fn write_first<'a>(mapped: &[&'a dyn Mapped], ranges: &[TokenRange], slots: Slots, out: &mut Vec<u8>) -> Result<usize> {
     let outputs = mapped.iter().map(|&mapped| (mapped as &dyn Any).downcast_ref::<MapOutput>().expect("a MapOutput"));
     // All spans are found before any is read, so that the processor can overlap its cache misses.
     let mut spans = Vec::with_capacity(ranges.len());
-    let mut reads = Vec::new();
+    let (mut reads, mut taken, mut span_bytes) = (Vec::new(), 0, 0);
     for output in outputs {
+        if span_bytes > READ_BYTES_MAX {
+            break;
+        }
         let start = spans.len();
         let found = ranges.iter().map(|&range| Span { output, range, bytes: output.index.span(range), read: 0 });
         spans.extend(found.filter(|span| !span.bytes.is_empty()));
+        (taken, span_bytes) =
+            (taken + 1, span_bytes + spans[start..].iter().map(|span| span.bytes.len()).sum::<usize>());
         if output.records.in_memory().is_none() {
             read_from_disk(&mut spans[start..], &mut reads)?;
         }
@@ -108,7 +118,7 @@ pub fn write_slots<'a>(
         }
     }
     families.into_iter().for_each(|family| family.write(out));
-    Ok(())
+    Ok(taken)
 }
 
 impl Family<'_> {

@@ -34,7 +34,7 @@ impl From<EngineError> for Error {
     fn from(error: EngineError) -> Self {
         match error {
             EngineError::Invalid(message) | EngineError::Query(message) => Self::invalid(message),
-            EngineError::Local(message) => Self::unavailable(message),
+            EngineError::Local(message) | EngineError::Memory(message) => Self::unavailable(message),
         }
     }
 }

@@ -29,9 +29,8 @@ impl Results {
         Self { scratch, chunks: chunks.into_iter().map(|chunk| (chunk.clone(), chunk.len() as u64)).collect() }
     }
 
-    pub fn push_chunk(&mut self, chunk: Bytes) -> Result<(), EngineError> {
-        let bytes = chunk.len() as u64;
-        self.chunks.push((self.scratch.keep(chunk)?, bytes));
+    pub fn push_chunk(&mut self, chunk: Bytes, weight: u64) -> Result<(), EngineError> {
+        self.chunks.push((self.scratch.keep(chunk)?, weight));
         Ok(())
     }
 

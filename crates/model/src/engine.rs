@@ -26,7 +26,7 @@ use crate::{Blob, Digest, Scratch, Window};
 /// Raise this with any change to SQL's results, plans, tokens, placement designs, the XOR schedule or the choice of a
 /// batch's server. Boxes that differ in it take no part in each other's stages, because rows could be lost or doubled
 /// without any digest failing.
-pub const STAGE_SEMANTICS: u32 = 4;
+pub const STAGE_SEMANTICS: u32 = 5;
 
 /// A hash of a row's key or, where a stage sorts, its rank scaled to the whole range.
 pub type Token = u32;
@@ -70,6 +70,26 @@ pub enum EngineError {
     /// This box cannot do the work: its disk is full, say. Another may.
     #[error("{0}")]
     Local(String),
+    /// The work needs more memory than this box gives one call. The query is at fault if others say the same.
+    #[error("out of memory: {0}")]
+    Memory(String),
+}
+
+/// Fails once the call on this thread holds far more than its share, and the box has none to spare.
+pub fn check_memory() -> Result<()> {
+    match crate::meter::overrun() {
+        None => Ok(()),
+        Some(bytes) => Err(EngineError::Memory(format!(
+            "a step of the query holds over {} MiB that cannot spill, such as one group's list or one window's frame",
+            bytes >> 20
+        ))),
+    }
+}
+
+/// What rows count for where a plan asks whether they are few enough to hold. Regular ones take next to no stored bytes.
+pub fn weight(stored_bytes: u64, rows: u64) -> u64 {
+    const ROW_BYTES_MIN: u64 = 4;
+    stored_bytes.max(rows.saturating_mul(ROW_BYTES_MIN))
 }
 
 impl From<std::io::Error> for EngineError {
@@ -106,7 +126,7 @@ pub struct QueryTable {
     pub name: String,
     /// Its `CREATE TABLE` statement.
     pub definition: String,
-    /// The size of its pinned chunks.
+    /// The [`weight`] of its pinned chunks.
     pub bytes: u64,
 }
 
@@ -327,8 +347,13 @@ pub trait Plan: Send + Sync {
     /// The tables that the query reads.
     fn tables(&self) -> Vec<String>;
 
-    /// What follows these stages, given the bytes that each one gave. The first call gets none.
+    /// What follows these stages, given the [`weight`] of what each one gave. The first call gets none.
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step>;
+
+    /// The [`weight`] of chunks that a stage gave.
+    fn weigh_result(&self, _info: &StageInfo, chunks: &[Blob]) -> Result<u64> {
+        Ok(chunks.iter().map(|chunk| chunk.len() as u64).sum())
+    }
 
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
@@ -343,10 +368,11 @@ pub trait Plan: Send + Sync {
     /// `sides[i]` has the chunks of `info.sides[i]`, in the same order on every box.
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>>;
 
-    /// Writes the whole output file. `inputs[i]` has the chunks of `sources[i]`, in any order. Gives up soon after
-    /// `cancelled` is set.
+    /// Writes the whole output file. `finished` is what `next_step` was last given, and `inputs[i]` has the chunks of
+    /// `sources[i]`, in any order. Gives up soon after `cancelled` is set.
     fn finish(
         &self,
+        finished: &[(StageId, u64)],
         sources: &[Source],
         inputs: Vec<Vec<Blob>>,
         resources: &Resources,
@@ -413,6 +439,11 @@ pub trait Stage: Send + Sync {
         slots: Slots,
         out: &mut Vec<u8>,
     ) -> Result<()>;
+
+    /// The [`weight`] of a chunk that `reduce` gave.
+    fn weigh_result(&self, chunk: &Bytes) -> Result<u64> {
+        Ok(chunk.len() as u64)
+    }
 
     /// Each blob holds one or more whole streams, end to end. `ranges` are the task's own; it may have no rows.
     /// Gives up soon after `cancelled` is set.

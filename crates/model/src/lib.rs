@@ -7,6 +7,7 @@ mod disk_reserve;
 pub mod engine;
 mod excerpt;
 mod grid;
+pub mod meter;
 mod object;
 mod outcome;
 mod scratch;

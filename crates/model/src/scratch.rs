@@ -68,6 +68,7 @@ impl Scratch {
     pub fn keep(&self, bytes: impl Into<Bytes>) -> io::Result<Blob> {
         let bytes = bytes.into();
         if let Some(reservation) = self.0.budget.try_reserve(bytes.len()) {
+            crate::meter::note_given_up(bytes.len());
             return Ok(Blob(Arc::new(Place::Memory { bytes, _reservation: reservation })));
         }
         self.spill(&bytes)

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::try_join;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, Job, Leadership, State};
+use xorcast_catalog::{Command, Job, Leadership, Refusal, State};
 use xorcast_model::{Digest, JobError, JobStats, Output, wire};
 
 use crate::Node;
@@ -35,7 +35,7 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended
         let outcome = AssertUnwindSafe(work).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
         let (attempt, unix_ms) = (job.attempt, node.best_unix_ms());
-        let command = match outcome {
+        let mut command = match outcome {
             Ok(((output, stats), ())) => Command::Commit { job: job.id.clone(), attempt, output, stats, unix_ms },
             Err(error) => Command::Fail { job: job.id.clone(), attempt, error, unix_ms },
         };
@@ -43,6 +43,13 @@ pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended
             match lead.propose(command.clone()).await {
                 Ok(_) => return,
                 Err(xorcast_catalog::Error::Unavailable(_)) => sleep(RETRY_DELAY_MIN).await,
+                // The same output would be refused again, as when it has more parts than an entry can list.
+                Err(xorcast_catalog::Error::Refused(Refusal::Invalid(reason)))
+                    if matches!(command, Command::Commit { .. }) =>
+                {
+                    let error = JobError::Query(format!("the output cannot be committed: {reason}"));
+                    command = Command::Fail { job: job.id.clone(), attempt, error, unix_ms };
+                }
                 Err(xorcast_catalog::Error::Refused(refusal)) => break refusal,
             }
         };

@@ -16,7 +16,7 @@ impl Node {
     pub(crate) fn job_spec(
         &self,
         key: Digest,
-        input: PinnedInput,
+        mut input: PinnedInput,
         scheduled: Option<(&str, Window)>,
         shuffle: xorcast_model::Shuffle,
         is_suspended: watch::Receiver<bool>,
@@ -31,6 +31,10 @@ impl Node {
             always_overhears: self.policy.always_overhears,
             is_hurried: false,
         });
+        for table in &mut input.query.tables {
+            let rows = input.files.get(&table.name).into_iter().flatten().map(|file| file.rows).sum();
+            table.bytes = xorcast_model::engine::weight(table.bytes, rows);
+        }
         let objects =
             |(table, files): (String, Vec<File>)| (table, files.into_iter().flat_map(|file| file.objects).collect());
         let tables = input.files.into_iter().map(objects).collect();

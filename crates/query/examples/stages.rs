@@ -68,7 +68,14 @@ fn run(plan: &dyn Plan, mut stored: BTreeMap<Source, Vec<Bytes>>, rows: u64) -> 
         let info = match plan.next_step(&finished)? {
             Step::Run(info) => info,
             Step::Finish(sources) => {
-                break plan.finish(&sources, blobs(&stored, &sources)?, &resources, &false.into(), &mut keep)?;
+                break plan.finish(
+                    &finished,
+                    &sources,
+                    blobs(&stored, &sources)?,
+                    &resources,
+                    &false.into(),
+                    &mut keep,
+                )?;
             }
         };
         let stage = plan.stage(&info, blobs(&stored, &info.sides)?, &resources)?;

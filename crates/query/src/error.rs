@@ -26,12 +26,13 @@ pub fn failed(error: impl Into<DataFusionError>) -> EngineError {
             Some(EngineError::Invalid(text)) => return EngineError::Invalid(text.clone()),
             Some(EngineError::Query(text)) => return EngineError::Query(text.clone()),
             Some(EngineError::Local(text)) => return EngineError::Local(text.clone()),
+            Some(EngineError::Memory(text)) => return EngineError::Memory(text.clone()),
             None if cause.is::<std::io::Error>() => return EngineError::Local(cause.to_string()),
             None => {}
         }
     }
     match error.find_root() {
-        DataFusionError::ResourcesExhausted(text) => EngineError::Local(format!("out of memory: {text}")),
+        DataFusionError::ResourcesExhausted(text) => EngineError::Memory(text.clone()),
         _ => EngineError::Query(message(&error)),
     }
 }

@@ -6,11 +6,13 @@ use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
+use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use xorcast_model::engine::{
     EngineError, Lender, OutputFormat, Plan, Query, QueryTable, Resources, Result, ResultFile, Reuse, Sink, Source,
     Stage, StageId, StageInfo, Step,
 };
+use xorcast_model::meter::metered;
 use xorcast_model::{Blob, Digest, Window};
 use xorcast_table::{ParquetWriter, Table, csv_header};
 
@@ -64,6 +66,22 @@ impl SqlPlan {
         spec.filter(|spec| spec.info() == *info).ok_or_else(planned_otherwise)
     }
 
+    fn write(&self, plan: LogicalPlan, limits: Limits, file: Sink<'_>) -> Result<()> {
+        match self.format {
+            OutputFormat::Csv => {
+                file(self.output_header())?;
+                run::execute(plan, limits, &mut |batch| file(run::csv_rows(&batch, self.output.fields().len())?))
+            }
+            OutputFormat::Parquet => {
+                let mut writer = ParquetWriter::new(&self.output)?;
+                run::execute(plan, limits, &mut |batch| {
+                    file(writer.write(&run::relabel(&batch, &self.output)?)?.into())
+                })?;
+                file(writer.finish()?.into())
+            }
+        }
+    }
+
     fn cut(&self, sizes: Sizes) -> Result<Cut> {
         cut::cut(&self.query, self.format, &self.table_bytes, sizes, self.lent.as_ref()).map_err(invalid)
     }
@@ -88,6 +106,10 @@ impl Plan for SqlPlan {
         Ok(Step::Finish(sources))
     }
 
+    fn weigh_result(&self, info: &StageInfo, chunks: &[Blob]) -> Result<u64> {
+        if chunks.is_empty() { Ok(0) } else { run::weigh_chunks(&run::result_schema(&self.spec(info)?), chunks) }
+    }
+
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
         Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
     }
@@ -106,44 +128,24 @@ impl Plan for SqlPlan {
     }
 
     fn stage(&self, info: &StageInfo, sides: Vec<Vec<Blob>>, resources: &Resources) -> Result<Arc<dyn Stage>> {
-        Ok(Arc::new(SqlStage::new(
-            self.spec(info)?,
-            &Sides::new(&info.sides, sides, resources, &self.lookups),
-            resources,
-        )?))
+        let (spec, sides) = (self.spec(info)?, Sides::new(&info.sides, sides, resources, &self.lookups));
+        Ok(Arc::new(metered(resources.working_bytes_max, || SqlStage::new(spec, &sides, resources))?))
     }
 
     fn finish(
         &self,
+        finished: &[(StageId, u64)],
         sources: &[Source],
         inputs: Vec<Vec<Blob>>,
         resources: &Resources,
         cancelled: &AtomicBool,
         file: Sink<'_>,
     ) -> Result<()> {
-        let size = |(source, chunks): (&Source, &Vec<Blob>)| match source {
-            Source::Stage(id) => Some((*id, chunks.iter().map(|chunk| chunk.len() as u64).sum())),
-            Source::Table(_) => None,
-        };
-        let measured = sources.iter().zip(&inputs).filter_map(size).collect_vec();
-        let behind = measured.iter().fold(0, |answers, (id, _)| answers | id);
-        let plan = self.cut(Sizes { behind, measured: &measured })?.finish.ok_or_else(planned_otherwise)?;
-        let plan =
-            Sides::new(sources, inputs, resources, &self.lookups).until(cancelled).bind_all(plan).map_err(failed)?;
-        let (limits, columns) = (Limits::of_task(resources, cancelled), self.output.fields().len());
-        match self.format {
-            OutputFormat::Csv => {
-                file(self.output_header())?;
-                run::execute(plan, limits, &mut |batch| file(run::csv_rows(&batch, columns)?))
-            }
-            OutputFormat::Parquet => {
-                let mut writer = ParquetWriter::new(&self.output)?;
-                run::execute(plan, limits, &mut |batch| {
-                    file(writer.write(&run::relabel(&batch, &self.output)?)?.into())
-                })?;
-                file(writer.finish()?.into())
-            }
-        }
+        let plan = self.cut(Sizes { behind: 0, measured: finished })?.finish.ok_or_else(planned_otherwise)?;
+        let sides = Sides::new(sources, inputs, resources, &self.lookups).until(cancelled);
+        metered(resources.working_bytes_max, || {
+            self.write(sides.bind_all(plan).map_err(failed)?, Limits::of_task(resources, cancelled), file)
+        })
     }
 
     fn output_header(&self) -> Bytes {

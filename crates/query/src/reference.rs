@@ -16,7 +16,7 @@ use xorcast_model::engine::{
 use xorcast_model::{Blob, MemoryBudget, STACK_BYTES, Scratch};
 
 use crate::engine;
-use crate::run::keep_in;
+use crate::run::{keep_in, weigh_chunks};
 
 /// Fewer threads run if each would have less memory than this.
 const THREAD_BYTES_MIN: usize = 128 << 20;
@@ -76,7 +76,8 @@ pub fn reference(run: &Reference, progress: &(dyn Fn(Progress) + Sync), file: Si
         let mut machine =
             Machine { stored: read_files(&tables.collect_vec(), &resources.scratch, progress)?, resources };
         for table in &mut query.tables {
-            table.bytes = total_bytes(&machine.chunks(&Source::Table(table.name.clone()))) as u64;
+            let schema = xorcast_table::Table::parse(&table.definition)?.schema().clone();
+            table.bytes = weigh_chunks(&schema, &machine.chunks(&Source::Table(table.name.clone())))?;
         }
         machine.run(&*engine().plan(&query)?, file)
     })
@@ -146,7 +147,14 @@ impl Machine {
             let info = match plan.next_step(&finished)? {
                 Step::Run(info) => info,
                 Step::Finish(sources) => {
-                    return plan.finish(&sources, self.all_chunks(&sources), &self.resources, &false.into(), file);
+                    return plan.finish(
+                        &finished,
+                        &sources,
+                        self.all_chunks(&sources),
+                        &self.resources,
+                        &false.into(),
+                        file,
+                    );
                 }
             };
             let stage = plan.stage(&info, self.all_chunks(&info.sides), &self.resources)?;
@@ -165,7 +173,7 @@ impl Machine {
                 return Ok(());
             }
             let chunks = reduce(&tasks)?;
-            finished.push((info.id, total_bytes(&chunks) as u64));
+            finished.push((info.id, plan.weigh_result(&info, &chunks)?));
             self.stored.insert(Source::Stage(info.id), chunks);
         }
     }

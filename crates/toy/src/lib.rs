@@ -232,6 +232,7 @@ impl Plan for ToyPlan {
 
     fn finish(
         &self,
+        _: &[(StageId, u64)],
         _: &[Source],
         inputs: Vec<Vec<Blob>>,
         _: &Resources,

@@ -51,9 +51,15 @@ pub use shelf::PackInfo;
 pub use upkeep::Protection;
 
 pub const OBJECT_BYTES_MAX: usize = 16 << 20;
+/// A row is never split, so a chunk that is an object by itself may be larger.
+const LONE_CHUNK_BYTES_MAX: usize = 48 << 20;
 /// All boxes of a cell can broadcast objects of this size at once, and every receiver has room for them.
 pub const BROADCAST_BYTES_MAX: usize = 2 << 20;
 pub const OBJECT_CHUNKS_MAX: usize = 1 << 15;
+
+fn bytes_max(chunks: usize) -> usize {
+    if chunks == 1 { LONE_CHUNK_BYTES_MAX } else { OBJECT_BYTES_MAX }
+}
 
 const KEEP_CHUNKS: Service = Service(32);
 const KEEP_PACK: Service = Service(33);
@@ -112,9 +118,7 @@ pub enum VaultError {
     /// Trying again may help, once some of `boxes` are back.
     #[error("{reason}")]
     Unavailable { reason: String, boxes: Vec<NodeId> },
-    #[error(
-        "an object of {bytes} bytes in {chunks} chunks is past the limit of {OBJECT_BYTES_MAX} bytes in {OBJECT_CHUNKS_MAX}"
-    )]
+    #[error("an object of {bytes} bytes in {chunks} chunks is past the limit of {} bytes in {OBJECT_CHUNKS_MAX}", bytes_max(*.chunks as usize))]
     TooLarge { bytes: u64, chunks: u64 },
     #[error("there is no chunk {index} in an object of {chunks}")]
     NoSuchChunk { index: u32, chunks: u32 },

@@ -6,7 +6,7 @@ use xorcast_model::{Digest, Object, ObjectId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::shard::{Encoder, shard_bytes};
-use crate::{OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX};
+use crate::{OBJECT_CHUNKS_MAX, bytes_max};
 
 const MAGIC_AND_VERSION: [u8; 4] = *b"XCP\x01";
 /// The magic and version, the header's length and the header's checksum.
@@ -110,7 +110,7 @@ impl Index {
         let encoded = pack.get(PREFIX_BYTES..header_end).filter(|header| checksum(header) == pack[8..PREFIX_BYTES])?;
         let header: Header = wire::decode(encoded).ok()?;
         let Header { k, manifest, pieces, .. } = &header;
-        if *k == 0 || pieces.len() != manifest.0.len() || manifest.bytes() > OBJECT_BYTES_MAX as u64 {
+        if *k == 0 || pieces.len() != manifest.0.len() || manifest.bytes() > bytes_max(pieces.len()) as u64 {
             return None;
         }
         let mut offsets = vec![header_end as u32];

@@ -14,7 +14,7 @@ use crate::lean::Copies;
 use crate::pack::Manifest;
 use crate::plan::{Code, Supply, choose_code, spares_wanted};
 use crate::spread::Spread;
-use crate::{Freshness, OBJECT_BYTES_MAX, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError};
+use crate::{Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max};
 
 /// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
 const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
@@ -78,7 +78,7 @@ impl Vault {
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
-        if bytes > OBJECT_BYTES_MAX || count > OBJECT_CHUNKS_MAX {
+        if bytes > bytes_max(count) || count > OBJECT_CHUNKS_MAX {
             return Err(VaultError::TooLarge { bytes: bytes as u64, chunks: count as u64 });
         }
         let (job, protection, class) = match purpose {

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use xorcast_model::MemoryBudget;
+use xorcast_model::{MemoryBudget, meter};
 
 /// At this share of the limit, free pages go back to the system. The rest is for what threads take between two looks.
 const HIGH_PERCENT: usize = 90;
@@ -68,6 +68,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
                 let reclaimed = budget.reclaim(trimmed.saturating_sub(low));
                 (least, relieved_at) = (if reclaimed > 0 { after_trim() } else { trimmed }, Instant::now());
                 budget.set_full(least >= high);
+                meter::set_memory_short(least >= high);
                 let mib = [found, trimmed, reclaimed, least, budget.used_bytes()].map(|bytes| bytes >> 20);
                 tracing::info!(?mib, took = ?began.elapsed(), "memory is short: found, trimmed, reclaimed, left, reserved");
             }

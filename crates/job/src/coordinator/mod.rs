@@ -32,6 +32,7 @@ use crate::worker::Shared;
 use crate::{Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
+const MAPS_CUT_SHORT_MAX: usize = 2;
 /// Side inputs other than lookup tables travel to every box in one message.
 const SIDE_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX * 3 / 4;
 
@@ -123,7 +124,7 @@ impl<'a> Run<'a> {
             let info = match self.env.cpu.planning(move || planner.next_step(&so_far)).await? {
                 Step::Run(info) => info,
                 Step::Finish(_) if self.is_round => return Ok(Vec::new()),
-                Step::Finish(sources) => return self.finish(plan, sources).await,
+                Step::Finish(sources) => return self.finish(plan, finished, sources).await,
             };
             let Some(outputs) = self.run_stage(&plan, &info, loan.take()).await? else { return Ok(Vec::new()) };
             if info.writes_output {
@@ -132,10 +133,7 @@ impl<'a> Run<'a> {
             let (mut dataset, mut bytes) = (Dataset::default(), 0);
             for output in outputs {
                 match output {
-                    ledger::Kept::Inline(chunks) => {
-                        bytes += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
-                        dataset.inline.extend(chunks);
-                    }
+                    ledger::Kept::Inline(chunks) => dataset.inline.extend(chunks),
                     ledger::Kept::Stored(parts) => {
                         bytes += parts.iter().map(|part| part.bytes).sum::<u64>();
                         dataset.objects.extend(parts.into_iter().map(|part| part.object));
@@ -143,6 +141,8 @@ impl<'a> Run<'a> {
                     _ => unreachable!("a stage ends with its results stored"),
                 }
             }
+            let (planner, stage, inline) = (plan.clone(), info.clone(), dataset.inline.clone());
+            bytes += self.env.cpu.brief(move || planner.weigh_result(&stage, &inline)).await?;
             finished.push((info.id, bytes));
             self.datasets.insert(Source::Stage(info.id), dataset);
         }
@@ -230,14 +230,22 @@ impl<'a> Run<'a> {
         outlined: Outlined,
         covered: &[TokenRange],
     ) -> Outcome<Vec<ledger::Kept>> {
-        let mut is_suspended = self.job.is_suspended.clone();
+        let (mut is_suspended, mut maps_cut_short) = (self.job.is_suspended.clone(), 0);
         loop {
             // A copy for each try, so that the boxes do not take a suspended stage for a running one.
             let outlined = Arc::new(outlined.clone());
-            let run = stage::run(self.worker, &self.job, info, outlined, covered, &self.scratch, &mut self.timeline);
+            let run =
+                stage::run(self.worker, &self.job, info, outlined.clone(), covered, &self.scratch, &mut self.timeline);
             tokio::select! { biased;
                 Ok(()) = is_suspended.wait_for(|&it| it).map_ok(drop) => {}
                 outputs = run => return outputs,
+            }
+            maps_cut_short += usize::from(self.worker.registry.phase(self.job.key) == Some(Phase::Map));
+            if maps_cut_short == MAPS_CUT_SHORT_MAX && outlined.spec.len() > prepare::UNASKED_SPEC_BYTES_MAX {
+                maps_cut_short += 1;
+                // Its side inputs may take longer to send than the time between two suspensions. Boxes keep them.
+                let announcing = prepare::announce(self.env.link.clone(), Arc::new(Outlined::clone(&outlined)));
+                self.worker.spawn(self.ended.token().clone().run_until_cancelled_owned(announcing));
             }
             self.timeline.enter(Phase::Suspended);
             self.timeline.count("suspensions", 1);
@@ -270,7 +278,12 @@ impl<'a> Run<'a> {
         Ok([dataset.inline.clone(), fetched].concat())
     }
 
-    async fn finish(&mut self, plan: Arc<dyn Plan>, sources: Vec<Source>) -> Outcome<Vec<OutputPart>> {
+    async fn finish(
+        &mut self,
+        plan: Arc<dyn Plan>,
+        finished: Vec<(StageId, u64)>,
+        sources: Vec<Source>,
+    ) -> Outcome<Vec<OutputPart>> {
         self.timeline.enter(Phase::Output);
         let mut inputs = Vec::new();
         for source in &sources {
@@ -282,7 +295,7 @@ impl<'a> Run<'a> {
         let guard = crate::worker::CancelOnDrop(Arc::default());
         let cancelled = guard.0.clone();
         let write = move || {
-            plan.finish(&sources, inputs, &resources, &cancelled, &mut |piece| file.push(&piece))?;
+            plan.finish(&finished, &sources, inputs, &resources, &cancelled, &mut |piece| file.push(&piece))?;
             file.finish()
         };
         let (file, earlier) =

@@ -18,7 +18,7 @@ use crate::census::Census;
 use crate::protocol::*;
 
 /// To send a smaller spec again costs less than to ask whether a cell has it.
-const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
+pub const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
 
 pub async fn prepare(link: &Link, stage: StageRef, outlined: &Outlined, counts: bool) -> Outcome<Vec<Prepared>> {
     try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, stage, outlined, cell, counts))).await

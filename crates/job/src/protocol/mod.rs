@@ -67,6 +67,8 @@ pub enum Failure {
     /// The box that was asked did not answer, or cannot do the work. Another may.
     Box(String),
     Job(JobError),
+    /// The work is too large for the box. It fails the job if it is too large for others too.
+    Memory(String),
 }
 
 pub type Outcome<T> = Result<T, Failure>;
@@ -80,6 +82,7 @@ impl Failure {
         match self {
             Self::Box(reason) => JobError::Unavailable { reason, nodes: vec![node] },
             Self::Job(error) => error,
+            Self::Memory(reason) => JobError::Query(reason),
         }
     }
 }
@@ -107,6 +110,7 @@ impl From<EngineError> for Failure {
         match error {
             EngineError::Invalid(reason) | EngineError::Query(reason) => Self::Job(JobError::Query(reason)),
             EngineError::Local(reason) => Self::Box(reason),
+            EngineError::Memory(_) => Self::Memory(error.to_string()),
         }
     }
 }
@@ -115,6 +119,7 @@ impl From<VaultError> for Failure {
     fn from(error: VaultError) -> Self {
         match error {
             VaultError::Unavailable { reason, boxes: nodes } => Self::Job(JobError::Unavailable { reason, nodes }),
+            VaultError::TooLarge { .. } => Self::Job(JobError::Query(format!("a row is too large to store: {error}"))),
             other => Self::Box(other.to_string()),
         }
     }
@@ -391,6 +396,8 @@ pub struct Pull {
     /// Others have refused, so answer even if that means fetching much.
     pub insists: bool,
     pub first_unit: u32,
+    /// How much of this page's stream has come already.
+    pub first_byte: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -398,6 +405,8 @@ pub struct Page {
     /// Sealed, under the number of its first unit.
     pub stream: Bytes,
     pub next_unit: Option<u32>,
+    /// The stream is too long for one reply, and the rest must be asked for.
+    pub is_partial: bool,
 }
 
 /// Asks for pieces of sealed streams. The reply has them end to end.

@@ -129,6 +129,7 @@ async fn answers_in_time<T>(
 ) -> Outcome<(BTreeMap<u8, T>, Option<String>)> {
     let (began, mut excuses) = (Instant::now(), BTreeMap::<String, usize>::new());
     let (mut answers, mut awaited, mut cohort) = (BTreeMap::new(), asked, Cohort::new(asked.count_ones() as usize));
+    let mut has_lacked_memory = false;
     loop {
         let out_of_time = OptionFuture::from(cohort.allowance(0, tolerances).map(|it| sleep_until(began + it)));
         let all_straggle = async {
@@ -151,7 +152,12 @@ async fn answers_in_time<T>(
                 cohort.finish(began.elapsed(), 0);
             }
             Err(failure @ Failure::Job(JobError::Query(_))) => return Err(failure),
-            Err(Failure::Box(reason) | Failure::Job(JobError::Unavailable { reason, .. })) => {
+            Err(failure @ Failure::Memory(_)) if std::mem::replace(&mut has_lacked_memory, true) => {
+                return Err(failure);
+            }
+            Err(
+                Failure::Box(reason) | Failure::Memory(reason) | Failure::Job(JobError::Unavailable { reason, .. }),
+            ) => {
                 tracing::debug!(%node, reason, "a member is left out");
                 *excuses.entry(reason).or_default() += 1;
                 cohort.leave();

@@ -254,6 +254,7 @@ impl<'a> Gatherer<'a> {
         let elsewhere = self.gather(cell, part, [tried, &[server]].concat());
         match early {
             Some(Err(Failure::Box(_))) => elsewhere.await,
+            Some(Err(Failure::Memory(_))) if tried.is_empty() => elsewhere.await,
             Some(outcome) => outcome,
             None => match select(pulling, elsewhere).await {
                 Either::Left((Err(Failure::Box(_)), elsewhere)) => elsewhere.await,
@@ -326,14 +327,23 @@ impl<'a> Gatherer<'a> {
             is_large,
             insists,
             first_unit: 0,
+            first_byte: 0,
         };
-        let mut blobs = Vec::new();
+        let (mut blobs, mut begun) = (Vec::new(), Vec::new());
         loop {
             let asked_at = Instant::now();
-            let page = call(&self.stage.env.link, server, Class::Plain, &request).await?;
+            let mut page = call(&self.stage.env.link, server, Class::Plain, &request).await?;
             self.note_page();
             if matches!(request.selection, Selection::Share(_)) {
                 self.stage.pulls.note(page.stream.len(), asked_at.elapsed());
+            }
+            if page.is_partial || !begun.is_empty() {
+                begun.extend_from_slice(&page.stream);
+                request.first_byte = if page.is_partial { begun.len() as u64 } else { 0 };
+                if page.is_partial {
+                    continue;
+                }
+                page.stream = std::mem::take(&mut begun).into();
             }
             if !page.stream.is_empty() {
                 blobs.push(self.keep(cell, request.first_unit, page.stream).await?);

@@ -20,6 +20,8 @@ use crate::protocol::*;
 /// The input behind one page of a stream that is expected to be large, and of one that is not.
 const LARGE_PAGE_INPUT_BYTES_MAX: u64 = 4 << 20;
 const PAGE_INPUT_BYTES_MAX: u64 = 256 << 20;
+/// One unit of input may give any amount of output.
+const REPLY_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX / 2;
 const EARLIER_TASKS_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Maps and counts this box's share of the batches. It maps the others that it holds while the first wave is planned.
@@ -91,7 +93,7 @@ async fn count(stage: &StageState, cell: u16, batches: &[u32]) -> Outcome<Census
 }
 
 pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
-    let Pull { cell, ranges, slots, first_unit, .. } = request;
+    let Pull { cell, ranges, slots, first_unit, first_byte, .. } = request;
     let stage = worker.stage(request.stage).await?;
     let input = stage.input(cell, None).await?;
     if !request.insists {
@@ -114,7 +116,13 @@ pub async fn pull(worker: Arc<Shared>, request: Pull) -> Outcome<Page> {
         let mut stream = Vec::new();
         output.stream(&ranges, slots, &mut stream)?;
         seal.close(first_unit, &mut stream, 0);
-        Ok(Page { stream: stream.into(), next_unit })
+        stream.drain(..stream.len().min(first_byte as usize));
+        let is_partial = stream.len() > REPLY_BYTES_MAX;
+        if is_partial {
+            stream.truncate(REPLY_BYTES_MAX);
+            stream.shrink_to_fit();
+        }
+        Ok(Page { stream: stream.into(), next_unit, is_partial })
     };
     stage.env.cpu.brief(cut).await
 }

@@ -233,8 +233,10 @@ pub async fn reduce(
     let cancelled = cancel.0.clone();
     let reduce = move || {
         let _permit = permit;
-        let mut sink =
-            |piece: bytes::Bytes| if writes_output { results.push_output(&piece) } else { results.push_chunk(piece) };
+        let mut sink = |piece: bytes::Bytes| match writes_output {
+            true => results.push_output(&piece),
+            false => engine.weigh_result(&piece).and_then(|weight| results.push_chunk(piece, weight)),
+        };
         engine.reduce(&ranges, streams, &cancelled, &mut sink).map(|()| results)
     };
     Ok(env.cpu.heavy(reduce).await?)

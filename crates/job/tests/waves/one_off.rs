@@ -327,6 +327,33 @@ async fn after_a_suspension_side_inputs_go_only_to_the_boxes_that_lack_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn side_inputs_arrive_though_they_take_longer_than_the_time_between_suspensions() {
+    let cluster = Cluster::start(Setup { segments: 1, keys_per_segment: 60_000, ..SMALL }).await;
+    cluster.boxes.iter().for_each(|member| member.cpu.set_simulated_cost(Duration::from_millis(20)));
+    let phase = || cluster.boxes[0].worker.phase(Digest::of(b"rekey"));
+    let until = async |wanted| {
+        while phase() != Some(wanted) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let interrupt = async {
+        until(Phase::Shuffle).await;
+        until(Phase::Map).await;
+        for _ in 0..6 {
+            sleep(Duration::from_millis(5)).await;
+            cluster.is_suspended.send_replace(true);
+            sleep(Duration::from_secs(2)).await;
+            cluster.is_suspended.send_replace(false);
+        }
+        let before = cluster.network.traffic(SegmentId(0)).by_class.plain;
+        until(Phase::Shuffle).await;
+        cluster.network.traffic(SegmentId(0)).by_class.plain - before
+    };
+    let (_, sent_again) = tokio::join!(cluster.run("rekey"), interrupt);
+    assert!(sent_again < 100_000, "{sent_again}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn tasks_longer_than_the_time_between_suspensions_end_and_leave_room_for_other_jobs() {
     for budget_bytes in [usize::MAX, 1 << 18] {
         let cluster = Cluster::start(Setup { threads: 2, budget_bytes, rows_per_box: 4_000, ..SMALL }).await;

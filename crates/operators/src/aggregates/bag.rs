@@ -9,6 +9,7 @@ use super::key::Key;
 
 /// Reading holds one page of every spilled run.
 const PAGE_ENTRIES: usize = 1024;
+const PAGE_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Debug, Default)]
 pub struct Bag<K> {
@@ -61,9 +62,10 @@ impl<K: Key> Bag<K> {
 
     /// Follows `compact`. Less than a page stays where it is.
     fn spill(&mut self, scratch: &Scratch) -> Result<()> {
-        if self.counted.len() >= PAGE_ENTRIES {
+        let entries = (PAGE_BYTES_MAX * self.counted.len() / self.keys_heap_bytes.max(1)).clamp(1, PAGE_ENTRIES);
+        if self.counted.len() >= entries {
             let keep = |page: &[(K, u64)]| -> Result<Blob> { Ok(scratch.keep(encode(page.iter().cloned())?)?) };
-            self.spilled.push(self.counted.chunks(PAGE_ENTRIES).map(keep).try_collect()?);
+            self.spilled.push(self.counted.chunks(entries).map(keep).try_collect()?);
             (self.counted, self.keys_heap_bytes) = (Vec::new(), 0);
         }
         Ok(())

@@ -11,10 +11,11 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortOptions, cast, concat, take};
 use arrow::datatypes::{DataType, FieldRef};
 use arrow::row::{RowConverter, Rows, SortField};
-use datafusion::common::{Result, exec_datafusion_err};
+use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use itertools::Itertools;
 use xorcast_model::Scratch;
+use xorcast_model::engine::check_memory;
 
 use super::bag::Bag;
 use super::fold::Fold;
@@ -141,6 +142,7 @@ impl Collect {
                 entries.flat_map(repeat).try_fold(0, |length, row| {
                     rows.push(row);
                     if rows.len() == BATCH_ROWS {
+                        check_memory().map_err(|error| DataFusionError::External(error.into()))?;
                         parts.push(self.packer.values(&std::mem::take(&mut rows))?);
                     }
                     Ok(length + 1)

@@ -33,7 +33,7 @@ mod window_frame;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use datafusion::common::{DataFusionError, Result};
-use xorcast_model::engine::{EngineError, Resources};
+use xorcast_model::engine::{EngineError, Resources, check_memory};
 
 pub use self::compile::over_whole_partition;
 pub use self::numbering::{cutoff_of, first_rows_of};
@@ -50,7 +50,7 @@ pub struct Limits<'a> {
 impl Limits<'_> {
     fn check_cancelled(&self) -> Result<()> {
         let is_cancelled = self.cancelled.load(Ordering::Relaxed);
-        if is_cancelled { Err(external(EngineError::Local("cancelled".into()))) } else { Ok(()) }
+        if is_cancelled { Err(EngineError::Local("cancelled".into())) } else { check_memory() }.map_err(external)
     }
 }
 

@@ -103,6 +103,7 @@ impl<'a> Spool<'a> {
         let blob = |part: &MapOutput| -> Result<Blob> {
             let mut stream = Vec::new();
             write_stream(&[part], &[range], &mut stream).map_err(external)?;
+            stream.shrink_to_fit();
             Ok(self.resources.scratch.keep(stream)?)
         };
         Ok(Streams {

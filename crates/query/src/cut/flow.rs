@@ -143,6 +143,13 @@ impl Keyed {
         self.key.iter().all(|part| key::follows_from(part, &known))
     }
 
+    fn cannot_fail(&self, part: &Expr) -> bool {
+        self.ports.iter().all(|Port { branches, variables }| {
+            let part = Lineage::of_values(variables).trace(part);
+            part.is_some_and(|part| key::cannot_fail(&part, branches[0].plan.schema()))
+        })
+    }
+
     /// Makes it so, if `exprs` would do as the key for the operators so far. A key that both had merely in common
     /// could be far coarser than either, and a second shuffle is safer than that.
     pub fn coarsen_to(&mut self, exprs: &[Expr]) -> bool {
@@ -153,7 +160,7 @@ impl Keyed {
             return false;
         };
         let wanted = wanted.into_iter().filter(key::varies).unique().collect_vec();
-        let serves = |part| self.key.contains(part) || (key::follows_from(part, &self.key) && key::cannot_fail(part));
+        let serves = |part| self.key.contains(part) || (key::follows_from(part, &self.key) && self.cannot_fail(part));
         let can_coarsen = !wanted.is_empty() && wanted.iter().all(serves);
         if can_coarsen {
             self.key = wanted;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, LogicalPlanBuilder, lit, when};
 use itertools::Itertools;
 use xorcast_model::engine::Source;
 
@@ -25,8 +25,11 @@ const COPIES_WORTH: u64 = 4;
 impl Cutter<'_> {
     pub(super) fn join(&mut self, node: &LogicalPlan) -> Result<Flow> {
         let (kind, on) = match node {
-            // NOT IN must see a NULL anywhere on its right side, so it has no key to split by.
-            LogicalPlan::Join(join) => (join.join_type, if join.null_aware { &[][..] } else { &join.on }),
+            // NOT IN must see a NULL anywhere among the values that it compares. Only a correlation splits those.
+            LogicalPlan::Join(join) if join.null_aware => {
+                (join.join_type, join.on.get(join.null_aware_value_keys.max(1)..).unwrap_or_default())
+            }
+            LogicalPlan::Join(join) => (join.join_type, &join.on[..]),
             LogicalPlan::AsOfJoin(join) => (JoinType::Left, &join.on[..]),
             _ => (JoinType::Full, &[][..]),
         };
@@ -84,7 +87,7 @@ impl Cutter<'_> {
 
         if let LogicalPlan::Join(join) = node
             && join.null_aware
-            && kind == JoinType::LeftAnti
+            && matches!(kind, JoinType::LeftAnti | JoinType::LeftMark)
             && join.on.len() == 1
             && join.filter.is_none()
         {
@@ -127,7 +130,8 @@ impl Cutter<'_> {
         Ok(join.fold(rows, &flow::union(lookup.clone()))?.map(Flow::Spread))
     }
 
-    /// `x NOT IN (ys)` is a plain anti join, for the rows where there are no ys or where nothing is NULL.
+    /// `x NOT IN (ys)` is a plain anti join, for the rows where there are no ys or where nothing is NULL. As a value,
+    /// `x IN (ys)` is NULL for the other rows, unless they have a match.
     fn not_in(&mut self, mut sides: Vec<Flow>, join: &Join) -> Result<Flow> {
         let (x, y) = join.on[0].clone();
         let count = |value| SESSION.aggregate_functions()["count"].call(vec![value]);
@@ -142,15 +146,18 @@ impl Cutter<'_> {
         sides.push(Flow::Spread(right));
 
         let plain = LogicalPlan::Join(Join { null_aware: false, null_aware_value_keys: 0, ..join.clone() });
-        let keeps = named("#all").eq(lit(0_i64)).or(named("#all").eq(named("#known")).and(x.is_not_null()));
+        let is_known = named("#all").eq(lit(0_i64)).or(named("#all").eq(named("#known")).and(x.is_not_null()));
         let build = |rows| {
-            LogicalPlanBuilder::from(rows)
-                .cross_join(counts.clone())?
-                .filter(keeps.clone())?
-                .project(rewrite::columns(&join.schema))?
-                .build()
+            let (rows, mut columns) =
+                (LogicalPlanBuilder::from(rows).cross_join(counts.clone())?, rewrite::columns(&join.schema));
+            if join.join_type == JoinType::LeftAnti {
+                return rows.filter(is_known.clone())?.project(columns)?.build();
+            }
+            let has_match = columns.pop().expect("the mark comes last");
+            columns.push(when(has_match.clone().or(is_known.clone()), has_match).end()?);
+            rewrite::project(rows.build()?, rewrite::aliased(columns, &join.schema))
         };
-        self.by_keys(&plain, JoinType::LeftAnti, &join.on, sides)?.map(build, Lineage::clone)
+        self.by_keys(&plain, join.join_type, &join.on, sides)?.map(build, Lineage::clone)
     }
 
     fn by_keys(&mut self, node: &LogicalPlan, kind: JoinType, on: &[(Expr, Expr)], sides: Vec<Flow>) -> Result<Flow> {

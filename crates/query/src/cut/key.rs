@@ -2,13 +2,15 @@
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 
 use crate::rewrite::named;
 
 /// A key is worked out for every row, before any filter, so it may use only functions that have a value for all.
 const CANNOT_FAIL: [&str; 8] =
     ["date_trunc", "date_bin", "time_bucket", "date_part", "timezone", "lower", "upper", "left"];
+
+const LINEAGE_PARTS_MAX: usize = 500;
 
 /// Stands for a value that a row had when it was shuffled.
 pub fn variable(index: usize) -> Expr {
@@ -54,7 +56,7 @@ impl Lineage {
             }
             Ok(Transformed::no(part))
         });
-        traced.ok().filter(|_| is_known).map(|traced| traced.data)
+        traced.ok().map(|traced| traced.data).filter(|traced| is_known && !is_long(traced))
     }
 
     /// The lineage of `node`, given that of its input.
@@ -72,6 +74,16 @@ impl Lineage {
         let columns = node.schema().columns().into_iter().zip(exprs);
         columns.filter_map(|(column, expr)| Some((column, self.trace(&expr?)?))).collect()
     }
+}
+
+/// Each step that uses a column twice doubles its lineage. One that is not known only costs a shuffle.
+fn is_long(expr: &Expr) -> bool {
+    let mut parts = 0;
+    let count = |_: &Expr| {
+        parts += 1;
+        Ok(parts > LINEAGE_PARTS_MAX)
+    };
+    expr.exists(count).unwrap_or(true)
 }
 
 /// The argument of `first_value`, which is how DataFusion writes each column of DISTINCT ON, even those of its key.
@@ -96,11 +108,14 @@ pub fn follows_from(expr: &Expr, known: &[Expr]) -> bool {
     walk.is_ok_and(|end| end != TreeNodeRecursion::Stop)
 }
 
-pub fn cannot_fail(expr: &Expr) -> bool {
+pub fn cannot_fail(expr: &Expr, schema: &DFSchema) -> bool {
     let can_fail = expr.exists(|part| {
         Ok(match part {
             Expr::Column(_) | Expr::Literal(..) => false,
-            Expr::Cast(cast) => !cast.field.data_type().is_temporal() && !cast.field.data_type().is_string(),
+            Expr::Cast(cast) if cast.field.data_type().is_temporal() => {
+                !cast.expr.get_type(schema).is_ok_and(|from| from.is_temporal())
+            }
+            Expr::Cast(cast) => !cast.field.data_type().is_string(),
             Expr::ScalarFunction(call) if CANNOT_FAIL.contains(&call.name()) => {
                 // A unit, a width or a zone that comes from a column may be a wrong one.
                 let is_about_time = call.name().starts_with("date_") || call.name().starts_with("time");

@@ -163,7 +163,7 @@ impl<'a> Steps<'a> {
 }
 
 fn is_total(expr: &Expr, input: &LogicalPlan) -> bool {
-    !can_fail(expr, input.schema()) || key::cannot_fail(&expr.clone().unalias())
+    !can_fail(expr, input.schema()) || key::cannot_fail(&expr.clone().unalias(), input.schema())
 }
 
 /// Whether the keys of the plan's lookups are likely to be in the heads of runs. Otherwise every row is decoded, and

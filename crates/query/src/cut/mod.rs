@@ -204,8 +204,9 @@ impl Cutter<'_> {
 
     /// Every round of a recursive query reads the one before, so the tables that it reads go to one task.
     fn recursion(&mut self, node: &LogicalPlan) -> Result<Flow> {
+        let node = node.clone().transform_up(|part| self.with_small_subqueries(&part).map(Transformed::yes))?.data;
         let mut inputs = Vec::new();
-        node.clone().transform_down_with_subqueries(|part| {
+        node.clone().transform_down(|part| {
             if Leaf::of(&part).is_some() {
                 inputs.push(self.flow(&part)?);
             }
@@ -217,7 +218,7 @@ impl Cutter<'_> {
                 Some(_) => Ok(Transformed::yes(plans.next().unwrap_or(part))),
                 None => Ok(Transformed::no(part)),
             };
-            bounded(node.clone().transform_up_with_subqueries(replace)?.data, "a recursive query", RECURSION_ROWS_MAX)
+            bounded(node.clone().transform_up(replace)?.data, "a recursive query", RECURSION_ROWS_MAX)
         })
     }
 

@@ -164,7 +164,8 @@ fn before_cheap_steps(plan: &LogicalPlan, key: &[Expr]) -> Option<(LogicalPlan, 
         }
     }
     let is_no_wider = node.schema().fields().len() <= plan.schema().fields().len();
-    (is_no_wider && (Leaf::of(node).is_some() || key.iter().all(key::cannot_fail))).then(|| (node.clone(), key))
+    (is_no_wider && (Leaf::of(node).is_some() || key.iter().all(|part| key::cannot_fail(part, node.schema()))))
+        .then(|| (node.clone(), key))
 }
 
 /// Whether `expr` rounds a time down to a whole number of minutes.

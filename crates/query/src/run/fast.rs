@@ -17,7 +17,7 @@ use super::{Emit, Limits, execute};
 use crate::error::{external, failed};
 use crate::leaf::{self, Leaf, Origin};
 use crate::rewrite;
-use crate::sql::{SESSION, relies_on_row_order};
+use crate::sql::{SESSION, may_swell, relies_on_row_order};
 
 /// Whether the plan's first leaf is the only one that is not yet bound to rows.
 fn reads_only(plan: &LogicalPlan, first_leaf: &LogicalPlan) -> bool {
@@ -41,7 +41,9 @@ impl FastMap {
             ),
             other => other,
         };
-        Scan::new(plan, cutoff, SESSION.execution_props()).filter(|scan| reads_only(plan, scan.leaf())).map(Self)
+        Scan::new(plan, cutoff, SESSION.execution_props())
+            .filter(|scan| reads_only(plan, scan.leaf()) && !may_swell(plan))
+            .map(Self)
     }
 
     pub fn stored(&self) -> &SchemaRef {
@@ -61,7 +63,7 @@ pub struct FastReduce(Pipeline);
 impl FastReduce {
     pub fn new(plan: &LogicalPlan) -> Option<Self> {
         let pipeline = Pipeline::new(plan, SESSION.execution_props())?;
-        (reads_only(plan, pipeline.leaf()) && !relies_on_row_order(plan)).then_some(Self(pipeline))
+        (reads_only(plan, pipeline.leaf()) && !relies_on_row_order(plan) && !may_swell(plan)).then_some(Self(pipeline))
     }
 
     pub fn operator_names(&self) -> Vec<&'static str> {

@@ -7,6 +7,7 @@ mod lookups;
 mod map;
 mod merge;
 mod merge_joins;
+mod paced;
 mod pass;
 mod pool;
 mod rank;
@@ -23,14 +24,14 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
-use xorcast_model::engine::Result;
+use xorcast_model::engine::{Result, weight};
 use xorcast_model::{Blob, Scratch};
 
 pub use self::execute::{Limits, check, execute};
 pub use self::fast::FastReduce;
 pub use self::lookups::Lookups;
 pub use self::sides::Sides;
-pub use self::stage::SqlStage;
+pub use self::stage::{SqlStage, result_schema};
 use crate::error::failed;
 
 type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);
@@ -48,6 +49,14 @@ pub fn keep_in(scratch: &Scratch, blobs: &mut Vec<Blob>) -> impl FnMut(Bytes) ->
         blobs.push(scratch.keep(bytes)?);
         Ok(())
     }
+}
+
+fn weigh_chunk(schema: &SchemaRef, chunk: &Bytes) -> Result<u64> {
+    Ok(weight(chunk.len() as u64, xorcast_codec::count_rows(schema, chunk)? as u64))
+}
+
+pub fn weigh_chunks(schema: &SchemaRef, chunks: &[Blob]) -> Result<u64> {
+    chunks.iter().map(|chunk| weigh_chunk(schema, &chunk.read_all()?)).sum()
 }
 
 pub fn csv_rows(batch: &RecordBatch, columns: usize) -> Result<Bytes> {

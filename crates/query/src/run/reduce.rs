@@ -3,7 +3,6 @@
 use std::sync::atomic::AtomicBool;
 
 use arrow::array::RecordBatch;
-use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
@@ -45,10 +44,6 @@ impl Reducer {
             fast: FastReduce::new(&plan),
             plan,
         }
-    }
-
-    pub fn columns(&self) -> &DFSchema {
-        self.plan.schema()
     }
 
     /// Emits the result in no order.
@@ -93,6 +88,7 @@ impl Reducer {
             for &part in &parts {
                 let mut stream = Vec::new();
                 write_stream(&[part], &[range], &mut stream)?;
+                stream.shrink_to_fit();
                 streams.push(resources.scratch.keep(stream)?);
             }
             // A join holds its smaller side, and which that is varies from key to key.

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, write_slots, write_stream};
 use xorcast_model::Blob;
 use xorcast_model::engine::{Mapped, Resources, Result, Sink, Slots, Source, Stage, TokenRange};
+use xorcast_model::meter::metered;
 
 use super::map::{Input, Parts};
 use super::merge::Merger;
 use super::rank::{self, SPLITTERS, Splitters};
 use super::reduce::{Reducer, shuffled};
-use super::{Limits, Sides, csv_rows, relabel};
+use super::{Limits, Sides, csv_rows, relabel, weigh_chunk};
 use crate::cut::{Role, StageSpec};
 use crate::error::failed;
 use crate::leaf::stored_schema;
@@ -27,10 +29,16 @@ pub struct SqlStage {
     local: Parts,
     reducer: Reducer,
     role: Role,
+    result_schema: SchemaRef,
     /// The input after the only one can stand in for it.
     has_stand_in: bool,
     is_gathered: bool,
     resources: Resources,
+}
+
+/// Of the chunks that a stage gives, unless it writes the output.
+pub fn result_schema(spec: &StageSpec) -> SchemaRef {
+    if spec.role == Role::Samples { SPLITTERS.clone() } else { stored_schema(spec.reduce.schema()) }
 }
 
 impl SqlStage {
@@ -42,6 +50,7 @@ impl SqlStage {
             }
             _ => None,
         };
+        let result_schema = result_schema(&spec);
         let has_stand_in = spec.inputs.iter().any(|input| input.stands_in);
         let (mut inputs, mut local) = (Vec::new(), Parts::default());
         for (index, input) in spec.inputs.into_iter().enumerate() {
@@ -53,14 +62,25 @@ impl SqlStage {
             inputs.push(input);
         }
         let reducer = Reducer::new(sides.bind(spec.reduce).map_err(failed)?);
-        Ok(Self { inputs, local, reducer, role: spec.role, has_stand_in, is_gathered, resources: resources.clone() })
+        Ok(Self {
+            inputs,
+            local,
+            reducer,
+            role: spec.role,
+            result_schema,
+            has_stand_in,
+            is_gathered,
+            resources: resources.clone(),
+        })
     }
 }
 
 impl Stage for SqlStage {
     fn map(&self, input: usize, chunks: &[Bytes]) -> Result<Arc<dyn Mapped>> {
-        let map =
-            |input: usize| self.inputs[input].map(chunks, Limits::of_map(&self.resources), &self.resources.scratch);
+        let Resources { scratch, working_bytes_max, .. } = &self.resources;
+        let map = |input: usize| {
+            metered(*working_bytes_max, || self.inputs[input].map(chunks, Limits::of_map(&self.resources), scratch))
+        };
         let parts = map(input)?;
         if self.has_stand_in && parts.percent_of_read() > COMBINED_PERCENT_MAX {
             drop(parts);
@@ -90,6 +110,10 @@ impl Stage for SqlStage {
             .stream(&states, ranges, slots, out)
     }
 
+    fn weigh_result(&self, chunk: &Bytes) -> Result<u64> {
+        weigh_chunk(&self.result_schema, chunk)
+    }
+
     fn reduce(
         &self,
         ranges: &[TokenRange],
@@ -106,7 +130,7 @@ impl Stage for SqlStage {
         if !has_work {
             return Ok(());
         }
-        match self.role {
+        metered(self.resources.working_bytes_max, || match self.role {
             Role::Writes { columns, .. } => {
                 let limits = Limits::of_task(&self.resources, cancelled);
                 self.reducer.run_sorted(&self.inputs, &streams, limits, &mut |batch| out(csv_rows(&batch, columns)?))
@@ -117,12 +141,12 @@ impl Stage for SqlStage {
                 writer.finish(out)
             }
             Role::Rows | Role::Combines(_) => {
-                let schema = stored_schema(self.reducer.columns());
+                let schema = &self.result_schema;
                 let mut writer = ChunkWriter::for_result(schema.clone());
-                let mut emit = |batch| writer.push(&relabel(&batch, &schema)?, out);
+                let mut emit = |batch| writer.push(&relabel(&batch, schema)?, out);
                 self.reducer.run(&self.inputs, &streams, &self.resources, cancelled, &mut emit)?;
                 writer.finish(out)
             }
-        }
+        })
     }
 }

@@ -9,12 +9,14 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::ExecutionPlan;
 
+use super::paced::unpaced;
 use crate::rewrite::{columns, project};
 use crate::sql::can_fail;
 
 /// The inputs of `plan`'s outermost joins that can fail, with their keys, unless `ran` has surely read them.
 pub fn sides(plan: &LogicalPlan, ran: &Arc<dyn ExecutionPlan>) -> Result<Vec<LogicalPlan>> {
-    let gave_nothing = |node: &Arc<dyn ExecutionPlan>| node.metrics().and_then(|it| it.output_rows()).unwrap_or(0) == 0;
+    let gave_nothing =
+        |node: &Arc<dyn ExecutionPlan>| unpaced(node).metrics().and_then(|it| it.output_rows()).unwrap_or(0) == 0;
     let may_have_skipped = |node: &Arc<dyn ExecutionPlan>| {
         Ok(node.children().len() == 2 && gave_nothing(node) && node.children().into_iter().any(gave_nothing))
     };

@@ -34,6 +34,7 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     let mut config = SessionConfig::new().with_target_partitions(1).with_create_default_catalog_and_schema(false);
     let options = config.options_mut();
     options.sql_parser.parse_float_as_decimal = true;
+    options.sql_parser.map_string_types_to_utf8view = false;
     options.sql_parser.default_null_ordering = "nulls_last".into();
     options.sql_parser.enable_subquery_sort_elimination = false;
     options.execution.skip_physical_aggregate_schema_check = true;
@@ -50,6 +51,9 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
         state.register_udaf(function).expect("a session accepts any function");
     }
     for function in super::functions::portable_maths().into_iter().chain(time::functions()) {
+        state.register_udf(Arc::new(function)).expect("a session accepts any function");
+    }
+    for function in super::swelling::measured_functions(&state).into_iter().chain([super::plain_text::md5()]) {
         state.register_udf(Arc::new(function)).expect("a session accepts any function");
     }
     state

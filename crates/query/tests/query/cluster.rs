@@ -152,7 +152,14 @@ impl Cluster {
                         file.extend(piece);
                         Ok(())
                     };
-                    worker.finish(&sources, self.whole(&sources), &self.resources, &false.into(), &mut write)?;
+                    worker.finish(
+                        &finished,
+                        &sources,
+                        self.whole(&sources),
+                        &self.resources,
+                        &false.into(),
+                        &mut write,
+                    )?;
                     return Ok(file);
                 }
             };
@@ -168,10 +175,9 @@ impl Cluster {
             if info.writes_output {
                 return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());
             }
-            finished.push((
-                info.id,
-                if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { total_bytes(&result) },
-            ));
+            let blobs = result.iter().map(|chunk| self.resources.scratch.keep(chunk.clone()).unwrap()).collect_vec();
+            let weight = coordinator.weigh_result(&info, &blobs)?;
+            finished.push((info.id, if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { weight }));
             self.stored.insert(Source::Stage(info.id), result);
         }
     }

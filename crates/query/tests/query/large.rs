@@ -120,3 +120,56 @@ fn an_ordered_window_with_no_key_is_spread_over_tasks() {
     assert_eq!(cluster.run(&TABLES, &sql).unwrap(), b"tile,id,adds_up\n1,0,True\n2,1000000,True\n3,2000000,True\n");
     assert!(cluster.tokens_max > 1000, "{}", cluster.tokens_max);
 }
+
+#[test]
+fn a_large_limit_spills() {
+    assert_eq!(run("SELECT id FROM t ORDER BY id DESC LIMIT 2 OFFSET 2500000"), "id\n499999\n499998\n");
+}
+
+#[test]
+fn in_and_not_in_are_split_by_key_wherever_they_stand() {
+    let count = |test: &str| run(&format!("SELECT count(*) AS n FROM t a WHERE {test}"));
+    assert_eq!(count("k = 'a' OR id NOT IN (SELECT id + 7 FROM t)"), "n\n600007\n");
+    assert_eq!(count("(id IN (SELECT nullif(id + 7, 7) FROM t)) IS NULL"), "n\n8\n");
+    assert_eq!(count("v NOT IN (SELECT v + 0.5 FROM t b WHERE b.id = a.id)"), format!("n\n{ROWS}\n"));
+}
+
+#[test]
+#[should_panic = "needs more than the 24 MiB that a task may use"]
+fn known_issue_an_as_of_join_on_one_key_spills() {
+    let sql = "SELECT count(b.v) AS n FROM t a ASOF JOIN t b MATCH_CONDITION (a.id > b.id) ON a.k = b.k";
+    assert_eq!(run(sql), format!("n\n{}\n", ROWS - 3));
+}
+
+#[test]
+fn long_rows_are_sorted() {
+    let output = run("SELECT id % 300 AS g, array_agg(v) AS vs FROM t GROUP BY 1");
+    assert_eq!((output.lines().count(), output.matches(".0").count() as u64), (301, ROWS));
+}
+
+#[test]
+fn regular_rows_are_not_taken_for_few() {
+    let mut cluster = Cluster::new(0);
+    cluster.large_share = 0.0;
+    let sql = "SELECT count(*) AS n FROM t a JOIN (SELECT DISTINCT id // 4 AS id FROM t) b USING (id)";
+    assert_eq!(cluster.run(&TABLES, sql).unwrap(), format!("n\n{}\n", ROWS / 4).as_bytes());
+    assert!(cluster.stages.iter().all(|stage| stage.sides.is_empty()), "{:?}", cluster.stages);
+}
+
+#[test]
+fn a_result_that_is_read_three_times_is_finished_as_it_was_planned() {
+    let mut cluster = Cluster::new(0);
+    cluster.large_share = 0.0;
+    let sql = "WITH s AS (SELECT id, max(sin(v)) AS v FROM t WHERE id < 400000 GROUP BY 1),
+        c AS (SELECT id // 1000 AS g, median(v) AS v FROM s GROUP BY 1)
+        SELECT count(a.v + b.v + d.v) AS n FROM c a JOIN c b ON b.g = a.g + 1 JOIN c d ON d.g = a.g - 1";
+    assert_eq!(cluster.run(&TABLES, sql).unwrap(), b"n\n398\n");
+}
+
+#[test]
+fn values_that_swell_are_made_a_few_rows_at_a_time_or_refused() {
+    let sql = "SELECT sum(array_length(range(300000 + id % 2))) AS n FROM t WHERE id < 2000";
+    assert_eq!(run(sql), "n\n600001000\n");
+    let refusal = Cluster::new(0).run(&TABLES, "SELECT max(repeat(k, 3000000000 + id)) FROM t").unwrap_err();
+    assert!(refusal.to_string().contains("a value of over 32 MiB"), "{refusal}");
+}

@@ -156,7 +156,9 @@ pub async fn execute(command: Command) -> Result<()> {
             report.check_with(&output)?;
             let (client, window) = (cluster.client()?, window.map(|window| window.to_string()));
             let query = ResultQuery { schedule: name, window, provisional, after, wait_ms: 0, shares: Some(false) };
-            let mut fetched = client.fetch(client.await_result(query, wait).await?, &output).await?;
+            let job = client.await_result(query, wait).await?;
+            super::check_name_fits(&output, job.format)?;
+            let mut fetched = client.fetch(job, &output).await?;
             // The estimate comes after the output, and does not hold back a caller who only waits for a final one.
             if fetched.missing.is_none() && (wait.is_zero() || report.is_wanted()) {
                 fetched.missing = Some(client.get("/v1/job/missing", &[("id", &fetched.job.job_id)]).await?);

@@ -5,7 +5,7 @@ use crate::harness::Site;
 const ROWS: &str = "FROM r WHERE ts > '2027-01-05'";
 
 impl Site {
-    fn peak_mib(&self, index: usize) -> u64 {
+    pub fn peak_mib(&self, index: usize) -> u64 {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.node(index)["pid"])).unwrap();
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).expect("the box lives");
         peak.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10

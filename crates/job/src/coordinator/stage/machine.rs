@@ -25,6 +25,7 @@ use crate::protocol::*;
 /// The attempt fails when one bucket has gathered this much blame. One box's fault weighs 1.
 const BLAME_MAX: u32 = 40;
 const BLAME_FOR_MISSING_DATA: u32 = 14;
+const BLAME_FOR_MEMORY: u32 = 14;
 /// With more, the grid is overloaded, and pings would only add to that.
 const AVOIDED_WATCHED_MAX: usize = 32;
 
@@ -308,6 +309,7 @@ fn blame(failure: &Failure) -> Outcome<u32> {
     match failure {
         Failure::Job(JobError::Query(_)) => Err(failure.clone()),
         Failure::Job(JobError::Unavailable { .. }) => Ok(BLAME_FOR_MISSING_DATA),
+        Failure::Memory(_) => Ok(BLAME_FOR_MEMORY),
         Failure::Box(_) => Ok(1),
     }
 }

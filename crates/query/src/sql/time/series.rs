@@ -12,7 +12,7 @@ use crate::sql::kernel::{Args, Kernel, Types, Values};
 
 const SERIES_ROWS_MAX: usize = 10_000_000;
 /// For the series of one batch together.
-const BATCH_ROWS_MAX: usize = 5 * SERIES_ROWS_MAX;
+const BATCH_ROWS_MAX: usize = SERIES_ROWS_MAX;
 
 const SERIES: Kernel = Kernel {
     name: "generate_series",

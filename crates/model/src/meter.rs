@@ -1,0 +1,125 @@
+//! Counts what each thread allocates, so that a query which takes too much can be told from those beside it.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Engines keep to their share only roughly, so a call is stopped at a multiple of it.
+const SHARES_ALLOWED: usize = 3;
+const ALLOWED_BYTES_MIN: usize = 48 << 20;
+
+static IS_MEMORY_SHORT: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// These only grow, and may wrap.
+    static TAKEN: Cell<usize> = const { Cell::new(0) };
+    static GIVEN_UP: Cell<usize> = const { Cell::new(0) };
+    /// What the thread held when its call began, and how much more the call may take.
+    static CALL: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
+}
+
+/// Nothing is counted unless this is the global allocator.
+pub struct Metered;
+
+// SAFETY: every call goes to the system's allocator unchanged, and counting neither allocates nor panics.
+#[allow(unsafe_code)]
+unsafe impl GlobalAlloc for Metered {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        note_taken(layout.size());
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        note_taken(layout.size());
+        unsafe { System.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        note_given_up(layout.size());
+        unsafe { System.dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        note_taken(bytes.saturating_sub(layout.size()));
+        note_given_up(layout.size().saturating_sub(bytes));
+        unsafe { System.realloc(block, layout, bytes) }
+    }
+}
+
+#[inline]
+fn note_taken(bytes: usize) {
+    TAKEN.set(TAKEN.get().wrapping_add(bytes));
+}
+
+/// Also for bytes that a budget has taken over.
+#[inline]
+pub(crate) fn note_given_up(bytes: usize) {
+    GIVEN_UP.set(GIVEN_UP.get().wrapping_add(bytes));
+}
+
+/// All that this thread has ever allocated. Only differences mean anything, and they wrap.
+pub fn taken_bytes() -> usize {
+    TAKEN.get()
+}
+
+fn held_bytes() -> usize {
+    TAKEN.get().wrapping_sub(GIVEN_UP.get())
+}
+
+/// Whether the process is at its limit, with nothing left to give back.
+pub fn set_memory_short(is_short: bool) {
+    IS_MEMORY_SHORT.store(is_short, Ordering::Relaxed);
+}
+
+/// Runs one call of an engine, whose share of the memory is `share_bytes`.
+pub fn metered<T>(share_bytes: usize, call: impl FnOnce() -> T) -> T {
+    struct Restore(Option<(usize, usize)>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            CALL.set(self.0);
+        }
+    }
+    let allowed_bytes = share_bytes.saturating_mul(SHARES_ALLOWED).max(ALLOWED_BYTES_MIN);
+    let _restore = Restore(CALL.replace(Some((held_bytes(), allowed_bytes))));
+    call()
+}
+
+/// What this thread's call was allowed, if it holds more and the process has none to spare.
+pub fn overrun() -> Option<usize> {
+    excess().filter(|_| IS_MEMORY_SHORT.load(Ordering::Relaxed))
+}
+
+fn excess() -> Option<usize> {
+    let (before, allowed_bytes) = CALL.get()?;
+    let grown_bytes = usize::try_from(held_bytes().wrapping_sub(before).cast_signed()).ok()?;
+    (grown_bytes > allowed_bytes).then_some(allowed_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+    use crate::Scratch;
+
+    #[global_allocator]
+    static ALLOCATOR: Metered = Metered;
+
+    #[test]
+    fn a_call_answers_only_for_what_it_still_holds() {
+        let block = || black_box(vec![0_u8; ALLOWED_BYTES_MIN + 1]);
+        let _earlier = block();
+        metered(0, || {
+            drop(block());
+            assert_eq!(excess(), None);
+            let held = block();
+            assert_eq!((excess(), overrun()), (Some(ALLOWED_BYTES_MIN), None));
+            drop(held);
+        });
+        metered(0, || {
+            let scratch = Scratch::unlimited();
+            let _kept = [scratch.keep(block()).unwrap(), scratch.keep(block()).unwrap()];
+            assert_eq!(excess(), None);
+        });
+    }
+}

@@ -1,1 +1,0 @@
-//! Regression tests on real processes.

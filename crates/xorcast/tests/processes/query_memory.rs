@@ -1,0 +1,55 @@
+//! A query that needs more than a box has fails as its own fault, and one that is merely large does not.
+
+use crate::harness::{Site, WINDOW};
+
+/// Three boxes, and a table `t` whose `id` counts up to `rows`.
+fn site(options: &str, rows: usize) -> Site {
+    let site = Site::new();
+    site.write("t.sql", "CREATE TABLE t (id BIGINT)");
+    site.write("a.csv", &format!("id\n{}", String::from_iter((0..rows).map(|id| format!("{id}\n")))));
+    site.ok(&format!("cluster up --cluster c --segments 1 --nodes-per-segment 3 --threads 1 {options}"));
+    site.ok("table create --cluster c --schema t.sql");
+    site.ok(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} a.csv"));
+    site
+}
+
+fn submit(site: &Site, id: &str, sql: &str) -> String {
+    site.write("job.sql", sql);
+    format!("submit --cluster c --window {WINDOW} --sql job.sql --output out.csv --job-id {id}")
+}
+
+#[test]
+fn a_list_that_cannot_spill_fails_the_job_and_no_box() {
+    let site = site("--memory-mib 128", 400_000);
+    let sql = "SELECT array_length(array_agg(repeat('a', 1500) || id)) FROM t";
+    site.fails(&submit(&site, "list", sql), 4, "out of memory");
+    assert!((0..3).all(|index| site.peak_mib(index) < 400));
+    site.ok(&submit(&site, "count", "SELECT count(*) FROM t"));
+}
+
+#[test]
+fn a_cancelled_job_gives_its_threads_back() {
+    let site = site("", 20_000);
+    let slow = "SELECT sum(levenshtein(repeat('ab', 2000 + id % 2), repeat('xy', 2000) || id)) FROM t";
+    site.command(&(submit(&site, "slow", slow) + " --timeout 3")).output().unwrap();
+    site.ok("job cancel --cluster c --job-id slow");
+    site.ok(&(submit(&site, "sum", "SELECT sum(id * id % 7) FROM t") + " --timeout 60"));
+}
+
+#[test]
+fn a_value_may_be_larger_than_an_object() {
+    let site = site("--mbps 2000", 1_000_000);
+    site.ok(&submit(&site, "value", "SELECT string_agg(md5(id::VARCHAR), '') AS text FROM t"));
+    assert_eq!(site.read("out.csv").len(), "text\n\n".len() + 1_000_000 * 32);
+}
+
+#[test]
+fn one_keys_map_output_may_be_larger_than_a_message() {
+    let site = site("--mbps 2000", 50_000);
+    let tag = Vec::from_iter((0..8).map(|part| format!("md5(id || '{part}' || n)"))).join(" || ");
+    let tags = format!("SELECT id, n, {tag} AS tag FROM t, generate_series(1, 12) g (n)");
+    let sql =
+        format!("SELECT count(earlier) AS n FROM (SELECT lag(tag) OVER (ORDER BY id, n) AS earlier FROM ({tags}))");
+    site.ok(&submit(&site, "tags", &sql));
+    assert_eq!(site.read("out.csv"), "n\n599999\n");
+}

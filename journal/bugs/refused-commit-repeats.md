@@ -1,0 +1,13 @@
+# A commit that the log refused was computed again for ever
+
+**Found by.** Reading.
+
+**How it showed.** Not seen. An output whose list of parts passes the 8 MiB of an entry was taken for one that had been swept.
+
+**Cause.** Every refusal of a commit led to a new try.
+
+**Fix.** A commit that is refused as invalid fails the job.
+
+**Test.** None: it takes an output of tens of gigabytes.
+
+**Cost.** Nothing measurable.

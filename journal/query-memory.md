@@ -1,0 +1,17 @@
+# Keeping a query within a box's memory
+
+**Decision.** Count allocations for each thread, bound batches in bytes after every operator, and stop a call only when it is far
+past its share and the box is at its limit. The second condition keeps a query that a box has room for from failing, and the
+first keeps the forecast from being blamed for an analyst's query beside it.
+
+| Option | Outcome |
+|---|---|
+| DataFusion's memory pool alone, also for maps | It sees neither functions' results nor windows' buffers, which took the most |
+| Judge by the process's resident size | It cannot say whose memory that is |
+| Fail the allocation itself | Rust aborts the process, and an allocator may not unwind |
+| Exit, and fail the job after the restart | Every box runs the job, so all would exit at once |
+| Run maps and reduces in child processes | It bounds everything, but streams and caches would have to cross a process. Not tried |
+| Slices sized by time | Boxes that map the same rows must give the same bytes, so slices go by bytes allocated, in powers of two |
+
+**What it does not bound.** One allocation that is large by itself, between two looks: a large value that a cross join or
+`string_agg(...) OVER ()` copies to every row of a batch.
