@@ -5,13 +5,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
+import { eventually, linesOf, textOf } from "./page.js";
+import { meters, readings, windowBack } from "./readings.js";
 import { close, deliver, once, open, read, write, xorcast } from "./site.js";
 
 const WINDOW = "2027-01-05T10:15Z";
 const MARKUP = '<img src=x onerror="document.title=1">, & "more"';
-const [OLDEST = "", WHOLE = "", SHORT = ""] = [4, 3, 2].map(
-  (back) => `${new Date((Math.floor(Date.now() / 9e5) - back) * 9e5).toISOString().slice(0, 16)}Z`,
-);
+const [OLDEST, WHOLE, SHORT] = [windowBack(4), windowBack(3), windowBack(2)];
 
 /** @type {(id: string) => string} */
 const query = (id) => xorcast(`submit --window ${WINDOW} --sql job.sql --output out.csv --job-id`, id);
@@ -19,7 +19,7 @@ const query = (id) => xorcast(`submit --window ${WINDOW} --sql job.sql --output 
 before(() => {
   write("t.sql", "CREATE TABLE t (feeder_id VARCHAR, meter BIGINT, kw DECIMAL(9,3))");
   const rows = Array.from({ length: 40_000 }, (_, i) => `f${i % 200},${i},${i % 200}.5`);
-  write("a.csv", ["feeder_id,meter,kw", ...rows, `"${MARKUP.replaceAll('"', '""')}",1,999.25`].join("\n"));
+  write("a.csv", ["feeder_id,meter,kw", ...rows, `"${MARKUP.replaceAll('"', '""')}",1,999.25`, ""].join("\n"));
   write("job.sql", `SELECT feeder_id, median(meter) AS meter, max(kw) AS peak_kw FROM t GROUP BY 1 -- ${MARKUP}`);
   xorcast("cluster up --segments 2 --nodes-per-segment 5");
   xorcast("table create --schema t.sql");
@@ -28,12 +28,6 @@ before(() => {
 });
 
 after(close);
-
-/** @type {(window: string, meters: [circuit: string, kw: string][]) => string} */
-const readings = (window, meters) => `circuit,ts,kw\n${meters.map(([circuit, kw]) => `${circuit},${window.replace("Z", ":00Z")},${kw}\n`).join("")}`;
-
-/** @type {(length: number, name: (index: number) => string, kw: string) => [string, string][]} */
-const meters = (length, name, kw) => Array.from({ length }, (_, index) => [name(index), kw]);
 
 /** One box has most meters. The other has a tenth of 150 circuits' meters, and the one that is most of the mill's load. */
 const MOST = [...meters(1350, (i) => `c${i % 150}`, "1"), ...meters(240, () => "Mill", "0.125"), ...meters(1, () => "whole", "inf")];
@@ -44,12 +38,6 @@ const slotOnce = (window, state, otherThan) =>
   once("/v1/slots", (/** @type {Slot[]} */ slots) =>
     slots.find((it) => it.schedule === "load" && it.window === window && it.state === state && it.job_id !== otherThan),
   );
-
-/** @type {(page: Page) => Promise<string[][]>} */
-const linesOf = async (page) => (await page.locator("#feeders tbody tr").allInnerTexts()).map((line) => line.trim().split(/\s*\t\s*/));
-
-/** @type {(page: Page, selector: string) => Promise<string>} */
-const textOf = (page, selector) => page.locator(selector).innerText();
 
 /** @param {Page} page */
 async function nextRefresh(page) {
@@ -195,9 +183,8 @@ test("the focus, the search and an open list outlast refreshes and a new result"
 
   await page.getByLabel("Find").fill("mill");
   deliver("n003/u/scada", SHORT, readings(SHORT, REST));
-  await page.locator("#feeders").getByText("241").first().waitFor();
   await page.locator("#verdict h2", { hasText: "final" }).waitFor();
-  assert.deepEqual((await linesOf(page)).map((line) => line.slice(0, 3)), [["Mill", "0%", "241"]]);
+  await eventually(async () => assert.deepEqual((await linesOf(page)).map((line) => line.slice(0, 3)), [["Mill", "0%", "241"]]));
   assert.deepEqual([await focused(), await page.locator("#job pre").isVisible()], ["search", true]);
 
   // The window before had 200 more readings of c0, and a final result says so too.
@@ -216,7 +203,7 @@ test("the figures of reuse and of further times show when a job has them", async
     }
     await route.fulfill({ json: jobs });
   });
-  await page.getByText("Work reused: 75%").waitFor();
+  await page.getByText("75% of the reduce").waitFor();
   assert.match(await textOf(page, "#job"), /some wait: 99.0 s[^]*2.5 kB/);
   await page.unrouteAll({ behavior: "wait" });
 });

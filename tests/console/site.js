@@ -6,15 +6,14 @@ import { createHash } from "node:crypto";
 import { mkdirSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
+import { eventually, PATIENCE_MS } from "./page.js";
 
 /** With another program, the console's files come from this tree, so that a change to them needs no build. */
 const OTHER_PROGRAM = process.env["XORCAST"];
 const PROGRAM = OTHER_PROGRAM ?? fileURLToPath(new URL("../../target/release/xorcast", import.meta.url));
 const SOURCES = fileURLToPath(new URL("../../crates/node/console", import.meta.url));
-const PATIENCE_MS = 90_000;
 const QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
 
 const site = mkdtempSync(join(tmpdir(), "xorcast-console-"));
@@ -30,7 +29,7 @@ export const read = (name, encoding = "utf8") => readFileSync(join(site, name), 
 export const write = (name, text) => writeFileSync(join(site, name), text);
 
 /**
- * Hands a box's spool a receipt, and then the file that it names.
+ * Hands a box's spool a receipt, and then the file that it names. Gives the file's digest.
  * @param {string} source Such as `n002/table`.
  * @param {string} window
  * @param {string} text
@@ -46,6 +45,7 @@ export function deliver(source, window, text) {
   mkdirSync(folder, { recursive: true });
   put(`${window}.receipt`, `${digest}  ${digest}.csv\n`);
   put(`${digest}.csv`, text);
+  return digest;
 }
 
 export async function close() {
@@ -65,12 +65,12 @@ const apiOf = (box) => JSON.parse(read("c/cluster.json")).nodes[box].api;
  */
 export async function once(path, find) {
   const headers = { authorization: `Bearer ${read("c/read.token").trim()}` };
-  for (const end = Date.now() + PATIENCE_MS; ; await sleep(100)) {
+  return eventually(async () => {
     const answer = await (await fetch(new URL(path, apiOf(0)), { headers })).json();
     const found = find(answer);
-    if (found) return found;
-    assert.ok(Date.now() < end, `${path} still gives ${JSON.stringify(answer)}`);
-  }
+    assert.ok(found, `${path} still gives ${JSON.stringify(answer)}`);
+    return found;
+  });
 }
 
 /** @param {import("playwright-core").Route} route */

@@ -24,7 +24,10 @@
  * @property {MissingSource[]} missing_sources
  * @property {string[]} tables_without_sources
  * @property {string[]} expired_windows
+ * @property {{table: string, provisional_windows: string[], missing_windows: string[]}[]} incomplete_results
  * @property {number} later_rows
+ * @property {boolean} withdrawn_input
+ * @property {boolean} revised_input
  * @property {number} set_aside_rows
  * @property {string | null} schedule
  * @property {number | null} output_bytes
@@ -35,7 +38,7 @@
  * @property {JobEvent[]} timeline
  */
 /** @typedef {{name: string, window_s: number, key_column: string | null}} Schedule */
-/** @typedef {{job_id: string, state: string, submitted_s: number, ended_s: number | null}} Run Its times are from the close. */
+/** @typedef {{job_id: string, state: string, submitted_s: number, ended_s: number | null, reason?: string | null}} Run Timed from the close. */
 /**
  * @typedef {object} Slot
  * @property {string} schedule
@@ -53,7 +56,8 @@ const TOKEN_KEY = "xorcast-token";
 const SILENCE_MS_MAX = 20_000;
 
 export class Unauthorized extends Error {}
-class NotFound extends Error {}
+/** What was asked for is not there, or not yet. */
+class Absent extends Error {}
 
 /** It lasts as long as the tab, and never appears in a URL or a cookie. */
 export const token = {
@@ -79,7 +83,7 @@ async function request(path, query) {
     const headers = { authorization: `Bearer ${token.get()}` };
     const response = await fetch(`${path}?${new URLSearchParams(query)}`, { headers, signal: abort.signal, cache: "no-store" });
     if (response.status === 401) throw new Unauthorized("That token is not valid here.");
-    if (!response.ok) throw new (response.status === 404 ? NotFound : Error)((await response.json()).message);
+    if (!response.ok) throw new ([404, 409].includes(response.status) ? Absent : Error)((await response.json()).message);
     const watch = new TransformStream({
       transform(piece, next) {
         heard();
@@ -102,6 +106,9 @@ async function json(path, query = {}) {
   return JSON.parse(await (await request(path, query)).text());
 }
 
+/** @type {(error: Error) => null | Promise<never>} */
+const nullIfAbsent = (error) => (error instanceof Absent ? null : Promise.reject(error));
+
 /** @type {() => Promise<Status>} */
 export const status = () => json("/v1/status");
 /** @type {() => Promise<Schedule[]>} In the order of their priority. */
@@ -111,7 +118,11 @@ export const slots = () => json("/v1/slots");
 /** @type {(limit: number) => Promise<Job[]>} */
 export const jobs = (limit) => json("/v1/jobs", { limit: String(limit) });
 /** @type {(id: string) => Promise<Job | null>} Null if there is no such job. */
-export const job = (id) => json("/v1/job", { id }).catch((error) => (error instanceof NotFound ? null : Promise.reject(error)));
+export const job = (id) => json("/v1/job", { id }).catch(nullIfAbsent);
+/** @type {(schedule: string, window: string) => Promise<Job | null>} */
+export const resultOf = (schedule, window) => json("/v1/result", { schedule, window, provisional: "true", shares: "false" }).catch(nullIfAbsent);
+/** @type {(schedule: string) => Promise<Job | null>} */
+export const newestFinal = (schedule) => json("/v1/result", { schedule, shares: "false" }).catch(nullIfAbsent);
 /** @type {(job: Job) => Promise<Missing>} */
 export const missing = ({ job_id }) => json("/v1/job/missing", { id: job_id });
 /** @type {(job: Job) => Promise<Blob>} */

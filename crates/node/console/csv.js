@@ -1,4 +1,4 @@
-// A result's file, as rows.
+// A result's file, as rows and numbers.
 
 /**
  * Reads what the engine writes: commas, LF after every row, and doubled quotes.
@@ -26,3 +26,21 @@ export const toNumber = (cell) => NOT_FINITE.get(cell.toLowerCase()) ?? Number(c
 
 /** @type {(cell: string) => boolean} An empty cell is a null, which any column may have. */
 export const isNumber = (cell) => NOT_FINITE.has(cell.toLowerCase()) || !Number.isNaN(Number(cell));
+
+/** @type {(cell: string) => number} Null is below every number, and NaN is above, as in SQL. */
+const tier = (cell) => (cell === "" ? -1 : Number(Number.isNaN(toNumber(cell))));
+
+/**
+ * Orders the cells of a column of numbers, also those that have more digits than a float.
+ * @param {string} a
+ * @param {string} b
+ */
+export function compareNumbers(a, b) {
+  const roughly = tier(a) - tier(b) || toNumber(a) - toNumber(b);
+  if (roughly || ![a, b].every((cell) => /^-?\d+(\.\d+)?$/.test(cell))) return roughly || 0;
+  const scaled = (/** @type {string} */ cell) => {
+    const [whole, fraction = ""] = cell.split(".");
+    return BigInt(whole + fraction.padEnd(a.length + b.length, "0"));
+  };
+  return Number(scaled(a) - scaled(b));
+}

@@ -1,20 +1,28 @@
 // A result by feeder: each one's highest value and what it lacks, those that may mislead most coming first.
 
-/** @import {Missing} from "./api.js" */
-import { isNumber, toNumber } from "./csv.js";
+/** @import {Job, Missing} from "./api.js" */
+import { compareNumbers, isNumber, toNumber } from "./csv.js";
 import { alarm, el, note, table } from "./dom.js";
-import { count, counted, percent } from "./format.js";
+import { count, counted, legible, percent } from "./format.js";
 
 const SVG = "http://www.w3.org/2000/svg";
+/** A feeder whose value fell by more is flagged, even if it has as many readings as usual. */
+const FALL_USUAL_MAX = { provisional: 0.1, final: 0.5 };
 
 /** @typedef {{header: string[], rows: string[][], key: number, measures: string[]}} Sheet */
+/** @typedef {{job: Job, sheet: Sheet | null, missing: Missing | null}} Loaded */
+/** @typedef {Loaded & {keyColumn: string, before: Loaded | null | undefined}} Compared `before` is undefined until it has been looked for. */
 /**
  * @typedef {object} Feeder
  * @property {string} name
  * @property {string[] | undefined} cells Undefined if it has no row.
  * @property {string} peak
  * @property {string} peakBefore
+ * @property {boolean} wasWhole Whether `peakBefore` is known to lack nothing.
  * @property {number | null} share Null if unknown.
+ * @property {boolean} isCompared A final result has shares of 0 even if there is nothing to compare with.
+ * @property {number} fall Of its value, from 0 to 1.
+ * @property {boolean} hasFallen Further than usual, though no reading is known to be missing.
  */
 
 /**
@@ -39,75 +47,92 @@ function cellsByFeeder(sheet, measure) {
   return new Map(groups.map(([name, rows]) => [name, rows.map((row) => row[column] ?? "").filter(Boolean)]));
 }
 
-/** @type {(cell: string) => number} NaN is above every number, as in SQL, and null is below. */
-const rank = (cell) => (cell === "" ? -Infinity : Number.isNaN(toNumber(cell)) ? Infinity : toNumber(cell));
-
 /** @type {(cells?: string[]) => string} As written, since a decimal may have more digits than a float. */
-const highest = (cells = []) => cells.reduce((best, cell) => (rank(cell) > rank(best) ? cell : best), cells[0] ?? "");
+const highest = (cells = []) => cells.reduce((best, cell) => (compareNumbers(cell, best) > 0 ? cell : best), "");
+
+/** @type {(missing: Missing | null | undefined) => Map<string, number | null>} */
+const sharesOf = (missing) => new Map(missing?.keys.map(({ key, missing_share }) => [key, missing_share]));
+
+/** @type {(peak: string, before: string) => number} Towards zero, since a missing generator counts too. */
+const fallOf = (peak, before) => (toNumber(before) ? Math.min(1, Math.max(0, 1 - toNumber(peak) / toNumber(before))) || 0 : 0);
 
 /**
  * A share counts readings, and the few that are missing may carry most of the load. So a fall in the value counts too.
  * @param {Feeder} feeder
  * @param {boolean} isProvisional
  */
-function doubtOf({ share, peak, peakBefore }, isProvisional) {
-  if (share === null) return isProvisional ? 1 : 0;
-  const fall = 1 - rank(peak) / rank(peakBefore);
-  return share > 0 && peak && rank(peakBefore) > 0 && fall > share ? Math.min(fall, 1) : share;
+function doubtOf({ share, fall, hasFallen }, isProvisional) {
+  if (share === null && isProvisional) return 1 + fall;
+  return share || hasFallen ? Math.max(share ?? 0, fall) : 0;
 }
 
 /**
- * @param {{sheet: Sheet | null, before: Sheet | null, missing: Missing | null}} result
+ * @param {Compared} result
  * @param {string} measure
- * @param {boolean} isProvisional
  * @returns {Feeder[]}
  */
-export function feedersOf({ sheet, before, missing }, measure, isProvisional) {
-  const [now, then] = [cellsByFeeder(sheet, measure), cellsByFeeder(before, measure)];
-  const shares = new Map(missing?.keys.map(({ key, missing_share }) => [key, missing_share]));
-  // A feeder of which nothing arrived has no row, and matters most.
-  const ranked = [...new Set([...now.keys(), ...shares.keys()])].map((name) => {
-    const cells = now.get(name);
-    const feeder = { name, cells, peak: highest(cells), peakBefore: highest(then.get(name)), share: shares.get(name) ?? null };
-    return { feeder, doubt: doubtOf(feeder, isProvisional), height: rank(feeder.peak) };
+export function feedersOf({ job, sheet, keyColumn, before, missing }, measure) {
+  const [now, then] = [cellsByFeeder(sheet, measure), cellsByFeeder(before?.sheet ?? null, measure)];
+  const [shares, sharesBefore] = [sharesOf(missing), sharesOf(before?.missing)];
+  const wasAllWhole = !before?.job.provisional && before?.missing?.missing_share === 0;
+  const fallMax = FALL_USUAL_MAX[job.provisional ? "provisional" : "final"];
+  // A feeder of which nothing arrived has no row, and matters most. The shares name it, if there are any.
+  const gone = shares.size || !sheet?.header.includes(keyColumn) ? shares.keys() : then.keys();
+  const ranked = [...new Set([...now.keys(), ...gone])].map((name) => {
+    const [cells, share] = [now.get(name), shares.get(name) ?? null];
+    const [peak, peakBefore] = [highest(cells), highest(then.get(name))];
+    const fall = fallOf(peak, peakBefore);
+    const wasWhole = sharesBefore.size ? sharesBefore.get(name) === 0 : wasAllWhole;
+    const isCompared = share !== 0 || job.provisional || (before?.sheet ? then.has(name) : Boolean(before));
+    const feeder = { name, cells, peak, peakBefore, wasWhole, share, isCompared, fall, hasFallen: !share && fall > fallMax };
+    return { feeder, doubt: doubtOf(feeder, job.provisional) };
   });
-  return ranked.toSorted((a, b) => b.doubt - a.doubt || b.height - a.height || 0).map((it) => it.feeder);
+  return ranked.toSorted((a, b) => b.doubt - a.doubt || compareNumbers(b.feeder.peak, a.feeder.peak)).map((it) => it.feeder);
 }
 
 /**
  * Speaks of all feeders, whatever the search and the page.
  * @param {Feeder[]} feeders
- * @param {Missing} missing
- * @param {boolean} isProvisional
+ * @param {Compared} result
  */
-export function summary(feeders, { missing_share, keys }, isProvisional) {
-  const short = feeders.filter((feeder) => feeder.share).length;
-  const unknown = isProvisional ? feeders.filter((feeder) => feeder.share === null).length : 0;
-  const all = counted(feeders.length, "feeder");
+export function summary(feeders, { job, missing, before }) {
+  if (!missing) return "";
+  const { missing_share, keys } = missing;
+  /** @type {(what: string, isOne: (feeder: Feeder) => unknown, more?: string) => string} */
+  const tally = (what, isOne, more = "") => {
+    const found = feeders.filter(isOne).length;
+    return found ? `${what}: ${count(found)} of ${counted(feeders.length, "feeder")}.${more}` : "";
+  };
   const overall = missing_share === null ? "an unknown share" : percent(missing_share);
   const sentences = [
-    isProvisional || missing_share ? `Probably missing: ${overall} of all readings.` : "",
-    short ? `Short of readings: ${count(short)} of ${all}. Even a small share may carry most of a load.` : "",
-    unknown ? `Cannot be judged: ${count(unknown)} of ${all}.` : "",
+    job.provisional || missing_share !== 0 ? `Probably missing: ${overall} of all readings.` : "",
+    tally("Short of readings", (it) => it.share, " Even a small share may carry most of a load."),
+    tally("Fell with no fewer readings", (it) => it.hasFallen && it.share === 0, " A new meter can hide a missing one."),
+    tally("Fell", (it) => it.hasFallen && it.share === null),
+    tally("Cannot be judged", (it) => it.share === null && (job.provisional || keys.length)),
   ].filter(Boolean);
   if (sentences.length) return alarm(sentences.join(" "));
-  return keys.some((key) => key.missing_share !== null) ? note("No feeder has fewer readings than usual.") : "";
+  if (!keys.length || before === undefined || job.withdrawn_input) return "";
+  return note(before ? "No feeder has fewer readings than usual." : "No earlier result of this query was found to compare with.");
 }
 
 /**
  * @param {Feeder[]} feeders
- * @param {{keyName: string, hasValues: boolean, windowBefore: string | null, hasShares: boolean, isProvisional: boolean}} layout
+ * @param {{keyName: string, hasValues: boolean, timeBefore: string | null, hasShares: boolean, isProvisional: boolean}} layout
  */
-export function feederTable(feeders, { keyName, hasValues, windowBefore, hasShares, isProvisional }) {
+export function feederTable(feeders, { keyName, hasValues, timeBefore, hasShares, isProvisional }) {
   /** @type {(feeder: Feeder) => HTMLElement} */
-  const flag = ({ share }) =>
-    el("span", { class: (share ?? isProvisional) ? "lacking" : "faint" }, share === null ? "unknown" : percent(share));
+  const flag = ({ share, isCompared, fall, hasFallen }) => {
+    const text = share === null ? "unknown" : isCompared ? percent(share) : "not compared";
+    const kind = hasFallen || (share ?? isProvisional) ? "lacking" : "faint";
+    return el("span", { class: kind }, hasFallen ? `${text}, but fell by ${percent(fall)}` : text);
+  };
   /** @type {[isShown: boolean, heading: string, cell: (feeder: Feeder) => Node | string][]} */
   const columns = [
-    [true, keyName, ({ name }) => el("span", { class: "name" }, name)],
+    [true, keyName, ({ name }) => el("span", { class: "name" }, legible(name))],
     [hasShares, "Probably missing", flag],
     [hasValues, "Highest", ({ cells, peak }) => (cells ? peak : "no rows")],
-    [hasValues && windowBefore !== null, `Highest at ${windowBefore?.split("T")[1]}`, ({ peakBefore }) => peakBefore],
+    [hasValues && timeBefore !== null, `Highest at ${timeBefore}`, ({ peakBefore, wasWhole }) => peakBefore + (peakBefore && !wasWhole ? " (may be short)" : "")],
     [true, feeders.some(({ cells = [] }) => cells.length > 1) ? "Row by row" : "", ({ cells = [] }) => sparkline(cells.map(toNumber).filter(Number.isFinite))],
   ];
   const shown = columns.filter(([isShown]) => isShown);

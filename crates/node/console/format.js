@@ -8,6 +8,16 @@ export function names(all) {
   return all.slice(0, NAMES_SHOWN_MAX).join(", ") + (more > 0 ? ` and ${more} more` : "");
 }
 
+/**
+ * Quotes a name that could be taken for another, and spells out its characters that do not show.
+ * @param {string} name
+ */
+export function legible(name) {
+  const unseen = /(?! )[\s\p{Cc}\p{Default_Ignorable_Code_Point}]/gu;
+  if (name.search(unseen) < 0 && !/^[ "]| $| {2}/.test(name)) return name;
+  return `"${name.replaceAll("\\", "\\\\").replace(unseen, (it) => `\\u{${it.codePointAt(0)?.toString(16)}}`)}"`;
+}
+
 /** @type {(value: number) => string} */
 export const count = (value) => value.toLocaleString("en");
 

@@ -3,8 +3,8 @@
 /** @import {Job, JobEvent, Run} from "./api.js" */
 /** @import {Subject} from "./subject.js" */
 import { badge, bar, el, figures, lane, link, note, table } from "./dom.js";
-import { count, counted, duration, names, percent, size } from "./format.js";
-import { secondsOf, stateOf } from "./subject.js";
+import { count, counted, duration, legible, names, percent, size } from "./format.js";
+import { closeOf, secondsOf, stateOf } from "./state.js";
 
 const PHASES = new Set(["suspended", "plan", "map", "shuffle", "reduce", "output"]);
 /** What it means when a routine event names boxes. */
@@ -14,15 +14,13 @@ const LABELS = new Map(Object.entries({ wave: "missed a wave", wave_end: "slow t
  * @param {Job} job
  * @param {Subject} subject
  */
-export function describe(job, { schedule, slots }) {
+export function describe(job, { schedule, runs }) {
   const rows = Object.values(job.input).reduce((sum, totals) => sum + totals.rows, 0);
-  const window = job.windows.at(-1);
-  const close_unix_ms = schedule && window ? Date.parse(window) + 1000 * schedule.window_s : null;
-  const runs = slots.find((slot) => slot.window === window)?.runs ?? [];
+  const close_unix_ms = schedule ? closeOf(job, schedule) : null;
   /** @type {[string, string][]} */
   const sinceClose = close_unix_ms !== null && job.ended_unix_ms ? [[duration((job.ended_unix_ms - close_unix_ms) / 1000), "from the close"]] : [];
   return [
-    el("h2", {}, job.job_id, " ", badge(stateOf(job))),
+    el("h2", {}, legible(job.job_id), " ", badge(stateOf(job))),
     note(`Submitted by ${job.submitted_by}.`),
     figures([
       ...sinceClose,
@@ -31,7 +29,7 @@ export function describe(job, { schedule, slots }) {
       [count(job.counts["tasks_moved"] ?? 0), "tasks regrouped"],
       [String(job.output_copies.length), "boxes hold the result"],
     ]),
-    close_unix_ms === null ? "" : fromClose(runs, job, close_unix_ms),
+    close_unix_ms === null ? "" : fromClose(runs, job.job_id, close_unix_ms),
     timeline(job),
     reuse(job),
     airtime(job),
@@ -43,16 +41,12 @@ export function describe(job, { schedule, slots }) {
 const part = (title, ...content) => el("div", { "data-key": title }, el("h3", {}, title), ...content);
 
 /**
- * @param {Run[]} listed Empty for a window that is too old to have a slot.
- * @param {Job} job
+ * @param {Run[]} runs
+ * @param {string} id Of the one that is open.
  * @param {number} close_unix_ms
  */
-function fromClose(listed, job, close_unix_ms) {
-  const since = (/** @type {number} */ unix_ms) => Math.max(0, unix_ms - close_unix_ms) / 1000;
-  const { job_id: id, submitted_unix_ms, ended_unix_ms } = job;
-  const own = { job_id: id, state: stateOf(job), submitted_s: since(submitted_unix_ms), ended_s: ended_unix_ms && since(ended_unix_ms) };
-  const runs = listed.some((run) => run.job_id === id) ? listed : [own];
-  const endOf = (/** @type {Run} */ run) => Math.max(0, run.submitted_s, run.ended_s ?? since(Date.now()));
+function fromClose(runs, id, close_unix_ms) {
+  const endOf = (/** @type {Run} */ run) => Math.max(0, run.submitted_s, run.ended_s ?? (Date.now() - close_unix_ms) / 1000);
   const total = Math.max(...runs.map(endOf)) || 1;
   const lanes = runs.map((run, index) => {
     const { job_id, state } = run;
@@ -63,7 +57,7 @@ function fromClose(listed, job, close_unix_ms) {
     ];
     return lane(link({ job: job_id }, `${index + 1}: ${state}`, job_id === id), bars, duration(end));
   });
-  const wait = `This run was submitted ${duration(own.submitted_s)} after the close.`;
+  const wait = `This run was submitted ${duration(Math.max(0, runs.find((run) => run.job_id === id)?.submitted_s ?? 0))} after the close.`;
   return part("The window's runs, from its close", ...lanes, note(wait));
 }
 
@@ -82,7 +76,10 @@ function timeline(job) {
   const queued = total - worked;
   const events = job.timeline.map((event) => ({ ...event, at_s: queued + event.at_s }));
   const starts = [{ at_s: 0, kind: "queued" }, { at_s: queued, kind: "plan" }, ...events.filter((event) => PHASES.has(event.kind))];
-  const phases = starts.map(({ at_s, kind }, index) => {
+  // Owners that add new rows to earlier work gather and reduce them in one step.
+  const update = "results_reduced" in job.counts ? starts.findIndex(({ kind }) => kind === "shuffle") : -1;
+  const phases = starts.map(({ at_s, kind: phase }, index) => {
+    const kind = index === update ? "shuffle and reduce" : phase;
     const end = starts[index + 1]?.at_s ?? total;
     const element = bar("phase", at_s / total, end / total, `${kind}: ${duration(end - at_s)}`);
     element.append(kind);
@@ -112,15 +109,16 @@ function timeline(job) {
 }
 
 /** @param {Job} job */
-function reuse({ counts, bytes }) {
-  const [reused = 0, reduced = 0] = [counts["results_reused"], counts["results_reduced"]];
-  if (!reused && !bytes["reused"]) return "";
-  const all = reused + reduced || 1;
+function reuse({ counts, bytes, input }) {
+  const [reused = 0, reduced = 0, shuffled = 0] = [counts["results_reused"], counts["results_reduced"], bytes["reused"]];
+  if (!reused && !shuffled) return "";
+  const all = Object.values(input).reduce((sum, totals) => sum + totals.bytes, 0);
+  const [ofShuffle, ofReduce] = [Math.min(1, shuffled / (all || 1)), reused / (reused + reduced || 1)];
   return part(
-    `Work reused: ${percent(reused / all)}`,
-    lane("reused", [bar("", 0, reused / all, "Done before this run")], count(reused)),
-    lane("reduced now", [bar("plain", 0, reduced / all, "Done in this run")], count(reduced)),
-    note(`In partial results.${bytes["reused"] ? ` ${size(bytes["reused"])} of input was shuffled before the close.` : ""}`),
+    `Work reused: ${percent(ofShuffle)} of the shuffle, ${percent(ofReduce)} of the reduce`,
+    lane("shuffled before", [bar("", 0, ofShuffle, "Done before this run")], size(shuffled)),
+    lane("reduced before", [bar("", 0, ofReduce, "Done before this run")], count(reused)),
+    note(`Of ${size(all)} of input, and ${counted(reused + reduced, "partial result")}.`),
   );
 }
 
@@ -128,9 +126,14 @@ function reuse({ counts, bytes }) {
  * Repairs count against coding, because a plain shuffle would have sent those streams once.
  * @param {Job} job
  */
-function airtime({ bytes }) {
+function airtime({ bytes, timeline: events }) {
   const plain = bytes["shuffle_delivered"];
-  if (!plain) return "";
+  if (!plain) {
+    const why = bytes["reused"]
+      ? "Its input was shuffled by earlier rounds or jobs, whose traffic is not counted here. What was new needed no waves."
+      : "It needed no waves: each box had its rows, or fetched them directly.";
+    return events.length ? part("Airtime saved by coding: no figure", note(why)) : "";
+  }
   const sent = (bytes["shuffle_sent"] ?? 0) + (bytes["repaired"] ?? 0);
   const most = Math.max(plain, sent);
   const saved = sent < plain ? percent(1 - sent / plain) : "none";
@@ -138,6 +141,6 @@ function airtime({ bytes }) {
     `Airtime saved by coding: ${saved}`,
     lane("without XOR", [bar("plain", 0, plain / most, "What the waves delivered")], size(plain)),
     lane("sent and repaired", [bar("", 0, sent / most, "What they took")], size(sent)),
-    note(`Payload within segments. Another ${size(bytes["cross_segment"] ?? 0)} went between segments, without XOR.`),
+    note(`Payload within segments. Another ${size(bytes["cross_segment"] ?? 0)} went between segments, without XOR.${bytes["reused"] ? " Earlier rounds are not counted." : ""}`),
   );
 }

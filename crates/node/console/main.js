@@ -6,6 +6,7 @@ import { timeOfDay } from "./format.js";
 import { describe } from "./job.js";
 import * as overview from "./overview.js";
 import { forgetResult, showResult } from "./result.js";
+import { stateOf } from "./state.js";
 import { subjectOf } from "./subject.js";
 import { verdict } from "./verdict.js";
 
@@ -19,12 +20,16 @@ const JOBS_SHOWN = 12;
 let round = 0;
 /** Runs to the next refresh or, during one, to the warning. */
 let timer = 0;
+/** If the box may be cut off. What it says then of the log, and of how to mend it, is not to be trusted. */
+let isolation = "";
 
 /** @param {() => boolean} isCurrent */
 async function update(isCurrent) {
+  isolation = "";
   const status = await api.status();
   if (!isCurrent()) return;
   showSignIn(false);
+  isolation = overview.isolation(status);
   draw(find("#grid"), overview.grid(status));
 
   const [schedules, slots, jobs] = await Promise.all([api.schedules(), api.slots(), api.jobs(JOBS_SHOWN)]);
@@ -38,20 +43,24 @@ async function update(isCurrent) {
   draw(find("#job"), job ? describe(job, subject) : []);
   find("#job").hidden = !job;
   find("#result").classList.toggle("provisional", Boolean(job?.provisional));
+  find("#result").classList.toggle("wrong", Boolean(job && stateOf(job) === "wrong"));
   showResult(subject);
 }
+
+/** @type {(why: string) => string} */
+const outOfDate = (why) => `This page is out of date: ${why}`;
 
 async function refresh() {
   clearTimeout(timer);
   const mine = ++round;
   if (api.token.get() === null) return showSignIn(true);
-  if (document.hidden) return showTrouble("This page is out of date: it was in the background.");
-  timer = window.setTimeout(() => showTrouble("This page is out of date: the box has not answered yet."), ANSWER_MS_USUAL_MAX);
+  if (document.hidden) return showTrouble(outOfDate("it was in the background."));
+  timer = window.setTimeout(() => showTrouble(outOfDate(isolation || "the box has not answered yet.")), ANSWER_MS_USUAL_MAX);
   const error = await update(() => mine === round).then(() => null, (/** @type {Error} */ cause) => cause);
   if (mine !== round) return;
   clearTimeout(timer);
   if (error instanceof api.Unauthorized) return signOut(error.message);
-  showTrouble(error ? `This page is out of date: ${error.message}` : "");
+  showTrouble(error ? outOfDate(isolation || error.message) : "");
   timer = window.setTimeout(refresh, REFRESH_MS);
 }
 

@@ -2,14 +2,26 @@
 
 /** @import {Box, Job, Slot, Status} from "./api.js" */
 import { alarm, badge, bar, el, figures, link, note, table, track } from "./dom.js";
-import { duration, names, percent, timeOfDay } from "./format.js";
-import { hasResult, secondsOf, stateOf } from "./subject.js";
+import { duration, legible, names, percent, timeOfDay } from "./format.js";
+import { hasResult, secondsOf, stateOf } from "./state.js";
 
 /** What a job without a schedule is held against. */
 const USUAL_SLOT_S = 900;
 
+/**
+ * A box that hears no majority cannot tell the others' failure from its own. Empty if it hears one.
+ * @param {Status} status
+ */
+export function isolation({ name, boxes }) {
+  if (2 * boxes.filter((box) => box.is_up).length > boxes.length) return "";
+  return `${name} hears only ${upOf(boxes)} boxes, and may itself be cut off. Before you act, open another box's console, or run xorcast doctor.`;
+}
+
 /** @param {Status} status */
-export function grid({ boxes, leader, faults_max }) {
+export function grid(status) {
+  const { boxes, leader, faults_max } = status;
+  const doubt = isolation(status);
+  const [present, absent] = doubt ? ["heard", "not heard"] : ["up", "down"];
   const down = boxes.filter((box) => !box.is_up).map((box) => box.name);
   const voters = boxes.filter((box) => box.is_voter);
   const segments = [...Map.groupBy(boxes, (box) => box.segment)].toSorted(([a], [b]) => a - b);
@@ -18,20 +30,21 @@ export function grid({ boxes, leader, faults_max }) {
       "div",
       { class: "segment" },
       el("span", { class: "faint", title: "Segment" }, String(segment)),
-      el("div", { class: "boxes" }, ...members.map((box) => square(box, leader))),
+      el("div", { class: "boxes" }, ...members.map((box) => square(box, leader, absent))),
       el("span", { class: members.every((box) => box.is_up) ? "faint" : "bad" }, upOf(members)),
     ),
   );
   return [
     figures([
-      [upOf(boxes), "boxes up"],
-      [upOf(voters), "voters up"],
+      [upOf(boxes), `boxes ${present}`],
+      [upOf(voters), `voters ${present}`],
       [String(faults_max), "boxes may fail at once"],
       [leader ?? "none", "leader"],
     ]),
     ...rows,
-    down.length ? alarm(`Down: ${names(down)}`) : "",
-    note("× is down, • votes, and ★ leads."),
+    down.length ? alarm(`${doubt ? "Not heard" : "Down"}: ${names(down)}`) : "",
+    doubt && alarm(doubt),
+    note(`× is ${absent}, • votes, and ★ leads.`),
   ];
 }
 
@@ -41,11 +54,12 @@ const upOf = (boxes) => `${boxes.filter((box) => box.is_up).length} of ${boxes.l
 /**
  * @param {Box} box
  * @param {string | null} leader
+ * @param {string} absent The word for a box that is not up.
  */
-function square(box, leader) {
+function square(box, leader, absent) {
   const healthy = box.name === leader ? ["leader", "★"] : box.is_voter ? ["voter", "•"] : ["up", ""];
   const [kind = "", mark = ""] = box.is_up ? healthy : ["down", "×"];
-  const title = `${box.name}: ${kind}`;
+  const title = `${box.name}: ${box.is_up ? kind : absent}`;
   return el("span", { class: `box ${kind}`, title, role: "img", "aria-label": title }, mark);
 }
 
@@ -85,7 +99,7 @@ export function slots(scheduled, recent) {
 export function jobs(recent, chosen) {
   if (!recent.length) return [note("No job has been submitted yet.")];
   const rows = recent.map((job) => [
-    link({ job: job.job_id }, job.job_id, job.job_id === chosen),
+    link({ job: job.job_id }, legible(job.job_id), job.job_id === chosen),
     badge(stateOf(job)),
     `${new Date(job.submitted_unix_ms).toISOString().slice(5, 10)} ${timeOfDay(job.submitted_unix_ms)}`,
     duration(secondsOf(job)),

@@ -1,14 +1,15 @@
 // Loads a committed job's result, and lets the reader search it, page through it and save it.
 
 /** @import {Job, Missing} from "./api.js" */
-/** @import {Feeder, Sheet} from "./feeders.js" */
+/** @import {Feeder, Loaded, Sheet} from "./feeders.js" */
 /** @import {Subject} from "./subject.js" */
 import * as api from "./api.js";
 import { parseCsv } from "./csv.js";
 import { alarm, draw, el, find, note, table } from "./dom.js";
 import { feedersOf, feederTable, sheetOf, summary } from "./feeders.js";
-import { count, size } from "./format.js";
-import { earlierResults } from "./subject.js";
+import { count, legible, size } from "./format.js";
+import { stateOf } from "./state.js";
+import { baselineOf, earlierResults } from "./subject.js";
 
 const RESULT_BYTES_MAX = 16e6;
 const PAGE_ROWS = 100;
@@ -24,8 +25,7 @@ const measure = /** @type {HTMLSelectElement} */ (find("#measure"));
  * @property {string} keyColumn
  * @property {Sheet | null} sheet
  * @property {Missing | null} missing
- * @property {Sheet | null} before An earlier window's, if some feeder is short.
- * @property {string | null} windowBefore
+ * @property {Loaded | null | undefined} before An earlier window's, once it has been looked for.
  * @property {Feeder[]} feeders
  * @property {string | null} judgedBy The earlier results that `missing` and `before` rest on.
  * @property {boolean} isLoading
@@ -52,11 +52,14 @@ export function showResult(subject) {
   const job = subject?.job?.state === "committed" ? subject.job : null;
   const keyColumn = subject?.schedule?.key_column ?? "feeder_id";
   if (shown?.job.job_id !== job?.job_id || shown?.keyColumn !== keyColumn) {
-    const nothing = { sheet: null, missing: null, before: null, windowBefore: null, judgedBy: null };
+    const nothing = { sheet: null, missing: null, before: undefined, judgedBy: null };
     shown = job && { job, keyColumn, ...nothing, feeders: [], isLoading: false, failure: "" };
     page = 0;
     draw(find("#download-state"), []);
     rank();
+  } else if (shown && job && stateOf(shown.job) !== stateOf(job)) {
+    shown.job = job;
+    redraw();
   }
   if (shown && subject && !shown.isLoading) void load(shown, subject);
 }
@@ -72,8 +75,7 @@ export function forgetResult() {
  * @param {Subject} subject
  */
 async function load(result, subject) {
-  const earlier = earlierResults(subject);
-  const basis = JSON.stringify(earlier.map((slot) => slot.job_id));
+  const basis = JSON.stringify(earlierResults(subject).map((slot) => [slot.job_id, slot.state]));
   if (result.judgedBy === basis) return;
   const { job, keyColumn } = result;
   result.isLoading = true;
@@ -85,12 +87,9 @@ async function load(result, subject) {
     if (missing.status === "rejected") throw new Error(`What each feeder lacks is unknown: ${missing.reason.message}`);
     result.failure = "";
     if (result === shown) rank();
-    const baseline = earlier.find((slot) => slot.state === "final") ?? earlier[0];
-    if (baseline?.job_id && result.sheet && missing.value.keys.some((key) => key.missing_share)) {
-      await compare(result, baseline.job_id, baseline.window).catch((error) => {
-        throw new Error(`It cannot be compared with ${baseline.window}: ${error.message}`);
-      });
-    }
+    result.before = await loadBaseline(result, subject).catch((error) => {
+      throw new Error(`It cannot be compared with an earlier window: ${error.message}`);
+    });
     result.judgedBy = basis;
   } catch (error) {
     result.failure = /** @type {Error} */ (error).message;
@@ -101,21 +100,32 @@ async function load(result, subject) {
 
 /**
  * @param {Result} result
- * @param {string} id
- * @param {string} window
+ * @param {Subject} subject
+ * @returns {Promise<Loaded | null>}
  */
-async function compare(result, id, window) {
-  const job = await api.job(id);
-  if (!job || !fits(job) || job.sql !== result.job.sql) return;
-  result.before = await fetchSheet(job, result.keyColumn);
-  result.windowBefore = window;
+async function loadBaseline({ sheet, keyColumn, before }, subject) {
+  const job = await baselineOf(subject);
+  if (!job) return null;
+  if (!sheet || !fits(job)) return { job, sheet: null, missing: null };
+  const known = before?.job.job_id === job.job_id ? before.sheet : null;
+  const [earlier, missing] = await Promise.all([known ?? fetchSheet(job, keyColumn), api.missing(job)]);
+  return { job, sheet: earlier, missing };
+}
+
+/**
+ * The earlier window, without its day if that is the job's own.
+ * @param {Result} result
+ */
+function timeBefore({ job, before }) {
+  const [day] = job.windows.at(-1)?.split("T") ?? [];
+  return (before?.sheet && before.job.windows.at(-1)?.replace(`${day}T`, "")) ?? null;
 }
 
 function rank() {
   const measures = shown?.sheet?.measures ?? [];
   draw(measure, measures.map((name) => el("option", { value: name }, name)));
   measure.value = measures.find((name) => name === chosenMeasure) ?? measures.find((name) => name.includes("peak")) ?? measures[0] ?? "";
-  if (shown) shown.feeders = feedersOf(shown, measure.value, shown.job.provisional);
+  if (shown) shown.feeders = feedersOf(shown, measure.value);
   redraw();
 }
 
@@ -125,10 +135,10 @@ function redraw() {
     for (const part of ["#lacking", "#feeders", "#page"]) draw(find(part), []);
     return;
   }
-  const { job, sheet, missing, feeders, windowBefore, failure } = shown;
+  const { job, sheet, missing, feeders, failure } = shown;
   const limit = `The console shows CSV of up to ${size(RESULT_BYTES_MAX)}, and this is ${size(job.output_bytes ?? 0)} of ${job.format}.`;
   draw(find("#lacking"), [
-    missing ? summary(feeders, missing, job.provisional) : "",
+    summary(feeders, shown),
     failure ? alarm(failure) : missing ? "" : note("Loading the result…"),
     fits(job) ? "" : note(`${limit} Download it to see the values.`),
   ]);
@@ -136,12 +146,12 @@ function redraw() {
   search.placeholder = `Find a ${keyName}`;
   const wanted = search.value.trim().toLowerCase();
   const matches = (name = "") => name.toLowerCase().includes(wanted);
-  const hasShares = job.provisional || Boolean(missing?.keys.length);
+  const hasShares = job.provisional || Boolean(missing?.keys.length) || feeders.some((feeder) => feeder.hasFallen);
   const hasValues = Boolean(sheet?.measures.length);
   const isByRow = sheet && (everyRow.checked || !(hasValues || missing?.keys.length));
-  const layout = { keyName, hasValues, windowBefore, hasShares, isProvisional: job.provisional };
+  const layout = { keyName, hasValues, timeBefore: timeBefore(shown), hasShares, isProvisional: job.provisional };
   const content = isByRow
-    ? table(sheet.header, turnTo(sheet.rows.filter((row) => matches(row[sheet.key]))))
+    ? table(sheet.header, turnTo(sheet.rows.filter((row) => matches(row[sheet.key]))).map((row) => row.map(legible)))
     : feederTable(turnTo(feeders.filter((feeder) => matches(feeder.name))), layout);
   find("#feeders").classList.toggle("every-row", Boolean(isByRow));
   draw(find("#feeders"), [sheet || feeders.length ? content : ""]);
@@ -174,11 +184,12 @@ function goTo(wanted) {
 async function download() {
   if (!shown) return;
   const { job } = shown;
-  const tell = (/** @type {Node | string} */ text) => shown?.job === job && draw(find("#download-state"), [text]);
+  const tell = (/** @type {Node | string} */ text) => shown?.job.job_id === job.job_id && draw(find("#download-state"), [text]);
   tell(`Fetching ${size(job.output_bytes ?? 0)}…`);
   try {
     const href = URL.createObjectURL(await api.output(job));
-    el("a", { href, download: `${job.provisional ? "PROVISIONAL-" : ""}${job.job_id}.${job.format}` }).click();
+    const caution = stateOf(job) === "final" ? "" : `${stateOf(job).toUpperCase()}-`;
+    el("a", { href, download: `${caution}${job.job_id}.${job.format}` }).click();
     URL.revokeObjectURL(href);
     tell("");
   } catch (error) {

@@ -1,7 +1,9 @@
 // Which job the page is about. Unless the address names one, it is the newest window's result of a schedule.
 
-/** @import {Job, Schedule, Slot} from "./api.js" */
+/** @import {Job, Run, Schedule, Slot} from "./api.js" */
 import * as api from "./api.js";
+import { windowOf } from "./runs.js";
+import { closeOf, hasResult } from "./state.js";
 
 /**
  * @typedef {object} Subject
@@ -10,16 +12,9 @@ import * as api from "./api.js";
  * @property {Schedule | undefined} schedule
  * @property {Slot[]} slots The schedule's, the newest first.
  * @property {Job | null} job
+ * @property {string | null} resultId The job that has the result of that job's window.
+ * @property {Run[]} runs Of that window, the oldest first.
  */
-
-/** @type {(job: Job) => string} */
-export const stateOf = (job) => (job.state === "committed" ? (job.provisional ? "provisional" : "final") : job.state);
-
-/** @type {(job: Job) => number} */
-export const secondsOf = (job) => Math.max(0, (job.ended_unix_ms ?? Date.now()) - job.submitted_unix_ms) / 1000;
-
-/** @type {(slotOrRun: {state: string}) => boolean} */
-export const hasResult = ({ state }) => state === "final" || state === "provisional";
 
 /**
  * @param {URLSearchParams} address
@@ -35,7 +30,9 @@ export async function subjectOf(address, schedules, slots, recent) {
   const id = chosen ?? slotsOf(followed).find(hasResult)?.job_id ?? null;
   const job = id === null ? null : (recent.find((it) => it.job_id === id && it.state !== "running") ?? (await api.job(id)));
   const name = chosen === null ? followed : (job?.schedule ?? null);
-  return { chosen, name, schedule: schedules.find((it) => it.name === name), slots: slotsOf(name), job };
+  const [schedule, own] = [schedules.find((it) => it.name === name), slotsOf(name)];
+  const ofWindow = job && schedule ? await windowOf(job, schedule, own) : { resultId: null, runs: [] };
+  return { chosen, name, schedule, slots: own, job, ...ofWindow };
 }
 
 /**
@@ -45,4 +42,28 @@ export async function subjectOf(address, schedules, slots, recent) {
 export function earlierResults({ job, slots }) {
   const start = Date.parse(job?.windows.at(-1) ?? "");
   return slots.filter((slot) => hasResult(slot) && Date.parse(slot.window) < start);
+}
+
+const jobIn = (/** @type {Slot | undefined} */ slot) => (slot?.job_id ? api.job(slot.job_id) : null);
+
+/**
+ * The result to compare the job with: the last final one before it, or else any from just before it.
+ * @param {Subject} subject
+ */
+export async function baselineOf(subject) {
+  const { job, schedule } = subject;
+  if (!job || !schedule) return null;
+  const earlier = earlierResults(subject);
+  const previous = new Date(closeOf(job, schedule) - 2000 * schedule.window_s).toISOString().replace(".000", "");
+  const candidates = [
+    () => jobIn(earlier.find((slot) => slot.state === "final")),
+    () => api.newestFinal(schedule.name),
+    () => jobIn(earlier[0]),
+    () => api.resultOf(schedule.name, previous),
+  ];
+  for (const candidate of candidates) {
+    const it = await candidate();
+    if (it?.sql === job.sql && !it.withdrawn_input && closeOf(it, schedule) < closeOf(job, schedule)) return it;
+  }
+  return null;
 }

@@ -1,10 +1,10 @@
 // The head of the result: whose it is, of which window, whether a newer one is there or due, and what it lacks.
 
-/** @import {Job, MissingSource, Schedule} from "./api.js" */
+/** @import {Job, MissingSource, Run, Schedule} from "./api.js" */
 /** @import {Subject} from "./subject.js" */
 import { alarm, badge, el, link, note } from "./dom.js";
-import { counted, duration, names } from "./format.js";
-import { hasResult, stateOf } from "./subject.js";
+import { counted, duration, legible, names } from "./format.js";
+import { hasResult, stateOf } from "./state.js";
 
 /**
  * @param {Subject} subject
@@ -18,9 +18,10 @@ export function verdict(subject, schedules) {
   const windows = job.windows.length ? ` for ${names(job.windows)}` : "";
   return [
     nav,
-    el("h2", {}, `${name ?? `Query ${job.job_id}`}${windows} `, badge(stateOf(job))),
+    el("h2", {}, `${name ?? `Query ${legible(job.job_id)}`}${windows} `, badge(stateOf(job))),
     chosen === null ? overdue(subject) : standing(job, subject),
     job.reason ? alarm(job.reason) : "",
+    job.state === "committed" ? outdated(job, subject) : "",
     job.provisional ? warning(job) : "",
     job.later_rows ? alarm(`It lacks ${counted(job.later_rows, "row")} that arrived after its input was fixed.`) : "",
     job.set_aside_rows ? alarm(`It lacks ${counted(job.set_aside_rows, "row")} set aside for an implausible time.`) : "",
@@ -56,15 +57,43 @@ function overdue({ slots, job }) {
  * @param {Subject} subject
  */
 function standing(job, subject) {
-  const { schedule, slots } = subject;
+  const { schedule, slots, resultId } = subject;
   if (job.schedule === null) return notice(false, `This is a query by ${job.submitted_by}, and no schedule's result.`);
   if (!schedule) return notice(true, "Its schedule has been removed.");
   const newest = slots.find(hasResult);
   const follow = link({ schedule: schedule.name }, "Follow the newest result.");
   if (newest?.job_id === job.job_id) return overdue(subject) || notice(false, "The page stays on this run. ", follow);
   if (job.state !== "committed") return notice(false, "This run has no result. ", follow);
-  const what = newest?.window === job.windows.at(-1) ? "A later run has replaced this result. " : "This is not the newest window. ";
-  return notice(true, what, follow);
+  const older = newest?.window === job.windows.at(-1) ? "" : "This is not the newest window. ";
+  if (resultId === null || resultId === job.job_id) return notice(true, older, follow);
+  const isReplaced = runsAfter(job, subject).some((run) => run.job_id === resultId);
+  const what = isReplaced ? "A later run has replaced this result. " : "Another run, which could read more, has this window's result. ";
+  return notice(true, what, link({ job: resultId }, "Open the window's result."), " ", older, follow);
+}
+
+/** @type {(job: Job, subject: Subject) => Run[]} */
+const runsAfter = (job, { runs }) => runs.slice(runs.findIndex((run) => run.job_id === job.job_id) + 1);
+
+/**
+ * What has made a result untrue since its input was fixed, and how far its correction has come.
+ * @param {Job} job
+ * @param {Subject} subject
+ */
+function outdated(job, subject) {
+  if (!job.withdrawn_input && !job.revised_input) return "";
+  const what = job.withdrawn_input
+    ? "Do not use these figures: they hold rows of a file that has been withdrawn."
+    : "A result that it read has been revised since.";
+  const rerun = subject.resultId === job.job_id ? progress(runsAfter(job, subject).at(-1)) : "";
+  return el("div", { class: "void", role: "alert" }, el("b", {}, what), " ", rerun);
+}
+
+/** @param {Run | undefined} rerun */
+function progress(rerun) {
+  if (!rerun) return "Its window has not run again.";
+  if (rerun.state === "running") return "Its rerun is under way.";
+  if (rerun.state === "cancelled") return `Its rerun was ${rerun.reason}.`;
+  return rerun.state === "failed" ? `Its rerun has failed: ${rerun.reason}` : "No rerun has replaced it.";
 }
 
 /** @param {Job} job */
@@ -75,6 +104,10 @@ function warning(job) {
   const named = new Set(missing_sources.map((it) => it.node));
   const others = missing_boxes.filter((box) => !named.has(box));
   const lines = [
+    ...job.incomplete_results.flatMap(({ table, missing_windows, provisional_windows }) => [
+      ...(missing_windows.length ? [`${table} had no result for ${names(missing_windows)}`] : []),
+      ...(provisional_windows.length ? [`${table} had a provisional result for ${names(provisional_windows)}`] : []),
+    ]),
     ...expired_windows.map((window) => `Input of ${window} had expired`),
     ...tables_without_sources.map((table) => `Table ${table} has no source, so no receipt vouches for it`),
     ...left_out_segments.map((segment) => `Segment ${segment} was cut off and left out`),

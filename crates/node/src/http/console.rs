@@ -9,7 +9,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console/api.js", SCRIPT, include_str!("../../console/api.js")),
@@ -21,6 +21,8 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/overview.js", SCRIPT, include_str!("../../console/overview.js")),
     ("/console/result.js", SCRIPT, include_str!("../../console/result.js")),
+    ("/console/runs.js", SCRIPT, include_str!("../../console/runs.js")),
+    ("/console/state.js", SCRIPT, include_str!("../../console/state.js")),
     ("/console/subject.js", SCRIPT, include_str!("../../console/subject.js")),
     ("/console/verdict.js", SCRIPT, include_str!("../../console/verdict.js")),
 ];

@@ -1,0 +1,258 @@
+// Results that could mislead: wrong, replaced or short ones. Each test has a table and a schedule of its own.
+
+/** @import {Page} from "playwright-core" */
+/** @import {Job} from "../../crates/node/console/api.js" */
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { eventually, linesOf, textOf } from "./page.js";
+import { meters, readings, windowBack } from "./readings.js";
+import { close, deliver, once, open, write, xorcast } from "./site.js";
+
+const LOAD = "count(*) AS readings, sum(kw) AS peak_kw";
+const SMALL = meters(20, () => "mill", "1");
+const LARGE = meters(1, () => "mill", "5000");
+/** Its window has no slot any more. */
+const LONG_AGO = 30;
+
+before(() => xorcast("cluster up --segments 1 --nodes-per-segment 5"));
+after(close);
+
+/** @param {string} table */
+function createTable(table) {
+  write("table.sql", `CREATE TABLE ${table} (circuit VARCHAR, ts TIMESTAMP, kw BIGINT)`);
+  xorcast("table create --schema table.sql");
+}
+
+/**
+ * Gives the file's digest once the cluster has it and its receipt.
+ * @param {string} table
+ * @param {string} box
+ * @param {string} window
+ * @param {[string, string][]} rows
+ */
+async function feed(table, box, window, rows) {
+  const digest = deliver(`${box}/${table}`, window, readings(window, rows));
+  await once(`/v1/windows?table=${table}`, (/** @type {{window: string, input: {rows: number}, missing_boxes: string[]}[]} */ all) =>
+    all.find((it) => it.window === window && it.input.rows >= rows.length && !it.missing_boxes.includes(box)),
+  );
+  return digest;
+}
+
+/** @type {(table: string, window: string) => Promise<string>} Gives the digest of the large meter's file. */
+async function feedWhole(table, window) {
+  const digest = deliver(`n003/${table}`, window, readings(window, LARGE));
+  await feed(table, "n002", window, SMALL);
+  await once(`/v1/windows?table=${table}`, (/** @type {{window: string, input: {files: number}, missing_boxes: string[]}[]} */ all) =>
+    all.find((it) => it.window === window && it.input.files === 2 && !it.missing_boxes.length),
+  );
+  return digest;
+}
+
+/** @type {(table: string, from: string, columns?: string) => void} */
+function schedule(table, from, columns = LOAD) {
+  write("schedule.sql", `SELECT circuit, ${columns} FROM ${table} GROUP BY 1`);
+  xorcast(`schedule set --name ${table} --sql schedule.sql --key circuit --count readings --from ${from}`);
+}
+
+/** @type {(name: string, window: string, isWanted?: (job: Job) => boolean) => Promise<Job>} */
+const resultOnce = (name, window, isWanted = () => true) =>
+  once(`/v1/result?schedule=${name}&window=${window}&provisional=true&shares=false`, (/** @type {Job} */ job) =>
+    job.job_id && isWanted(job) ? job : undefined,
+  );
+
+/** @type {(table: string, window: string, digest: string) => string} */
+const withdraw = (table, window, digest) => xorcast(`table withdraw --table ${table} --node n003 --window ${window} --file ${digest}`);
+
+/** @type {(page: Page, selector: string, pattern: RegExp) => Promise<void>} */
+const shows = (page, selector, pattern) => eventually(async () => assert.match(await textOf(page, selector), pattern));
+
+/** @type {(page: Page, lines: string[][]) => Promise<void>} */
+const lists = (page, lines) => eventually(async () => assert.deepEqual(await linesOf(page), lines));
+
+test("a result that holds a withdrawn file is called wrong, also while its rerun fails, and so is a roll-up over it", async (t) => {
+  const [earlier, window] = [windowBack(4), windowBack(3)];
+  createTable("wrong");
+  await feedWhole("wrong", earlier);
+  const digest = await feedWhole("wrong", window);
+  schedule("wrong", earlier, "count(*) AS readings, sum(kw) / (max(kw) - 1) AS peak_kw");
+  await Promise.all([earlier, window].map((it) => resultOnce("wrong", it)));
+  write("over.sql", "SELECT circuit, max(peak_kw) AS peak_kw FROM results.wrong GROUP BY 1");
+  xorcast(`submit --window ${window} --sql over.sql --output out.csv --job-id over-wrong`);
+  const page = await open(t, { address: { schedule: "wrong" } });
+  await shows(page, "#lacking", /No feeder has fewer readings than usual/);
+
+  withdraw("wrong", window, digest);
+  await shows(page, "#verdict", /WRONG\s+[^]*a file that has been withdrawn[^]*Its rerun has failed: [^]*division by zero/);
+  assert.doesNotMatch(await textOf(page, "#result"), /final|No feeder has fewer/);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download" }).click()]);
+  assert.match(download.suggestedFilename(), /^WRONG-wrong@/);
+  await shows(await open(t, { address: { job: "over-wrong" } }), "#verdict h2", /WRONG$/);
+});
+
+test("a roll-up over a result that has been revised is not called final", async (t) => {
+  const window = windowBack(3);
+  createTable("revised");
+  await feedWhole("revised", window);
+  schedule("revised", window);
+  await resultOnce("revised", window);
+  write("over.sql", "SELECT circuit, max(peak_kw) AS peak_kw FROM results.revised GROUP BY 1");
+  xorcast(`schedule set --name over-revised --sql over.sql --from ${window}`);
+  const page = await open(t, { address: { job: (await resultOnce("over-revised", window)).job_id } });
+  await shows(page, "#verdict h2", /final$/);
+  xorcast(`schedule backfill --name revised --from ${window} --to ${windowBack(2)}`);
+  await shows(page, "#verdict", /OUTDATED\s+[^]*A result that it read has been revised/);
+});
+
+for (const [table, back] of Object.entries({ recent: 4, old: LONG_AGO })) {
+  test(`a replaced result of the ${table} window says so, and lists the run that replaced it`, async (t) => {
+    const [window, newest] = [windowBack(back), windowBack(2)];
+    createTable(table);
+    const digest = await feedWhole(table, window);
+    await feedWhole(table, newest);
+    schedule(table, window);
+    const [{ job_id }] = await Promise.all([resultOnce(table, window), resultOnce(table, newest)]);
+    const page = await open(t, { address: { job: job_id } });
+    await shows(page, "#verdict", /This is not the newest window/);
+    assert.doesNotMatch(await textOf(page, "#verdict"), /replaced/);
+
+    withdraw(table, window, digest);
+    await shows(page, "#verdict", /A later run has replaced this result/);
+    await shows(page, "#job", /1: wrong[^]*2: final/);
+    await page.getByRole("link", { name: "Open the window's result." }).click();
+    await shows(page, "#feeders tbody", /^mill\s.*\s20\s*$/s);
+    assert.match(await textOf(page, "#job"), /1: (wrong|provisional)[^]*2: final/);
+  });
+}
+
+test("a feeder whose load fell is flagged, though it has as many readings as before", async (t) => {
+  const [whole, short] = [windowBack(3), windowBack(2)];
+  createTable("fallen");
+  await feedWhole("fallen", whole);
+  await feed("fallen", "n002", short, [...SMALL, ["mill", "1"]]);
+  schedule("fallen", whole);
+  await Promise.all([whole, short].map((it) => resultOnce("fallen", it)));
+  const page = await open(t, { address: { schedule: "fallen" } });
+  await lists(page, [["mill", "0%, but fell by 99.58%", "21", "5020"]]);
+  assert.equal(await page.locator(".lacking").count(), 1);
+  assert.match(await textOf(page, "#lacking"), /Fell with no fewer readings: 1 of 1 feeder/);
+});
+
+test("a short result is compared with the last final one, however old, and an earlier value that is short says so", async (t) => {
+  const [whole, earlier, newest] = [windowBack(LONG_AGO), windowBack(3), windowBack(2)];
+  createTable("short");
+  await feedWhole("short", whole);
+  for (const window of [earlier, newest]) await feed("short", "n002", window, SMALL);
+  schedule("short", whole);
+  await Promise.all([whole, earlier, newest].map((it) => resultOnce("short", it)));
+  const page = await open(t, { address: { schedule: "short" } });
+  await lists(page, [["mill", "4.8%", "20", "5020"]]);
+
+  xorcast(`table declare-lost --table short --node n003 --window ${earlier}`);
+  await lists(page, [["mill", "4.8%", "20", "20 (may be short)"]]);
+});
+
+test("a schedule's first result says that there is nothing to compare with", async (t) => {
+  const window = windowBack(2);
+  createTable("first");
+  await feedWhole("first", window);
+  schedule("first", window);
+  const page = await open(t, { address: { schedule: "first" } });
+  await shows(page, "#lacking", /^No earlier result of this query was found to compare with.$/);
+  assert.deepEqual(await linesOf(page), [["mill", "not compared", "5020"]]);
+});
+
+test("a roll-up names the windows that it lacks", async (t) => {
+  const [whole, absent, short] = [windowBack(4), windowBack(3), windowBack(2)];
+  createTable("gaps");
+  await feedWhole("gaps", whole);
+  await feed("gaps", "n002", short, SMALL);
+  schedule("gaps", whole);
+  await Promise.all([whole, short].map((it) => resultOnce("gaps", it)));
+  write("over.sql", "SELECT circuit, max(peak_kw) AS peak_kw FROM results.gaps GROUP BY 1");
+  xorcast(`submit --from ${whole} --to ${windowBack(1)} --provisional --sql over.sql --output out.csv --job-id over-gaps`);
+  const page = await open(t, { address: { job: "over-gaps" } });
+  await shows(page, ".warning", new RegExp(`results.gaps had no result for ${absent}\nresults.gaps had a provisional result for ${short}`));
+});
+
+test("names that differ in white space look different, and the highest value is exact", async (t) => {
+  const window = windowBack(2);
+  const rows = ['"a b",inf,1', '"a b",nan,1', '"a  b",1,9007199254740992', '"a  b",1,9007199254740993', '"a b ",1,9007199254740994', '"a\u00a0b",1,0'];
+  write("table.sql", "CREATE TABLE odd (feeder_id VARCHAR, x DOUBLE, n BIGINT)");
+  write("odd.csv", ["feeder_id,x,n", ...rows, ""].join("\n"));
+  write("odd.sql", "SELECT * FROM odd ORDER BY x, n");
+  xorcast("table create --schema table.sql");
+  xorcast(`ingest --node n001 --table odd --window ${window} odd.csv`);
+  xorcast(`submit --window ${window} --sql odd.sql --output out.csv --job-id odd`);
+  const page = await open(t, { address: { job: "odd" } });
+  await shows(page, "#feeders tbody", /^\s*a b\s+nan/i);
+  await page.getByLabel("Column").selectOption("n");
+  await lists(page, [['"a b "', "9007199254740994"], ['"a  b"', "9007199254740993"], ["a b", "1"], ['"a\\u{a0}b"', "0"]]);
+});
+
+test("a cancelled run reads cancelled among its window's runs", async (t) => {
+  const window = windowBack(2);
+  createTable("stopped");
+  const digest = await feedWhole("stopped", window);
+  schedule("stopped", window, "count(*) AS readings, sum(kw) / (max(kw) - 1) AS peak_kw");
+  const { job_id } = await resultOnce("stopped", window);
+  withdraw("stopped", window, digest);
+  const rerun = await once(`/v1/job?id=${job_id}.2`, (/** @type {Job} */ job) => (job.state === "failed" ? job : undefined));
+  // A job this small ends before it can be cancelled. Its slot is the same either way.
+  const page = await open(t, { address: { job: "none yet" } });
+  const cancelled = { ...rerun, state: "cancelled", reason: "cancelled by admin" };
+  await page.route((url) => url.searchParams.get("id") === rerun.job_id, (route) => route.fulfill({ json: cancelled }));
+  await page.evaluate((id) => void (location.hash = `job=${id}`), job_id);
+  await shows(page, "#job", /2: cancelled/);
+  await shows(page, "#verdict", /Its rerun was cancelled by admin/);
+});
+
+test("the job of a window that was fed while it was open says what was reused, and why coding has no figure", async (t) => {
+  const window = windowBack(2);
+  createTable("standing");
+  await feedWhole("standing", window);
+  schedule("standing", window);
+  const job = await resultOnce("standing", window);
+  // As the job of such a window has them. How much is done before a real close depends on the machine.
+  const timeline = [{ at_s: 0.1, kind: "shuffle", boxes: [], detail: "" }, { at_s: 1.8, kind: "output", boxes: [], detail: "" }];
+  const figures = {
+    input: { standing: { files: 9, rows: 900, bytes: 1_450_000 } },
+    bytes: { reused: 1_300_000 },
+    counts: { results_reused: 0, results_reduced: 6 },
+    seconds: { plan: 0.1, shuffle: 1.7, output: 0.2 },
+  };
+  const page = await open(t, { address: { job: "none yet" } });
+  await page.route("**/v1/jobs?*", (route) => route.fulfill({ json: [{ ...job, ...figures, timeline }] }));
+  await page.evaluate((id) => void (location.hash = `job=${id}`), job.job_id);
+  await shows(page, "#job", /Work reused: 90% of the shuffle, 0% of the reduce[^]*Airtime saved by coding: no figure\s+.*earlier rounds/);
+  assert.equal(await page.locator('.phase[title="shuffle and reduce: 1.7 s"]').count(), 1);
+});
+
+test("at 1,280 px the slots table is whole", async (t) => {
+  createTable("load");
+  await feedWhole("load", windowBack(3));
+  await feed("load", "n002", windowBack(2), SMALL);
+  schedule("load", windowBack(LONG_AGO));
+  await resultOnce("load", windowBack(2));
+  const page = await open(t, { width: 1280 });
+  await page.locator("#slots .badge.provisional").first().waitFor();
+  const { cut, nameLines } = await page.locator("#slots").evaluate((slots) => {
+    const name = document.createRange();
+    name.selectNodeContents([...slots.querySelectorAll("td")].find((it) => it.textContent === "load") ?? slots);
+    // A scroll bar takes up to 17 px where it is drawn beside the content.
+    slots.style.marginRight = "17px";
+    return { cut: slots.scrollWidth - slots.clientWidth, nameLines: name.getClientRects().length };
+  });
+  assert.deepEqual([cut, nameLines], [0, 1]);
+});
+
+test("a box that is cut off says that it may be, and neither calls the others down nor advises a recovery", async (t) => {
+  const page = await open(t, { box: 4 });
+  await shows(page, "#grid", /5 of 5/);
+  xorcast("cluster fault cut n004");
+  await page.waitForResponse((response) => response.status() === 503);
+  await shows(page, "#trouble", /n004 hears only 1 of 5 boxes, and may itself be cut off/);
+  assert.match(await textOf(page, "#grid"), /Not heard: n000, n001, n002, n003/);
+  assert.doesNotMatch(await textOf(page, "body"), /accept-loss|Down:/);
+  xorcast("cluster fault heal n004");
+  await page.locator("#trouble").waitFor({ state: "hidden" });
+});
