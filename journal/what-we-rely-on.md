@@ -46,8 +46,7 @@ before it is sent to every box.
 | `ASOF JOIN` with right rows that tie | DataFusion's source calls the winner "intentionally nondeterministic" | Only the first of the tied rows is joined |
 | `any_value(x) OVER (PARTITION BY k)` | DataFusion declares it insensitive to order, so our operator for whole partitions dropped the order that it had been given | It is `min`, as in a group |
 
-One is left: `first_value` of a struct, with no other column to order by, fails when memory is short, because Arrow
-cannot sort structs. It gave no other bytes.
+Arrow cannot sort by one column of structs, so such a sort is given the structs' bytes.
 
 DataFusion promises no order among peers, nor a stable sort. Both are covered by making orders total. Its sessions have one
 partition, so nothing is interleaved. It does not promise the order of groups either, which decides a map's stream. A

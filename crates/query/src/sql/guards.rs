@@ -8,7 +8,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, case, lit};
 
 use super::arithmetic::{cast_is_risky, may_be_exact_zero};
 use super::functions::is_total;
@@ -36,6 +36,15 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         let schema = merge_schema(&node.inputs());
         match node {
             LogicalPlan::Filter(_) => node.map_expressions(|expr| guard_filter(expr, &schema).map(Transformed::yes)),
+            LogicalPlan::Join(mut join) => {
+                let filter = join.filter.take().map(|test| guard_filter(test, &schema)).transpose()?;
+                let mut node =
+                    LogicalPlan::Join(join).map_expressions(|key| key.transform_up(|part| guard(part, &schema)))?.data;
+                if let LogicalPlan::Join(join) = &mut node {
+                    join.filter = filter;
+                }
+                Ok(Transformed::yes(node))
+            }
             _ => keeping_names(node, |expr| expr.transform_up(|expr| guard(expr, &schema))),
         }
     })?;
@@ -47,9 +56,15 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn guard_filter(predicate: Expr, schema: &DFSchema) -> Result<Expr> {
     let (risky, safe): (Vec<_>, Vec<_>) =
         split_conjunction_owned(predicate).into_iter().partition(|test| can_fail(test, schema));
-    let all = (!risky.is_empty()).then(|| conjunction(safe.iter().cloned().chain(risky))).flatten();
-    let guarded = all.map(|all| all.transform_up(|expr| guard(expr, schema))).transpose()?;
-    Ok(conjunction(safe.into_iter().chain(guarded.map(|guarded| guarded.data))).expect("a filter has a test"))
+    let mut risky: Vec<_> =
+        risky.into_iter().map(|test| Ok(test.transform_up(|part| guard(part, schema))?.data)).collect::<Result<_>>()?;
+    let guarded = risky.pop().map(|last| {
+        // A NULL turns a row away too.
+        let turns_away = |test: Expr| (Box::new(test.is_not_true()), Box::new(lit(false)));
+        let guards = Vec::from_iter(conjunction(safe.clone()).into_iter().chain(risky).map(turns_away));
+        if guards.is_empty() { last } else { Expr::Case(Case::new(None, guards, Some(Box::new(last)))) }
+    });
+    Ok(conjunction(safe.into_iter().chain(guarded)).expect("a filter has a test"))
 }
 
 fn guard(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
@@ -156,20 +156,29 @@ fn unify_union(union: Union) -> Result<LogicalPlan> {
     Union::try_new_with_loose_types(inputs).map(LogicalPlan::Union)
 }
 
-/// The planner has cast each value to the zone of one of them.
-fn unify_values(values: Values) -> Result<LogicalPlan> {
-    let written = |value: &Expr| match value.clone().unalias() {
-        Expr::Cast(cast) if cast.field.data_type() != &super::time::timestamp_in_utc() => {
-            cast.expr.get_type(&DFSchema::empty())
+/// The planner has cast each value to its column's type, by DataFusion's rules. A cast to a plain type is the user's own.
+fn unify_values(mut values: Values) -> Result<LogicalPlan> {
+    let (none, mut fields) = (DFSchema::empty(), values.schema.fields().to_vec());
+    for (index, field) in fields.iter_mut().enumerate() {
+        let is_of_planner = |to: &DataType| match to {
+            DataType::Timestamp(_, Some(zone)) => &**zone != "UTC",
+            other => matches!(other, DataType::Decimal128(30.., 15) | DataType::Decimal128(14.., 7)),
+        };
+        let written = |row: &Vec<Expr>| match row[index].clone() {
+            Expr::Cast(cast) if is_of_planner(cast.field.data_type()) => *cast.expr,
+            value => value,
+        };
+        let column = values.values.iter().map(written).collect_vec();
+        let Some(common) = common_type(column.iter().flat_map(|value| value.get_type(&none)).collect()) else {
+            continue;
+        };
+        if is_of_planner(field.data_type()) {
+            values.values.iter_mut().zip(column).for_each(|(row, value)| row[index] = cast(value, common.clone()));
+            *field = Arc::new(field.as_ref().clone().with_data_type(common));
         }
-        value => value.get_type(&DFSchema::empty()),
-    };
-    let types = |index: usize| values.values.iter().flat_map(|row| written(&row[index])).collect_vec();
-    let has_zone = |index: usize| matches!(values.schema.field(index).data_type(), DataType::Timestamp(_, Some(_)));
-    let mixture = |index| has_zone(index).then(|| zones::of_mixture(&types(index))).flatten();
-    let common = (0..values.schema.fields().len()).map(mixture).collect_vec();
-    let values = LogicalPlan::Values(values);
-    if common.iter().all(Option::is_none) { Ok(values) } else { widen_columns(&values, &common) }
+    }
+    values.schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
+    Ok(LogicalPlan::Values(values))
 }
 
 /// DataFusion plans EXCEPT ALL and INTERSECT ALL as if one row on the right matched all its twins on the left.

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, WindowFunctionDefinition, lit,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility, WindowFunctionDefinition, lit,
 };
 
 use super::arithmetic::checked;
@@ -15,6 +16,7 @@ use super::functions::{FIRST_KNOWN, canonical};
 use super::guards::can_fail_for_some_row;
 use super::kernel::try_constants;
 use super::numbers;
+use super::planner::quoted;
 use super::time::{self, intervals};
 use crate::rewrite::{aliased, columns, keeping_names, project, size};
 
@@ -50,6 +52,12 @@ fn place(expr: &Expr) -> String {
 fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
     check(&expr)?;
     time::zones::check(&expr, schema)?;
+    if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = &expr
+        && field.data_type().is_nested()
+        && cuts_fractions(&expr.get_type(schema)?, field.data_type())
+    {
+        return plan_err!("not supported: a cast of fractions in a list or a row to integers: cast each by itself");
+    }
     let expr = match &expr {
         Expr::ScalarFunction(call) => replacement(call, schema)?.unwrap_or(expr),
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftLeft, right }) => {
@@ -73,6 +81,17 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
     Ok(if is_new_float { canonical(expr) } else { expr })
 }
 
+/// Arrow's cast would, where SQL rounds.
+fn cuts_fractions(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        (DataType::List(from), DataType::List(to)) => cuts_fractions(from.data_type(), to.data_type()),
+        (DataType::Struct(from), DataType::Struct(to)) => {
+            from.iter().zip(to).any(|(from, to)| cuts_fractions(from.data_type(), to.data_type()))
+        }
+        _ => (from.is_floating() || from.is_decimal()) && to.is_integer(),
+    }
+}
+
 fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
     try_constants(call, schema)?;
     let mut args = call.args.clone();
@@ -80,6 +99,14 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         ("btrim" | "ltrim" | "rtrim", [text]) => {
             let spaces = lit(SPACES).cast_to(&text.get_type(schema)?, schema)?;
             args.push(spaces);
+        }
+        ("regexp_replace", [_, pattern, replacement, ..]) => {
+            let groups = quoted(pattern).map_or(usize::MAX, |pattern| pattern.matches('(').count());
+            if quoted(replacement).is_some_and(|text| names_no_group(text, groups)) {
+                return plan_err!(
+                    "in the replacement of regexp_replace, $ names a group that is not there: write $$ for a $"
+                );
+            }
         }
         // DataFusion panics on a length below zero.
         ("lpad" | "rpad", [_, length, ..]) => {
@@ -97,6 +124,15 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         _ => return Ok(time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema))),
     }
     Ok(Some(call.func.call(args)))
+}
+
+/// Such a name would be replaced by nothing.
+fn names_no_group(replacement: &str, groups: usize) -> bool {
+    replacement.replace("$$", "").split('$').skip(1).any(|rest| {
+        let name =
+            rest.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_').next().unwrap_or_default();
+        !name.is_empty() && !name.parse().is_ok_and(|group: usize| group <= groups)
+    })
 }
 
 fn check(expr: &Expr) -> Result<()> {

@@ -74,6 +74,8 @@ pub fn respell(expr: &mut Expr) -> Verdict {
         Expr::Array(list) if has_column(&list.elem) => {
             *expr = call("make_array", list.elem.drain(..).map(argument).collect())
         }
+        // DataFusion takes a row in brackets only if it starts with a name or a constant.
+        Expr::Tuple(parts) if parts.len() > 1 => *expr = call("struct", parts.drain(..).map(argument).collect()),
         Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
             *expr = quantified(left, compare_op, right, false)?;
         }

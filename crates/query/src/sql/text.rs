@@ -138,6 +138,10 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     let mut tokens = Tokenizer::new(&Words, sql).tokenize_with_location().map_err(ParserError::from)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_size(&tokens)?;
+    // The second would name a column, where standard SQL joins the two.
+    if tokens.windows(2).any(|pair| pair.iter().all(|it| matches!(it.token, Token::SingleQuotedString(_)))) {
+        return plan_err!("two texts in quotes follow each other: put a comma or || between them");
+    }
     for token in &mut tokens {
         if let Token::Number(digits, _) = &mut token.token {
             digits.retain(|digit| digit != '_');

@@ -85,6 +85,9 @@ fn what_would_be_passed_over_or_misread() {
         ("SELECT rev::TIMESTAMP FROM readings", "to_timestamp"),
         ("SELECT CASE WHEN rev = 0 THEN kw ELSE meter_id END FROM readings", "mix text and numbers"),
         ("SELECT (SELECT max(m.installed)) FROM meters m", "a column of that subquery"),
+        ("SELECT [kw]::INTEGER[] FROM readings", "cast each by itself"),
+        ("SELECT regexp_replace(meter_id, 'M', '$5') FROM readings", "write $$"),
+        ("SELECT 'a'\n'b'", "put a comma or ||"),
         ("SELECT array_max([(rev, kw)]) FROM readings", "unnest it first"),
     ]);
 }
