@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
-use xorcast_catalog::{Applied, Catalog, Command, Refusal, Table};
+use xorcast_catalog::{Applied, Catalog, Command, Position, Refusal, Table};
 use xorcast_model::engine::{Engine, TableInfo};
 use xorcast_model::{Cpu, Design, Digest, Scratch, Window, wire};
 use xorcast_net::Link;
@@ -30,6 +30,8 @@ pub use store::{Delivery, PUTS_AT_ONCE_MAX};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
 pub const FILES_AT_ONCE_MAX: usize = 4;
+/// In the definition of every table that reads local times.
+const ZONE_OPTION: &str = "time_zone";
 
 /// What an ingest asks of the box that it runs on.
 #[async_trait]
@@ -38,6 +40,8 @@ pub trait Host: Send + Sync {
     fn unix_ms(&self) -> i64;
     /// The time that the grid agrees on.
     async fn grid_unix_ms(&self) -> Result<i64>;
+    /// Those that the leader has recorded.
+    async fn grid_zone_rules(&self) -> Result<Option<String>>;
     /// How this box's segment places a window. `None` leaves it to the vault.
     async fn design_for(&self, window: Window) -> Result<Option<Design>>;
 }
@@ -80,6 +84,24 @@ impl Ingester {
             }
         }
         Err(Refusal::NoTable(name.to_owned()).into())
+    }
+
+    /// In this order, so that the log refuses what is stored by this definition once the table has another.
+    pub async fn position_and_table(&self, name: &str) -> Result<(Position, Table)> {
+        Ok((self.catalog.position(self.catalog.deadline()).await?, self.table(name).await?))
+    }
+
+    /// All boxes must give a local time the same meaning. So one whose rules are not the leader's takes no such file.
+    pub async fn check_zone_rules(&self, table: &TableInfo) -> Result<()> {
+        let Some(ours) = self.engine.zone_rules().filter(|_| table.definition.contains(ZONE_OPTION)) else {
+            return Ok(());
+        };
+        match self.host.grid_zone_rules().await? {
+            Some(theirs) if theirs != ours => Err(Error::unavailable(format!(
+                "this box has the time-zone rules {ours}, and the leader has {theirs}: install one program on all boxes"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub async fn table_info(&self, statement: String) -> Result<TableInfo> {

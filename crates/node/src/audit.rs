@@ -1,6 +1,6 @@
 //! Who did what, and a job's pinned input as files that the reference run reads.
 
-mod zone_rules;
+mod releases;
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use xorcast_catalog::{Command, Leadership, PinnedInput, Position};
 use xorcast_model::Object;
 use xorcast_net::Class;
 
+pub(crate) use self::releases::Of;
 use crate::{Error, ErrorKind, Node, Result, api};
 
 /// Of stored chunks. A part is made in memory, and is about three times this.
@@ -100,8 +101,10 @@ impl Node {
             let parts = parts(&input, &name).len() + results.len();
             api::InputTable { parts, name, definition, files: files.collect(), results }
         });
-        let time_zone_rules = self.zone_rules_of(id).await?;
-        Ok(api::JobInput { tables: tables.collect(), time_zone_rules, now_unix_ms: input.query.now_unix_ms })
+        let unix_ms = self.committed_unix_ms(id).await?.unwrap_or(i64::MAX);
+        let (time_zone_rules, release) =
+            tokio::try_join!(self.release_at(Of::ZoneRules, unix_ms), self.release_at(Of::Program, unix_ms))?;
+        Ok(api::JobInput { tables: tables.collect(), time_zone_rules, release, now_unix_ms: input.query.now_unix_ms })
     }
 
     pub async fn job_input_part(&self, id: &str, table: &str, part: usize) -> Result<Bytes> {

@@ -12,6 +12,7 @@ use xorcast_model::{Design, Digest, Shuffle, Window};
 use xorcast_schedule::Scheduler;
 use xorcast_spool::{RealDisk, Spool, SpoolDisk};
 
+use crate::audit::Of;
 use crate::{Node, retention};
 
 impl Node {
@@ -54,6 +55,10 @@ impl xorcast_ingest::Host for Node {
 
     async fn grid_unix_ms(&self) -> xorcast_ingest::Result<i64> {
         self.grid_unix_ms().await.map_err(xorcast_ingest::Error::unavailable)
+    }
+
+    async fn grid_zone_rules(&self) -> xorcast_ingest::Result<Option<String>> {
+        self.release_at(Of::ZoneRules, i64::MAX).await.map_err(xorcast_ingest::Error::unavailable)
     }
 
     async fn design_for(&self, window: Window) -> xorcast_ingest::Result<Option<Design>> {

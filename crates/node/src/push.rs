@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Refusal, Source};
+use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Owner, Position, Refusal, Source};
 use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
@@ -78,6 +79,7 @@ impl Node {
     /// Plain CSV has no end mark, so a last line without an end may be what a cut has left.
     async fn examine(&self, table: &TableInfo, window: Option<Window>, file: &Pushed) -> Result<FileNotes> {
         let (ingest, Delivery { name, path, .. }) = (self.ingester(), &file.delivery);
+        ingest.check_zone_rules(table).await?;
         let notes = ingest.examine(table, path.clone(), name.clone()).await?;
         let Some(line) = notes.open_last_line.as_ref().filter(|_| !file.is_whole) else { return Ok(notes) };
         if window.is_some() {
@@ -93,14 +95,25 @@ impl Node {
         )))
     }
 
+    /// A file may wait long for its turn, and its table be altered or made anew meanwhile.
+    async fn table_now(&self, table: &TableInfo) -> Result<(Position, TableInfo)> {
+        let (position, now) = self.ingester().position_and_table(&table.name).await?;
+        let now = self.table_info(now.definition).await?;
+        if (now.is_lookup, now.window_s) != (table.is_lookup, table.window_s) {
+            return Err(table_has_changed());
+        }
+        Ok((position, now))
+    }
+
     async fn add_file(&self, table: &TableInfo, window: Window, pushed: Pushed) -> Result<Acknowledged> {
         let ingest = self.ingester();
         let _turn = ingest.admit().await;
+        let (node, name, delivery) = (self.link.id(), pushed.delivery.name.clone(), pushed.delivery.clone());
+        let listed =
+            async { Ok(self.catalog.file(table.name.clone(), window, node, name.clone(), self.deadline()).await?) };
+        let ((stored_after, ref table), listed) = tokio::try_join!(self.table_now(table), listed)?;
         let FileNotes { unread_columns, has_optional_column, .. } = self.examine(table, Some(window), &pushed).await?;
-        let (delivery, _hold) = (pushed.delivery, self.vault.hold_puts());
-        let (node, name, deadline) = (self.link.id(), delivery.name.clone(), self.deadline());
-        let listed = self.catalog.file(table.name.clone(), window, node, name.clone(), deadline);
-        let (stored_after, listed) = tokio::try_join!(self.catalog.position(deadline), listed)?;
+        let _hold = self.vault.hold_puts();
         let (file, digests) = match listed {
             None => ingest.store(table, window, delivery).await?,
             Some(file) => match ingest.digests_of(&delivery).await? {
@@ -150,6 +163,9 @@ impl Node {
         let (mut files, unread): (Vec<File>, Vec<_>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         self.restore_lookup(&table.name, &mut files).await?;
+        if self.table_now(table).await?.1 != *table {
+            return Err(table_has_changed());
+        }
         let is_new = self.ingester().list_lookup(&table.name, &mut files, self.stamp(who)).await?;
         let acknowledge = |(index, file): (usize, &File)| {
             let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
@@ -178,6 +194,10 @@ impl Node {
         }
         Ok(())
     }
+}
+
+fn table_has_changed() -> Error {
+    Error::unavailable("the table was changed while the files were on their way: send them again")
 }
 
 /// One error that names every refused file.

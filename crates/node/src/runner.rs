@@ -26,7 +26,7 @@ pub(crate) async fn run(node: Node) {
         tracing::info!(term = lead.term(), "leading");
         tokio::select! { biased;
             () = lead.lost() => tracing::info!("no longer leading"),
-            () = node.record_zone_rules(&lead).then(|()| run_jobs(&node, lead.clone())) => {}
+            () = node.record_releases(&lead).then(|()| run_jobs(&node, lead.clone())) => {}
         }
     }
 }

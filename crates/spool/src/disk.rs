@@ -56,6 +56,8 @@ pub trait SpoolDisk: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// Makes the file's folder if need be, and returns once the content is synced.
     fn write(&self, path: &Path, pieces: &mut dyn Iterator<Item = io::Result<Bytes>>) -> io::Result<()>;
+    /// It holds no thread that computes, since every file needs it.
+    fn sync_file(&self, path: &Path) -> BoxFuture<'static, io::Result<()>>;
     fn sync_folder(&self, folder: &Path) -> io::Result<()>;
 }
 
@@ -138,6 +140,12 @@ impl SpoolDisk for RealDisk {
             file.write_all(&piece?)?;
         }
         xorcast_store::timed_sync(|| file.sync_all())
+    }
+
+    fn sync_file(&self, path: &Path) -> BoxFuture<'static, io::Result<()>> {
+        let path = path.to_owned();
+        let sync = move || xorcast_store::timed_sync(|| File::open(path)?.sync_data());
+        Box::pin(async move { tokio::task::spawn_blocking(sync).await? })
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {

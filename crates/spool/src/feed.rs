@@ -35,6 +35,9 @@ const RESTARTS_PER_S_MAX: u32 = 25;
 /// Between scans, so that a backlog of any length costs about a tenth of a core to watch.
 const REST_PER_FILE: Duration = Duration::from_micros(50);
 
+/// The leader's time-zone rules change a few times a year.
+const ZONE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
 /// Never returns.
 pub(crate) async fn run(spool: Spool, folder: Folder, name: String) {
     loop {
@@ -59,6 +62,7 @@ struct Feed {
     name: String,
     table: TableInfo,
     position: Position,
+    zone_check_due: Instant,
     /// The source folders that the log was last told of, and whether the table's own folder held files.
     told: Option<(Vec<String>, bool)>,
     /// The name of a source folder that is a symbolic link, to warn about.
@@ -79,8 +83,8 @@ struct Feed {
 impl Feed {
     async fn start(spool: &Spool, folder: &Folder, name: &str) -> Result<Self> {
         let Spool { ingester, status, history_turn, .. } = spool.clone();
-        let position = ingester.catalog.position(ingester.catalog.deadline()).await?;
-        let table = ingester.table_info(ingester.table(name).await?.definition).await?;
+        let (position, table) = ingester.position_and_table(name).await?;
+        let table = ingester.table_info(table.definition).await?;
         let (told, link, mistaken, readiness, unnamed, queue, takes, failed) = Default::default();
         let (folder, name, last_receipt) = (folder.clone(), name.to_owned(), Window::EARLIEST);
         Ok(Self {
@@ -90,6 +94,7 @@ impl Feed {
             name,
             table,
             position,
+            zone_check_due: Instant::now(),
             told,
             link,
             mistaken,
@@ -142,11 +147,24 @@ impl Feed {
     /// Scans the folder, and gives the number of its files. The log hears of every source in the folder before any of their receipts.
     async fn look(&mut self) -> Result<usize> {
         let entries = self.scan().await.inspect_err(|_| self.queue.clear())?;
+        self.check_zone_rules().await.inspect_err(|_| self.queue.clear())?;
         self.readiness.observe(&entries, Instant::now());
         self.unnamed.observe(&entries, |path| self.queue.is_running(path));
         let present = self.queue.refill(entries);
         self.failed.retain(|path, _| present.contains(path));
         Ok(present.len())
+    }
+
+    /// Not for each file, since storing one should not wait for the leader.
+    async fn check_zone_rules(&mut self) -> Result<()> {
+        if Instant::now() >= self.zone_check_due {
+            if let Err(error) = self.ingester.check_zone_rules(&self.table).await {
+                sleep(restart_delay(&self.ingester)).await;
+                return Err(error);
+            }
+            self.zone_check_due = Instant::now() + ZONE_CHECK_INTERVAL;
+        }
+        Ok(())
     }
 
     async fn scan(&mut self) -> Result<Vec<Entry>> {
@@ -268,8 +286,7 @@ impl Feed {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let position = self.ingester.catalog.position(self.ingester.catalog.deadline()).await?;
-        let table = self.ingester.table(&self.name).await?;
+        let (position, table) = self.ingester.position_and_table(&self.name).await?;
         if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));
         }

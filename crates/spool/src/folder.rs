@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A claim keeps a collector that reuses a name from replacing a file between its reading and its removal. Neither a
-//! claim nor a removal is synced: a file that comes back after a crash is recognised by its content.
+//! claim nor a removal is synced: a file that comes back after a crash is recognised by its content, which is.
 
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -158,6 +158,10 @@ impl Entry {
 
     pub fn refuse(&self, label: &Label, reason: &str) -> io::Result<()> {
         self.folder.disk.rename(&self.path(), &self.folder.explain(label, reason)?)?;
+        // A rename onto another link to the same file leaves both.
+        if self.folder.disk.status(&self.path()).is_ok_and(|status| status.inode == self.status.inode) {
+            self.folder.disk.remove(&self.path())?;
+        }
         self.folder.sync_refused()
     }
 }

@@ -93,7 +93,10 @@ impl Taker {
         let wanted = history::first_pass(lane, plausible, self.now_unix_s, self.table.window_s);
         // The hashing comes after the parsing, so that it hides behind the broadcast.
         let hash = async |pass: &Pass| OptionFuture::from((!pass.tally.is_history).then(|| self.digests())).await;
-        let (pass, Some(digests)) = self.store(lane, wanted, hash).await? else { return Ok(Taken::IsHistory) };
+        // A power cut could otherwise bring back a part of a file that has been listed, and that would count as another.
+        let sync = self.entry.folder.disk.sync_file(&self.entry.path());
+        let (stored, synced) = futures::join!(self.store(lane, wanted, hash), sync);
+        let (pass, Some(digests)) = stored? else { return Ok(Taken::IsHistory) };
         match (&pass.outcome, digests) {
             (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
             (Err(error @ EngineError::Local(_)), _) => Err(Error::unavailable(error)),
@@ -105,7 +108,10 @@ impl Taker {
                 let reason = format!("{}. No row was taken", self.about_strays(&pass.tally));
                 self.refuse(Some(it.sha256), reason, pass.tally.rows.into_keys().collect()).await
             }
-            (Ok(()), Ok(digests)) => return self.deliver(digests, pass).await,
+            (Ok(()), Ok(digests)) => {
+                synced?;
+                return self.deliver(digests, pass).await;
+            }
         }?;
         Ok(Taken::Done)
     }
@@ -253,8 +259,9 @@ impl Taker {
     /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file
     /// may outlast one.
     async fn later_position(&self) -> Result<Position> {
-        let position = self.ingester.catalog.position(self.ingester.catalog.deadline()).await?;
-        let is_same_table = self.ingester.table(&self.table.name).await?.created_at <= self.position;
+        let (position, table) = self.ingester.position_and_table(&self.table.name).await?;
+        let is_same_table =
+            table.created_at <= self.position && self.ingester.table_info(table.definition).await? == self.table;
         if is_same_table { Ok(position) } else { Err(Refusal::Swept.into()) }
     }
 

@@ -18,6 +18,8 @@ pub struct JobInput {
     pub now_unix_ms: i64,
     /// The IANA release that the job followed. Null for a job from before 0.4.0.
     pub time_zone_rules: Option<String>,
+    /// The release of xorcast that ran the job. Null for 0.4.0 and earlier.
+    pub release: Option<String>,
     pub tables: Vec<InputTable>,
 }
 

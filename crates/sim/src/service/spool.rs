@@ -337,6 +337,15 @@ impl SpoolDisk for Mount {
         Ok(())
     }
 
+    fn sync_file(&self, path: &Path) -> BoxFuture<'static, io::Result<()>> {
+        let synced = self.system().and_then(|mut system| {
+            let inode = *system.names.get(path).ok_or(ErrorKind::NotFound)?;
+            system.files.entry(inode).and_modify(|file| file.synced_bytes = file.bytes.len());
+            Ok(())
+        });
+        Box::pin(std::future::ready(synced))
+    }
+
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
         let system = &mut *self.system()?;
         for (_, inode) in system.names.iter().filter(|(path, _)| path.parent() == Some(folder)) {

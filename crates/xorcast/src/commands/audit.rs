@@ -59,7 +59,7 @@ pub async fn execute(command: Command) -> Result<()> {
         }
         Command::Export { cluster, job_id, to } => {
             let (job, input) = export(&cluster.client()?, &job_id, &to).await?;
-            if let Some(note) = other_zone_rules(&input) {
+            for note in other_release(&input).into_iter().chain(other_zone_rules(&input)) {
                 eprintln!("note: {note}");
             }
             let task = task_args(Path::new(""), &input);
@@ -82,10 +82,27 @@ pub async fn execute(command: Command) -> Result<()> {
                 same if same == committed => {
                     print(format_args!("job {job_id:?} matches the reference run: SHA-256 {same}{note}"))
                 }
-                other => bail!("job {job_id:?} has SHA-256 {committed}, but the reference run gives {other}{note}"),
+                other => match other_release(&input) {
+                    Some(advice) => bail!("job {job_id:?} cannot be verified by this program: {advice}{note}"),
+                    None => bail!("job {job_id:?} has SHA-256 {committed}, but the reference run gives {other}{note}"),
+                },
             }
         }
     }
+}
+
+/// A release may change an answer, or how it is written.
+fn other_release(input: &JobInput) -> Option<String> {
+    let theirs = match (input.release.as_deref(), &input.time_zone_rules) {
+        (Some(env!("CARGO_PKG_VERSION")), _) => return None,
+        (Some(release), _) => release,
+        (None, Some(_)) => "0.4.0",
+        (None, None) => "0.3.0",
+    };
+    Some(format!(
+        "the job ran under release {theirs}, which may give other bytes. Check it with that release's \
+         `xorcast reference`, on what `xorcast audit export` writes"
+    ))
 }
 
 /// Other rules can give other local times for the same input.
@@ -149,4 +166,20 @@ fn task_args(dir: &Path, input: &JobInput) -> TaskArgs {
     let paths =
         |ending| input.tables.iter().map(|it| dir.join("tables").join(format!("{}{ending}", it.name))).collect();
     TaskArgs { input: paths(""), schema: paths(".sql"), sql: dir.join("job.sql") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_of_another_release_is_sent_to_that_release() {
+        let advice = |rules: Option<&str>, release: Option<&str>| {
+            let (time_zone_rules, release) = (rules.map(Into::into), release.map(Into::into));
+            other_release(&JobInput { now_unix_ms: 0, time_zone_rules, release, tables: Vec::new() })
+        };
+        assert!(advice(None, None).unwrap().contains("release 0.3.0"));
+        assert!(advice(Some("2026f"), None).unwrap().contains("release 0.4.0"));
+        assert_eq!(advice(Some("2026f"), Some(env!("CARGO_PKG_VERSION"))), None);
+    }
 }

@@ -27,6 +27,7 @@ fn an_export_reproduces_a_job_with_its_time_and_without_later_files() {
     assert!(verdict.contains("matches") && !verdict.contains("rules"), "{verdict}");
     let input: serde_json::Value = serde_json::from_str(&site.read("export/input.json")).unwrap();
     assert!(site.ok("--version").contains(&format!("rules {})", input["time_zone_rules"].as_str().unwrap())));
+    assert_eq!(input["release"], env!("CARGO_PKG_VERSION"));
     site.fails("audit export --cluster c --job-id j --to export", 2, "not empty");
     let log = site.ok("audit log --cluster c");
     for deed in ["exported the input of job \"j\"", "submitted job \"j\"", "set schedule \"s\"", "created table \"t\""]

@@ -103,3 +103,15 @@ fn a_file_that_can_never_be_stored_holds_up_no_later_window() {
     spools.deliver_whole("n000", 1, &spools.file("b.csv", "a", 10..20));
     spools.ends_final(1, "a,10,10\n");
 }
+
+#[test]
+fn a_refused_file_that_comes_again_as_a_hard_link_leaves_the_spool_again() {
+    let spools = Spools::new(&["n000"]);
+    let bad = spools.file("a.csv", "a", 0..10).followed_by(&format!("{},a,oops\n", spools.time(5)));
+    fs::write(spools.site.path("kept"), &bad.bytes).unwrap();
+    for _ in 0..2 {
+        fs::hard_link(spools.site.path("kept"), spools.folder("n000").join(&bad.name)).unwrap();
+        spools.wait_until_taken("n000", &bad.name);
+    }
+    assert_eq!(spools.refused("n000").len(), 1);
+}

@@ -1,4 +1,4 @@
-//! Which time-zone rules the cluster's jobs followed, and when. A job follows those of the box that leads.
+//! Which program and time-zone rules the cluster's jobs followed, and when. A job follows those of the box that leads.
 
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, sleep};
@@ -7,10 +7,24 @@ use xorcast_model::wire;
 
 use crate::{Node, Result};
 
-const SETTING: &str = "time-zone rules (format 1)";
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The oldest are forgotten first. IANA makes a few releases a year.
 const PERIODS_MAX: usize = 1000;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Of {
+    ZoneRules,
+    Program,
+}
+
+impl Of {
+    fn setting(self) -> String {
+        match self {
+            Self::ZoneRules => "time-zone rules (format 1)".into(),
+            Self::Program => "release (format 1)".into(),
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Period {
@@ -29,10 +43,17 @@ fn release_at(periods: Vec<Period>, unix_ms: i64) -> Option<String> {
 
 impl Node {
     /// A leader awaits this before it runs any job.
-    pub(crate) async fn record_zone_rules(&self, lead: &Leadership) {
-        let Some(release) = self.engine.zone_rules() else { return };
+    pub(crate) async fn record_releases(&self, lead: &Leadership) {
+        let Some(rules) = self.engine.zone_rules() else { return };
+        tokio::join!(
+            self.record(lead, Of::ZoneRules, rules),
+            self.record(lead, Of::Program, env!("CARGO_PKG_VERSION"))
+        );
+    }
+
+    async fn record(&self, lead: &Leadership, of: Of, release: &str) {
         loop {
-            let setting = lead.state(|state| state.setting(SETTING));
+            let setting = lead.state(|state| state.setting(&of.setting()));
             let mut periods = periods(setting.as_ref());
             if periods.last().is_some_and(|last| last.release == release) {
                 return;
@@ -41,23 +62,22 @@ impl Node {
             periods.push(Period { from_unix_ms: by.unix_ms, release: release.to_owned() });
             let value = wire::encode(&&periods[periods.len().saturating_sub(PERIODS_MAX)..]).into();
             let replaces_version = setting.map_or(0, |setting| setting.version);
-            if lead
-                .propose(Command::SetSetting { name: SETTING.to_owned(), replaces_version, value, by })
-                .await
-                .is_err()
-            {
+            if lead.propose(Command::SetSetting { name: of.setting(), replaces_version, value, by }).await.is_err() {
                 sleep(RETRY_DELAY).await;
             }
         }
     }
 
-    /// Those in force when the job committed or, if it has not, those in force now. `None` if they were not recorded.
-    pub(super) async fn zone_rules_of(&self, id: &str) -> Result<Option<String>> {
-        let unix_ms = match self.catalog.job(id.to_owned(), self.deadline()).await?.map(|job| job.state) {
-            Some(JobState::Committed(committed)) => committed.unix_ms,
-            _ => i64::MAX,
-        };
-        let setting = self.catalog.setting(SETTING.to_owned(), self.deadline()).await?;
+    pub(super) async fn committed_unix_ms(&self, id: &str) -> Result<Option<i64>> {
+        Ok(match self.catalog.job(id.to_owned(), self.deadline()).await?.map(|job| job.state) {
+            Some(JobState::Committed(committed)) => Some(committed.unix_ms),
+            _ => None,
+        })
+    }
+
+    /// `None` if it was not recorded.
+    pub(crate) async fn release_at(&self, of: Of, unix_ms: i64) -> Result<Option<String>> {
+        let setting = self.catalog.setting(of.setting(), self.deadline()).await?;
         Ok(release_at(periods(setting.as_ref()), unix_ms))
     }
 }
