@@ -1,5 +1,6 @@
 //! Parses a file into chunks, and stores them as objects while the parsing goes on.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -23,6 +24,23 @@ pub struct Delivery {
     pub path: PathBuf,
     /// Stands for the digests of a file that is not on a disk.
     pub content: Option<Digest>,
+}
+
+impl Delivery {
+    /// Call it before the first reading, and what it gives after the last. A file is opened for each of them, so one that
+    /// is replaced meanwhile would have its rows listed under another's digest.
+    pub fn watch(&self) -> impl Fn() -> Result<()> + use<> {
+        let Self { name, path, .. } = self.clone();
+        let status = move || {
+            let it = std::fs::metadata(&path).ok()?;
+            Some((it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
+        };
+        let before = status();
+        move || match status() == before {
+            true => Ok(()),
+            false => Err(Error::unavailable(format!("{name} changed while it was read: send it again"))),
+        }
+    }
 }
 
 impl Ingester {

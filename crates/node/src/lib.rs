@@ -37,5 +37,5 @@ pub use policy::{DesignKind, Policy};
 pub use queries::Answer;
 pub use xorcast_catalog::{Config as LogConfig, LogIdentity};
 pub use xorcast_ingest::{Delivery, Digests, FILES_AT_ONCE_MAX, Receipt, unread_columns_advice};
-pub use xorcast_spool::{FileKind, FileStatus, SpoolDisk, leave_old_folders_alone};
+pub use xorcast_spool::{FileKind, FileStatus, SpoolDisk, leave_ignored_folders_alone, leave_old_folders_alone};
 pub use xorcast_vault::FlashCopies;

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Refusal, Source};
-use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Owner, Position, Refusal, Source};
+use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Position, Refusal, Source};
 use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
@@ -112,6 +111,7 @@ impl Node {
         let listed =
             async { Ok(self.catalog.file(table.name.clone(), window, node, name.clone(), self.deadline()).await?) };
         let ((stored_after, ref table), listed) = tokio::try_join!(self.table_now(table), listed)?;
+        let check_is_unchanged = delivery.watch();
         let FileNotes { unread_columns, has_optional_column, .. } = self.examine(table, Some(window), &pushed).await?;
         let _hold = self.vault.hold_puts();
         let (file, digests) = match listed {
@@ -125,6 +125,7 @@ impl Node {
                 _ => ingest.store(table, window, delivery).await?,
             },
         };
+        check_is_unchanged()?;
         let rows = file.rows;
         let delivery = xorcast_catalog::Delivery {
             source: Source::new(node, Source::INGEST),
@@ -157,8 +158,11 @@ impl Node {
         let store = |pushed: Pushed| async move {
             let ingest = self.ingester();
             let _turn = ingest.admit().await;
+            let check_is_unchanged = pushed.delivery.watch();
             let unread_columns = self.examine(table, None, &pushed).await?.unread_columns;
-            Result::Ok((ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?.0, unread_columns))
+            let (file, _) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
+            check_is_unchanged()?;
+            Result::Ok((file, unread_columns))
         };
         let (mut files, unread): (Vec<File>, Vec<_>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;

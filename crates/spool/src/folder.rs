@@ -20,7 +20,7 @@ use crate::disk::{FileKind, FileStatus, SpoolDisk};
 use crate::left_alone;
 use crate::take_receipt::is_receipt;
 
-const TAKING: &str = ".taking";
+pub(crate) const TAKING: &str = ".taking";
 const REFUSED: &str = "refused";
 const DRAFT_ENDINGS: [&str; 6] = [".tmp", ".part", ".partial", ".filepart", ".crdownload", "~"];
 
@@ -50,7 +50,7 @@ pub(crate) struct Scan {
     pub links: Vec<String>,
     /// Whether the table's own folder has files, counting those that are still being written.
     pub holds_files: bool,
-    /// A folder that is [left alone](crate::left_alone), and has a receipt.
+    /// A folder that is [left alone](crate::left_alone), and has a receipt. Results wait for it, as for a link.
     pub mistaken: Option<String>,
 }
 
@@ -82,7 +82,9 @@ impl Folder {
                 if is_folder && is_among_sources && self.disk.status(&left_alone::mark(&self.path, &name)).is_ok() {
                     let has_receipt =
                         self.disk.list(&folder.join(&name)).is_ok_and(|it| it.iter().any(|it| is_receipt(it)));
-                    scan.mistaken = scan.mistaken.or(has_receipt.then(|| name.to_string_lossy().into_owned()));
+                    let mistaken = has_receipt.then(|| name.to_string_lossy().into_owned());
+                    scan.folders.extend(mistaken.clone());
+                    scan.mistaken = scan.mistaken.or(mistaken);
                 } else if status.kind == FileKind::LinkToFolder && is_among_sources {
                     scan.links.push(name.to_string_lossy().into_owned());
                 } else if status.kind != FileKind::Folder {

@@ -29,7 +29,7 @@ use xorcast_ingest::{Error, Ingester, unread_columns_advice};
 
 pub use crate::disk::{FileKind, FileStatus, RealDisk, SpoolDisk};
 use crate::folder::Folder;
-pub use crate::left_alone::leave_old_folders_alone;
+pub use crate::left_alone::{leave_ignored_folders_alone, leave_old_folders_alone};
 pub use crate::roll_call::tell_of_change;
 
 const UNREAD_COLUMNS_MAX: usize = 100;

@@ -120,7 +120,7 @@ impl Vault {
         loop {
             let candidates = self.candidates(cell, |node| failures.contains_key(&node));
             let chosen = match content.protection {
-                Protection::Shards => self.choose_for_shards(cell, &candidates),
+                Protection::Shards => self.choose_for_shards(cell, &candidates, content.boxes_needed - 1),
                 Protection::Copies => self.choose_for_copies(content, &candidates).map(|targets| (1, targets)),
             };
             let Some((k, targets)) = chosen else { return Err(self.too_few_boxes(content.boxes_needed, failures)) };
@@ -171,7 +171,7 @@ impl Vault {
         usable.sorted_by_cached_key(rank).collect()
     }
 
-    fn choose_for_shards(&self, cell: &Cell, candidates: &[NodeId]) -> Option<(u8, Vec<NodeId>)> {
+    fn choose_for_shards(&self, cell: &Cell, candidates: &[NodeId], s: usize) -> Option<(u8, Vec<NodeId>)> {
         let (is_member, is_near) = (|node: &&NodeId| cell.members.contains(node), self.is_near());
         let trusted = candidates.iter().take_while(|&&node| !self.0.link.has_been_late(node, Lateness::Costly)).count();
         [trusted, candidates.len()].into_iter().find_map(|counted| {
@@ -182,7 +182,7 @@ impl Vault {
                 near: counted.iter().filter(|&&node| is_near(node)).count(),
                 all: counted.len(),
             };
-            let Code { k, keepers } = choose_code(supply, self.0.config.s.into(), Layout::of(cell)?.r().into())?;
+            let Code { k, keepers } = choose_code(supply, s, Layout::of(cell)?.r().into())?;
             Some((k, counted[..keepers].iter().chain(candidates.iter().filter(is_member)).copied().unique().collect()))
         })
     }

@@ -295,7 +295,7 @@ impl<'a> Spread<'a> {
             (lacking.max(1), self.top_ups)
         } else {
             unasked.truncate((u8::MAX - placement.shards).into());
-            let needed = usize::from(placement.k) + usize::from(self.vault.0.config.s);
+            let needed = usize::from(placement.k) + self.content.boxes_needed - 1;
             (needed.saturating_sub(placement.keepers.len()), self.top_ups + 1)
         };
         unasked.truncate(lacking + spares);

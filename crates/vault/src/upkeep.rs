@@ -31,11 +31,19 @@ pub enum Protection {
     Copies,
 }
 
+/// With the boxes that the asker's s needs, which are more than the keeper's while s is being lowered.
+type Restore = (Object, Protection, usize, BTreeSet<NodeId>);
+
 pub fn serve(vault: &Vault) {
     let inner = Arc::downgrade(&vault.0);
-    serve_typed(&vault.0.link, RESTORE, move |(object, protection, lost): (Object, Protection, BTreeSet<NodeId>)| {
+    serve_typed(&vault.0.link, RESTORE, move |(object, protection, boxes_needed, lost): Restore| {
         let vault = inner.upgrade().map(Vault);
-        async move { Some(vault?.restore(&object, protection, |node| lost.contains(&node)).await) }
+        async move {
+            let (vault, whole) = (vault?, object.whole());
+            let boxes_needed = vault.boxes_needed(protection).max(boxes_needed);
+            let restored = vault.restore_whole(&whole, protection, boxes_needed, |node| lost.contains(&node)).await;
+            Some(restored.map(|whole| object.within(&whole)))
+        }
     });
 }
 
@@ -46,22 +54,23 @@ impl Vault {
         self.is_protected_on(object, protection, self.boxes_needed(protection), is_unusable)
     }
 
-    /// `is_protected`, where an output must have `copies`.
+    /// `is_protected`, where s is one less than `boxes_needed`.
     pub(crate) fn is_protected_on(
         &self,
         object: &Object,
         protection: Protection,
-        copies: usize,
+        boxes_needed: usize,
         is_unusable: impl Fn(NodeId) -> bool,
     ) -> bool {
         if protection == Protection::Shards {
-            return margin(object, is_unusable) >= self.0.config.s.into();
+            return margin(object, is_unusable) >= boxes_needed as i32 - 1;
         }
         let (link, grid) = (&self.0.link, self.0.link.grid());
         let keepers = || object.placement.keepers.iter().filter(|keeper| !is_unusable(keeper.node));
         let only_segment = keepers().map(|keeper| grid.segment_of(keeper.node)).all_equal_value();
         let is_elsewhere = |node, only| grid.segment_of(node) != only && link.is_up(node) && !is_unusable(node);
-        keepers().count() >= copies && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
+        keepers().count() >= boxes_needed
+            && !only_segment.is_ok_and(|only| grid.nodes().any(|node| is_elsewhere(node, only)))
     }
 
     /// Brings an object back to the promise of `put`, without the copies on boxes that are `is_lost`. Such a box is
@@ -134,7 +143,12 @@ impl Vault {
             (self.0.link.has_been_late(*node, Lateness::Costly), !placement.cell.members.contains(node), self.random())
         };
         if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
-            let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, lost)));
+            let call = link.call(
+                node,
+                RESTORE,
+                Class::Repair,
+                wire::encode(&(object, protection, self.boxes_needed(protection), lost)),
+            );
             let airtime = link.airtime(link.grid().segment_of(node), object.whole().bytes);
             match timeout(RESTORE_WAIT_MAX + RESTORE_AIRTIMES_MAX * airtime, call)
                 .await

@@ -14,7 +14,9 @@ pub fn prepare(data_dir: &Path, spool_dir: &Path) -> io::Result<()> {
     if has(STAMP) {
         return Ok(());
     }
-    if has(INBOX_FOLDER) && !has(WITNESS) {
+    if !has(INBOX_FOLDER) {
+        xorcast_node::leave_ignored_folders_alone(spool_dir)?;
+    } else if !has(WITNESS) {
         xorcast_node::leave_old_folders_alone(spool_dir)?;
     }
     // A full disk must not stop the box, and the witness will say the same.

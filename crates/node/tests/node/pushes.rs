@@ -22,6 +22,8 @@ const WINDOW: Window = Window { start_unix_s: 0 };
 #[derive(Default)]
 struct Watched {
     zone_rules: Option<&'static str>,
+    /// As a writer might, once the file has been parsed.
+    replaces_file_with: Option<&'static str>,
     reads: Mutex<Vec<(String, String)>>,
 }
 
@@ -37,7 +39,12 @@ impl Engine for Watched {
 
     fn read_file(&self, definition: &str, path: &Path, name: &str, chunks: Sink<'_>) -> engine::Result<u64> {
         self.reads.lock().push((name.into(), definition.into()));
-        Toy::default().read_file("t", path, name, chunks)
+        let rows = Toy::default().read_file("t", path, name, chunks);
+        if let Some(content) = self.replaces_file_with {
+            std::fs::write(path.with_extension("draft"), content).unwrap();
+            std::fs::rename(path.with_extension("draft"), path).unwrap();
+        }
+        rows
     }
 
     fn plan(&self, query: &Query) -> engine::Result<Arc<dyn Plan>> {
@@ -89,4 +96,16 @@ async fn a_request_without_files_does_not_empty_a_lookup_table() {
     nodes[0].create_table("test", "meters lookup".into()).await.unwrap();
     let outcome = nodes[0].ingest("test", "meters", None, Vec::<Delivery>::new()).await;
     assert_eq!(outcome.unwrap_err().kind, ErrorKind::Invalid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_replaced_while_it_is_read_is_not_listed() {
+    let network = Network::new(Grid::uniform(1, 3), 0);
+    let engine = Arc::new(Watched { replaces_file_with: Some("2,2\n"), ..Watched::default() });
+    let nodes = start_all(&network, |id| Parts { engine: engine.clone(), ..parts(&network, id, 1) }).await;
+    for definition in ["t", "t lookup"] {
+        remake_table(&nodes[0], definition).await;
+        assert!(ingest(&nodes[0], WINDOW, "a", &[(1, 1)]).await.unwrap_err().message.contains("changed while"));
+        assert_eq!(nodes[0].redundancy().await.unwrap().objects, 0);
+    }
 }

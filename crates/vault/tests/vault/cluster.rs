@@ -22,7 +22,7 @@ pub struct Cluster {
     pub disks: Vec<MemoryDisk>,
     pub cpus: Vec<Cpu>,
     pub vaults: Vec<Vault>,
-    config: VaultConfig,
+    pub config: VaultConfig,
 }
 
 impl Cluster {

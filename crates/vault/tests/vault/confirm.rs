@@ -75,3 +75,19 @@ async fn input_that_was_swept_on_its_way_to_the_log_is_not_stored_but_silence_is
     settle().await;
     assert!(!cluster.vaults[0].is_still_stored(&objects).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_keeper_with_a_lower_s_repairs_to_that_of_the_box_that_asks() {
+    for (purpose, protection) in [(INPUT, Protection::Shards), (Purpose::Output, Protection::Copies)] {
+        let mut cluster = Cluster::start(5, 2, 1, 2).await;
+        let object = cluster.vaults[0].put(chunks(1, 10), purpose).await.unwrap();
+        let asker = (0..10).find(|node| !keepers(&object).contains(node)).unwrap();
+        cluster.config.s = 4;
+        cluster.restart(asker).await;
+        settle().await;
+        let vault = &cluster.vaults[asker];
+        assert!(!vault.is_protected(&object, protection, |_| false));
+        let restored = vault.restore_by_keeper(&object, protection, &[].into()).await.unwrap();
+        assert!(vault.is_protected(&restored, protection, |_| false));
+    }
+}
