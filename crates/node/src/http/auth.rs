@@ -128,7 +128,7 @@ pub(super) async fn require(
         response = next.run(request) => response,
     };
     if response.body().size_hint().exact().is_some() {
-        return Ok(response);
+        return api.bodies.charge_answer(response, holder.role).await;
     }
     // A download then ends short of its `Content-Length`.
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(withdrawn))))

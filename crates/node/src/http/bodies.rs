@@ -1,10 +1,11 @@
-//! Bounds the memory of the requests that a box holds. Each role has its own share, so no token can shut out a stronger one.
+//! Bounds the memory of the requests and answers that a box holds. Each role has its own share, so no token can shut out a stronger one.
 
 use std::sync::Arc;
 
-use axum::body::{Body, Bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::Request;
 use axum::http::Method;
+use axum::response::Response;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -13,18 +14,48 @@ use super::Role;
 use crate::Error;
 
 const SHARE_BYTES: usize = 16 << 20;
-/// A request of this size is always taken.
+const ANSWERS_SHARE_BYTES: usize = 32 << 20;
+/// A request or an answer of this size always passes.
 const FREE_BYTES: usize = 16 << 10;
 
 #[derive(Clone)]
-pub(super) struct Bodies([Arc<Semaphore>; 3]);
+pub(super) struct Bodies {
+    requests: [Arc<Semaphore>; 3],
+    answers: [Arc<Semaphore>; 3],
+}
 
 /// Lasts until the request has been answered, since its text is held for that long.
 pub(super) type Charge = Arc<Mutex<Option<OwnedSemaphorePermit>>>;
 
+struct Charged {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 impl Bodies {
     pub fn new() -> Self {
-        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(SHARE_BYTES))))
+        let shares = |bytes| std::array::from_fn(|_| Arc::new(Semaphore::new(bytes)));
+        Self { requests: shares(SHARE_BYTES), answers: shares(ANSWERS_SHARE_BYTES) }
+    }
+
+    /// For an answer that is whole in memory. It counts until its last byte has left.
+    pub async fn charge_answer(&self, response: Response, role: Role) -> Result<Response, Error> {
+        let (head, body) = response.into_parts();
+        let mut bytes = to_bytes(body, usize::MAX).await.map_err(Error::unavailable)?;
+        if bytes.len() > FREE_BYTES {
+            let share = self.answers[role as usize].clone();
+            let permit = share.try_acquire_many_owned(bytes.len().min(ANSWERS_SHARE_BYTES) as u32);
+            let _permit =
+                permit.map_err(|_| Error::unavailable("this box holds too many unread answers: ask again"))?;
+            bytes = Bytes::from_owner(Charged { bytes, _permit });
+        }
+        Ok(Response::from_parts(head, bytes.into()))
     }
 
     /// Bytes count as they arrive, so that a length which is only announced takes nothing. An upload goes to the disk.
@@ -33,7 +64,7 @@ impl Bodies {
         if request.method() == Method::PUT {
             return (request, charge);
         }
-        let (share, held, mut total) = (self.0[role as usize].clone(), charge.clone(), 0);
+        let (share, held, mut total) = (self.requests[role as usize].clone(), charge.clone(), 0);
         let count = move |piece: Result<Bytes, axum::Error>| {
             let piece = piece.map_err(Error::unavailable)?;
             total += piece.len();

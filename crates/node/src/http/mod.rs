@@ -15,6 +15,7 @@ mod socket;
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -27,6 +28,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 use xorcast_model::engine::OutputFormat;
 
 use self::auth::Caller;
@@ -40,6 +42,7 @@ use crate::{Delivery, Error, ErrorKind, Node, Result, api};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);
 const DEFAULT_PAGE_ITEMS: usize = 50;
+const LISTINGS_AT_ONCE_MAX: usize = 2;
 
 #[derive(Clone)]
 struct Api {
@@ -47,10 +50,18 @@ struct Api {
     tokens: Tokens,
     inbox: Inbox,
     bodies: Bodies,
+    /// A page of jobs has all their SQL, and can take tens of megabytes to make.
+    listings: Arc<Semaphore>,
 }
 
 pub fn router(node: Node, tokens: Tokens, data_dir: &Path) -> io::Result<Router> {
-    let api = Api { node, tokens, inbox: Inbox::open(data_dir)?, bodies: Bodies::new() };
+    let api = Api {
+        node,
+        tokens,
+        inbox: Inbox::open(data_dir)?,
+        bodies: Bodies::new(),
+        listings: Arc::new(Semaphore::new(LISTINGS_AT_ONCE_MAX)),
+    };
     let mut routes = Routes::new(api);
     for add_to in [add_to, audit::add_to, feeds::add_to, monitor::add_to, queries::add_to, schedules::add_to] {
         add_to(&mut routes);
@@ -270,6 +281,7 @@ async fn explain(State(api): State<Api>, Payload(request): Payload<api::Explain>
 }
 
 async fn jobs(State(api): State<Api>, Params(params): Params<PageParams>) -> Result<Json<Vec<api::Job>>> {
+    let _turn = api.listings.acquire().await;
     api.node.jobs(params.before, params.limit.unwrap_or(DEFAULT_PAGE_ITEMS)).await.map(Json)
 }
 

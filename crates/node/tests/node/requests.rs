@@ -62,3 +62,23 @@ async fn long_requests_of_one_role_are_bounded_and_keep_no_other_out() {
     let create = door.post(Role::Admin, "/v1/tables", long(r#"{"statement": "u"}"#), MOMENT);
     assert_eq!(create.await.unwrap(), StatusCode::OK);
 }
+
+#[tokio::test(start_paused = true)]
+async fn unread_answers_of_one_role_are_bounded_and_keep_no_other_out() {
+    let site = Site::small().await;
+    let door = Door::of(&site);
+    // The answer repeats the ID.
+    let path = format!("/v1/job?id={}", "x".repeat(60_000));
+    let get = async |role: Role| {
+        let request = Request::get(&path).header("authorization", format!("Bearer {}", role.name()));
+        door.router.clone().oneshot(request.body(Body::empty()).unwrap()).await.unwrap()
+    };
+    let mut unread = Vec::new();
+    for _ in 0..600 {
+        unread.push(get(Role::Read).await);
+    }
+    assert!((500..560).contains(&unread.iter().filter(|it| it.status() == StatusCode::NOT_FOUND).count()));
+    assert_eq!(get(Role::Admin).await.status(), StatusCode::NOT_FOUND);
+    unread.clear();
+    assert_eq!(get(Role::Read).await.status(), StatusCode::NOT_FOUND);
+}
