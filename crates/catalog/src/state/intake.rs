@@ -144,14 +144,17 @@ impl State {
     pub(super) fn take_in(&mut self, table: &str, intake: Intake) -> Verdict {
         let is_repeatable = matches!(intake, Intake::Withdraw { .. } | Intake::StopFeeding { .. });
         let deed = intake.describe(table).filter(|_| is_repeatable && self.follows(Rules::Second));
-        let verdict = self.change_intake(table, intake);
         let created_at = self.tables.get(table).map_or(Position::MAX, |data| data.table.created_at);
-        let was_done = |what: &str| self.audit.iter().any(|it| it.position > created_at && it.what == what);
-        match (verdict, deed) {
+        let is_repeat =
+            deed.is_some_and(|(_, what)| self.audit.iter().any(|it| it.position > created_at && it.what == what));
+        if let (Intake::Withdraw { node, window, file, .. }, true) = (&intake, is_repeat) {
+            self.tables[table].check_no_namesake(*node, *window, file)?;
+        }
+        match self.change_intake(table, intake) {
             // A request that took effect may come again, and then finds nothing to take out.
-            (Err(Refusal::NotFeeding { .. }), Some((_, what))) if was_done(&what) => changed(false),
-            (Err(Refusal::Invalid(why)), Some((_, what))) if why.contains(NO_FILE) && was_done(&what) => changed(false),
-            (verdict, _) => verdict,
+            Err(Refusal::NotFeeding { .. }) if is_repeat => changed(false),
+            Err(Refusal::Invalid(why)) if is_repeat && why.contains(NO_FILE) => changed(false),
+            verdict => verdict,
         }
     }
 

@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use xorcast_model::{SegmentId, Window};
+use xorcast_model::{NodeId, SegmentId, Window};
 
 use super::queries::readings_range;
 use super::tables::TableData;
-use super::{File, Job, Position, Rules, State};
+use super::{File, Job, Label, Position, Refusal, Rules, State};
 
 /// Rows of one window, and the pins that have them.
 pub(super) struct Holding {
@@ -20,6 +20,21 @@ pub(super) struct Holding {
 pub(super) type Holdings = BTreeMap<Window, Vec<Holding>>;
 
 impl TableData {
+    /// A mended file often has the name of the one that was withdrawn, and a repeat of that request must not take it out.
+    pub fn check_no_namesake(&self, node: NodeId, window: Window, name: &str) -> Result<(), Refusal> {
+        let was_withdrawn = |file: &File| {
+            let former = self.former_holdings([window], |it| (it.node, it.content) == (node, file.content));
+            former.values().any(|holdings| !holdings.is_empty())
+        };
+        if self.of_box(window, node).iter().any(|file| Label::bare(&file.name) == name && !was_withdrawn(file)) {
+            return Err(Refusal::Invalid(format!(
+                "{name:?} was withdrawn before, and another file of that name has come since. To withdraw that one too, \
+                 give 8 or more digits of its SHA-256"
+            )));
+        }
+        Ok(())
+    }
+
     /// Of the listings in these windows that no longer count. A file that was read again has had several.
     pub fn former_holdings(
         &self,

@@ -105,3 +105,14 @@ fn windows_that_expired_under_0_3_0_are_not_taken_for_empty() {
         assert!(state.windows_needed(TABLE, nth(1)..nth(3), nth(9), 900).unwrap().within.contains(&nth(1)));
     }
 }
+
+#[test]
+#[should_panic(expected = "passes for never fed")]
+fn known_issue_a_pushed_table_of_which_0_3_0_expired_every_window_has_no_trace_of_them() {
+    let (mut state, file) = (State::default(), file(0, 1));
+    let old = Command::AddFile { table: TABLE.into(), window: nth(1), file, unix_ms: 0 };
+    let expiry = Command::Expire { now_unix_ms: 90_000_000, default_retention_s: 86_400 };
+    apply(&mut state, [create(TABLE, false), old, expiry, latest_rules()]);
+    let needed = state.windows_needed(TABLE, nth(1)..nth(3), nth(9), 900).unwrap();
+    assert!(!needed.within.is_empty(), "it passes for never fed");
+}

@@ -370,6 +370,17 @@ fn an_operators_word_is_safe_to_repeat() {
 }
 
 #[test]
+fn a_repeated_withdrawal_does_not_take_out_the_mended_file_of_that_name() {
+    let mut mended = spooled(Source::SPOOL, 2, &[WINDOW]);
+    mended.parts[0].1.name = Label::new("1.csv", sha256(2)).to_string();
+    let mut state = after([spool(1, &[WINDOW]), withdraw("1.csv"), intake(Intake::Deliver(mended))]);
+    assert!(state.apply(withdraw("1.csv")).unwrap_err().to_string().contains("was withdrawn before"));
+    assert_eq!(rows(&state), [5]);
+    state.apply(withdraw(&sha256(2).to_string())).unwrap();
+    assert_eq!(rows(&state), [0]);
+}
+
+#[test]
 fn a_source_that_an_operator_has_announced_is_owed_though_its_box_once_had_no_folder() {
     let denial = intake(Intake::RollCall { presumed: [].into(), without: [NodeId(1)].into() });
     let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), denial.clone()]);
