@@ -27,7 +27,7 @@ before(() => {
   for (const id of [MARKUP, "by-hand"]) query(id);
 });
 
-after(close);
+after(() => close());
 
 /** One box has most meters. The other has a tenth of 150 circuits' meters, and the one that is most of the mill's load. */
 const MOST = [...meters(1350, (i) => `c${i % 150}`, "1"), ...meters(240, () => "Mill", "0.125"), ...meters(1, () => "whole", "inf")];

@@ -15,7 +15,7 @@ const LARGE = meters(1, () => "mill", "5000");
 const LONG_AGO = 30;
 
 before(() => xorcast("cluster up --segments 1 --nodes-per-segment 5"));
-after(close);
+after(() => close());
 
 /** @param {string} table */
 function createTable(table) {

@@ -1,7 +1,7 @@
 // A cluster of real processes, and Chromium to open its console.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { mkdirSync, mkdtempSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -48,9 +48,21 @@ export function deliver(source, window, text) {
   return digest;
 }
 
-export async function close() {
+/**
+ * Starts a real box of a grid that `cluster init` has made. Gives the function that stops it.
+ * @param {string} name
+ */
+export function runBox(name) {
+  const words = `node --config c/boxes/${name}.toml --data-dir ${name}/data --spool-dir ${name}/spool`;
+  const box = spawn(PROGRAM, words.split(" "), { cwd: site, stdio: "ignore" });
+  const exit = new Promise((resolve) => box.on("exit", resolve));
+  return () => box.kill() && exit;
+}
+
+/** @param {() => unknown} stopBoxes */
+export async function close(stopBoxes = () => xorcast("cluster down")) {
   await browser.close();
-  xorcast("cluster down");
+  await stopBoxes();
   rmSync(site, { recursive: true });
 }
 
@@ -87,7 +99,8 @@ async function serveFromTree(route) {
  */
 export async function open(t, { box = 0, token = read("c/read.token"), address = {}, width = 1440 } = {}) {
   const api = apiOf(box);
-  const page = await browser.newPage({ viewport: { width, height: 900 } });
+  // Chromium takes a grid's own certificate authority only from the user's store.
+  const page = await browser.newPage({ viewport: { width, height: 900 }, ignoreHTTPSErrors: true });
   /** @type {string[]} */
   const faults = [];
   page.setDefaultTimeout(PATIENCE_MS);
