@@ -21,12 +21,15 @@ use super::feed::{self, Feed};
 use super::merge_joins::{MERGING_SESSION, with_null_keys_apart};
 use super::paced::{self, Pace};
 use super::pool::Pool;
-use super::{Emit, spill_files, unread};
+use super::{Emit, as_of, spill_files, unread};
 use crate::error::{failed, without_panic};
-use crate::sql::{SESSION, slice_rows_max};
+use crate::sql::SESSION;
 
 /// DataFusion's sort for the first rows holds them all, and cannot spill.
 const HELD_FIRST_ROWS_MAX: usize = 10_000;
+const FRUGAL_BATCH_ROWS: usize = 1024;
+/// A sort would merge as many spilled runs as the pool holds, and leave nothing to the next sort.
+const FRUGAL_MERGED_RUNS_MAX: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 pub struct Limits<'a> {
@@ -58,25 +61,25 @@ impl<'a> Limits<'a> {
     }
 }
 
-/// Every leaf of `plan` must be bound to its rows.
+/// Every leaf of `plan` must be bound to its rows. A run that lacks memory before it has given any is made once more, frugally.
 pub fn execute(plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<()> {
-    let (pace, usual_rows, mut has_given) = (Pace::new(slice_rows_max(&plan)), SESSION.config().batch_size(), false);
-    let outcome = execute_in_batches(plan.clone(), usual_rows, &pace, limits, &mut |batch| {
-        has_given = true;
+    let pace = Pace::new(&plan);
+    let outcome = execute_in_batches(plan.clone(), None, &pace, limits, &mut |batch| {
+        pace.go_on();
         emit(batch)
     });
-    match outcome {
-        // Operators put rows together again by their number, and only a run shows how long they are.
-        Err(EngineError::Memory(_)) if !has_given && pace.fitting_rows() < usual_rows => {
-            execute_in_batches(plan, pace.fitting_rows(), &pace, limits, emit)
-        }
-        outcome => outcome,
+    if !matches!(outcome, Err(EngineError::Memory(_))) || !pace.go_on() {
+        return outcome;
     }
+    // Operators put rows together again by their number, and only a run shows how long they are.
+    let frugal_rows = pace.fitting_rows().min(FRUGAL_BATCH_ROWS);
+    execute_in_batches(as_of::by_sorting(plan).map_err(failed)?, Some(frugal_rows), &pace, limits, emit)
 }
 
+/// With `frugal_rows`, batches have that many rows, and operators spill sooner.
 fn execute_in_batches(
     mut plan: LogicalPlan,
-    batch_rows: usize,
+    frugal_rows: Option<usize>,
     pace: &Arc<Pace>,
     limits: Limits,
     emit: Emit<'_>,
@@ -89,10 +92,10 @@ fn execute_in_batches(
         (plan, session) = (with_null_keys_apart(plan).map_err(failed)?, &MERGING_SESSION);
     }
     let work = async {
-        let held_rows_max = if batch_rows < SESSION.config().batch_size() { batch_rows } else { HELD_FIRST_ROWS_MAX };
+        let held_rows_max = frugal_rows.unwrap_or(HELD_FIRST_ROWS_MAX);
         let physical = physical(&plan, session).await.and_then(|plan| with_spilling_sorts(plan, held_rows_max));
         let physical = physical.and_then(|plan| paced::after_each_operator(plan, pace)).map_err(failed)?;
-        let context = context_for(batch_rows, limits.resources).map_err(failed)?;
+        let context = context_for(frugal_rows, limits.resources).map_err(failed)?;
         let mut batches = execute_stream(physical.clone(), Arc::new(context)).map_err(failed)?;
         // Operators yield now and then, even while they have nothing to give.
         let mut next = |context: &mut Context| match limits.check_cancelled() {
@@ -111,14 +114,19 @@ fn execute_in_batches(
     unread.into_iter().try_for_each(|side| execute(side, limits, &mut |_| Ok(())))
 }
 
-fn context_for(batch_rows: usize, resources: Option<&Resources>) -> datafusion::common::Result<TaskContext> {
-    let mut runtime = RuntimeEnvBuilder::new();
+fn context_for(frugal_rows: Option<usize>, resources: Option<&Resources>) -> datafusion::common::Result<TaskContext> {
+    let (mut runtime, mut config) = (RuntimeEnvBuilder::new(), SESSION.config().clone());
     if let Some(resources) = resources {
-        runtime = runtime
-            .with_memory_pool(Arc::new(Pool::new(resources.working_bytes_max)))
-            .with_disk_manager_builder(spill_files::in_folder_of(&resources.scratch)?);
+        let mut spills = spill_files::in_folder_of(&resources.scratch)?;
+        if frugal_rows.is_some() {
+            spills.set_max_spill_merge_fan_in(FRUGAL_MERGED_RUNS_MAX);
+        }
+        let pool = Pool::new(resources.working_bytes_max, frugal_rows.is_some());
+        runtime = runtime.with_memory_pool(Arc::new(pool)).with_disk_manager_builder(spills);
     }
-    let config = SESSION.config().clone().with_batch_size(batch_rows);
+    if let Some(rows) = frugal_rows {
+        config = config.with_batch_size(rows);
+    }
     Ok(TaskContext::from(&*SESSION).with_session_config(config).with_runtime(runtime.build_arc()?))
 }
 

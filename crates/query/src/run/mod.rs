@@ -1,5 +1,6 @@
 //! Runs stages on DataFusion.
 
+mod as_of;
 mod execute;
 mod fast;
 mod feed;

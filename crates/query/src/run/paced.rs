@@ -2,13 +2,14 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
@@ -19,6 +20,7 @@ use xorcast_model::meter::{Metered, taken_bytes};
 
 use super::decoded_bytes;
 use crate::error::external;
+use crate::sql::slice_rows_max;
 
 /// DataFusion reports only part of what it allocates.
 #[global_allocator]
@@ -28,6 +30,7 @@ static ALLOCATOR: Metered = Metered;
 const BATCH_BYTES_MAX: usize = 4 << 20;
 /// What the next operators may allocate for one slice, in a plan whose values may swell.
 const SLICE_WORK_BYTES: usize = 4 << 20;
+const USUAL_ROW_BYTES_MAX: usize = 8 << 10;
 const SLICE_GROWTH: usize = 4;
 const LONG_ROWS_PER_BATCH: usize = 1024;
 
@@ -35,15 +38,36 @@ const LONG_ROWS_PER_BATCH: usize = 1024;
 #[derive(Debug, Default)]
 pub struct Pace {
     /// If there is one, slices start at one row, and grow towards this while they cost little.
-    pub slice_rows_max: Option<usize>,
+    slice_rows_max: Option<usize>,
     /// Whoever looks whether the run is cancelled. Operators may run in tasks of their own, which would not wake it.
     pub watcher: AtomicWaker,
     widest_row_bytes: AtomicUsize,
+    /// Rows have been given, or this is the second try.
+    must_go_on: AtomicBool,
 }
 
 impl Pace {
-    pub fn new(slice_rows_max: Option<usize>) -> Arc<Self> {
-        Arc::new(Self { slice_rows_max, ..Self::default() })
+    pub fn new(plan: &LogicalPlan) -> Arc<Self> {
+        let pace = Self { slice_rows_max: slice_rows_max(plan), ..Self::default() };
+        let note = |part: &Expr| {
+            pace.widest_row_bytes.fetch_max(part.as_literal().map_or(0, ScalarValue::size), Relaxed);
+            Ok(TreeNodeRecursion::Continue)
+        };
+        _ = plan.apply(|node| node.apply_expressions(|expr| expr.apply(note)));
+        Arc::new(pace)
+    }
+
+    /// From now on the run cannot begin again. Says whether it could until now.
+    pub fn go_on(&self) -> bool {
+        !self.must_go_on.swap(true, Relaxed)
+    }
+
+    /// A join may copy one long value to every row of a batch, in one step that nothing can stop.
+    fn check_width(&self) -> Result<()> {
+        if self.widest_row_bytes.load(Relaxed) > USUAL_ROW_BYTES_MAX && !self.must_go_on.load(Relaxed) {
+            return resources_err!("these rows need smaller batches");
+        }
+        Ok(())
     }
 
     /// How many rows like the widest so far make a batch that a sort can still merge with many others.
@@ -89,6 +113,7 @@ impl Slicer {
             },
         };
         check_memory().map_err(external)?;
+        self.pace.check_width()?;
         let rows = (batch.num_rows() - start).min(fitting_rows).min(affordable_rows);
         // A few long rows may be a slice already, of a far larger batch.
         let is_slice =
@@ -105,7 +130,9 @@ impl Slicer {
 
     fn fitting_rows(&self, batch: &RecordBatch) -> usize {
         let (bytes, rows) = (decoded_bytes(batch), batch.num_rows().max(1));
-        self.pace.widest_row_bytes.fetch_max(bytes / rows, Relaxed);
+        self.pace
+            .widest_row_bytes
+            .fetch_max(batch.columns().iter().map(longest_bytes).sum::<usize>().max(bytes / rows), Relaxed);
         if bytes > BATCH_BYTES_MAX { (rows / bytes.div_ceil(BATCH_BYTES_MAX / 2)).max(1) } else { rows }
     }
 
@@ -115,6 +142,18 @@ impl Slicer {
         let Some((rows, taken_before)) = self.last else { return 1 };
         let row_bytes = taken_bytes().wrapping_sub(taken_before) / rows + 1;
         1 << (SLICE_WORK_BYTES / row_bytes).min(rows * SLICE_GROWTH).clamp(1, rows_max).ilog2()
+    }
+}
+
+/// Of a column's longest text or list.
+fn longest_bytes(column: &ArrayRef) -> usize {
+    match (column.as_string_opt::<i32>(), column.as_list_opt::<i32>()) {
+        (Some(texts), _) => texts.offsets().lengths().max().unwrap_or(0),
+        (_, Some(lists)) => {
+            let item_bytes = lists.values().get_buffer_memory_size() / lists.values().len().max(1);
+            lists.offsets().lengths().max().unwrap_or(0) * item_bytes
+        }
+        _ => 0,
     }
 }
 

@@ -10,17 +10,23 @@ use datafusion::execution::memory_pool::{MemoryPool, MemoryReservation};
 const POOL_BYTES_MIN: usize = 24 << 20;
 /// A sort needs as much again to merge what it holds, and only asks for that once it is full.
 const POOL_BYTES_PER_SPILLABLE_BYTE: usize = 3;
+/// For a plan in which several sorts hold rows at once.
+const FRUGAL_DIVISOR: usize = 3;
 
 /// DataFusion's own pools let one operator that can spill take everything, and then fail the spill itself.
 #[derive(Debug)]
 pub struct Pool {
     bytes_max: usize,
+    spillable_bytes_max: usize,
     used_bytes: AtomicUsize,
 }
 
 impl Pool {
-    pub fn new(bytes_max: usize) -> Self {
-        Self { bytes_max: bytes_max.max(POOL_BYTES_MIN), used_bytes: AtomicUsize::new(0) }
+    pub fn new(bytes_max: usize, is_frugal: bool) -> Self {
+        let bytes_max = bytes_max.max(POOL_BYTES_MIN);
+        let spillable_bytes_max =
+            bytes_max / POOL_BYTES_PER_SPILLABLE_BYTE / if is_frugal { FRUGAL_DIVISOR } else { 1 };
+        Self { bytes_max, spillable_bytes_max, used_bytes: AtomicUsize::new(0) }
     }
 }
 
@@ -50,8 +56,7 @@ impl MemoryPool for Pool {
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let (operator, held) = (reservation.consumer(), reservation.size());
         // One that holds nothing has nothing to spill.
-        let should_spill =
-            operator.can_spill() && held > 0 && held + bytes > self.bytes_max / POOL_BYTES_PER_SPILLABLE_BYTE;
+        let should_spill = operator.can_spill() && held > 0 && held + bytes > self.spillable_bytes_max;
         if is_counted(reservation) && (should_spill || self.reserved() + bytes > self.bytes_max) {
             return resources_err!("{} needs more than the {self} that a task may use", operator.name());
         }

@@ -5,22 +5,29 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, FieldRef, Schema};
-use datafusion::common::{DFSchema, Result, ScalarValue, internal_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, ExprSchemable, Signature, WindowFunctionDefinition,
 };
 use datafusion::physical_expr::PhysicalExpr;
+use xorcast_model::engine::check_memory;
 
 use super::SESSION;
 use super::time::INTERVAL;
+use crate::error::external;
+
+/// A frame's result, times its rows.
+const FRAME_RESULTS_BYTES_MAX: usize = 128 << 20;
 
 /// The function to use in place of the call's own, if that cannot follow its frame.
 pub fn replacement(call: &WindowFunction, schema: &DFSchema) -> Option<Arc<AggregateUDF>> {
     let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return None };
     let refolding = || Arc::new(AggregateUDF::new_from_impl(Refolding(function.clone())));
     match function.name() {
+        // All rows of a partition get their results in one step, and only the accumulator can stop that.
+        "string_agg" | "array_agg" if call.params.window_frame.end_bound.is_unbounded() => Some(refolding()),
         _ if call.params.window_frame.start_bound.is_unbounded() => None,
         "bool_and" => Some(SESSION.aggregate_functions()["min"].clone()),
         "bool_or" => Some(SESSION.aggregate_functions()["max"].clone()),
@@ -60,6 +67,7 @@ impl AggregateUDFImpl for Refolding {
             result: args.return_field,
             schema: args.schema.clone(),
             is_distinct: args.is_distinct,
+            ignores_nulls: args.ignore_nulls,
             exprs: args.exprs.to_vec(),
             fields: args.expr_fields.to_vec(),
             batches: VecDeque::new(),
@@ -74,6 +82,7 @@ struct Frame {
     result: FieldRef,
     schema: Schema,
     is_distinct: bool,
+    ignores_nulls: bool,
     exprs: Vec<Arc<dyn PhysicalExpr>>,
     fields: Vec<FieldRef>,
     batches: VecDeque<Vec<ArrayRef>>,
@@ -106,7 +115,7 @@ impl Accumulator for Frame {
         let mut fold = self.function.accumulator(AccumulatorArgs {
             return_field: self.result.clone(),
             schema: &self.schema,
-            ignore_nulls: false,
+            ignore_nulls: self.ignores_nulls,
             order_bys: &[],
             is_reversed: false,
             name: self.function.name(),
@@ -115,7 +124,13 @@ impl Accumulator for Frame {
             expr_fields: &self.fields,
         })?;
         self.batches.iter().try_for_each(|batch| fold.update_batch(batch))?;
-        fold.evaluate()
+        let (result, rows) = (fold.evaluate()?, self.batches.iter().map(|batch| batch[0].len()).sum::<usize>());
+        if result.size().saturating_mul(rows) > FRAME_RESULTS_BYTES_MAX && self.function.name().ends_with("_agg") {
+            let (name, mib) = (self.function.name(), FRAME_RESULTS_BYTES_MAX >> 20);
+            return exec_err!("{name} over a frame would give its rows over {mib} MiB in all, which is the limit");
+        }
+        check_memory().map_err(external)?;
+        Ok(result)
     }
 
     fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {

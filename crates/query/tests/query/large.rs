@@ -135,10 +135,27 @@ fn in_and_not_in_are_split_by_key_wherever_they_stand() {
 }
 
 #[test]
-#[should_panic = "needs more than the 24 MiB that a task may use"]
-fn known_issue_an_as_of_join_on_one_key_spills() {
-    let sql = "SELECT count(b.v) AS n FROM t a ASOF JOIN t b MATCH_CONDITION (a.id > b.id) ON a.k = b.k";
-    assert_eq!(run(sql), format!("n\n{}\n", ROWS - 3));
+fn an_as_of_join_on_one_key_spills() {
+    // Of one key, the right side has the IDs that end in 0, and the left side all from 0 to 1,799,999.
+    let right = "(SELECT k, id * 10 AS id, nullif(id % 2, 0) AS odd FROM t WHERE k = 'heavy')";
+    for (comparison, matched, odd, distance) in
+        [(">=", HEAVY_ROWS, 900_000, 8_100_000), ("<", HEAVY_ROWS, 900_000, -9_900_000_i64)]
+    {
+        let join = format!("t a ASOF JOIN {right} b MATCH_CONDITION (a.id {comparison} b.id) ON a.k = b.k");
+        let sql = format!("SELECT count(*) AS n, count(b.id) AS m, count(odd) AS o, sum(a.id - b.id) AS d FROM {join}");
+        assert_eq!(run(&sql), format!("n,m,o,d\n{ROWS},{matched},{odd},{distance}\n"));
+    }
+}
+
+#[test]
+fn a_long_value_is_not_copied_to_every_row_of_a_batch() {
+    let long = "SELECT repeat('x', 300000 + min(id)) AS s FROM t";
+    for from in [format!("t, ({long})"), format!("(SELECT *, ({long}) AS s FROM t)")] {
+        let sql = format!("SELECT sum(length(s || id)) AS n FROM {from} WHERE id BETWEEN 10000 AND 19999");
+        assert_eq!(run(&sql), "n\n3000050000\n");
+    }
+    let whole = "SELECT max(s) FROM (SELECT string_agg(k, '') OVER () AS s FROM t WHERE id < 100000)";
+    assert!(Cluster::new(0).run(&TABLES, whole).unwrap_err().to_string().contains("over 128 MiB in all"));
 }
 
 #[test]
