@@ -6,8 +6,9 @@
 
 **Cause.** A push does not split rows by window, so it could not take the listings' place.
 
-**Fix.** It is refused, and told to go through the spool.
+**Fix.** The log refuses such a push, and the box then stores the file by window, as a spool would. One of over 256 windows is told to go through the
+spool.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_file_that_is_read_again_is_neither_late_nor_withdrawn_and_makes_no_other_look_stale`.
+**Test.** `crates/xorcast/tests/processes/spool/columns.rs`: `a_spooled_file_of_several_windows_brings_the_column_by_ingest_too`.
 
-**Cost.** Nothing measurable.
+**Cost.** Such a file is stored twice.

@@ -139,7 +139,8 @@ impl Node {
             stored_after,
             replaces: BTreeSet::new(),
         };
-        let has_gained_column = has_optional_column && ingest.reread(&table.name, &delivery).await?;
+        let has_gained_column = has_optional_column
+            && ingest.reread_pushed(table, pushed.delivery.path, &delivery, check_is_unchanged).await?;
         let delivered = ingest.list(&table.name, delivery).await?;
         Ok(Acknowledged {
             name,

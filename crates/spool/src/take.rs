@@ -103,14 +103,16 @@ impl Taker {
             (Err(error), Ok(it)) => {
                 self.refuse(Some(it.sha256), error.to_string(), pass.tally.rows.into_keys().collect()).await
             }
-            // None of its rows is listed, so that a mended file can take its place as that of any refused one.
-            (Ok(()), Ok(it)) if pass.tally.has_too_many_strays() => {
-                let reason = format!("{}. No row was taken", self.about_strays(&pass.tally));
-                self.refuse(Some(it.sha256), reason, pass.tally.rows.into_keys().collect()).await
-            }
             (Ok(()), Ok(digests)) => {
                 synced?;
-                return self.deliver(digests, pass).await;
+                let windows = pass.tally.rows.keys().copied().collect();
+                match self.deliver(digests, pass).await {
+                    // Some of these windows may have its rows by now.
+                    Err(Error::Invalid(why)) => {
+                        self.refuse(Some(digests.sha256), format!("{}: {why}", self.name()), windows).await
+                    }
+                    outcome => return outcome,
+                }
             }
         }?;
         Ok(Taken::Done)
@@ -208,8 +210,11 @@ impl Taker {
             (self.ingester.link.id(), self.ingester.segment()?, Label::new(&self.name(), sha256));
         let Pass { mut wanted, tally, mut objects, .. } = first;
         let (mut unlisted, set_aside_rows) = (tally.rows.clone(), tally.stray_rows);
+        // Its good rows are listed, but it is not acknowledged. So its windows wait for an operator.
+        let rejection =
+            tally.has_too_many_strays().then(|| (self.about_strays(&tally), unlisted.keys().copied().collect()));
         self.set_strays_aside(&label, tally).await?;
-        let (mut stored_after, mut is_last) = (self.position, false);
+        let (mut stored_after, mut is_last) = (self.position, unlisted.is_empty() && rejection.is_some());
         let mut files = BTreeMap::new();
         while !is_last {
             if files.is_empty() {
@@ -235,7 +240,7 @@ impl Taker {
                 window_s: self.table.window_s,
                 arrived_in: Window::containing(self.now_unix_s, self.table.window_s),
                 parts,
-                is_complete: is_last,
+                is_complete: is_last && rejection.is_none(),
                 set_aside_rows,
                 stored_after,
                 replaces: BTreeSet::new(),
@@ -252,6 +257,9 @@ impl Taker {
                 }
                 outcome => outcome?,
             };
+        }
+        if let Some((reason, windows)) = rejection {
+            self.reject(sha256, &label.of_strays(), reason, windows).await?;
         }
         self.remove().map(|()| Taken::Listed(notes.unread_columns))
     }

@@ -80,3 +80,11 @@ fn the_end_of_the_day_reads_back() {
         assert_eq!(read_back(&rows, format, "v TIME").unwrap().column(0), rows.column(0));
     }
 }
+
+#[test]
+#[should_panic(expected = "empty text")]
+fn known_issue_a_csv_result_of_one_column_reads_empty_text_as_null() {
+    let rows =
+        RecordBatch::try_from_iter([("v", Arc::new(StringArray::from(vec![Some(""), None])) as ArrayRef)]).unwrap();
+    assert_eq!(read_back(&rows, OutputFormat::Csv, "v VARCHAR").unwrap().column(0).null_count(), 1, "empty text");
+}

@@ -67,6 +67,8 @@ fn repeated_long_texts_come_a_few_at_a_time() {
 fn a_row_or_a_page_past_its_limit_is_refused() {
     let huge = "x".repeat(PARQUET_ROW_BYTES_MAX as usize + 1);
     assert_refused("(v VARCHAR)", of(StringArray::from(vec!["a", &huge])), "row 2: its text is over the limit");
+    let fixed = arrow::array::FixedSizeBinaryArray::try_from_iter([&huge].into_iter()).unwrap();
+    assert_refused("(v VARCHAR)", of(fixed), "row 1: its text is over the limit");
     let mut file = of(Int64Array::from(vec![7; 100]));
     // The first page's inflated size.
     file[7..12].copy_from_slice(&[0x80, 0x80, 0x80, 0x80, 0x08]);

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use xorcast_model::Window;
 use xorcast_model::engine::{EngineError, Result, Timed, TimedSink};
 
-use crate::{Row, chunks};
+use crate::{HUGE_KEY, Row, chunks};
 
 /// With its Unix seconds, if it has a time.
 pub type TimedRow = (Row, Option<i64>);
@@ -57,7 +57,9 @@ pub fn split_by_window(
             None => sink(Timed::Strays(1, line((row, unix_s)).into()))?,
         }
     }
-    windows
-        .range(wanted)
-        .try_for_each(|(&at, rows)| chunks(rows).into_iter().try_for_each(|it| sink(Timed::Chunk(at, it))))
+    for (&window, rows) in windows.range(wanted) {
+        let huge = rows.iter().find(|row| row.0 == HUGE_KEY).map(|_| vec![0; 64 << 20].into());
+        chunks(rows).into_iter().chain(huge).try_for_each(|chunk| sink(Timed::Chunk(window, chunk)))?;
+    }
+    Ok(())
 }

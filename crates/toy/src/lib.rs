@@ -35,6 +35,8 @@ pub use crate::files::{TimedRow, file, parse_line, split_by_window, timed_file};
 pub type Row = (u32, u64);
 
 pub const OVERFLOW_KEY: u32 = u32::MAX;
+/// In a file that is split by window, its row makes a chunk that no object can hold.
+pub const HUGE_KEY: u32 = u32::MAX - 1;
 const ROW_BYTES: usize = 12;
 const CHUNK_ROWS: usize = 50;
 const DEFAULT_WINDOW_S: u32 = 900;

@@ -309,6 +309,11 @@ impl BoxLedger {
         }
     }
 
+    /// With those that an operator has dismissed.
+    pub fn rejections(&self) -> impl Iterator<Item = (Digest, &Rejection)> {
+        self.rejections.iter().map(|(_, sha256, rejection)| (*sha256, rejection))
+    }
+
     /// Those that a receipt for the window waits for, and those that one may yet name.
     pub fn rejections_in(&self, window: Window) -> impl Iterator<Item = (Digest, &Rejection)> {
         self.rejections.iter().filter_map(move |(brought_by, sha256, rejection)| {

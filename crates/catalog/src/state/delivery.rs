@@ -75,7 +75,7 @@ impl State {
         // A push cannot add to a file that a spool has begun to list, since it does not split its rows.
         let is_settled = was_whole || (is_pushed && !earlier.is_empty() && was_split);
         let mut delivered = Delivered::default();
-        let pushed_name = delivery.parts.first().filter(|_| is_pushed).map(|(_, file)| file.name.clone());
+        let own_name = delivery.parts.first().map(|(_, file)| file.name.clone());
         let mut standing_in = if is_settled && is_pushed { earlier.clone() } else { Vec::new() };
         for (window, file) in delivery.parts {
             let mut in_window = earlier.iter().filter(|(at, _)| *at == window).map(|(_, listed)| listed);
@@ -124,8 +124,11 @@ impl State {
                 content.progress = if is_complete { Progress::Acknowledged } else { Progress::Awaited };
             }
         });
-        if let Some(name) = pushed_name.filter(|_| delivered.is_new) {
-            data.ledger.of_mut(node).await_again(sha256, &name);
+        if let Some(name) = own_name.as_ref().filter(|_| is_pushed && delivered.is_new) {
+            data.ledger.of_mut(node).await_again(sha256, name);
+        }
+        if let Some(name) = own_name.filter(|_| delivered.is_new && is_complete && self.follows(Rules::Second)) {
+            self.windowed_mut(table)?.await_dismissal(node, &name);
         }
         self.pack_idle_windows();
         Ok(Applied::Delivered(delivered))

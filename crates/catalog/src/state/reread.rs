@@ -45,7 +45,10 @@ impl State {
             let data = self.windowed_mut(table)?;
             match follows_second {
                 // Nothing is taken back, and no object is freed.
-                true => data.window_with(window, node, &old.name, position).withdraw(node, &old.name, position),
+                true => {
+                    data.window_with(window, node, &old.name, position).withdraw(node, &old.name, position);
+                    data.touch(window, delivery.window_s, !is_pushed);
+                }
                 false => data.retire(&[(window, old.clone())], position),
             }
             self.objects.list(&file.objects);

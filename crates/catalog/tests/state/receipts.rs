@@ -360,6 +360,55 @@ fn the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy() {
 }
 
 #[test]
+fn the_good_rows_of_a_file_with_many_strays_count_once_however_it_is_mended() {
+    let wild = |id: u64| {
+        let rejection =
+            Rejection { name: format!("{id}.csv-rows"), reason: "no time".into(), windows: [WINDOW].into() };
+        let listing = Delivery { is_complete: false, set_aside_rows: 2, ..spooled(Source::SPOOL, id, &[WINDOW]) };
+        let source = Source::new(BOX, Source::SPOOL);
+        [intake(Intake::Deliver(listing)), intake(Intake::Reject { source, sha256: sha256(id), rejection })]
+    };
+    let mended = |name: &str, rows| {
+        let mut mended = spooled(Source::SPOOL, 9, &[WINDOW]);
+        (mended.parts[0].1.name, mended.parts[0].1.rows) = (Label::new(name, sha256(9)).to_string(), rows);
+        [intake(Intake::Deliver(mended)), receipt(WINDOW, &[9])]
+    };
+    let start = [spool(3, &[WINDOW]), receipt(WINDOW, &[1, 2, 3])];
+    let refused = after(start.into_iter().chain(wild(1)).chain(wild(2)));
+    let dismissed = |mut state: State, commands: &[Command]| {
+        apply(&mut state, commands.to_vec());
+        assert!(lacks(&state).starts_with("n000 refused"));
+        state.apply(dismiss()).map_err(|refusal| refusal.to_string())?;
+        assert_eq!(lacks(&state), "");
+        Ok::<_, String>(rows(&state)[0])
+    };
+    assert_eq!(dismissed(refused.clone(), &[]), Ok(15));
+    assert_eq!(dismissed(refused.clone(), &mended("other.csv", 2)), Ok(17));
+    assert_eq!(dismissed(refused.clone(), &mended("1-mended.csv", 7)), Ok(17));
+    assert!(dismissed(refused.clone(), &mended("other.csv", 7)).unwrap_err().contains("still count"));
+
+    let mut too_early = refused;
+    too_early.apply(dismiss()).unwrap();
+    assert_eq!(dismissed(too_early, &mended("1.csv", 7)), Ok(17));
+
+    let busy = after(wild(1).into_iter().chain([spool(3, &[WINDOW]), receipt(WINDOW, &[1, 3])]));
+    assert_eq!(dismissed(busy, &mended("1.csv-rows", 2)), Ok(12));
+}
+
+#[test]
+fn a_file_that_is_read_again_is_kept_as_long_as_a_new_one() {
+    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), expire(2_000_000)]);
+    alter(&mut state);
+    apply(
+        &mut state,
+        [intake(Intake::Reread(spooled(Source::SPOOL, 1, &[WINDOW]))), expire(2_009_000), expire(2_011_000)],
+    );
+    assert_eq!(rows(&state), [5]);
+    state.apply(expire(2_020_000)).unwrap();
+    assert!(rows(&state).is_empty());
+}
+
+#[test]
 fn an_operators_word_is_safe_to_repeat() {
     let stop = intake(Intake::StopFeeding { node: BOX, source: Some("a".into()), by: Stamp::default() });
     let mut state = after([open(0, &["a"], true), spool(1, &[WINDOW]), receipt(WINDOW, &[1, 2])]);

@@ -9,6 +9,7 @@ mod revisions;
 mod schedules;
 mod shares;
 mod site;
+mod spool_refusals;
 mod spool_syncs;
 mod upkeep;
 

@@ -89,9 +89,11 @@ impl Batches {
         }
         let (mut count, mut bytes) = (0, 0);
         let texts = self.waiting.iter().filter_map(views).collect_vec();
+        let fixed = self.waiting.iter().filter_map(|array| array.as_fixed_size_binary_opt());
+        let fixed_bytes: u64 = fixed.map(|array| u64::from(array.value_length().unsigned_abs())).sum();
         while count < self.waiting[0].len().min(BATCH_ROWS_MAX as usize) && bytes < BATCH_BYTES {
             // A view begins with its length.
-            let text_bytes: u64 = texts.iter().map(|views| u64::from(views[count] as u32)).sum();
+            let text_bytes = fixed_bytes + texts.iter().map(|views| u64::from(views[count] as u32)).sum::<u64>();
             if text_bytes > PARQUET_ROW_BYTES_MAX {
                 let row = self.rows_read - self.waiting[0].len() + count + 1;
                 let problem = format!("its text is over the limit of {} MiB a row", PARQUET_ROW_BYTES_MAX >> 20);

@@ -37,3 +37,18 @@ fn the_sender_is_told_and_the_same_file_brings_the_column_once_it_is_added() {
     }
     assert!(!spools.site.doctor().contains("\"pf\""));
 }
+
+#[test]
+fn a_spooled_file_of_several_windows_brings_the_column_by_ingest_too() {
+    let spools = Spools::new(&["n000"]);
+    let file = with_factor(&spools, "a", &[0, 1, 10]);
+    spools.deliver("n000", &file);
+    let mut alter = spools.site.command("table alter --cluster c --sql");
+    expect(alter.arg("ALTER TABLE t ADD COLUMN pf INTEGER").spawn().unwrap(), 0);
+    spools.push("n000", 0, &[&file], None);
+    for (window, rows) in [(0, "n,pf\n2,18\n"), (1, "n,pf\n1,9\n")] {
+        let mut sql = spools.site.command(&format!("sql --cluster c --provisional --window {}", spools.window(window)));
+        let output = expect(sql.arg("SELECT count(*) AS n, sum(pf) AS pf FROM t").spawn().unwrap(), 0);
+        assert_eq!(String::from_utf8(output.stdout).unwrap(), rows);
+    }
+}

@@ -77,16 +77,17 @@ fn a_few_rows_with_a_wild_time_leave_a_result_final_and_it_counts_them() {
 }
 
 #[test]
-fn a_file_with_many_wild_times_is_refused_whole_so_that_its_mended_copy_counts_once() {
+fn a_file_with_many_wild_times_keeps_its_good_rows_and_its_mended_copy_counts_once() {
     let spools = Spools::new(&["n000"]);
-    let bad = spools.file("b.csv", "a", 0..9).followed_by("2099-01-01T00:00:00Z,a,1\n");
-    spools.deliver_whole("n000", 0, &bad);
-    spools.deliver_whole("n000", 0, &spools.file("other.csv", "b", 0..1));
-    spools.waits(0, "1 of 10 rows");
-    assert_eq!(fs::read(&spools.refused("n000")[0].0).unwrap(), bad.bytes);
-    spools.deliver_whole("n000", 0, &spools.file("mended.csv", "a", 0..10));
-    spools.operate(&format!("dismiss --window {}", spools.window(0)));
-    spools.ends_final(0, "a,10,10\nb,1,1\n");
+    for window in [0, 1] {
+        let good = spools.file(&format!("{window}.csv"), "a", window * 10..window * 10 + 9);
+        spools.deliver_whole("n000", window, &good.followed_by("2099-01-01T00:00:00Z,a,1\n"));
+        spools.waits(window, "1 of 10 rows");
+    }
+    spools.deliver_whole("n000", 0, &spools.file("0-mended.csv", "a", 0..10));
+    [0, 1].into_iter().for_each(|window| _ = spools.operate(&format!("dismiss --window {}", spools.window(window))));
+    spools.ends_final(0, "a,10,10\n");
+    assert_eq!(spools.ends_final(1, "a,9,9\n")["set_aside_rows"], 1);
 }
 
 #[test]
