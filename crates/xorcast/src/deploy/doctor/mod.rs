@@ -3,6 +3,7 @@
 mod columns;
 mod copies;
 mod readings;
+mod schedules;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,6 +45,7 @@ struct Survey {
     on_old_roster: Vec<String>,
     readings: Vec<String>,
     copies: Vec<String>,
+    schedules: Vec<String>,
 }
 
 pub async fn doctor(cluster: ClusterArg) -> Result<()> {
@@ -68,9 +70,11 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
     if survey.answers.iter().any(|it| it.diagnosis.leader.is_some()) {
         let (readings, copies) = tokio::join!(readings::findings(&client), copies::findings(&client));
         (survey.readings, survey.copies) = (readings.unwrap_or_else(unknown), copies.unwrap_or_else(unknown));
+        survey.schedules = schedules::findings(&client).await.unwrap_or_else(unknown);
     } else if !survey.answers.is_empty() {
         survey.copies = unknown(anyhow!("no box leads"));
         survey.readings.clone_from(&survey.copies);
+        survey.schedules.clone_from(&survey.copies);
     }
     print(format_args!("{} of {} boxes answered.", survey.answers.len(), nodes.len() + survey.unlisted.len()))?;
     let mut faults = 0;
@@ -117,7 +121,7 @@ fn about<'a>(names: impl IntoIterator<Item = &'a String>, text: impl std::fmt::D
 }
 
 impl Survey {
-    fn findings(&self) -> [(&'static str, Vec<String>); 11] {
+    fn findings(&self) -> [(&'static str, Vec<String>); 12] {
         [
             ("reachability", self.reachability()),
             ("multicast", self.multicast()),
@@ -130,6 +134,7 @@ impl Survey {
             ("spools", self.spools()),
             ("copies", self.copies.clone()),
             ("readings", self.readings.clone()),
+            ("schedules", self.schedules.clone()),
         ]
     }
 

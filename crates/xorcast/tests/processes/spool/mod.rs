@@ -4,6 +4,7 @@
 //! result may have committed. Windows last 10 s, and are an hour old unless a test says otherwise, so no clock decides.
 
 mod columns;
+mod doctor;
 mod duplicates;
 mod expiry;
 mod finality;

@@ -1,0 +1,34 @@
+//! Whether every schedule has given a result since it last had readings to give one for.
+
+use anyhow::Result;
+use xorcast_node::api::{Schedule, WindowTotals};
+use xorcast_node::monitor::{Slot, SlotState};
+
+use crate::client::Client;
+
+pub async fn findings(client: &Client) -> Result<Vec<String>> {
+    let (slots, mut findings): (Vec<Slot>, _) = (client.get("/v1/slots", &()).await?, Vec::new());
+    for Schedule { name, tables, .. } in client.get::<Vec<_>>("/v1/schedules", &()).await? {
+        let waiting = slots.iter().filter(|slot| slot.schedule == name).take_while(|slot| !slot.has_result());
+        let waiting = Vec::from_iter(waiting);
+        if let Some(job) = waiting.iter().find(|it| it.state == SlotState::Failed).and_then(|it| it.job_id.as_ref()) {
+            findings.push(format!("{name}: job {job:?} has failed or was cancelled. `xorcast job show` says why"));
+        } else if waiting.iter().any(|it| it.state == SlotState::Absent) {
+            let filled = windows_with_rows(client, &tables).await;
+            let unrun = waiting.iter().find(|it| it.state == SlotState::Absent && filled.contains(&it.window));
+            findings.extend(unrun.map(|Slot { window, .. }| {
+                format!("{name}: window {window} has readings, and no job. Check that its lookup tables are loaded")
+            }));
+        }
+    }
+    Ok(findings)
+}
+
+/// Among the newest. A table of results has none.
+async fn windows_with_rows(client: &Client, tables: &[String]) -> Vec<String> {
+    let mut windows = Vec::<WindowTotals>::new();
+    for table in tables {
+        windows.extend(client.get::<Vec<_>>("/v1/windows", &[("table", table)]).await.unwrap_or_default());
+    }
+    windows.into_iter().filter(|it| it.input.rows > 0).map(|it| it.window).collect()
+}
