@@ -6,7 +6,7 @@
 
 **Cause.** The outbox forgot a file by its age, though it had rows of a window yet to come.
 
-**Fix.** A file stays until its last window, up to a day ahead, is as old as `--keep-hours`.
+**Fix.** A file stays until its windows, up to a day ahead, have a receipt or are as old as `--keep-hours`.
 
 **Test.** `tools/check/service/example_collector.py`: `a_file_stays_until_the_window_of_its_latest_row_is_over`.
 

@@ -13,3 +13,6 @@ have room. Rows that expire without a result stay in its `later_rows`.
 `crates/catalog/tests/state/calendar.rs`: `rows_that_expire_without_reaching_a_result_stay_among_its_later_rows`.
 
 **Cost.** With a dead source that nobody gives up, a table of quarter hours keeps ten days of input, on the disks and in the voters' memory.
+
+**Tried.** Holding every window that lacks a receipt. A collector writes none for a window in which it was restarted, so each restart kept a window
+for ten days. A source that is up and has gone on for a whole retention is now taken to have nothing more.

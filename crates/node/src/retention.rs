@@ -84,14 +84,11 @@ pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) 
 /// The windows that would expire now, but for a source that still owes them.
 fn awaited_past_their_time(node: &Node, lead: &Leadership, now_unix_ms: i64) -> Spared {
     lead.state(|state| {
-        let (overdue, mut spared) = (state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S), Spared::new());
-        let awaited = if overdue.is_empty() { Spared::new() } else { state.windows_awaited(|it| !node.link.is_up(it)) };
-        for (table, window) in
-            overdue.into_iter().filter(|(table, it)| awaited.get(table).is_some_and(|all| all.contains(it)))
-        {
-            spared.entry(table).or_default().insert(window);
+        let mut overdue = Spared::new();
+        for (table, window) in state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S) {
+            overdue.entry(table).or_default().insert(window);
         }
-        spared
+        state.windows_awaited(&overdue, |it| !node.link.is_up(it))
     })
 }
 

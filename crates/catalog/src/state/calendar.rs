@@ -40,24 +40,42 @@ impl TableData {
         }
         due
     }
+
+    /// The newest windows that a source may yet complete. No schedule looks further back.
+    ///
+    /// A collector writes no receipt for a window that it missed in part. So a source that is up is not waited for once its
+    /// receipt for a later window is `overdue` too, nor in a table that has had no receipt.
+    fn awaited(&self, overdue: &BTreeSet<Window>, is_away: impl Fn(NodeId) -> bool) -> BTreeSet<Window> {
+        let (mut awaited, has_receipts) = (BTreeSet::new(), self.ledger.first_receipt().is_some());
+        let newest = self.windows.iter().rev().take(PAGE_ITEMS_MAX).filter(|_| self.ledger.expects_receipts());
+        let has_input = newest.filter(|(window, files)| files.changed_at > 0 || self.ledger.has_receipt(**window));
+        let windows = Vec::from_iter(has_input.map(|(&window, _)| window).filter(|&it| !self.tombstones.has(it)));
+        let last_expired = self.tombstones.runs().next_back().map(|(_, last)| last);
+        for (node, ledger) in self.ledger.boxes().filter(|&(node, _)| has_receipts || is_away(node)) {
+            for source in ledger.sources() {
+                let last_overdue = overdue.iter().rev().copied().find(|&window| source.has_sent_receipt(window));
+                let moved_on = last_overdue
+                    .max(last_expired.min(source.receipts.map(|(_, last)| last)))
+                    .filter(|_| !is_away(node));
+                awaited.extend(windows.iter().copied().filter(|&window| {
+                    source.shortfall(window).is_some_and(|it| {
+                        (it.lacks_receipt && Some(window) > moved_on)
+                            || it.awaited_files as usize > ledger.rejections_in(window).count()
+                    })
+                }));
+            }
+        }
+        awaited
+    }
 }
 
 impl State {
-    /// The windows whose input must wait for a source, with those that a schedule reads together with them. No schedule
-    /// looks further back than a table's newest thousand. A table that has had no receipt waits only for boxes that are away.
-    pub fn windows_awaited(&self, is_away: impl Fn(NodeId) -> bool) -> Spared {
+    /// Those of the `overdue` windows whose input must wait for a source, or that a schedule reads together with such a one.
+    pub fn windows_awaited(&self, overdue: &Spared, is_away: impl Fn(NodeId) -> bool) -> Spared {
         let (mut awaited, schedules) = (Spared::new(), self.ranked_schedules());
-        for (name, data) in self.tables.iter().filter(|(_, data)| data.ledger.expects_receipts()) {
-            let has_receipts = data.ledger.first_receipt().is_some();
-            let is_awaited = |&window: &Window| {
-                let refused = || data.ledger.refused_files(window).count();
-                let mut shortfalls =
-                    data.ledger.shortfalls(window).filter(|(source, _)| has_receipts || is_away(source.node));
-                !data.tombstones.has(window)
-                    && shortfalls.any(|(_, it)| it.lacks_receipt || it.awaited_files as usize > refused())
-            };
-            let newest = data.windows.keys().rev().take(PAGE_ITEMS_MAX).copied();
-            let mut windows = BTreeSet::from_iter(newest.filter(is_awaited));
+        for (name, overdue) in overdue {
+            let Some(data) = self.tables.get(name) else { continue };
+            let mut windows = data.awaited(overdue, &is_away);
             let readers = schedules.iter().filter(|it| it.schedule.tables.contains(name));
             let ranges = readers.flat_map(|of| {
                 let own = windows.iter().map(|it| Window::containing(it.start_unix_s, of.schedule.window_s));
@@ -66,7 +84,8 @@ impl State {
             let beside =
                 BTreeSet::from_iter(ranges.flat_map(|range| data.windows.range(range)).map(|(&window, _)| window));
             windows.extend(beside);
-            awaited.insert(name.clone(), windows);
+            windows.retain(|window| overdue.contains(window));
+            awaited.extend((!windows.is_empty()).then(|| (name.clone(), windows)));
         }
         awaited
     }

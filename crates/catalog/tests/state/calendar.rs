@@ -35,15 +35,21 @@ fn a_window_that_is_declared_lost_gets_a_final_empty_result() {
 
 #[test]
 fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
-    let mut state = after([push(nth(1), file(0, 1))].into_iter().chain(vouched(nth(2), 2)).chain([expire(0)]));
-    let mut kept_after = |command| {
-        state.apply(command).unwrap();
-        let spared = state.windows_awaited(|_| false);
-        state.apply(Command::AgeSparing { agreed_unix_ms: 1 << 40, default_retention_s: 10, spared }).unwrap();
-        Vec::from_iter(state.windows(TABLE, None, 9).into_iter().map(|it| it.window))
+    let unvouched = [push(nth(1), file(0, 1)), push(nth(3), file(0, 3))];
+    let mut state = after(unvouched.into_iter().chain(vouched(nth(2), 2)).chain([expire(0)]));
+    let awaited = |state: &State, overdue: &[i64], is_away: bool| {
+        let overdue = [(TABLE.to_owned(), overdue.iter().copied().map(nth).collect())].into();
+        state.windows_awaited(&overdue, |_| is_away)
     };
-    assert_eq!(kept_after(expire(0)), [nth(1)]);
-    assert_eq!(kept_after(declare_lost(None)), []);
+    let listed = |spared: Spared| Vec::from_iter(spared.into_values().flatten());
+    assert_eq!(listed(awaited(&state, &[1, 2, 3], true)), [1, 3].map(nth));
+    assert_eq!(listed(awaited(&state, &[1, 3], false)), [1, 3].map(nth), "it has only just come back");
+    let spared = awaited(&state, &[1, 2, 3], false);
+    state.apply(Command::AgeSparing { agreed_unix_ms: 1 << 40, default_retention_s: 10, spared }).unwrap();
+    assert!(state.windows(TABLE, None, 9).iter().map(|it| it.window).eq([nth(3)]));
+    assert_eq!(listed(awaited(&state, &[3], false)), [nth(3)]);
+    state.apply(declare_lost(None)).unwrap();
+    assert_eq!(listed(awaited(&state, &[3], true)), []);
 }
 
 #[test]
