@@ -3,6 +3,18 @@
 Each entry records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry
 describes the program as it was then. The [manual](../README.md#manual) describes it now, and the [glossary](../docs/glossary.md) has the words.
 
+[bugs/](bugs) has a file for each bug that was found since 0.4.0: how it showed, its cause, the fix, its test and its cost.
+
+## Mending 0.4.0
+
+| Entry | Finding |
+|---|---|
+| [Rules of the log](log-rules.md) | A rule changes at an entry of its own, so that old entries replay to the state that they gave |
+| [Since the pin](since-the-pin.md) | Row counts cannot tell whether a result holds a withdrawn file |
+| [Forced recovery](forced-recovery.md) | One function decides from a survey, before anything is written |
+| [Trials of SQL](trials-of-sql.md) | No count of tokens bounds planning, so a child process tries each statement |
+| [A query's memory](query-memory.md) | Counting each thread's allocations tells whose memory it is |
+
 ## Coding and the shuffle
 
 | Entry | Finding |

@@ -1,7 +1,7 @@
 //! Describes the stages for people.
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, binary_expr};
 use itertools::Itertools;
 
 use crate::cut::{Cut, InputSpec, Role, StageSpec, Tokens};
@@ -116,8 +116,37 @@ pub fn text(expr: &Expr) -> String {
             ),
             Expr::Literal(value, _) if value.data_type().is_numeric() => named(value.to_string()),
             Expr::Literal(value, _) => named(format!("'{value}'")),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                let precedence = op.precedence();
+                binary_expr(
+                    bracketed(left, |inner| inner < precedence),
+                    *op,
+                    bracketed(right, |inner| inner <= precedence),
+                )
+            }
+            Expr::Negative(operand) => Expr::Negative(bracketed(operand, |_| true).into()),
+            Expr::Not(operand) => !bracketed(operand, |_| true),
             _ => part,
         }))
     });
     plain.map_or_else(|_| expr.to_string(), |plain| plain.data.human_display().to_string())
+}
+
+/// DataFusion prints no brackets.
+fn bracketed(operand: &Expr, needs_them: impl Fn(u8) -> bool) -> Expr {
+    match operand {
+        Expr::BinaryExpr(inner) if needs_them(inner.op.precedence()) => named(format!("({})", operand.human_display())),
+        _ => operand.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_expression_keeps_the_brackets_that_it_needs() {
+        let kw = || named("kw");
+        assert_eq!(text(&(kw() / (kw() - kw()) - kw() * kw())), "kw / (kw - kw) - kw * kw");
+    }
 }
