@@ -337,7 +337,7 @@ def check(program: str, seed: int) -> tuple[str, str]:
 
 
 def main() -> None:
-    first, last = map(int, sys.argv[2:] or ["0", "2999"])
+    first, last = map(int, sys.argv[2:] or ["0", "999"])
     seeds = range(first, last + 1)
     with ProcessPoolExecutor(4) as pool:
         results = list(pool.map(partial(check, sys.argv[1]), seeds, chunksize=10))

@@ -8,8 +8,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::clauses::{Verdict, constraint, merges_columns, refuse_if};
-use super::repairs::TYPED;
 use super::spellings::{call_of, respell, respell_series};
+use super::unify::TYPED;
 
 /// DataFusion gives these no sign, which would make `row_number() - 1` a decimal.
 const UNSIGNED: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, Filter, JoinType, LogicalPlan, Operator, when};
 use itertools::Itertools;
@@ -36,6 +37,13 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 fn in_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) = &mut expr
+        && becomes_a_join(right)
+        && !becomes_a_join(left)
+    {
+        let is_open = if *op == Operator::Or { left.clone().is_not_true() } else { left.clone().is_not_false() };
+        guard_sought_values(right, &is_open, schema)?;
+    }
     match &mut expr {
         // The optimizer would write `(g AND b) OR (h AND b)` as `b AND (g OR h)`.
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
@@ -57,6 +65,21 @@ fn in_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+/// The `x` of `x IN (subquery)` becomes the key of a join, which is worked out for every row.
+fn guard_sought_values(test: &mut Expr, guard: &Expr, schema: &DFSchema) -> Result<()> {
+    let in_part = |mut part: Expr| {
+        if let Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) = &mut part
+            && subquery.subquery.schema().fields().len() == 1
+        {
+            guard_inputs([&mut **expr].into_iter(), Some(guard), schema)?;
+        }
+        Ok(Transformed::yes(part))
+    };
+    *test = std::mem::take(test).transform_up(in_part)?.data;
+    Ok(())
 }
 
 /// An aggregate's inputs are worked out even for the rows that its FILTER turns away.

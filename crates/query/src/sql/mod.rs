@@ -32,6 +32,7 @@ mod swelling;
 mod text;
 mod ties;
 mod time;
+mod unify;
 mod wording;
 
 use datafusion::common::Result;

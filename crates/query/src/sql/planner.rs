@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
-use super::{chains, names, numbers, repairs};
+use super::{chains, names, numbers, unify};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -58,6 +58,13 @@ impl ExprPlanner for Planner {
         }))
     }
 
+    fn plan_struct_literal(&self, mut args: Vec<Expr>, _: bool) -> Result<PlannerResult<Vec<Expr>>> {
+        if args.first().and_then(quoted) == Some(super::spellings::ROW) {
+            args.remove(0);
+        }
+        Ok(PlannerResult::Original(args))
+    }
+
     fn plan_at_time_zone(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
         Ok(PlannerResult::Planned(time::TIMEZONE.call(args)))
     }
@@ -68,8 +75,8 @@ impl ExprPlanner for Planner {
         match (call.func.name(), &mut call.args[..]) {
             ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),
             (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
-            (name, [case]) if name == repairs::TYPED.name => {
-                return planned(repairs::unify(std::mem::take(case), schema)?);
+            (name, [case]) if name == unify::TYPED.name => {
+                return planned(unify::operands(std::mem::take(case), schema)?);
             }
             ("to_date", [days]) if is_integer(days) => return planned(cast(std::mem::take(days), DataType::Date32)),
             ("trunc", [value, places @ ..]) if is_integer(value) && places.len() < 2 => {
@@ -87,7 +94,7 @@ impl ExprPlanner for Planner {
             }
         }
         // Left to DataFusion, a call by another of its names gets an alias that repeats all its arguments.
-        planned(repairs::unify(call.func.call(call.args), schema)?)
+        planned(unify::operands(call.func.call(call.args), schema)?)
     }
 }
 

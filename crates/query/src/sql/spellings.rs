@@ -51,6 +51,9 @@ const SYNONYMS: [(&str, &str); 10] = [
     ("string_split", "string_to_array"),
 ];
 
+/// Stands first in a row, until the planner takes it out again.
+pub const ROW: &str = "#row";
+
 /// Rewrites the top of `expr`.
 pub fn respell(expr: &mut Expr) -> Verdict {
     match expr {
@@ -75,7 +78,7 @@ pub fn respell(expr: &mut Expr) -> Verdict {
             *expr = call("make_array", list.elem.drain(..).map(argument).collect())
         }
         // DataFusion takes a row in brackets only if it starts with a name or a constant.
-        Expr::Tuple(parts) if parts.len() > 1 => *expr = call("struct", parts.drain(..).map(argument).collect()),
+        Expr::Tuple(parts) if !parts.is_empty() => parts.insert(0, text(ROW)),
         Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
             *expr = quantified(left, compare_op, right, false)?;
         }

@@ -133,6 +133,7 @@ fn a_guard_holds_wherever_the_optimizer_would_move_what_it_guards() {
         "FROM t a JOIN t b ON a.v + 1 = b.v + 1 WHERE b.v <> 0 AND 6 // a.v > 2",
         "FROM (SELECT v FROM t GROUP BY v HAVING max(v) > 0 AND 6 // v > 2)",
         "FROM t WHERE nullif(v, 0) > 0 AND 6 // v > 2",
+        "FROM t HAVING count(*) FILTER (WHERE v = 0 OR 6 // v IN (SELECT v FROM t)) = 3",
         "FROM t HAVING first(v ORDER BY 6 // v) FILTER (WHERE v <> 0) = 3",
     ] {
         assert_eq!(

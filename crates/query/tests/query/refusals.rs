@@ -97,6 +97,7 @@ fn the_day_of_an_instant_that_has_no_one_zone() {
     let (paris, tokyo) = ("ts AT TIME ZONE 'Europe/Paris'", "ts AT TIME ZONE 'Asia/Tokyo'");
     for instant in [
         format!("CASE WHEN rev = 0 THEN {paris} ELSE {tokyo} END AS t FROM readings"),
+        format!("coalesce([{paris}], [{tokyo}])[1] AS t FROM readings"),
         format!("coalesce({paris}, now()) AS t FROM readings"),
         format!("{paris} AS t FROM readings UNION ALL SELECT {tokyo} FROM readings"),
         "ts AT TIME ZONE meter_id AS t FROM readings".to_owned(),

@@ -1,0 +1,169 @@
+//! Casts values that meet, where DataFusion would bring them to a type that changes them.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, FieldRef, Schema};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Union, Values, cast};
+use itertools::Itertools;
+
+use super::kernel::{IDENTITY, Kernel};
+use super::planner::{UNIFY_ARGUMENTS, quoted};
+use super::time::zones;
+use crate::rewrite::{aliased, columns, project};
+
+/// Marks a CASE for the planner, which has no other way to see one.
+pub const TYPED: Kernel = Kernel { name: "#typed", ..IDENTITY };
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Meeting {
+    AsOperands,
+    InOneColumn,
+}
+
+/// What `own` must become among `all`, part by part.
+///
+/// Where a float meets a decimal, DataFusion would cut the float to 15 places and fail on a large one. A FLOAT that was
+/// read from 2.555 equals that decimal only as a FLOAT.
+fn type_among(own: &DataType, all: &[DataType], meeting: Meeting) -> DataType {
+    let part = |place: usize, field: &FieldRef| {
+        let twin = |other: &DataType| match other {
+            DataType::List(item) => Some(item.data_type().clone()),
+            DataType::Struct(fields) => {
+                Some(fields.find(field.name()).map(|(_, twin)| twin).or(fields.get(place))?.data_type().clone())
+            }
+            _ => None,
+        };
+        let wanted = type_among(field.data_type(), &all.iter().filter_map(twin).collect_vec(), meeting);
+        Arc::new(field.as_ref().clone().with_data_type(wanted))
+    };
+    let wanted = match own {
+        DataType::List(item) => Some(DataType::List(part(0, item))),
+        DataType::Struct(fields) => {
+            Some(DataType::Struct(fields.iter().enumerate().map(|(at, it)| part(at, it)).collect()))
+        }
+        DataType::Timestamp(..) if meeting == Meeting::InOneColumn => zones::of_mixture(all),
+        _ if own.is_decimal() => {
+            all.iter().filter(|it| it.is_floating()).max_by_key(|it| it.primitive_width()).cloned()
+        }
+        _ => None,
+    };
+    wanted.unwrap_or_else(|| own.clone())
+}
+
+/// Returns whether it cast `expr`.
+fn bring(expr: &mut Expr, all: &[DataType], meeting: Meeting, schema: &DFSchema) -> bool {
+    let wanted =
+        expr.get_type(schema).ok().and_then(|own| Some(type_among(&own, all, meeting)).filter(|it| *it != own));
+    wanted.map(|wanted| *expr = cast(std::mem::take(expr), wanted)).is_some()
+}
+
+pub fn meet(exprs: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) {
+    let all = exprs.iter().flat_map(|expr| expr.get_type(schema)).unique().collect_vec();
+    if all.len() > 1 {
+        exprs.into_iter().for_each(|expr| _ = bring(expr, &all, meeting, schema));
+    }
+}
+
+/// Those at the top of `expr`.
+pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    use Meeting::{AsOperands, InOneColumn};
+    match &mut expr {
+        Expr::BinaryExpr(binary) => meet(vec![&mut binary.left, &mut binary.right], AsOperands, schema),
+        Expr::Between(test) => meet(vec![&mut test.expr, &mut test.low, &mut test.high], AsOperands, schema),
+        Expr::InList(test) => meet(test.list.iter_mut().chain([&mut *test.expr]).collect(), AsOperands, schema),
+        Expr::ScalarFunction(call) if UNIFY_ARGUMENTS.contains(&call.name()) || call.name() == "array_concat" => {
+            meet(call.args.iter_mut().collect(), InOneColumn, schema)
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "array_append" | "array_prepend") => {
+            let types = call.args.iter().flat_map(|arg| arg.get_type(schema));
+            let items = types.map(|it| if let DataType::List(item) = it { item.data_type().clone() } else { it });
+            let all = items.flat_map(|item| [DataType::new_list(item.clone(), true), item]).collect_vec();
+            call.args.iter_mut().for_each(|arg| _ = bring(arg, &all, InOneColumn, schema));
+        }
+        Expr::Case(case) => {
+            let (whens, thens): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            meet(whens.into_iter().chain(case.expr.as_deref_mut()).collect(), AsOperands, schema);
+            let mut results = thens.into_iter().chain(case.else_expr.as_deref_mut()).collect_vec();
+            read_quoted_numbers(&mut results, schema)?;
+            meet(results, InOneColumn, schema);
+        }
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            let inner = subquery.subquery.schema().fields();
+            let values = match &mut **expr {
+                Expr::ScalarFunction(row) if inner.len() > 1 => row.args.iter_mut().collect(),
+                value => vec![value],
+            };
+            let both = |(value, field): (&mut Expr, &FieldRef)| {
+                let all = Vec::from_iter(value.get_type(schema).into_iter().chain([field.data_type().clone()]));
+                bring(value, &all, AsOperands, schema);
+                all
+            };
+            let types = values.into_iter().zip(inner).map(both).collect_vec();
+            subquery.subquery = with_columns_among(&subquery.subquery, &types, AsOperands)?;
+        }
+        _ => {}
+    }
+    Ok(expr)
+}
+
+/// Beside a number, DataFusion would make text of both. That is left only to text that is plainly no number.
+fn read_quoted_numbers(results: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
+    let types = results.iter().flat_map(|result| result.get_type(schema)).collect_vec();
+    let numbers = types.iter().filter(|it| it.is_numeric());
+    let Some(number) = numbers.max_by_key(|it| (it.is_floating(), it.is_decimal(), it.primitive_width())) else {
+        return Ok(());
+    };
+    if results.iter().filter_map(|result| quoted(result)).any(|text| text.trim().parse::<f64>().is_err()) {
+        return Ok(());
+    }
+    for result in results.iter_mut().filter(|result| result.get_type(schema).is_ok_and(|it| it.is_string())) {
+        if quoted(result).is_none() {
+            return plan_err!("a CASE cannot mix text and numbers: cast one to the other");
+        }
+        **result = cast(std::mem::take(*result), number.clone());
+    }
+    Ok(())
+}
+
+fn with_columns_among(plan: &Arc<LogicalPlan>, types: &[Vec<DataType>], meeting: Meeting) -> Result<Arc<LogicalPlan>> {
+    let mut exprs = columns(plan.schema());
+    let casts = exprs.iter_mut().zip(types).map(|(expr, all)| usize::from(bring(expr, all, meeting, plan.schema())));
+    if casts.sum::<usize>() == 0 {
+        return Ok(plan.clone());
+    }
+    project((**plan).clone(), aliased(exprs, plan.schema())).map(Arc::new)
+}
+
+pub fn in_union(union: Union) -> Result<LogicalPlan> {
+    let types =
+        |index| union.inputs.iter().map(|input| input.schema().field(index).data_type().clone()).unique().collect();
+    let types = (0..union.schema.fields().len()).map(types).collect_vec();
+    let inputs = union.inputs.iter().map(|input| with_columns_among(input, &types, Meeting::InOneColumn));
+    Union::try_new_with_loose_types(inputs.try_collect()?).map(LogicalPlan::Union)
+}
+
+/// The planner has cast each value to its column's type, by DataFusion's rules. A cast to a plain type is the user's own.
+pub fn in_values(mut values: Values) -> Result<LogicalPlan> {
+    let is_of_planner = |to: &DataType| match to {
+        DataType::Timestamp(_, Some(zone)) => &**zone != "UTC",
+        other => matches!(other, DataType::Decimal128(30.., 15) | DataType::Decimal128(14.., 7)),
+    };
+    let mut fields = values.schema.fields().to_vec();
+    for (index, field) in fields.iter_mut().enumerate().filter(|(_, field)| is_of_planner(field.data_type())) {
+        let written = |row: &Vec<Expr>| match row[index].clone() {
+            Expr::Cast(cast) if is_of_planner(cast.field.data_type()) => *cast.expr,
+            value => value,
+        };
+        let column = values.values.iter().map(written).collect_vec();
+        let all = column.iter().flat_map(|value| value.get_type(&DFSchema::empty())).unique().collect_vec();
+        let common = type_among(field.data_type(), &all, Meeting::InOneColumn);
+        values.values.iter_mut().zip(column).for_each(|(row, value)| row[index] = cast(value, common.clone()));
+        *field = Arc::new(field.as_ref().clone().with_data_type(common));
+    }
+    values.schema = Arc::new(DFSchema::try_from(Schema::new(fields))?);
+    Ok(LogicalPlan::Values(values))
+}
