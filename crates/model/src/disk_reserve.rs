@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::fs::StatVfs;
 
 const RESERVED_BYTES_MIN: u64 = 64 << 20;
+/// For what the log gains while one of its files is written anew.
+const GROWTH_BYTES: u64 = 32 << 20;
 /// Each rewrite of the log and each snapshot is a new file. The rest is for writers that ask at the same moment.
 const RESERVED_INODES: u64 = 64;
 
@@ -25,7 +27,7 @@ impl DiskReserve {
         Self { folder: Some(Arc::new(folder)), log_bytes: Arc::default() }
     }
 
-    /// The log and its snapshot are written anew beside the old ones, so they need their size again.
+    /// Of the log's largest file. Each is written anew beside the old one, so it needs its size again.
     pub fn note_log_bytes(&self, bytes: u64) {
         self.log_bytes.store(bytes, Ordering::Relaxed);
     }
@@ -43,7 +45,8 @@ impl DiskReserve {
 
     /// The same, on a disk that says it has no more than `free_bytes`.
     pub fn admit_within(&self, free_bytes: u64, bytes: u64) -> io::Result<()> {
-        if free_bytes.min(self.free_bytes()) < RESERVED_BYTES_MIN + self.log_bytes.load(Ordering::Relaxed) + bytes {
+        let reserved_bytes = RESERVED_BYTES_MIN.max(self.log_bytes.load(Ordering::Relaxed) + GROWTH_BYTES);
+        if free_bytes.min(self.free_bytes()) < reserved_bytes + bytes {
             return Err(io::Error::new(
                 io::ErrorKind::StorageFull,
                 "the disk is full, but for what is kept for the log",

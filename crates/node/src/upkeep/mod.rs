@@ -22,7 +22,7 @@ const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
 const LOG_FOLDER: &str = "catalog";
-const LOG_SIZE_INTERVAL: Duration = Duration::from_secs(30);
+const LOG_SIZE_INTERVAL: Duration = Duration::from_secs(5);
 const VOTERS_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
@@ -38,7 +38,7 @@ pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
 async fn keep_room_for_log(node: Node, disk: Arc<dyn Disk>) {
     loop {
         if let Ok(files) = disk.list(LOG_FOLDER).await {
-            node.scratch.disk_reserve().note_log_bytes(files.iter().map(|file| file.bytes).sum());
+            node.scratch.disk_reserve().note_log_bytes(files.iter().map(|file| file.bytes).max().unwrap_or(0));
         }
         sleep(LOG_SIZE_INTERVAL).await;
     }

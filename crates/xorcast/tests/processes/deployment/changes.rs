@@ -81,6 +81,10 @@ fn changes_that_are_made_while_no_box_leads_all_reach_the_audit_log() {
     let voters =
         Vec::from_iter((1..).zip(grid.boxes()).filter(|(_, it)| it["is_voter"] == true).map(|it| it.0).take(2));
     voters.iter().for_each(|&index| grid.stop(index));
+    eventually("no box leads", || {
+        let status = grid.site.command("status --cluster c --json").output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&status).is_ok_and(|status| status["leader"].is_null())
+    });
     grid.site.ok("cluster token --cluster c first --role read");
     grid.site.ok("cluster token --cluster c second --role read");
     voters.iter().for_each(|&index| grid.run(index));
