@@ -6,8 +6,10 @@
 
 **Cause.** Ties go by the columns that are read, and each use had its own pruned.
 
-**Fix.** Every use of a CTE that is used twice and breaks ties reads all its columns (`sql/repeats.rs`).
+**Fix.** Every use of a CTE that is used twice and breaks ties reads each of its columns that the rest of the query names (`sql/repeats.rs`).
 
 **Test.** `tests/sql/subqueries.test`.
 
-**Cost.** Such a CTE with `SELECT *` reads the whole width of its table.
+**Cost.** One use may read columns that only another needs.
+
+**Tried.** Reading all its columns. One that no use needed could then fail the job.

@@ -73,8 +73,8 @@ impl<'a> Catalog<'a> {
         self.used.into_inner().into_values().collect()
     }
 
-    pub fn new(tables: &'a [Table], all_nullable: bool) -> Self {
-        let ours: Arc<dyn ExprPlanner> = Arc::new(Planner);
+    pub fn new(tables: &'a [Table], all_nullable: bool, planner: Planner) -> Self {
+        let ours: Arc<dyn ExprPlanner> = Arc::new(planner);
         Self {
             tables,
             all_nullable,

@@ -84,12 +84,13 @@ impl Chain {
     fn compute(&self, args: &[ColumnarValue], rows: usize) -> Result<ArrayRef> {
         let mut total = args[0].to_array(rows)?;
         for (&operator, term) in self.operators.iter().zip(&args[1..]) {
-            let (left, right, _) = step(total.data_type(), operator, &term.data_type())?;
+            let (left, right, result) = step(total.data_type(), operator, &term.data_type())?;
             let left = cast_with_options(&total, &left, &DEFAULT_CAST_OPTIONS)?;
             let right = cast_with_options(&term.to_array(rows)?, &right, &DEFAULT_CAST_OPTIONS)?;
             let is_quotient = operator == Operator::Divide && !term.data_type().is_floating();
             total = if is_quotient { quotient(&left, &right)? } else { kernel_of(operator)(&left, &right)? };
             check_precision(&total)?;
+            total = cast_with_options(&total, &result, &DEFAULT_CAST_OPTIONS)?;
         }
         Ok(total)
     }

@@ -91,10 +91,10 @@ fn read<'a>(
     tables: &'a [Table],
     prepare: fn(&mut Statement),
 ) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
-    let attempt = |has_clash| {
+    let attempt = |has_clash, makes_chains| {
         let mut parsed = text::parse(sql, names::Names { has_clash })?;
         prepare(&mut parsed.statement);
-        let catalog = catalog::Catalog::new(tables, parsed.is_recursive);
+        let catalog = catalog::Catalog::new(tables, parsed.is_recursive, planner::Planner { makes_chains });
         let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))
             .sql_statement_to_plan(parsed.statement)?;
         let tables = catalog.used();
@@ -102,5 +102,15 @@ fn read<'a>(
             plan.schema().fields().iter().map(|field| parsed.spellings.header(field.name(), &tables)).collect();
         Ok((plan, header, tables))
     };
-    attempt(false).or_else(|error| if wording::is_clash_of_names(&error) { attempt(true) } else { Err(error) })
+    let (mut has_clash, mut makes_chains) = (false, true);
+    loop {
+        match attempt(has_clash, makes_chains) {
+            Err(error) if !has_clash && wording::is_clash_of_names(&error) => has_clash = true,
+            // A group's key may be the start of a chain, where it cannot be found.
+            Err(error) if makes_chains && error.message().contains("must appear in the GROUP BY") => {
+                makes_chains = false
+            }
+            outcome => return outcome,
+        }
+    }
 }

@@ -67,6 +67,14 @@ impl VisitorMut for Names {
             if matches!(key, Expr::Identifier(_) | Expr::Value(_)) {
                 continue;
             }
+            let mut as_selected = key.clone();
+            replace_names(&mut as_selected, |name, written| shared.replacement(name, written));
+            if let Some((alias, _)) = aliases.iter().find(|(_, meaning)| **meaning == as_selected)
+                && select.distinct == Some(Distinct::Distinct)
+            {
+                *key = Expr::Identifier(Ident::with_quote('"', alias));
+                continue;
+            }
             replace_names(key, |name, written| match aliases.get(name) {
                 Some(meaning) => Some(shared.column(name, if hides { meaning } else { written })),
                 None => shared.replacement(name, written),

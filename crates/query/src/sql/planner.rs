@@ -13,13 +13,15 @@ use super::{chains, names, numbers, unify};
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
 
 #[derive(Debug)]
-pub struct Planner;
+pub struct Planner {
+    pub makes_chains: bool,
+}
 
 impl ExprPlanner for Planner {
     /// `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a timestamp.
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{And, BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Or, Plus};
-        let mut raw = match chains::extend(raw, schema) {
+        let mut raw = match if self.makes_chains { chains::extend(raw, schema) } else { PlannerResult::Original(raw) } {
             PlannerResult::Original(raw) if !matches!(raw.op, And | Or) => raw,
             settled => return Ok(settled),
         };
