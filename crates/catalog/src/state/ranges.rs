@@ -73,6 +73,14 @@ impl State {
         listed.chain(expected).chain(is_blind.then_some(range.start)).chain(windows.iter().copied()).collect()
     }
 
+    /// A job reads the same windows of all its tables. Those of a table with shorter ones lie inside this table's own.
+    fn is_part_of_another(&self, table: &str, window: Window, read: &BTreeSet<Window>) -> bool {
+        self.tables.get(table).filter(|data| self.follows(Rules::Second) && data.window_s > 0).is_some_and(|data| {
+            let own = Window::containing(window.start_unix_s, data.window_s);
+            own != window && read.contains(&own) && !data.windows.contains_key(&window) && !data.tombstones.has(window)
+        })
+    }
+
     /// What a job would lack now, be its tables of readings or of results.
     pub fn gaps_in(
         &self,
@@ -97,7 +105,9 @@ impl State {
                 match schedule_behind(table) {
                     Some(_) => self.result_gaps(table, windows, range, asker),
                     None => {
-                        self.gaps_of(&[table.clone()].into(), &self.windows_read(table, windows, range), is_scheduled)
+                        let mut read = self.windows_read(table, windows, range);
+                        read.retain(|&window| tables.len() == 1 || !self.is_part_of_another(table, window, windows));
+                        self.gaps_of(&[table.clone()].into(), &read, is_scheduled)
                     }
                 };
             all.missing_boxes.extend(missing_boxes);

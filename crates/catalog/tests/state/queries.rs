@@ -104,3 +104,17 @@ fn a_job_over_many_windows_has_a_late_file_once() {
     let expected = [object(1).excerpt(1, 49, 49 * 9), object(1).excerpt(51, 45, 45 * 9)];
     assert!(state.pinned_input("j").unwrap().objects(TABLE).eq(&expected));
 }
+
+#[test]
+fn a_table_owes_nothing_for_the_shorter_windows_of_another() {
+    let at = |start_unix_s| Window { start_unix_s };
+    let query = |windows: &[i64]| {
+        let mut state = after([create("weather", false)].into_iter().chain(vouched(nth(1), 1)));
+        let (tables, windows) =
+            ([TABLE, "weather"].map(String::from).into(), windows.iter().copied().map(at).collect());
+        state.apply(Command::Submit(Submission { tables, windows, ..submission(&format!(".sql/{:032}", 0)) }))
+    };
+    assert!(query(&[900, 1200, 1500]).is_ok());
+    assert!(matches!(query(&[900, 1200, 1500, 1800]), Err(Refusal::Incomplete(_))));
+    assert!(matches!(query(&[1200]), Err(Refusal::Incomplete(_))));
+}

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Operator, Window, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Value};
 use xorcast_table::Table;
 
@@ -16,6 +16,21 @@ use super::{dialect, read};
 
 /// Each try copies the call.
 const ARGUMENTS_TRIED_MAX: usize = 8;
+/// They give one of the values of their first argument.
+const PICK_A_VALUE: [&str; 12] = [
+    "min",
+    "max",
+    "any_value",
+    "arg_min",
+    "arg_max",
+    "first_value",
+    "last_value",
+    "nth_value",
+    "lag",
+    "lead",
+    "median",
+    "percentile_disc",
+];
 
 pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String>> {
     let (plan, ..) = read(sql, tables, without_joined_parameters)?;
@@ -32,6 +47,13 @@ pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String
             })
         })
     })?;
+    // A column of an outer query may be that of any node around the subquery.
+    while let Some(column) = found.outer.pop() {
+        plan.apply_with_subqueries(|node| {
+            found.add(&Expr::Column(column.clone()), node);
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
     Ok(found.names)
 }
 
@@ -65,6 +87,8 @@ struct Found {
     names: BTreeSet<String>,
     /// There can be very many ways to one column.
     followed: BTreeSet<(*const LogicalPlan, usize)>,
+    /// Columns of outer queries that are yet to be followed.
+    outer: Vec<Column>,
 }
 
 impl Found {
@@ -73,15 +97,10 @@ impl Found {
             LogicalPlan::Limit(limit) => limit.skip.iter().chain(&limit.fetch).for_each(|it| self.add(it, node)),
             LogicalPlan::Values(values) => (0..values.schema.fields().len())
                 .for_each(|column| self.among(values.values.iter().map(|row| uncast(&row[column])).collect(), place)),
-            LogicalPlan::Join(join) => {
-                let is_number =
-                    |expr: &Expr, side: &LogicalPlan| expr.get_type(side.schema()).is_ok_and(|it| it.is_numeric());
-                for (left, right) in &join.on {
-                    if is_number(left, &join.left) || is_number(right, &join.right) {
-                        self.add_over(left, &[&join.left]);
-                        self.add_over(right, &[&join.right]);
-                    }
-                }
+            LogicalPlan::Join(join) => join.on.iter().for_each(|(left, right)| self.in_key([left, right], node)),
+            LogicalPlan::AsOfJoin(join) => {
+                join.on.iter().for_each(|(left, right)| self.in_key([left, right], node));
+                self.in_key([&join.match_condition.left, &join.match_condition.right], node);
             }
             LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
                 for column in 0..node.schema().fields().len() {
@@ -91,6 +110,13 @@ impl Found {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn in_key(&mut self, key: [&Expr; 2], join: &LogicalPlan) {
+        let sides = Vec::from_iter(key.into_iter().zip(join.inputs()));
+        if sides.iter().any(|(key, side)| key.get_type(side.schema()).is_ok_and(|it| it.is_numeric())) {
+            sides.into_iter().for_each(|(key, side)| self.add_over(key, &[side]));
         }
     }
 
@@ -104,11 +130,18 @@ impl Found {
             Expr::InList(test) => self.among(test.list.iter().chain([&*test.expr]).collect(), place),
             Expr::InSubquery(InSubquery { expr, subquery, .. })
             | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-                if subquery.subquery.schema().field(0).data_type().is_numeric() {
-                    self.add(expr, place.node);
-                } else if place.has_number(expr) {
-                    self.add_column(&subquery.subquery, 0);
+                let fields = subquery.subquery.schema().fields();
+                let values = parts_of_row(expr).filter(|_| fields.len() > 1).unwrap_or(std::slice::from_ref(expr));
+                for (column, (value, field)) in values.iter().zip(fields).enumerate() {
+                    if field.data_type().is_numeric() {
+                        self.add(value, place.node);
+                    } else if place.has_number(value) {
+                        self.add_column(&subquery.subquery, column);
+                    }
                 }
+            }
+            Expr::ScalarFunction(call) if call.name() == "any" || call.name() == "array_has" => {
+                self.among(call.args.iter().take(2).collect(), place)
             }
             Expr::Case(case) => {
                 let whens = case.when_then_expr.iter().map(|(when, _)| &**when);
@@ -143,6 +176,10 @@ impl Found {
 
     /// These are brought to one type.
     fn among(&mut self, exprs: Vec<&Expr>, place: &Place) {
+        let rows = Vec::from_iter(exprs.iter().filter_map(|expr| parts_of_row(expr)));
+        for part in 0..rows.first().map_or(0, |row| row.len()) {
+            self.among(rows.iter().filter_map(|row| row.get(part)).collect(), place);
+        }
         if exprs.iter().any(|expr| place.has_number(expr)) {
             exprs.into_iter().for_each(|expr| self.add(expr, place.node));
         }
@@ -157,6 +194,7 @@ impl Found {
         match expr {
             Expr::Placeholder(parameter) => _ = self.names.insert(parameter.id.clone()),
             Expr::Alias(alias) => self.add_over(&alias.expr, inputs),
+            Expr::OuterReferenceColumn(_, column) => self.outer.push(column.clone()),
             Expr::ScalarSubquery(subquery) => self.add_column(&subquery.subquery, 0),
             Expr::Column(column) => {
                 for input in inputs {
@@ -177,6 +215,13 @@ impl Found {
             LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) | LogicalPlan::SubqueryAlias(_) => {
                 plan.inputs().into_iter().for_each(|input| self.add_column(input, column))
             }
+            LogicalPlan::Aggregate(Aggregate { aggr_expr: calls, .. })
+            | LogicalPlan::Window(Window { window_expr: calls, .. })
+                if column + calls.len() >= plan.schema().fields().len() =>
+            {
+                self.add(&calls[column + calls.len() - plan.schema().fields().len()], plan)
+            }
+            LogicalPlan::Unnest(unnest) => self.add_column(&unnest.input, unnest.dependency_indices[column]),
             _ => self.add(&Expr::from(plan.schema().qualified_field(column)), plan),
         }
     }
@@ -187,11 +232,21 @@ fn uncast(expr: &Expr) -> &Expr {
     if let Expr::Cast(cast) = expr { &cast.expr } else { expr }
 }
 
+fn parts_of_row(expr: &Expr) -> Option<&[Expr]> {
+    if let Expr::ScalarFunction(call) = expr { (call.name() == "struct").then_some(&call.args) } else { None }
+}
+
 /// The parts of which one becomes the value of `expr`.
 fn outcomes(expr: &Expr) -> Vec<&Expr> {
     match expr {
         Expr::Case(case) => case.when_then_expr.iter().map(|it| &*it.1).chain(case.else_expr.as_deref()).collect(),
         Expr::ScalarFunction(call) if UNIFY_ARGUMENTS.contains(&call.name()) => call.args.iter().collect(),
+        Expr::AggregateFunction(call) if PICK_A_VALUE.contains(&call.func.name()) => {
+            call.params.args.iter().take(1).collect()
+        }
+        Expr::WindowFunction(call) if PICK_A_VALUE.contains(&call.fun.name()) => {
+            call.params.args.iter().take(1).collect()
+        }
         _ => Vec::new(),
     }
 }
