@@ -114,7 +114,8 @@ fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
     let outer = repeatable(input.clone())?;
     let (mut joined, mut replacements) = (outer.clone(), HashMap::new());
     for (old, subquery) in subqueries.into_iter().unique() {
-        let (mut domain, mut new) = (Domain::new(&outer, &subquery.subquery, names)?, old.clone());
+        let rows = if matches!(old, Expr::ScalarSubquery(_)) { outer.clone() } else { uncorrelated(&outer)? };
+        let (mut domain, mut new) = (Domain::new(&rows, &subquery.subquery, names)?, old.clone());
         match &mut new {
             Expr::Exists(Exists { subquery, .. })
             | Expr::InSubquery(InSubquery { subquery, .. })
@@ -129,6 +130,21 @@ fn in_expressions(node: LogicalPlan, names: &mut Names) -> Result<LogicalPlan> {
     let new = new.recompute_schema()?;
     check_reads(&new)?;
     if new.schema().columns() == node.schema().columns() { Ok(new) } else { project(new, columns(node.schema())) }
+}
+
+/// A domain that stays inside a subquery cannot use the columns of a query further out. It may have rows to spare instead.
+fn uncorrelated(outer: &LogicalPlan) -> Result<LogicalPlan> {
+    if references(outer).is_empty() || !is_plain(outer, false) {
+        return Ok(outer.clone());
+    }
+    let loosened = outer.clone().transform_up(|node| match node {
+        LogicalPlan::Filter(Filter { predicate, input, .. }) => {
+            let own = split_conjunction_owned(predicate).into_iter().filter(|test| !test.contains_outer());
+            filter(conjunction(own).unwrap_or(lit(true)), Arc::unwrap_or_clone(input)).map(Transformed::yes)
+        }
+        node => Ok(Transformed::no(node)),
+    })?;
+    Ok(loosened.data)
 }
 
 /// DataFusion puts the two sides of ANY and ALL in one filter, where their names could clash.
