@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result, exec_err, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::builder::unnest_with_options;
-use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Distinct, Expr, ExprFunctionExt, ExprSchemable, FetchType, Filter, Join, JoinType, Limit,
@@ -149,10 +149,29 @@ fn uncorrelated(outer: &LogicalPlan) -> Result<LogicalPlan> {
 
 /// DataFusion puts the two sides of ANY and ALL in one filter, where their names could clash.
 fn with_own_name(mut expr: Expr, names: &mut Names) -> Result<Transformed<Expr>> {
-    let Expr::SetComparison(SetComparison { subquery, .. }) = &mut expr else { return Ok(Transformed::no(expr)) };
-    let values = columns(subquery.subquery.schema()).into_iter().map(|value| value.alias(names.next())).collect();
-    subquery.subquery = Arc::new(project((*subquery.subquery).clone(), values)?);
+    let Expr::SetComparison(test) = &mut expr else { return Ok(Transformed::no(expr)) };
+    let rows = deciding_values(test)?.unwrap_or_else(|| (*test.subquery.subquery).clone());
+    let values = columns(rows.schema()).into_iter().map(|value| value.alias(names.next())).collect();
+    test.subquery.subquery = Arc::new(project(rows, values)?);
     Ok(Transformed::yes(expr))
+}
+
+/// Each outer row is compared with each of the subquery's. For an order, its extreme will do, and a NULL if it has one.
+fn deciding_values(test: &SetComparison) -> Result<Option<LogicalPlan>> {
+    let (rows, is_all) = (&test.subquery.subquery, test.quantifier == SetQuantifier::All);
+    let needs_max = match test.op {
+        Operator::Gt | Operator::GtEq => is_all,
+        Operator::Lt | Operator::LtEq => !is_all,
+        _ => return Ok(None),
+    };
+    let data_type = rows.schema().field(0).data_type();
+    if !references(rows).is_empty() || data_type.is_null() || comparisons::has_interval(data_type) {
+        return Ok(None);
+    }
+    let value = columns(rows.schema()).remove(0);
+    let extreme = SESSION.aggregate_functions()[if needs_max { "max" } else { "min" }].call(vec![value.clone()]);
+    let groups = Aggregate::try_new(rows.clone(), vec![value.is_null()], vec![extreme.alias("#extreme")])?;
+    project(LogicalPlan::Aggregate(groups), vec![named("#extreme")]).map(Some)
 }
 
 /// The subquery at the top of `expr`, if it is one that DataFusion cannot plan.

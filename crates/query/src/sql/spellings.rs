@@ -85,6 +85,14 @@ pub fn respell(expr: &mut Expr) -> Verdict {
         Expr::AllOp { left, compare_op, right } if !matches!(**right, Expr::Subquery(_)) => {
             *expr = quantified(left, compare_op, right, true)?;
         }
+        // These have a key to join by, which DataFusion would not find.
+        Expr::AnyOp { left, compare_op: op @ BinaryOperator::Eq, right, .. }
+        | Expr::AllOp { left, compare_op: op @ BinaryOperator::NotEq, right } => {
+            if let Expr::Subquery(subquery) = &**right {
+                let negated = *op == BinaryOperator::NotEq;
+                *expr = Expr::InSubquery { expr: left.clone(), subquery: subquery.clone(), negated };
+            }
+        }
         Expr::Cast { data_type: to @ DataType::Float(ExactNumberInfo::Precision(25..)), .. } => {
             *to = DataType::Double(ExactNumberInfo::None);
         }

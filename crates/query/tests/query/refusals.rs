@@ -108,6 +108,13 @@ fn the_day_of_an_instant_that_has_no_one_zone() {
     }
 }
 
+/// It should be answered. DataFusion gives up on an aggregate that has no key, even one that uses no outer column.
+#[test]
+fn known_issue_not_in_of_a_correlated_union_with_a_total() {
+    let rows = "SELECT max(id) FROM samples UNION ALL SELECT b.id FROM samples b WHERE b.grp = a.grp";
+    assert_refused(&[(&format!("SELECT id FROM samples a WHERE id NOT IN ({rows})"), "write a join")]);
+}
+
 #[test]
 fn patterns_of_other_dialects() {
     assert_refused(&[

@@ -86,3 +86,12 @@ fn rows_are_sent_where_combining_would_not_shrink_them() {
     let (sums, medians) = (bytes("sum"), bytes("median"));
     assert!(sums.0 && !medians.0 && sums.1 < medians.1 * 5 / 4, "{sums:?}, {medians:?}");
 }
+
+#[test]
+fn any_and_all_do_not_compare_every_row_with_every_row() {
+    let plan =
+        |test: &str| explain(&format!("SELECT count(*) FROM readings WHERE kw {test} (SELECT kvar FROM readings)"));
+    assert_eq!(plan("= ANY"), plan("IN"));
+    assert_eq!(plan("<> ALL"), plan("NOT IN"));
+    assert!(plan(">= ALL").contains("IS NULL"), "{}", plan(">= ALL"));
+}
