@@ -20,4 +20,5 @@ The child does all the work that gives only data: a query's columns and bounds, 
 The leader tries a job again once it is pinned, since sizes and `now()` change a plan. A schedule is tried when it is set, and its jobs wait for no trial.
 
 The two children's memory, 320 MiB at most, comes on top of the box's budget. They ask the kernel to take them first.
+A plan that passes is then made in each box of the job, outside its budget. Six statements at once, each near the limit, took boxes with 4 threads to 476 MiB of 512.
 Verdicts are not remembered: a statement that is refused costs its trial each time, in the long lane only.

@@ -23,6 +23,7 @@ fn sql_that_is_too_deep_too_large_or_too_slow_harms_no_box() {
     for expression in [
         format!("meter{}", " ILIKE 1".repeat(30_000)),
         nested(28, "v", |inner| format!("coalesce({inner}, 1)")),
+        nested(16, "'xx'", |inner| format!("replace({inner}, 'x', 'xxxx')")),
         nested(40, "meter", |inner| format!("position({inner})")),
     ] {
         site.write("bad.sql", &format!("SELECT {expression} {ROWS}"));
