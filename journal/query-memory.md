@@ -13,7 +13,7 @@ first keeps the forecast from being blamed for an analyst's query beside it.
 | Run maps and reduces in child processes | It bounds everything, but streams and caches would have to cross a process. Not tried |
 | Slices sized by time | Boxes that map the same rows must give the same bytes, so slices go by bytes allocated, in powers of two |
 
-One allocation can be too large by itself, as when a join copies a long value to every row of a batch. So a run that meets a row of
+One allocation can be too large by itself, as when a join copies a long value to every row of a batch. So a run whose join meets a row of
 over 8 KiB before it has given any begins again, with batches of fewer rows.
 
-**What it does not bound.** A long value that first appears after the run has given rows, and that then matches thousands of rows.
+**What it does not bound.** One call of a function that is not measured, such as `regexp_replace` with a long replacement. A long value that first appears after the run has given rows, and that then matches thousands of rows.

@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, resources_err};
+use datafusion::common::{Result, resources_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::task::AtomicWaker;
 use futures::{TryStreamExt, stream};
@@ -42,6 +44,7 @@ pub struct Pace {
     /// Whoever looks whether the run is cancelled. Operators may run in tasks of their own, which would not wake it.
     pub watcher: AtomicWaker,
     widest_row_bytes: AtomicUsize,
+    may_copy_long_rows: AtomicBool,
     /// Rows have been given, or this is the second try.
     must_go_on: AtomicBool,
 }
@@ -50,7 +53,8 @@ impl Pace {
     pub fn new(plan: &LogicalPlan) -> Arc<Self> {
         let pace = Self { slice_rows_max: slice_rows_max(plan), ..Self::default() };
         let note = |part: &Expr| {
-            pace.widest_row_bytes.fetch_max(part.as_literal().map_or(0, ScalarValue::size), Relaxed);
+            let text_bytes = part.as_literal().and_then(|it| it.try_as_str().flatten()).map_or(0, str::len);
+            pace.note_width(text_bytes, true);
             Ok(TreeNodeRecursion::Continue)
         };
         _ = plan.apply(|node| node.apply_expressions(|expr| expr.apply(note)));
@@ -62,9 +66,14 @@ impl Pace {
         !self.must_go_on.swap(true, Relaxed)
     }
 
+    fn note_width(&self, row_bytes: usize, may_be_copied: bool) {
+        self.widest_row_bytes.fetch_max(row_bytes, Relaxed);
+        self.may_copy_long_rows.fetch_or(may_be_copied && row_bytes > USUAL_ROW_BYTES_MAX, Relaxed);
+    }
+
     /// A join may copy one long value to every row of a batch, in one step that nothing can stop.
     fn check_width(&self) -> Result<()> {
-        if self.widest_row_bytes.load(Relaxed) > USUAL_ROW_BYTES_MAX && !self.must_go_on.load(Relaxed) {
+        if self.may_copy_long_rows.load(Relaxed) && !self.must_go_on.load(Relaxed) {
             return resources_err!("these rows need smaller batches");
         }
         Ok(())
@@ -77,7 +86,24 @@ impl Pace {
 }
 
 pub fn after_each_operator(plan: Arc<dyn ExecutionPlan>, pace: &Arc<Pace>) -> Result<Arc<dyn ExecutionPlan>> {
-    Ok(plan.transform_up(|input| Ok(Transformed::yes(Arc::new(Paced { input, pace: pace.clone() }) as _)))?.data)
+    let paced = |input, reader| Arc::new(Paced { input, pace: pace.clone(), reader }) as Arc<dyn ExecutionPlan>;
+    let plan = plan.transform_up(|node| {
+        let reader = match node.children().len() {
+            2 if !node.is::<UnionExec>() => Reader::Joins,
+            _ if node.is::<SortExec>() => Reader::Sorts,
+            _ => Reader::Other,
+        };
+        node.map_children(|input| Ok(Transformed::yes(paced(input, reader))))
+    })?;
+    Ok(paced(plan.data, Reader::Other))
+}
+
+/// What the next operator does. Only sorts and joins make batches of rows that are as long as those that they read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Reader {
+    Joins,
+    Sorts,
+    Other,
 }
 
 /// The operator itself.
@@ -88,11 +114,13 @@ pub fn unpaced(node: &Arc<dyn ExecutionPlan>) -> &Arc<dyn ExecutionPlan> {
 #[derive(Debug)]
 struct Paced {
     input: Arc<dyn ExecutionPlan>,
+    reader: Reader,
     pace: Arc<Pace>,
 }
 
 struct Slicer {
     input: SendableRecordBatchStream,
+    reader: Reader,
     pace: Arc<Pace>,
     /// A batch, how many of its rows have gone, and how many fit one batch.
     rest: Option<(RecordBatch, usize, usize)>,
@@ -130,9 +158,10 @@ impl Slicer {
 
     fn fitting_rows(&self, batch: &RecordBatch) -> usize {
         let (bytes, rows) = (decoded_bytes(batch), batch.num_rows().max(1));
-        self.pace
-            .widest_row_bytes
-            .fetch_max(batch.columns().iter().map(longest_bytes).sum::<usize>().max(bytes / rows), Relaxed);
+        if self.reader != Reader::Other {
+            let row_bytes = batch.columns().iter().map(longest_bytes).sum::<usize>().max(bytes / rows);
+            self.pace.note_width(row_bytes, self.reader == Reader::Joins);
+        }
         if bytes > BATCH_BYTES_MAX { (rows / bytes.div_ceil(BATCH_BYTES_MAX / 2)).max(1) } else { rows }
     }
 
@@ -188,12 +217,17 @@ impl ExecutionPlan for Paced {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Self { input: children.swap_remove(0), pace: self.pace.clone() }))
+        Ok(Arc::new(Self { input: children.swap_remove(0), reader: self.reader, pace: self.pace.clone() }))
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let slicer =
-            Slicer { input: self.input.execute(partition, context)?, pace: self.pace.clone(), rest: None, last: None };
+        let slicer = Slicer {
+            input: self.input.execute(partition, context)?,
+            reader: self.reader,
+            pace: self.pace.clone(),
+            rest: None,
+            last: None,
+        };
         let slices = stream::try_unfold(slicer, |mut slicer| async { Ok(slicer.next().await?.map(|it| (it, slicer))) });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), futures::StreamExt::fuse(slices))))
     }
