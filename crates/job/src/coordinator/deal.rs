@@ -23,7 +23,7 @@ const QUOTA_BYTES_MAX: [u64; 2] = [5 << 20, 10 << 20];
 /// A bucket of more than this share of a task is dealt by its size, and others by their tokens.
 const LARGE_ONE_IN: u64 = 8;
 /// Less is not worth a box's round of pulls.
-const TASK_BYTES_MIN: u64 = 24 << 10;
+pub const TASK_BYTES_MIN: u64 = 24 << 10;
 /// Where no batch is mapped twice, a task pulls from every box of the grid. It should have this much for each of them.
 const BYTES_PER_SERVER_WANTED: u64 = 12 << 10;
 /// With fewer in its wave, a task has no peers by which to be found late.

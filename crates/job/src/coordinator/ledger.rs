@@ -173,6 +173,10 @@ impl Ledger {
         })
     }
 
+    pub fn running_count(&self) -> usize {
+        self.tasks.len()
+    }
+
     /// The most times that any of a running task's buckets has been hedged.
     pub fn hedges(&self, id: TaskId) -> u32 {
         self.tasks[&id].buckets.iter().map(|&number| self.entries[number as usize].hedges).max().unwrap_or(0)

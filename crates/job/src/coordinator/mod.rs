@@ -8,22 +8,23 @@ mod prepare;
 mod registry;
 mod stage;
 mod standing;
+mod suspension;
 mod timeline;
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xorcast_model::engine::{Lender, Plan, QueryTable, Source, StageId, StageInfo, Step, TokenRange};
-use xorcast_model::{Blob, Digest, JobError, JobStats, Object, Output, OutputPart, Scratch};
+use xorcast_model::{Blob, JobError, JobStats, Object, Output, OutputPart, Scratch};
 use xorcast_vault::Purpose;
 
 use self::outline::{Outlined, Work};
 pub use self::registry::{Phase, Registry};
 pub use self::standing::Standings;
+use self::suspension::{Headway, Setbacks, Yielding};
 use self::timeline::Timeline;
 use crate::batches::Dealing;
 use crate::protocol::*;
@@ -32,7 +33,6 @@ use crate::worker::Shared;
 use crate::{Env, JobSpec, output};
 
 const FETCHES_AT_ONCE: usize = 8;
-const MAPS_CUT_SHORT_MAX: usize = 2;
 /// Side inputs other than lookup tables travel to every box in one message.
 const SIDE_BYTES_MAX: usize = xorcast_net::MESSAGE_BYTES_MAX * 3 / 4;
 
@@ -51,6 +51,7 @@ struct Run<'a> {
     scratch: Scratch,
     datasets: BTreeMap<Source, Dataset>,
     timeline: Timeline<'a>,
+    yielding: Yielding,
     /// It only brings its series' shares up to date, and has no output.
     is_round: bool,
     /// The round could not take all of its input at once.
@@ -62,7 +63,7 @@ struct Run<'a> {
 
 pub async fn run(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<(Output, JobStats)> {
     let mut run = Run::new(worker, env, job, false);
-    let announcing = announce_suspensions(worker, run.job.key, run.job.is_suspended.clone());
+    let announcing = run.yielding.clone().announce(worker, run.job.key);
     let parts = tokio::select! { biased;
         parts = run.all_steps() => parts?,
         never = announcing => match never {},
@@ -77,19 +78,6 @@ pub async fn round(worker: &Arc<Shared>, env: &Env, job: JobSpec) -> Outcome<boo
     Ok(run.has_more)
 }
 
-/// Apart from the stages, because the boxes hold a stage's memory after its end too.
-async fn announce_suspensions(worker: &Shared, job: Digest, mut is_suspended: watch::Receiver<bool>) -> Infallible {
-    while is_suspended.wait_for(|&it| it).await.is_ok() {
-        // A box that has not heard by the time the job goes on need not hear.
-        let telling = worker.tell_all(Release::Suspended(job)).then(|()| future::pending());
-        tokio::select! { biased;
-            () = is_suspended.wait_for(|&it| !it).map(drop) => {}
-            () = telling => {}
-        }
-    }
-    future::pending().await
-}
-
 impl<'a> Run<'a> {
     fn new(worker: &'a Arc<Shared>, env: &'a Env, mut job: JobSpec, is_round: bool) -> Self {
         let table = |(name, objects)| (Source::Table(name), Dataset { objects, inline: Vec::new() });
@@ -98,6 +86,7 @@ impl<'a> Run<'a> {
         Self {
             worker,
             env,
+            yielding: Yielding::new(job.is_suspended.clone(), env.cpu.is_background()),
             job,
             scratch,
             datasets,
@@ -230,26 +219,33 @@ impl<'a> Run<'a> {
         outlined: Outlined,
         covered: &[TokenRange],
     ) -> Outcome<Vec<ledger::Kept>> {
-        let (mut is_suspended, mut maps_cut_short) = (self.job.is_suspended.clone(), 0);
+        let (mut setbacks, mut has_sent_sides) = (Setbacks::default(), false);
         loop {
             // A copy for each try, so that the boxes do not take a suspended stage for a running one.
-            let outlined = Arc::new(outlined.clone());
-            let run =
-                stage::run(self.worker, &self.job, info, outlined.clone(), covered, &self.scratch, &mut self.timeline);
+            let (outlined, headway) = (Arc::new(outlined.clone()), watch::Sender::new(Headway::default()));
+            let this_try = stage::Try {
+                outlined: outlined.clone(),
+                covered,
+                starts_small: setbacks.starts_small,
+                headway: &headway,
+            };
             tokio::select! { biased;
-                Ok(()) = is_suspended.wait_for(|&it| it).map_ok(drop) => {}
-                outputs = run => return outputs,
+                () = self.yielding.clone().end_of_try(&setbacks, headway.subscribe()) => {}
+                outputs = stage::run(self.worker, &self.job, info, this_try, &self.scratch, &mut self.timeline) => {
+                    return outputs;
+                }
             }
-            maps_cut_short += usize::from(self.worker.registry.phase(self.job.key) == Some(Phase::Map));
-            if maps_cut_short == MAPS_CUT_SHORT_MAX && outlined.spec.len() > prepare::UNASKED_SPEC_BYTES_MAX {
-                maps_cut_short += 1;
-                // Its side inputs may take longer to send than the time between two suspensions. Boxes keep them.
+            setbacks.note(self.worker.registry.phase(self.job.key), *headway.borrow());
+            if setbacks.keeps_losing_maps() && !has_sent_sides && outlined.spec.len() > prepare::UNASKED_SPEC_BYTES_MAX
+            {
+                // This transfer outlasts suspensions, and boxes keep what it brings.
+                has_sent_sides = true;
                 let announcing = prepare::announce(self.env.link.clone(), Arc::new(Outlined::clone(&outlined)));
                 self.worker.spawn(self.ended.token().clone().run_until_cancelled_owned(announcing));
             }
             self.timeline.enter(Phase::Suspended);
             self.timeline.count("suspensions", 1);
-            _ = is_suspended.wait_for(|&it| !it).await;
+            self.until_resumed().await;
         }
     }
 

@@ -4,3 +4,4 @@ mod cluster;
 mod lookups;
 mod one_off;
 mod rounds;
+mod suspensions;

@@ -49,6 +49,8 @@ pub struct Settings {
     pub shuffle: Shuffle,
     pub maps_once: bool,
     pub writes_output: bool,
+    /// The first waves have the smallest tasks, so that a suspension loses little.
+    pub starts_small: bool,
 }
 
 impl Settings {
@@ -131,6 +133,8 @@ pub struct Machine {
     pub(super) next_wave: u32,
     /// The map goes on behind the count, until the last cell's first wave has begun.
     pub(super) mapped_at: Duration,
+    /// Tasks that counted, and results that were stored.
+    pub(super) finished: usize,
     /// The most blame of each round of storing, added up.
     storing_blame: u32,
     /// Something has happened that may allow another wave.
@@ -146,7 +150,8 @@ impl Machine {
         ledger: Ledger,
     ) -> Self {
         let cell_run = |(cell, ((outline, batches), ready))| {
-            CellRun::new(outline, batches, ready, ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum())
+            let bytes = ledger.waiting(cell).iter().map(|bucket| bucket.bytes).sum();
+            CellRun::new(outline, batches, ready, bytes, settings.starts_small)
         };
         Self {
             settings,
@@ -157,6 +162,7 @@ impl Machine {
             waves: BTreeMap::new(),
             next_wave: 0,
             mapped_at: Duration::ZERO,
+            finished: 0,
             storing_blame: 0,
             may_begin_waves: true,
             actions: VecDeque::new(),
@@ -176,7 +182,10 @@ impl Machine {
             (Event::Probed { task, exists: false }, _) => {
                 self.fail(task, Failure::of_box("boxes keep losing their tasks"))?
             }
-            (Event::Stored { part, outcome }, State::Storing(storing)) => storing.on_stored(part, outcome, now),
+            (Event::Stored { part, outcome }, State::Storing(storing)) => {
+                self.finished += usize::from(outcome.is_ok());
+                storing.on_stored(part, outcome, now);
+            }
             (Event::Probed { exists: true, .. } | Event::Stored { .. }, _) => {}
         }
         Ok(())
@@ -237,6 +246,7 @@ impl Machine {
 
     fn on_task_finished(&mut self, task: TaskId, Finished { ranges, kept, traffic }: Finished, now: Duration) {
         let Some(losers) = self.ledger.finish(task, ranges, kept) else { return self.pace.forget(task) };
+        self.finished += 1;
         self.pace.finish(task, now);
         for loser in losers {
             self.pace.forget(loser);

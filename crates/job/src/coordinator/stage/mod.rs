@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use xorcast_model::engine::{StageInfo, TokenRange};
 use xorcast_model::{NodeId, Scratch};
@@ -24,6 +25,7 @@ use super::ledger::{Kept, TaskId};
 use super::outline::Outlined;
 use super::prepare::{Shape, keep, no_reducers, open_ledger, prepare};
 use super::registry::Phase;
+use super::suspension::Headway;
 use super::timeline::Timeline;
 use crate::JobSpec;
 use crate::batches::Batches;
@@ -34,13 +36,21 @@ use crate::worker::Shared;
 /// How often the machine looks at the boxes' health and at the tasks' times.
 const TICK: Duration = Duration::from_millis(50);
 
+/// One try at a stage, which lasts until its end or a suspension.
+pub struct Try<'a> {
+    pub outlined: Arc<Outlined>,
+    pub covered: &'a [TokenRange],
+    pub starts_small: bool,
+    /// Is kept up to date.
+    pub headway: &'a watch::Sender<Headway>,
+}
+
 /// The outputs for all tokens that are not `covered`, in token order.
 pub async fn run(
     worker: &Arc<Shared>,
     job: &JobSpec,
     info: &StageInfo,
-    outlined: Arc<Outlined>,
-    covered: &[TokenRange],
+    Try { outlined, covered, starts_small, headway }: Try<'_>,
     scratch: &Scratch,
     timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
@@ -79,7 +89,8 @@ pub async fn run(
     }
 
     let attempt = worker.registry.next_attempt(link, stage.key);
-    let settings = Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output };
+    let settings =
+        Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output, starts_small };
     let mut machine = Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger);
     let mut driver = Driver {
         worker,
@@ -98,6 +109,7 @@ pub async fn run(
         if machine.is_done() {
             return Ok(machine.into_results());
         }
+        headway.send_replace(Headway { adopted, finished: machine.finished, running: machine.ledger.running_count() });
         let event = tokio::select! { biased;
             Some((node, ended)) = reports.recv() => match ended.wave.attempt == attempt {
                 true => task_ended(node, ended, scratch)?,

@@ -71,7 +71,14 @@ impl Rig {
         let range = |first| TokenRange { first, last: if first + 1 == u32::from(BOXES) { u32::MAX } else { first } };
         let buckets = (0..BOXES.into()).map(|first| Bucket::new(range(first), BUCKET_BYTES, 0)).collect();
         let stage = StageRef { key, coordinator: NodeId(0) };
-        let settings = Settings { stage, attempt: 0, shuffle: Shuffle::Coded, maps_once: false, writes_output: false };
+        let settings = Settings {
+            stage,
+            attempt: 0,
+            shuffle: Shuffle::Coded,
+            maps_once: false,
+            writes_output: false,
+            starts_small: false,
+        };
         let cells = [((outline.clone(), Batches::of(&outline)), 0xff)].into_iter();
         let machine = Machine::new(settings, cells, Ledger::new(1, buckets, Vec::new()));
         let (boxes, now, ranges, calls) = Default::default();

@@ -27,15 +27,18 @@ pub struct CellRun {
     batches: Batches,
     /// The members that were in time with their counts. The first waves do not wait for the others.
     ready: Mask,
+    /// Of the next wave's tasks. It grows to the full one.
     quota: u64,
+    full_quota: u64,
     has_had_wave: bool,
     has_fallen_back: bool,
 }
 
 impl CellRun {
-    pub fn new(outline: CellOutline, batches: Batches, ready: Mask, bytes: u64) -> Self {
-        let quota = deal::quota(&batches, bytes / u64::from(reducers(&batches, ready).count_ones().max(1)));
-        Self { outline, batches, ready, quota, has_had_wave: false, has_fallen_back: false }
+    pub fn new(outline: CellOutline, batches: Batches, ready: Mask, bytes: u64, starts_small: bool) -> Self {
+        let full_quota = deal::quota(&batches, bytes / u64::from(reducers(&batches, ready).count_ones().max(1)));
+        let quota = if starts_small { deal::TASK_BYTES_MIN } else { full_quota };
+        Self { outline, batches, ready, quota, full_quota, has_had_wave: false, has_fallen_back: false }
     }
 }
 
@@ -145,6 +148,9 @@ impl Machine {
         self.actions.extend([Action::BeginWave(run.outline.node(delegate), order), Action::Count("waves", 1)]);
         self.waves.insert(wave, Wave { cell, invited, step: Step::Beginning { delegate } });
         self.next_wave += 1;
+        // At this rate, the tasks under way are about as large as all that have finished.
+        let run = &mut self.cells[usize::from(cell)];
+        run.quota = run.full_quota.min(run.quota + run.quota / TASKS_PER_BOX_MAX as u64);
     }
 
     /// If the delegate was lost, the wave may have begun or not. Ending it finds out.
