@@ -5,7 +5,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use xorcast_model::engine::TokenRange;
+use itertools::Itertools;
+use xorcast_model::engine::{Token, TokenRange};
 use xorcast_model::{Blob, NodeId, OutputPart};
 
 use super::buckets::{Bucket, is_exact_cover};
@@ -74,6 +75,11 @@ pub struct Ledger {
     results: Vec<(Vec<TokenRange>, Kept)>,
 }
 
+/// Whether a result no longer depends on the box that made it.
+fn is_settled(kept: &Kept) -> bool {
+    matches!(kept, Kept::Inline { .. } | Kept::Stored(_))
+}
+
 impl Ledger {
     pub fn new(cells: usize, buckets: Vec<Bucket>, results: Vec<(Vec<TokenRange>, Kept)>) -> Self {
         let mut pools = vec![BTreeSet::new(); cells];
@@ -97,6 +103,15 @@ impl Ledger {
         assert!(is_exact_cover(covered), "a stage's results must cover every token exactly once");
         self.results.sort_by_key(|(ranges, _)| ranges[0]);
         self.results.into_iter().map(|(_, kept)| kept).filter(|kept| !matches!(kept, Kept::Elsewhere)).collect()
+    }
+
+    /// The first token of each settled result, in order.
+    pub fn settled_tokens(&self) -> Vec<Token> {
+        self.results.iter().filter(|(_, kept)| is_settled(kept)).map(|(ranges, _)| ranges[0].first).sorted().collect()
+    }
+
+    pub fn into_settled(self) -> Vec<(Vec<TokenRange>, Kept)> {
+        self.results.into_iter().filter(|(_, kept)| is_settled(kept)).collect()
     }
 
     /// Takes out the results that are not stored yet. Each must come back, by `add_stored` or `reopen`.

@@ -52,6 +52,8 @@ struct Run<'a> {
     datasets: BTreeMap<Source, Dataset>,
     timeline: Timeline<'a>,
     yielding: Yielding,
+    /// A suspension has cost it more tasks than it had finished.
+    starts_small: bool,
     /// It only brings its series' shares up to date, and has no output.
     is_round: bool,
     /// The round could not take all of its input at once.
@@ -92,6 +94,7 @@ impl<'a> Run<'a> {
             datasets,
             timeline,
             is_round,
+            starts_small: false,
             has_more: false,
             ended: CancellationToken::new().drop_guard(),
             lender: None,
@@ -219,15 +222,16 @@ impl<'a> Run<'a> {
         outlined: Outlined,
         covered: &[TokenRange],
     ) -> Outcome<Vec<ledger::Kept>> {
-        let (mut setbacks, mut has_sent_sides) = (Setbacks::default(), false);
+        let (mut setbacks, mut remains, mut has_sent_sides) = (Setbacks::default(), stage::Remains::default(), false);
         loop {
             // A copy for each try, so that the boxes do not take a suspended stage for a running one.
             let (outlined, headway) = (Arc::new(outlined.clone()), watch::Sender::new(Headway::default()));
             let this_try = stage::Try {
                 outlined: outlined.clone(),
                 covered,
-                starts_small: setbacks.starts_small,
+                starts_small: self.starts_small,
                 headway: &headway,
+                remains: &mut remains,
             };
             tokio::select! { biased;
                 () = self.yielding.clone().end_of_try(&setbacks, headway.subscribe()) => {}
@@ -235,6 +239,7 @@ impl<'a> Run<'a> {
                     return outputs;
                 }
             }
+            self.starts_small |= headway.borrow().loses_most();
             setbacks.note(self.worker.registry.phase(self.job.key), *headway.borrow());
             if setbacks.keeps_losing_maps() && !has_sent_sides && outlined.spec.len() > prepare::UNASKED_SPEC_BYTES_MAX
             {

@@ -20,13 +20,20 @@ use crate::protocol::*;
 /// To send a smaller spec again costs less than to ask whether a cell has it.
 pub const UNASKED_SPEC_BYTES_MAX: usize = 32 << 10;
 
-pub async fn prepare(link: &Link, stage: StageRef, outlined: &Outlined, counts: bool) -> Outcome<Vec<Prepared>> {
-    try_join_all((0..outlined.cells.len()).map(|cell| prepare_cell(link, stage, outlined, cell, counts))).await
+pub async fn prepare(
+    link: &Link,
+    stage: StageRef,
+    outlined: &Outlined,
+    counts: bool,
+    known_results: &[Token],
+) -> Outcome<Vec<Prepared>> {
+    let prepare = |cell| prepare_cell(link, stage, outlined, cell, counts, known_results);
+    try_join_all((0..outlined.cells.len()).map(prepare)).await
 }
 
 /// Tells the boxes of a stage before any task needs it. One that does not hear asks for it then.
 pub async fn announce(link: Link, outlined: Arc<Outlined>) {
-    _ = prepare(&link, StageRef { key: outlined.key(), coordinator: link.id() }, &outlined, false).await;
+    _ = prepare(&link, StageRef { key: outlined.key(), coordinator: link.id() }, &outlined, false, &[]).await;
 }
 
 async fn prepare_cell(
@@ -35,6 +42,7 @@ async fn prepare_cell(
     outlined: &Outlined,
     cell: usize,
     counts: bool,
+    known_results: &[Token],
 ) -> Outcome<Prepared> {
     let outline = &outlined.cells[cell];
     let (mut failed, mut excuse): (Mask, _) = (0, None);
@@ -44,7 +52,8 @@ async fn prepare_cell(
         // The first boxes of a segment are the likeliest to be voters, with other work to do.
         let Some(delegate) = members_of(usable).last() else { break };
         let (spec, manifest) = (sends_spec.then(|| outlined.spec.clone()), outlined.manifests[cell].clone());
-        let request = Prepare { stage, spec, cell: cell as u16, manifest, usable, counts };
+        let request =
+            Prepare { stage, spec, cell: cell as u16, manifest, usable, counts, known_results: known_results.to_vec() };
         match call(link, outline.node(delegate), request.class(), &PrepareCell(request)).await {
             Ok(prepared) if prepared.ready == 0 => {
                 excuse = prepared.excuse;
@@ -84,8 +93,9 @@ pub enum Shape {
     Blocks,
 }
 
-/// The ledger, and how many results of earlier attempts it starts with.
+/// The ledger, and how many results of earlier attempts it starts with: `results`, and those that the boxes hand in.
 pub fn open_ledger(
+    mut results: Vec<(Vec<TokenRange>, Kept)>,
     prepared: Vec<Prepared>,
     reducers: &[u32],
     batches: &[Batches],
@@ -93,8 +103,9 @@ pub fn open_ledger(
     elsewhere: &[TokenRange],
     scratch: &Scratch,
 ) -> Outcome<(Ledger, usize)> {
-    let (mut cells, mut results, mut covered) = (Vec::new(), Vec::new(), BTreeMap::<Token, Token>::new());
-    covered.extend(elsewhere.iter().map(|range| (range.first, range.last)));
+    let (mut cells, mut covered) = (Vec::new(), BTreeMap::<Token, Token>::new());
+    let settled = results.iter().flat_map(|(ranges, _)| ranges);
+    covered.extend(elsewhere.iter().chain(settled).map(|range| (range.first, range.last)));
     for (Prepared { census, finished, .. }, &reducers) in prepared.into_iter().zip(reducers) {
         cells.push(CellCensus { census, reducers });
         for TaskResult { ranges, output, .. } in finished {

@@ -1,8 +1,8 @@
 //! How a job makes way for a more urgent one, and still ends.
 //!
-//! A suspension ends a try at a stage. Finished tasks are kept, and transfers under way are lost. So a stage that has lost
-//! more than it kept begins its later tries with small waves. If even those give nothing, a job in the background stays
-//! on for one try, until it has finished as much as it has under way.
+//! A suspension ends a try at a stage. Finished tasks are kept, and transfers under way are lost. So a job that has lost
+//! more than it kept begins its later tries with small waves. If even those give nothing and it runs in the background, it
+//! stays on for one try, until it has finished as much as it has under way.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -29,15 +29,18 @@ pub struct Headway {
 }
 
 impl Headway {
+    pub fn loses_most(&self) -> bool {
+        self.running > self.finished
+    }
+
     fn is_worth_keeping(&self) -> bool {
-        self.finished >= self.running.max(1)
+        self.finished > 0 && !self.loses_most()
     }
 }
 
 /// What suspensions have cost one stage. It owns no clock and no socket.
 #[derive(Default)]
 pub struct Setbacks {
-    pub starts_small: bool,
     adopted_max: usize,
     fruitless_in_a_row: u32,
     maps_cut_short: u32,
@@ -53,7 +56,6 @@ impl Setbacks {
         let has_gained = headway.finished > 0 || headway.adopted > self.adopted_max;
         self.fruitless_in_a_row = if has_gained { 0 } else { self.fruitless_in_a_row + 1 };
         self.adopted_max = self.adopted_max.max(headway.adopted);
-        self.starts_small |= headway.running > headway.finished;
     }
 
     /// Its side inputs may take longer to send than the time between two suspensions.

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xorcast_coding::Mask;
-use xorcast_model::engine::{EngineError, Lender, Query, Slots, StageInfo, TokenRange};
+use xorcast_model::engine::{EngineError, Lender, Query, Slots, StageInfo, Token, TokenRange};
 use xorcast_model::{Digest, JobError, NodeId, Object, OutputPart, Shuffle, wire};
 use xorcast_net::{CallError, Class, Link, Service};
 use xorcast_vault::VaultError;
@@ -234,6 +234,8 @@ pub struct Prepare {
     pub usable: Mask,
     /// Otherwise the member only learns of the stage, and maps what it has never mapped.
     pub counts: bool,
+    /// The first token of each result that the coordinator has kept from before a suspension, in order.
+    pub known_results: Vec<Token>,
 }
 
 impl Prepare {

@@ -59,13 +59,9 @@ pub async fn prepare(worker: Arc<Shared>, request: Prepare) -> Outcome<Prepared>
         stage.working.write().await
     };
     drop(timeout(EARLIER_TASKS_WAIT_MAX, settling).await);
-    Ok(Prepared {
-        ready: 1 << member,
-        census,
-        counted_bytes: input_bytes,
-        finished: stage.finished.lock().clone(),
-        excuse: None,
-    })
+    let is_news = |result: &&TaskResult| request.known_results.binary_search(&result.ranges[0].first).is_err();
+    let finished = stage.finished.lock().iter().filter(is_news).cloned().collect();
+    Ok(Prepared { ready: 1 << member, census, counted_bytes: input_bytes, finished, excuse: None })
 }
 
 /// Plans the stage now, so that files can be mapped as they are overheard.

@@ -37,6 +37,26 @@ async fn waves_that_outlast_the_time_between_suspensions_are_made_smaller() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn results_do_not_cross_the_air_again_after_a_suspension() {
+    let cluster = Cluster::start(Setup { segments: 1, keys_per_segment: 2_000, rows_per_box: 200_000, ..SMALL }).await;
+    let sent = || cluster.network.traffic(SegmentId(0)).by_class.control;
+    let mut resuming = Vec::new();
+    let interrupt = async {
+        loop {
+            let before = sent();
+            cluster.reach("group", Phase::Shuffle).await;
+            resuming.push(sent() - before);
+            sleep(Duration::from_millis(50)).await;
+            cluster.is_suspended.send_replace(true);
+            sleep(Duration::from_millis(200)).await;
+            cluster.is_suspended.send_replace(false);
+        }
+    };
+    tokio::select! { biased; _ = cluster.run("group") => {}, () = interrupt => unreachable!() };
+    assert!(resuming.len() > 3 && resuming.iter().all(|&bytes| bytes < resuming[0] * 5 / 4), "{resuming:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_ends_though_none_of_its_transfers_fits_between_suspensions() {
     for (verb, keys_per_segment) in [("group", 1), ("sort", 400)] {
         let (stats, passed_over) =

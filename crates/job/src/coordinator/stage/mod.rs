@@ -43,14 +43,19 @@ pub struct Try<'a> {
     pub starts_small: bool,
     /// Is kept up to date.
     pub headway: &'a watch::Sender<Headway>,
+    pub remains: &'a mut Remains,
 }
+
+/// What a try leaves for the next. Results would otherwise cross the air again after every suspension.
+#[derive(Default)]
+pub struct Remains(Option<Machine>);
 
 /// The outputs for all tokens that are not `covered`, in token order.
 pub async fn run(
     worker: &Arc<Shared>,
     job: &JobSpec,
     info: &StageInfo,
-    Try { outlined, covered, starts_small, headway }: Try<'_>,
+    Try { outlined, covered, starts_small, headway, remains: Remains(slot) }: Try<'_>,
     scratch: &Scratch,
     timeline: &mut Timeline<'_>,
 ) -> Outcome<Vec<Kept>> {
@@ -60,7 +65,8 @@ pub async fn run(
     let mut reports = worker.registry.open_inbox(stage.key);
     timeline.enter(Phase::Map);
     let began = Instant::now();
-    let prepared = prepare(link, stage, &outlined, true).await?;
+    let known_results = slot.as_ref().map(|it| it.ledger.settled_tokens()).unwrap_or_default();
+    let prepared = prepare(link, stage, &outlined, true, &known_results).await?;
 
     timeline.enter(Phase::Plan);
     let mut left_out = Vec::new();
@@ -82,7 +88,8 @@ pub async fn run(
         Some(standing) if standing.has_slots => Shape::Blocks,
         _ => Shape::Tokens,
     };
-    let (ledger, adopted) = open_ledger(prepared, &reducers, &batches, shape, covered, scratch)?;
+    let settled = slot.take().map(|it| it.ledger.into_settled()).unwrap_or_default();
+    let (ledger, adopted) = open_ledger(settled, prepared, &reducers, &batches, shape, covered, scratch)?;
     timeline.count("tasks_adopted", adopted as u64);
     if !left_out.is_empty() {
         timeline.note("left_out", left_out, "not ready when the shuffle began".to_owned());
@@ -91,7 +98,7 @@ pub async fn run(
     let attempt = worker.registry.next_attempt(link, stage.key);
     let settings =
         Settings { stage, attempt, shuffle: job.shuffle, maps_once, writes_output: info.writes_output, starts_small };
-    let mut machine = Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger);
+    let machine = slot.insert(Machine::new(settings, outlined.cells.iter().cloned().zip(batches).zip(ready), ledger));
     let mut driver = Driver {
         worker,
         settings,
@@ -107,7 +114,7 @@ pub async fn run(
             driver.carry_out(action);
         }
         if machine.is_done() {
-            return Ok(machine.into_results());
+            return Ok(slot.take().expect("inserted above").into_results());
         }
         headway.send_replace(Headway { adopted, finished: machine.finished, running: machine.ledger.running_count() });
         let event = tokio::select! { biased;
