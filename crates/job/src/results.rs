@@ -7,7 +7,7 @@ use xorcast_model::{Blob, OutputPart, Scratch};
 use xorcast_vault::{BROADCAST_BYTES_MAX, Purpose};
 
 use crate::Env;
-use crate::protocol::Outcome;
+use crate::protocol::{Outcome, WeighedChunk};
 
 const PUTS_AT_ONCE: usize = 4;
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
@@ -53,13 +53,16 @@ impl Results {
         self.chunks.iter().map(|(chunk, _)| chunk.len() as u64).sum()
     }
 
-    pub async fn read(self, env: &Env) -> Outcome<Vec<Bytes>> {
+    pub async fn read(self, env: &Env) -> Outcome<Vec<WeighedChunk>> {
         env.cpu.brief(move || self.chunks()).await
     }
 
     /// It may block.
-    pub fn chunks(&self) -> Outcome<Vec<Bytes>> {
-        Ok(self.chunks.iter().map(|(chunk, _)| chunk.read_all()).collect::<Result<_, _>>()?)
+    pub fn chunks(&self) -> Outcome<Vec<WeighedChunk>> {
+        self.chunks
+            .iter()
+            .map(|(chunk, weight)| Ok(WeighedChunk { content: chunk.read_all()?, weight: *weight }))
+            .collect()
     }
 
     /// Returns once every part would survive the loss of any s boxes.
@@ -75,7 +78,8 @@ impl Results {
         }
         let put = |part: Self| async move {
             let bytes = part.bytes();
-            Ok(OutputPart { object: env.vault.put(part.read(env).await?, purpose).await?, bytes })
+            let chunks = part.read(env).await?.into_iter().map(|chunk| chunk.content).collect();
+            Ok(OutputPart { object: env.vault.put(chunks, purpose).await?, bytes })
         };
         stream::iter(parts).map(put).buffered(PUTS_AT_ONCE).try_collect().await
     }

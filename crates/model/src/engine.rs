@@ -350,11 +350,6 @@ pub trait Plan: Send + Sync {
     /// What follows these stages, given the [`weight`] of what each one gave. The first call gets none.
     fn next_step(&self, finished: &[(StageId, u64)]) -> Result<Step>;
 
-    /// The [`weight`] of chunks that a stage gave.
-    fn weigh_result(&self, _info: &StageInfo, chunks: &[Blob]) -> Result<u64> {
-        Ok(chunks.iter().map(|chunk| chunk.len() as u64).sum())
-    }
-
     /// `None` if the stage's result depends on more than its input, as on the job's time.
     fn reuse(&self, info: &StageInfo) -> Option<Reuse>;
 

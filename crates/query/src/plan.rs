@@ -106,10 +106,6 @@ impl Plan for SqlPlan {
         Ok(Step::Finish(sources))
     }
 
-    fn weigh_result(&self, info: &StageInfo, chunks: &[Blob]) -> Result<u64> {
-        if chunks.is_empty() { Ok(0) } else { run::weigh_chunks(&run::result_schema(&self.spec(info)?), chunks) }
-    }
-
     fn reuse(&self, info: &StageInfo) -> Option<Reuse> {
         Some(reuse::of_stage(self.fingerprint?, &self.spec(info).ok()?))
     }

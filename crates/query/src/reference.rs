@@ -173,7 +173,8 @@ impl Machine {
                 return Ok(());
             }
             let chunks = reduce(&tasks)?;
-            finished.push((info.id, plan.weigh_result(&info, &chunks)?));
+            let weights = chunks.iter().map(|chunk| stage.weigh_result(&chunk.read_all()?));
+            finished.push((info.id, weights.sum::<Result<_>>()?));
             self.stored.insert(Source::Stage(info.id), chunks);
         }
     }

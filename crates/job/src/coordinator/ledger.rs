@@ -15,7 +15,10 @@ use crate::protocol::{Founded, Held};
 
 /// A task's output, as the coordinator keeps it.
 pub enum Kept {
-    Inline(Vec<Blob>),
+    Inline {
+        chunks: Vec<Blob>,
+        weight: u64,
+    },
     Stored(Vec<OutputPart>),
     Held(Held),
     Founded(Founded),

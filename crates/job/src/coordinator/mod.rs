@@ -125,7 +125,10 @@ impl<'a> Run<'a> {
             let (mut dataset, mut bytes) = (Dataset::default(), 0);
             for output in outputs {
                 match output {
-                    ledger::Kept::Inline(chunks) => dataset.inline.extend(chunks),
+                    ledger::Kept::Inline { chunks, weight } => {
+                        bytes += weight;
+                        dataset.inline.extend(chunks);
+                    }
                     ledger::Kept::Stored(parts) => {
                         bytes += parts.iter().map(|part| part.bytes).sum::<u64>();
                         dataset.objects.extend(parts.into_iter().map(|part| part.object));
@@ -133,8 +136,6 @@ impl<'a> Run<'a> {
                     _ => unreachable!("a stage ends with its results stored"),
                 }
             }
-            let (planner, stage, inline) = (plan.clone(), info.clone(), dataset.inline.clone());
-            bytes += self.env.cpu.brief(move || planner.weigh_result(&stage, &inline)).await?;
             finished.push((info.id, bytes));
             self.datasets.insert(Source::Stage(info.id), dataset);
         }

@@ -70,7 +70,9 @@ async fn prepare_cell(
 pub fn keep(output: TaskOutput, scratch: &Scratch) -> Outcome<Kept> {
     Ok(match output {
         TaskOutput::Inline(chunks) => {
-            Kept::Inline(chunks.into_iter().map(|chunk| scratch.keep(chunk)).collect::<Result<_, _>>()?)
+            let weight = chunks.iter().map(|chunk| chunk.weight).sum();
+            let chunks = chunks.into_iter().map(|chunk| scratch.keep(chunk.content)).collect::<Result<_, _>>()?;
+            Kept::Inline { chunks, weight }
         }
         TaskOutput::Stored(parts) => Kept::Stored(parts),
         TaskOutput::Held(held) => Kept::Held(held),

@@ -437,10 +437,17 @@ pub struct TaskResult {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TaskOutput {
-    Inline(Vec<Bytes>),
+    Inline(Vec<WeighedChunk>),
     Stored(Vec<OutputPart>),
     Held(Held),
     Founded(Founded),
+}
+
+/// A chunk of a stage's result, with its [`weight`](xorcast_model::engine::weight).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WeighedChunk {
+    pub content: Bytes,
+    pub weight: u64,
 }
 
 /// A result that only its reducer has, until it is asked to [`Store`] it.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, StageId, TokenRange};
 use xorcast_model::{Digest, NodeId};
 
-use super::{StageRef, TaskOutput, TaskTraffic, WaveId};
+use super::{StageRef, TaskOutput, TaskTraffic, WaveId, WeighedChunk};
 
 /// Makes a stage part of a standing one. Its streams are then split by slot, and its map output is cached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,7 +157,7 @@ impl Updated {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShareOutput {
     /// The chunks of each slot that was reduced. The other slots have no new rows.
-    BySlot(Vec<(u8, Vec<Bytes>)>),
+    BySlot(Vec<(u8, Vec<WeighedChunk>)>),
     Whole(Box<TaskOutput>),
     /// Too large for the coordinator to keep.
     TooLarge,

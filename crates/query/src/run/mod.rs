@@ -32,7 +32,7 @@ pub use self::execute::{Limits, check, execute};
 pub use self::fast::FastReduce;
 pub use self::lookups::Lookups;
 pub use self::sides::Sides;
-pub use self::stage::{SqlStage, result_schema};
+pub use self::stage::SqlStage;
 use crate::error::failed;
 
 type Emit<'a> = &'a mut (dyn FnMut(RecordBatch) -> Result<()> + Send);

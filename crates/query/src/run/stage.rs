@@ -37,7 +37,7 @@ pub struct SqlStage {
 }
 
 /// Of the chunks that a stage gives, unless it writes the output.
-pub fn result_schema(spec: &StageSpec) -> SchemaRef {
+fn result_schema(spec: &StageSpec) -> SchemaRef {
     if spec.role == Role::Samples { SPLITTERS.clone() } else { stored_schema(spec.reduce.schema()) }
 }
 

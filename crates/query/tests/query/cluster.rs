@@ -171,12 +171,12 @@ impl Cluster {
                 }
                 None => coordinator.stage(&info, sides.clone(), &self.resources)?,
             };
-            let result = self.run_stage(&info, &*worker.stage(&info, sides, &self.resources)?, &*holder)?;
+            let stage = worker.stage(&info, sides, &self.resources)?;
+            let result = self.run_stage(&info, &*stage, &*holder)?;
             if info.writes_output {
                 return Ok([coordinator.output_header()].into_iter().chain(result).flatten().collect());
             }
-            let blobs = result.iter().map(|chunk| self.resources.scratch.keep(chunk.clone()).unwrap()).collect_vec();
-            let weight = coordinator.weigh_result(&info, &blobs)?;
+            let weight = result.iter().map(|chunk| stage.weigh_result(chunk)).sum::<Result<_>>()?;
             finished.push((info.id, if self.rng.random_bool(self.large_share) { LARGE_BYTES } else { weight }));
             self.stored.insert(Source::Stage(info.id), result);
         }

@@ -140,7 +140,7 @@ impl Rig {
     }
 
     fn finish(&mut self, id: TaskId) -> Vec<Action> {
-        self.handle(self.finished(id, Kept::Inline(Vec::new())))
+        self.handle(self.finished(id, Kept::Inline { chunks: Vec::new(), weight: 0 }))
     }
 
     fn finish_all_but(&mut self, node: u16) {

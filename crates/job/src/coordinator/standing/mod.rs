@@ -132,13 +132,8 @@ impl Run<'_> {
         let (mut outputs, touched) = self.update(stage, &mut standing, &new).await?;
         let mut results = Vec::new();
         for share in standing.shares.all() {
-            match (outputs.remove(&share.ranges), &share.results) {
-                (Some(output), _) => results.push((share.ranges.clone(), prepare::keep(output, &self.scratch)?)),
-                (None, Some(slots)) => {
-                    let chunks = slots.values().flatten().map(|chunk| self.scratch.keep(chunk.clone()));
-                    results.push((share.ranges.clone(), Kept::Inline(chunks.collect::<Result<_, _>>()?)));
-                }
-                (None, None) => {}
+            if let Some(output) = outputs.remove(&share.ranges).or_else(|| share.output()) {
+                results.push((share.ranges.clone(), prepare::keep(output, &self.scratch)?));
             }
         }
         if !new.is_empty() {
@@ -201,16 +196,14 @@ impl Run<'_> {
         }
         standing.shares.cover(&new, touched);
         standing.shares.settle();
-        let results: Option<Vec<_>> = standing.shares.all().iter().map(|share| share.results.clone()).collect();
+        let outputs: Option<Vec<_>> = standing.shares.all().iter().map(Share::output).collect();
         if let Some(old) = known.filter(|old| old.key != standing.key) {
             self.worker.spawn(self.worker.tell_all(Release::Ended(old.key)));
         }
         self.remember(stage, standing, so_far).await;
         self.worker.clone().hand_out(stage.id()).await;
-        let Some(results) = results.filter(|_| !self.has_more) else { return Ok(None) };
-        let chunks =
-            results.into_iter().flat_map(BTreeMap::into_values).flatten().map(|chunk| self.scratch.keep(chunk));
-        Ok(Some(vec![Kept::Inline(chunks.collect::<Result<_, _>>()?)]))
+        let Some(outputs) = outputs.filter(|_| !self.has_more) else { return Ok(None) };
+        outputs.into_iter().map(|output| prepare::keep(output, &self.scratch)).collect::<Outcome<_>>().map(Some)
     }
 
     /// Drops the shares that could not be brought up to date. Gives the outputs that are too large to keep, and the slots

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::engine::{Slots, TokenRange};
 use xorcast_model::{Digest, NodeId};
@@ -24,7 +23,7 @@ pub struct Share {
     /// Of its rows.
     pub bytes: u64,
     /// The chunks of each slot that has any. `None` if any slot's are not known.
-    pub results: Option<BTreeMap<u8, Vec<Bytes>>>,
+    pub results: Option<BTreeMap<u8, Vec<WeighedChunk>>>,
     are_results_large: bool,
 }
 
@@ -65,6 +64,11 @@ impl Share {
             ShareOutput::Unknown => {}
         }
         (None, 0)
+    }
+
+    /// The results of all its slots, if they are known.
+    pub fn output(&self) -> Option<TaskOutput> {
+        Some(TaskOutput::Inline(self.results.as_ref()?.values().flatten().cloned().collect()))
     }
 
     pub fn result_count(&self) -> u64 {
@@ -128,7 +132,7 @@ impl Shares {
         self.shares.sort_by_key(|share| share.owner);
         self.shares.dedup_by(|next, share| (next.owner == share.owner).then(|| share.join(next.clone())).is_some());
         let chunks = self.shares.iter().flat_map(|share| share.results.iter().flat_map(BTreeMap::values).flatten());
-        if self.are_results_large || chunks.map(Bytes::len).sum::<usize>() > RESULT_BYTES_MAX {
+        if self.are_results_large || chunks.map(|chunk| chunk.content.len()).sum::<usize>() > RESULT_BYTES_MAX {
             self.forget_results();
         }
     }
