@@ -2,9 +2,7 @@
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** A withdrawal came just before the backfill's job, which failed. The window never ran again. Two seeds of the service simulation,
-703392 and 706293, had ended with a whole window and a stale result after such a backfill. They no longer take that course, so it is not shown that
-this was their cause.
+**How it showed.** A withdrawal came just before the backfill's job, which failed. The window never ran again.
 
 **Cause.** The input was compared with the pin of the last job, even if that was a backfill that had been given up.
 

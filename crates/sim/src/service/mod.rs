@@ -23,12 +23,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep, sleep_until};
-use xorcast_catalog::Source;
+use xorcast_catalog::{JobState, Source};
 use xorcast_model::{Grid, NodeId, Window};
 use xorcast_node::{Delivery, ErrorKind, Node, Policy};
 
 pub use self::first_start::first_start;
-use self::oracle::{Check, Input, Oracle};
+use self::oracle::{Check, Input, Oracle, Pinned};
 use self::plot::{Collector, Plot};
 pub use self::premises::Premises;
 use self::record::{Backfill, CollectorIndex, FileId, Record};
@@ -233,14 +233,26 @@ impl Service<'_> {
         let is_whole = |id: &String| {
             let pinned = &self.oracle.borrow().jobs[id];
             let follows = |it: &Backfill| {
-                let (pin, is_granted) = (&pinned.job.pin, it.window == window && it.granted.is_some());
+                let is_granted = it.window == window && it.granted.is_some();
                 !is_granted
-                    || pin.position > it.asked_at && pin.versions.values().all(|&version| version >= it.lookup_version)
+                    || it.is_followed_by(&pinned.job)
+                    || pinned.job.pin.position > it.asked_at && self.has_failed(it)
             };
             let is_backfilled = pinned.job.schedule.is_none() || self.record.borrow().backfills.iter().all(follows);
             (is_sourceless || !pinned.job.is_provisional()) && pinned.input.as_ref() == Some(&input) && is_backfilled
         };
         (!id.as_ref().is_some_and(is_whole)).then(|| format!("window {window} is whole, but its result is {id:?}"))
+    }
+
+    /// Whether a job of the backfill failed as the reference run does. Its window then keeps the lookup versions that it had.
+    fn has_failed(&self, backfill: &Backfill) -> bool {
+        self.oracle.borrow().jobs.values().any(|Pinned { job, reference, .. }| {
+            let is_its_own = job.schedule.as_deref() == Some(plot::SCHEDULE) && job.windows.contains(&backfill.window);
+            is_its_own
+                && backfill.is_followed_by(job)
+                && reference.is_none()
+                && matches!(job.state, JobState::Failed(_))
+        })
     }
 
     /// Gives the ID of a job that has committed, unless the window has no answer.

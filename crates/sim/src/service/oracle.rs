@@ -108,7 +108,10 @@ impl Service<'_> {
             JobState::Committed(_) if must_fail => {
                 return Err((Promise::RightBytes, format!("{} commits, though the reference run fails", job.id)));
             }
-            JobState::Failed(_) if must_fail => self.world.history.count("jobs that rightly failed"),
+            JobState::Failed(_) if must_fail => {
+                self.note(format_args!("{} fails, as the reference run does", job.id));
+                self.world.history.count("jobs that rightly failed");
+            }
             JobState::Committed(committed) => {
                 self.note(format_args!("{} commits", job.id));
                 self.world.history.count(format!("results: {kind}"));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tokio::time::Instant;
-use xorcast_catalog::Position;
+use xorcast_catalog::{Job, Position};
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
@@ -114,6 +114,12 @@ pub struct Backfill {
     pub lookup_version: Position,
     /// Without an answer, it may take effect at any time.
     pub granted: Option<Instant>,
+}
+
+impl Backfill {
+    pub fn is_followed_by(&self, Job { pin, .. }: &Job) -> bool {
+        pin.position > self.asked_at && pin.versions.values().all(|&version| version >= self.lookup_version)
+    }
 }
 
 #[derive(Default)]
