@@ -1,5 +1,6 @@
 """Broadcast segments made of network namespaces. Needs root and iproute2."""
 
+import ctypes
 import json
 import subprocess
 from contextlib import ExitStack
@@ -25,6 +26,12 @@ class Segments:
 
     def run(self, place: int | str, words: str) -> bytes:
         return subprocess.check_output(self.inside(place, words))
+
+    def enter(self, place: int | str) -> None:
+        """Moves the calling thread there."""
+        with open(f"/run/netns/{self.prefix}-{place}") as namespace:
+            if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0):
+                raise OSError(ctypes.get_errno(), f"cannot enter {place}")
 
     def make(self, cleanup: ExitStack) -> None:
         for place in ["fabric", *self.boxes()]:

@@ -15,6 +15,12 @@ EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 DISK_BYTES = 16 << 30
 
 
+def make_image(image: Path) -> None:
+    image.touch()
+    os.truncate(image, DISK_BYTES)
+    subprocess.run(["mkfs.ext4", "-q", image], check=True)
+
+
 @contextmanager
 def mounted(image: Path) -> Iterator[Path]:
     folder = image.with_name("disk")
@@ -24,9 +30,13 @@ def mounted(image: Path) -> Iterator[Path]:
         yield folder
     finally:
         subprocess.run(["umount", folder], check=True)
-        # The dying processes have mounts of their own.
-        devices = ["losetup", "--associated", str(image)]
-        eventually(lambda: not subprocess.check_output(devices), 60, "the disk is still in use")
+        until_unused(image)
+
+
+def until_unused(image: Path) -> None:
+    """Dying processes have mounts of their own."""
+    devices = ["losetup", "--associated", str(image)]
+    eventually(lambda: not subprocess.check_output(devices), 60, "the disk is still in use")
 
 
 def lose_unsynced_writes(disk: Path) -> None:

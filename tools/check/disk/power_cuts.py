@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from check.common.isolation import isolate
-from check.common.mounts import DISK_BYTES, lose_unsynced_writes, mounted
+from check.common.mounts import lose_unsynced_writes, make_image, mounted
 from check.common.product import CHECK, Cluster
 
 
@@ -25,9 +25,7 @@ def main() -> None:
     isolate()
     work = Path(tempfile.mkdtemp(prefix="xorcast-power."))
     cluster, image = Cluster(args.program.resolve(), work / "cluster"), work / "image"
-    image.touch()
-    os.truncate(image, DISK_BYTES)
-    subprocess.run(["mkfs.ext4", "-q", image], check=True)
+    make_image(image)
     cluster.run("cluster", "up", *args.grid.split())
     cluster.run("cluster", "down")
     # Only the boxes' data is on the disk that is cut. The record must outlive it.

@@ -20,7 +20,7 @@ from pathlib import Path
 
 from namespaces import Segments
 
-from check.common.mounts import DISK_BYTES, lose_unsynced_writes, mounted
+from check.common.mounts import lose_unsynced_writes, make_image, mounted
 from check.common.product import CHECK, Cluster, Json, eventually
 from check.soak.collectors import sleep_until
 from check.soak.diary import of_kind, read
@@ -81,9 +81,7 @@ def main() -> None:
     arguments, others = parser.parse_known_args()
     window_s, program = arguments.window_seconds, arguments.program.resolve()
     image = Path(tempfile.mkdtemp(prefix="xorcast-blackout.")) / "image"
-    image.touch()
-    os.truncate(image, DISK_BYTES)
-    subprocess.run(["mkfs.ext4", "-q", image], check=True)
+    make_image(image)
     soak = [str(CHECK), "soak", str(program), *others, "--window-seconds", str(window_s)]
     machines = Machines(Segments(f"blackout{os.getpid()}", 1, arguments.machines), image, soak)
     machines.install(program, arguments.grid.split())
