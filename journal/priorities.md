@@ -78,6 +78,8 @@ At first a rerun started only if there was room for as long as its window's last
 looked dear, and waited for a quiet spell that other schedules' cheap reruns never left: one waited nine minutes on a grid that was mostly idle. So
 nothing is estimated now. A token bucket lets any rerun start while it is in credit, and charges afterwards.
 
+The share then held up [ordinary corrections on an idle grid](bugs/corrections-wait-on-idle-grid.md). A window's first eight final results are now outside it.
+
 ## The grace
 
 A fixed 3 s is too short on a thin link, and is wasted on a box that is slow.

@@ -1,7 +1,9 @@
-//! Holds the reruns of old windows to a share of the grid's time.
+//! Holds the reruns of old windows that could go on without end to a share of the grid's time.
 //!
 //! A few late rows in every file change every window of the day, and every receipt makes them all final again. A job uses
 //! the air only while it works, so the time in which any rerun works bounds their airtime.
+
+use std::ops::Deref;
 
 use xorcast_catalog::{Job, JobState, State};
 use xorcast_job::Phase;
@@ -9,6 +11,8 @@ use xorcast_model::{JobError, Window};
 
 use crate::RECENT_WINDOWS;
 
+/// So many final results of a window are outside the share. Each is kept for ever, so an idle grid is no reason for more.
+const FREE_FINAL_RESULTS: usize = 8;
 const SHARE_DIVISOR: i64 = 10;
 /// Unused time is saved up over half of the shortest schedule's window, within these limits.
 const SAVING_MS_MIN: i64 = 30_000;
@@ -19,21 +23,31 @@ const JOBS_COUNTED_MAX: usize = 2_000;
 /// Statistics are slow to unpack, and a job that took less than this cannot have waited for long.
 const STATISTICS_READ_FROM_MS: i64 = 1_000;
 
+/// Whether a rerun is outside the share, given its window's earlier jobs.
+pub(crate) fn is_free<J: Deref<Target = Job>>(is_final: bool, earlier: impl Iterator<Item = J>) -> bool {
+    is_final && earlier.filter(|job| is_final_result(job)).nth(FREE_FINAL_RESULTS - 1).is_none()
+}
+
+pub(crate) fn is_final_result(job: &Job) -> bool {
+    job.output().is_some() && !job.is_provisional()
+}
+
 /// Whether another rerun may start. The answer is the same for all schedules and windows, so none can starve another.
 pub(crate) fn has_room(state: &State, now_unix_ms: i64) -> bool {
     let schedules = state.schedules();
     let last_old = |(name, _): (&String, _)| Some((name.clone(), state.windows_run(name).nth(RECENT_WINDOWS)?));
     let last_old: std::collections::BTreeMap<String, Window> = schedules.iter().filter_map(last_old).collect();
-    let is_old_rerun = |job: &Job| {
+    let is_charged = |job: &Job| {
         let (name, &window) = job.schedule.as_ref().zip(job.windows.last())?;
         let old_from_unix_ms =
             window.close_unix_ms(schedules.get(name)?.window_s.saturating_mul(1 + RECENT_WINDOWS as u32));
         let is_old = window <= *last_old.get(name)? && job.submitted.unix_ms >= old_from_unix_ms;
-        Some(is_old && state.revisions(name, window).any(|it| it.pin.position < job.pin.position))
+        let mut earlier = state.revisions(name, window).filter(|it| it.pin.position < job.pin.position).peekable();
+        Some(is_old && earlier.peek().is_some() && !is_free(!job.is_provisional(), earlier))
     };
     let scheduled = state.latest_jobs().take(JOBS_COUNTED_MAX).filter(|job| job.schedule.is_some());
     let lately = scheduled.take_while(|job| job.submitted.unix_ms > now_unix_ms.saturating_sub(MEMORY_MS));
-    let reruns = lately.filter(|job| is_old_rerun(job) == Some(true));
+    let reruns = lately.filter(|job| is_charged(job) == Some(true));
     let spans = reruns.filter_map(|job| working_span(state, &job, now_unix_ms)).collect();
     let shortest_ms = schedules.values().map(|it| i64::from(it.window_s) * 1000).min().unwrap_or(0);
     is_in_credit(spans, (shortest_ms / 2).clamp(SAVING_MS_MIN, SAVING_MS_MAX), now_unix_ms)

@@ -1,5 +1,6 @@
 //! Decides what the schedules need next, from the log's state, the time and the boxes' health.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -124,9 +125,9 @@ impl Outlook<'_> {
     }
 
     /// A window that has no result goes first, newest first. Then comes a rerun that gives a final result, and then whatever
-    /// else is owed. Reruns keep to their share of the airtime, and the window that has waited longest is next, so that each
-    /// gets its turn however often others change.
-    /// A window's first final result does not wait for the share: there is only one, and its input cannot expire before it.
+    /// else is owed. Reruns that could go on without end keep to their share of the airtime, and the window that has waited
+    /// longest is next, so that each gets its turn however often others change.
+    /// A window's first final result goes before corrections: its input cannot expire before it.
     fn older_submission(
         &self,
         of: &RankedSchedule,
@@ -147,14 +148,16 @@ impl Outlook<'_> {
         }
         let handicap_ms = REFRESH_HANDICAP_WINDOWS * i64::from(of.schedule.window_s) * 1000;
         let is_first_final = |(reason, _, closed): &(Reason, Submission, ClosedWindow)| {
-            let is_final_result = |job: &Job| job.output().is_some() && !job.is_provisional();
-            *reason == Reason::BecameFinal && !closed.history.jobs.iter().any(|job| is_final_result(job))
+            *reason == Reason::BecameFinal && !closed.history.jobs.iter().any(|job| airtime::is_final_result(job))
         };
-        let rerun = reruns.into_iter().min_by_key(|it @ (reason, _, closed)| {
+        let has_room = LazyCell::new(|| airtime::has_room(self.state, self.now_unix_ms));
+        let may_start = |(reason, _, closed): &(Reason, Submission, ClosedWindow)| {
+            airtime::is_free(*reason != Reason::Refresh, closed.history.jobs.iter().map(|job| &**job)) || *has_room
+        };
+        let rerun = reruns.into_iter().filter(may_start).min_by_key(|it @ (reason, _, closed)| {
             let began_unix_ms = closed.history.jobs[0].submitted.unix_ms.min(self.now_unix_ms);
             (!is_first_final(it), began_unix_ms + if *reason == Reason::Refresh { handicap_ms } else { 0 })
         });
-        let rerun = rerun.filter(|it| is_first_final(it) || airtime::has_room(self.state, self.now_unix_ms));
         match rerun {
             Some((Reason::BecameFinal | Reason::Corrected, submission, _)) => Some(submission),
             _ if is_near_a_close => None,

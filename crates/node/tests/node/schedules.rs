@@ -493,7 +493,7 @@ async fn the_grace_lasts_while_named_files_flow_in() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reruns_of_old_windows_keep_to_a_tenth_of_the_time_and_each_gets_its_turn() {
+async fn old_windows_are_corrected_at_once_but_those_that_keep_changing_take_turns_in_a_tenth_of_the_time() {
     let site = Site::small().await;
     for index in -12..0 {
         site.deliver(0..5, index).await;
@@ -501,18 +501,30 @@ async fn reruns_of_old_windows_keep_to_a_tenth_of_the_time_and_each_gets_its_tur
     site.schedule(-12).await;
     site.job(-12, "", 60).await;
     site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(4)));
-    // Every old window keeps changing, and is final again each time.
-    for round in 0..12 {
+    // Every old window changes, and is final again.
+    let correct_all = async |round| {
         for index in -12..-2 {
             let late = [(round, i64::unsigned_abs(index))];
             site.vouch(0, index, &late).await;
             ingest(&site.nodes[0], window(index), &format!("late {round}"), &late).await.unwrap();
         }
+    };
+    for round in 0..7 {
+        correct_all(round).await;
+        sleep(Duration::from_secs(250)).await;
+        for index in -12..-2 {
+            let result = site.nodes[0].result("s", Some(window(index)), false).await.unwrap();
+            assert_eq!(result.job.later_rows, 0, "window {index} in round {round}");
+        }
+    }
+    let (began, earlier) = (tokio::time::Instant::now(), site.nodes[0].jobs(None, 1).await.unwrap()[0].position);
+    for round in 7..19 {
+        correct_all(round).await;
         sleep(Duration::from_secs(100)).await;
     }
-    let elapsed_ms = site.started.elapsed().as_millis() as i64;
+    let elapsed_ms = began.elapsed().as_millis() as i64;
     let jobs = site.nodes[0].jobs(None, 1_000).await.unwrap();
-    let reruns = jobs.iter().filter(|job| job.job_id.contains('.') && job.state == JobState::Committed);
+    let reruns = jobs.iter().filter(|job| job.position > earlier && job.state == JobState::Committed);
     let busy_ms: i64 = reruns.clone().map(|job| job.ended_unix_ms.unwrap() - job.submitted_unix_ms).sum();
     // The first window's worth of the share may be used at once.
     assert!((elapsed_ms / 20..(elapsed_ms + 900_000) / 10).contains(&busy_ms), "{busy_ms} of {elapsed_ms} ms");
