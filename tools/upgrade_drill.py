@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a running grid of 2 x 8 boxes from 0.3.0 by the changelog's steps, while collectors and a forecaster go on.
+"""Upgrades a running grid of 2 x 8 boxes from 0.3.0 or 0.4.0 by the changelog's steps, while its clients go on.
 
 Every result must keep its bytes, and every window must end with the final result of `xorcast reference`.
 Needs root and iproute2, and pandas and requests for the forecaster.
@@ -19,8 +19,13 @@ from namespaces import Segments
 
 
 class Upgrade(Drill):
+    def runs_0_3(self) -> bool:
+        return self.xorcast("--version").startswith("xorcast 0.3.")
+
     def found(self) -> None:
         """A grid of 0.3.0 forms by itself."""
+        if not self.runs_0_3():
+            super().found()
 
     def results(self) -> dict[str, tuple[bool, bytes]]:
         found = {}
@@ -36,7 +41,7 @@ class Upgrade(Drill):
         print(subprocess.check_output(command, cwd=self.work, text=True).splitlines()[0])
 
     def upgrade(self, new_program: Path, forecaster: Path) -> None:
-        self.sends_receipts = False
+        self.sends_receipts = not self.runs_0_3()
         self.deploy()
         self.let_pass(2)
         # So that one old result is provisional.
@@ -58,10 +63,11 @@ class Upgrade(Drill):
         self.forecast(forecaster)
         print(self.attempt("doctor --cluster grid").stdout, end="")
 
-        self.sends_receipts = True
-        self.let_pass(3)
-        self.xorcast("table declare-lost --cluster grid --table readings --all-nodes")
-        self.xorcast("cluster token --cluster grid analyst --role analyst")
+        if not self.sends_receipts:
+            self.sends_receipts = True
+            self.let_pass(3)
+            self.xorcast("table declare-lost --cluster grid --table readings --all-nodes")
+            self.xorcast("cluster token --cluster grid analyst --role analyst")
         self.is_over.set()
         self.check_final_results()
         self.forecast(forecaster)

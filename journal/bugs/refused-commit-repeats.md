@@ -8,6 +8,6 @@
 
 **Fix.** A commit that is refused as invalid fails the job.
 
-**Test.** None: it takes an output of tens of gigabytes.
+**Test.** `a_commit_that_is_too_long_for_the_log_fails_its_job` in `crates/node/tests/node/operations.rs`, with entries of 300 bytes at most.
 
 **Cost.** Nothing measurable.

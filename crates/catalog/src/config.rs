@@ -16,12 +16,20 @@ pub struct Config {
     pub replace_after: Duration,
     /// The fewest entries between two snapshots, and how many are kept behind one for followers that lag.
     pub compaction_entries: u64,
+    pub command_bytes_max: usize,
 }
 
 impl Config {
     /// With the default identity, which suits a cluster that is alone in its world.
     pub fn new(s: u16, seed: u64) -> Self {
         let identity = LogIdentity::default();
-        Self { identity, s, seed, replace_after: Duration::from_secs(20), compaction_entries: 2_000 }
+        Self {
+            identity,
+            s,
+            seed,
+            replace_after: Duration::from_secs(20),
+            compaction_entries: 2_000,
+            command_bytes_max: 8 << 20,
+        }
     }
 }

@@ -14,9 +14,9 @@ use xorcast_net::Class;
 use crate::context::Context;
 use crate::message::{Finding, NoAnswer, Request};
 use crate::parts::Parts;
-use crate::raft::{LeaderId, LogId, Proposal, Replica, Vote};
+use crate::raft::{LeaderId, LogId, Replica, Vote};
 use crate::voter::Voter;
-use crate::{Command, Job, Leadership, RecoveryChange, Rules, State, finder, fitness, holders, membership, term};
+use crate::{Leadership, RecoveryChange, Rules, State, finder, fitness, holders, membership, term};
 
 /// One box at a time is told of the latest entry. So the whole grid writes four notes a second at most.
 const WITNESS_EVERY: Duration = Duration::from_millis(250);
@@ -74,7 +74,7 @@ async fn lead(parts: &Parts, voter: &Arc<Voter>, vote: Option<Vote>) -> ! {
             };
             stop_serving(parts);
             // A leader that has been replaced lacks entries too. It cannot commit this.
-            if record(&leadership, RecoveryChange::Halt { witness, epoch: leadership.epoch() }).await.is_ok() {
+            if leadership.record(RecoveryChange::Halt { witness, epoch: leadership.epoch() }).await.is_ok() {
                 tracing::error!(%witness, "the log is halted: a box has witnessed a commit that it lacks");
             }
         }
@@ -96,26 +96,13 @@ async fn first_to_dispute(voter: &Voter, leader: LeaderId) -> NodeId {
     dispute.ok().and_then(|it| *it).expect("the voter holds the sender").1
 }
 
-async fn record(leadership: &Leadership, change: RecoveryChange) -> crate::Result<()> {
-    // No limit on its size, since a job with a long commit must come back too.
-    let proposal = Proposal::new(&Command::Recovery(change), leadership.context.random());
-    loop {
-        match leadership.write(proposal.clone()).await {
-            Ok(verdict) => return Ok(verdict.map(drop)?),
-            // Raft refuses writes during a hand-over, which may come to nothing.
-            Err(_) if !leadership.lost.is_cancelled() => sleep(RETRY).await,
-            Err(cause) => return Err(crate::Error::Unavailable(cause.to_string())),
-        }
-    }
-}
-
 async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Receiver<String>) -> ! {
     let context = &*parts.context;
     if let Err(error) = open(parts, leadership).await {
         tracing::warn!(%error, "could not open the log");
         std::future::pending().await
     }
-    parts.serving.send_replace(Some(leadership.child()));
+    parts.serving.send_replace(Some(leadership.for_serving()));
     tokio::select! { biased;
         never = announce(context, leadership) => never,
         never = refresh_witnesses(context, leadership) => never,
@@ -127,7 +114,7 @@ async fn serve(parts: &Parts, leadership: &Leadership, changed_results: mpsc::Re
 async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
     let (context, identity) = (&*parts.context, parts.context.config.identity);
     if !leadership.state(|state| state.follows(Rules::LATEST)) {
-        record(leadership, RecoveryChange::Rules(Rules::LATEST)).await?;
+        leadership.record(RecoveryChange::Rules(Rules::LATEST)).await?;
     }
     if leadership.is_recovering() {
         let mut restored = parts.restored.subscribe();
@@ -145,7 +132,7 @@ async fn open(parts: &Parts, leadership: &Leadership) -> crate::Result<()> {
     } else if leadership.state(State::identity) == Some(identity) {
         return Ok(());
     }
-    record(leadership, RecoveryChange::Open { identity, epoch: leadership.epoch() }).await
+    leadership.record(RecoveryChange::Open { identity, epoch: leadership.epoch() }).await
 }
 
 /// Returns once every box that is up has handed in its results, which a witness does before it answers.
@@ -207,18 +194,4 @@ pub fn hear_witness(parts: &Parts, from: NodeId, leader: LeaderId, entry: LogId)
     }
     voter.dispute.send_replace(Some((leader, from)));
     Ok(Finding::Lacking)
-}
-
-pub async fn restore(parts: &Parts, mut committed: Vec<Job>, mut started: Vec<String>) -> Result<(), NoAnswer> {
-    let _alone = parts.restoring.lock().await;
-    let leadership = parts.leading.lock().clone().ok_or(NoAnswer::NotVoting)?;
-    leadership.state(|state| {
-        committed.retain(|job| state.lacks_result(job));
-        started.retain(|id| state.job(id).is_none());
-    });
-    if !committed.is_empty() || !started.is_empty() {
-        record(&leadership, RecoveryChange::Restore { committed, started }).await.map_err(|_| NoAnswer::NotVoting)?;
-    }
-    parts.restored.send_replace(());
-    Ok(())
 }

@@ -21,9 +21,9 @@ use crate::raft::election::three_quarters;
 use crate::raft::{LogId, Proposal, Replica, Vote};
 use crate::state::Verdict;
 use crate::voter::Voter;
-use crate::{Applied, Command, Error, Owner, Refusal, Result, State};
+use crate::{Applied, Command, Error, InheritedQueries, Owner, RecoveryChange, Refusal, Result, State, is_query_id};
 
-const COMMAND_BYTES_MAX: usize = 8 << 20;
+const RETRY: Duration = Duration::from_millis(100);
 const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Shorter commands are too cheap to wait for room.
 const SHORT_COMMAND_BYTES_MAX: usize = 4 << 10;
@@ -45,6 +45,7 @@ pub struct Leadership {
     room: Arc<Semaphore>,
     /// The boxes that a forced recovery waits for.
     pub(crate) awaited: Arc<Mutex<BTreeSet<NodeId>>>,
+    pub inherited: Arc<InheritedQueries>,
 }
 
 /// The rounds in which a majority confirms the leader, one at a time.
@@ -63,7 +64,9 @@ impl Leadership {
         changed_results: mpsc::Sender<String>,
     ) -> Self {
         let replica = voter.machine.replica.subscribe();
+        let inherited = Arc::new(InheritedQueries::of(&replica.borrow().state));
         Self {
+            inherited,
             room: Arc::new(Semaphore::new(room_bytes(&context))),
             awaited: Arc::default(),
             context,
@@ -76,9 +79,9 @@ impl Leadership {
         }
     }
 
-    /// The same, but it can be lost sooner.
-    pub(crate) fn child(&self) -> Self {
-        Self { lost: self.lost.child_token(), ..self.clone() }
+    /// The same from when clients can reach it. It can be lost sooner.
+    pub(crate) fn for_serving(&self) -> Self {
+        Self { lost: self.lost.child_token(), inherited: Arc::new(self.state(InheritedQueries::of)), ..self.clone() }
     }
 
     /// Greater than that of any earlier leadership, on any box. Two boxes may lead in one of openraft's terms.
@@ -119,13 +122,27 @@ impl Leadership {
         Ok(applied)
     }
 
+    pub(crate) async fn record(&self, change: RecoveryChange) -> Result<()> {
+        // No limit on its size, since a job with a long commit must come back too.
+        let proposal = Proposal::new(&Command::Recovery(change), self.context.random());
+        loop {
+            match self.write(proposal.clone()).await {
+                Ok(verdict) => return Ok(verdict.map(drop)?),
+                // Raft refuses writes during a hand-over, which may come to nothing.
+                Err(_) if !self.lost.is_cancelled() => sleep(RETRY).await,
+                Err(cause) => return Err(Error::Unavailable(cause.to_string())),
+            }
+        }
+    }
+
     /// Has every box note a running job's ID, and an entry after its submission. A job's output follows from its
     /// submission, so this can run beside the job, and must end before its commit.
     ///
     /// It returns once most of the boxes that are up have synced, and enough for any three quarters to include one.
     pub async fn have_witnessed(&self, job: &str) -> Result<()> {
         let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
-        let request = Request::Witness { entry: self.applied(), job: Some(job.to_owned()) };
+        // No recovery brings a query back, and its ID would push out that of a job.
+        let request = Request::Witness { entry: self.applied(), job: (!is_query_id(job)).then(|| job.to_owned()) };
         let ask = async move {
             let boxes = context.boxes();
             let needed = || 1 + (context.boxes_up().len() / 2).max(boxes.len() - three_quarters(boxes.len()));
@@ -240,9 +257,9 @@ fn room_bytes(context: &Context) -> usize {
 }
 
 pub(crate) fn encode_proposal(context: &Context, command: &Command) -> Result<Proposal, Refusal> {
-    let proposal = Proposal::new(command, context.random());
-    if proposal.command.len() > COMMAND_BYTES_MAX {
-        return Err(Refusal::Invalid(format!("a catalog entry may have at most {} MiB", COMMAND_BYTES_MAX >> 20)));
+    let (proposal, bytes_max) = (Proposal::new(command, context.random()), context.config.command_bytes_max);
+    if proposal.command.len() > bytes_max {
+        return Err(Refusal::Invalid(format!("a catalog entry may have at most {} MiB", bytes_max >> 20)));
     }
     Ok(proposal)
 }

@@ -11,8 +11,8 @@
 //! | `state`, `config`, `error`, `voters`, `term`, `obstacle`, `pace` | Values and pure rules |
 //! | `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
 //! | `finder`, `voter`, `held_results`, `hand_in`, `witness`, `compaction` | A box's parts |
-//! | `leadership`, `membership`, `fitness`, `holders` | The leader's handle and its chores |
-//! | `parts`, `campaign`, `leader`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
+//! | `inherited`, `leadership`, `membership`, `fitness`, `holders` | The leader's handle and its chores |
+//! | `parts`, `campaign`, `leader`, `restoring`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `catalog`, `reads` | The handle that the rest of a box uses |
 
 mod campaign;
@@ -28,6 +28,7 @@ mod founding;
 mod hand_in;
 mod held_results;
 mod holders;
+mod inherited;
 mod leader;
 mod leadership;
 mod membership;
@@ -37,6 +38,7 @@ mod pace;
 mod parts;
 mod raft;
 mod reads;
+mod restoring;
 mod service;
 mod state;
 mod succession;
@@ -49,6 +51,7 @@ mod witness;
 pub use catalog::{Catalog, Role, Status};
 pub use config::Config;
 pub use error::{Error, Result};
+pub use inherited::InheritedQueries;
 pub use leadership::Leadership;
 pub use obstacle::Obstacle;
 #[doc(hidden)]

@@ -21,7 +21,7 @@ use crate::raft::{LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote
 use crate::reads::Read;
 use crate::state::Verdict;
 use crate::voter::{Order, Voter};
-use crate::{Job, Leadership, campaign, finder, fitness, founding, held_results, leader, witness};
+use crate::{Job, Leadership, campaign, finder, fitness, founding, held_results, leader, restoring, witness};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
@@ -73,7 +73,7 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
         Request::Found { key } => reply(founding::obey_found(parts, key)),
         Request::Witness { entry, job } => reply(parts.witness.note(&parts.context, entry, job).await),
         Request::Testify { leader, entry } => reply(leader::hear_witness(parts, from, leader, entry)),
-        Request::Restore { committed, started } => reply(leader::restore(parts, committed, started).await),
+        Request::Restore { committed, started } => reply(restoring::restore(parts, committed, started).await),
         Request::ListResults { unless } => reply(list_results(parts, unless).await),
         Request::HoldResults { entry, keep, discard } => reply(hold_results(parts, entry, keep, discard).await),
     }
@@ -90,6 +90,9 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> 
 
 async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
     let query: Read = wire::decode(query).map_err(|_| NoAnswer::Malformed)?;
+    if let Read::job { id } = &query {
+        leadership(parts)?.inherited.note_asked(id);
+    }
     let leadership = leadership(parts)?;
     leadership.confirm().await?;
     Ok((leadership.state(|state| query.answer(state)), leadership.applied().leader_id))
@@ -97,6 +100,7 @@ async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
 
 async fn wait_for_job(parts: &Parts, id: &str) -> Answer<Option<Job>> {
     let mut leadership = leadership(parts)?;
+    leadership.inherited.note_asked(id);
     let lost = leadership.lost();
     let ended = async {
         while leadership.state(|state| state.is_running(id)) {

@@ -134,11 +134,9 @@ impl<'a> World<'a> {
             policy: scenario.policy,
             clock: Arc::new(move || START_UNIX_MS + clock_error_ms + began.elapsed().as_millis() as i64),
             log: Config {
-                identity: Default::default(),
-                s: scenario.policy.faults_max.into(),
-                seed,
                 replace_after: scenario.replace_voters_after,
                 compaction_entries: scenario.compaction_entries,
+                ..Config::new(scenario.policy.faults_max.into(), seed)
             },
         };
         self.premises.get(&id).inspect(|premises| premises.equip(&mut parts));

@@ -4,8 +4,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use xorcast_model::Window;
 use xorcast_model::engine::{OutputFormat, Query, QueryTable, TableInfo};
+use xorcast_model::{Cpu, Window};
 use xorcast_node::api::{CreateTable, Submit, Table};
 use xorcast_query::{Reference, TableFiles};
 
@@ -20,7 +20,7 @@ use crate::progress::Step;
 pub const WINDOW: Window = Window { start_unix_s: 0 };
 pub const REFERENCE_MEMORY_MIB: usize = 4096;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct TaskArgs {
     /// A folder, in which n007/ holds the files of box n007, or one file. Give one for each --schema, in the same order
     #[arg(long, value_name = "DIR")]
@@ -51,8 +51,13 @@ pub struct Task {
 }
 
 impl Task {
-    /// Also plans the query, so that bad SQL is refused before any work.
-    pub fn read(args: &TaskArgs, format: OutputFormat) -> Result<Self> {
+    /// Also plans the query, so that bad SQL is refused before any work. That can take long, and a signal must be heard.
+    pub async fn read(args: &TaskArgs, format: OutputFormat) -> Result<Self> {
+        let args = args.clone();
+        Cpu::with_threads(1).planning(move || Self::read_and_plan(&args, format)).await
+    }
+
+    fn read_and_plan(args: &TaskArgs, format: OutputFormat) -> Result<Self> {
         if args.input.len() != args.schema.len() {
             return Err(bad_input("give one --input for each --schema, in the same order"));
         }

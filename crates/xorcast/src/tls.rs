@@ -25,6 +25,8 @@ use crate::exit::bad_file;
 use crate::files::WholeFile;
 
 const CERTIFICATE_FILE: &str = "api.crt";
+/// Clients follow chains only so far.
+const EARLIER_KEYS_MAX: usize = 5;
 const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(5);
 const HANDSHAKES_AT_ONCE_MAX: usize = 1_024;
 
@@ -33,9 +35,12 @@ const HANDSHAKES_AT_ONCE_MAX: usize = 1_024;
 pub struct Issuer {
     certificate: String,
     key: String,
+    /// Of the authorities that it has succeeded, newest first. Each vouches for the next, for clients that still trust it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_keys: Vec<String>,
 }
 
-/// The certificate for all boxes' addresses, and its key.
+/// The certificate for all boxes' addresses, with those that lead to earlier authorities, and its key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     certificate: String,
@@ -45,7 +50,25 @@ pub struct Identity {
 impl Issuer {
     pub fn generate() -> Result<Self> {
         let key = KeyPair::generate()?;
-        Ok(Self { certificate: Self::params().self_signed(&key)?.pem(), key: key.serialize_pem() })
+        Ok(Self {
+            certificate: Self::params().self_signed(&key)?.pem(),
+            key: key.serialize_pem(),
+            earlier_keys: Vec::new(),
+        })
+    }
+
+    /// Its clients trust no key that this one has issued. This one's clients trust its keys too.
+    pub fn successor(&self) -> Result<Self> {
+        let mut earlier_keys = [std::slice::from_ref(&self.key), &self.earlier_keys].concat();
+        if earlier_keys.len() > EARLIER_KEYS_MAX {
+            // The oldest stays, for the clients that nobody has touched.
+            earlier_keys.remove(EARLIER_KEYS_MAX - 1);
+        }
+        Ok(Self { earlier_keys, ..Self::generate()? })
+    }
+
+    pub fn is_successor(&self) -> bool {
+        !self.earlier_keys.is_empty()
     }
 
     /// It does not expire: a date that passed unnoticed would stop the forecasts, and a box's clock may be years off.
@@ -55,8 +78,18 @@ impl Issuer {
         params.distinguished_name.push(DnType::CommonName, "xorcast box");
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
-        let issuer = rcgen::Issuer::new(Self::params(), KeyPair::from_pem(&self.key)?);
-        Ok(Identity { certificate: params.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
+        let mut certificate = params.signed_by(&key, &Self::signer(&self.key)?)?.pem();
+        for (later, earlier) in [&self.key].into_iter().chain(&self.earlier_keys).zip(&self.earlier_keys) {
+            let mut link = Self::params();
+            (link.use_authority_key_identifier_extension, link.serial_number) =
+                (true, Some(rand::random::<u64>().into()));
+            certificate += &link.signed_by(&KeyPair::from_pem(later)?, &Self::signer(earlier)?)?.pem();
+        }
+        Ok(Identity { certificate, key: key.serialize_pem() })
+    }
+
+    fn signer(key: &str) -> Result<rcgen::Issuer<'static, KeyPair>> {
+        Ok(rcgen::Issuer::new(Self::params(), KeyPair::from_pem(key)?))
     }
 
     pub fn write_certificate(&self, dir: &Path) -> Result<()> {
@@ -66,7 +99,7 @@ impl Issuer {
     fn params() -> CertificateParams {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "xorcast grid");
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         params
     }
@@ -127,14 +160,14 @@ impl ServedIdentity {
 
 impl Identity {
     fn acceptor(&self) -> Result<TlsAcceptor> {
-        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
+        let chain = CertificateDer::pem_slice_iter(self.certificate.as_bytes()).collect::<Result<_, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())?;
         #[allow(
             deprecated,
             reason = "ring has no post-quantum key exchange, but the link and the client use it already"
         )]
         let builder = ServerConfig::builder().with_no_client_auth();
-        Ok(Arc::new(builder.with_single_cert(vec![certificate], key)?).into())
+        Ok(Arc::new(builder.with_single_cert(chain, key)?).into())
     }
 }
 
@@ -167,4 +200,11 @@ impl Listener for TlsListener {
     fn local_addr(&self) -> io::Result<SocketAddr> {
         self.tcp.local_addr()
     }
+}
+
+#[test]
+fn the_first_authority_and_the_latest_four_vouch_for_a_successor() {
+    let issuers = std::iter::successors(Issuer::generate().ok(), |it| it.successor().ok());
+    let issuers = Vec::from_iter(issuers.take(9));
+    assert_eq!(issuers[8].earlier_keys, [7, 6, 5, 4, 0].map(|index| issuers[index].key.clone()));
 }

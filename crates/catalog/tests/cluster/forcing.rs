@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use xorcast_catalog::{Command, Config, QUERY_ID_PREFIX, Role, Submission};
-use xorcast_model::{NodeId, ObjectId};
+use xorcast_catalog::{Command, Config, Owner, QUERY_ID_PREFIX, Role, Submission};
+use xorcast_model::{Keeper, NodeId, Object, ObjectId};
 
 use crate::harness::*;
 use crate::identity::{HOLDERS, VOTERS, output};
@@ -133,6 +133,67 @@ async fn a_start_that_lacks_voters_says_so_and_can_be_forced() {
     assert!(reason.contains("n000, n001") && reason.contains("cluster recover"), "{reason}");
     cluster.force().await;
     assert_eq!(cluster.tables().await.unwrap(), ["first"]);
+}
+
+/// Nothing tells dead voters from ones that are cut off with a commit which a restarted voter has forgotten.
+#[tokio::test(start_paused = true)]
+async fn known_issue_with_s_voters_dead_one_more_restart_leaves_no_leader() {
+    let mut cluster = Cluster::up(1, 8, Config::new(2, 1)).await;
+    let followers = cluster.with_role(Role::Follower);
+    cluster.crash(&followers[..3]);
+    cluster.start(&followers[..1]);
+    wait(120).await;
+    assert!(cluster.tables().await.is_err());
+}
+
+/// Repair moves the output of "job" to these boxes, under this ID.
+async fn move_output(cluster: &Cluster, id: u64, nodes: [u16; 2]) -> Object {
+    let old = listed_output(cluster).await;
+    let mut new = Object { id: ObjectId(id), ..old.clone() };
+    new.placement.keepers = nodes.map(|node| Keeper { node: NodeId(node), shard: 0 }).into();
+    let command = Command::ReplaceObject { owner: Owner::Output { job: "job".into() }, old, new: new.clone() };
+    cluster.running[&cluster.leader()].lead().await.propose(command).await.unwrap();
+    wait(1).await;
+    new
+}
+
+async fn listed_output(cluster: &Cluster) -> Object {
+    let job = cluster.client().job("job".into(), within(10)).await.unwrap().unwrap();
+    job.output().unwrap().parts[0].object.clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_from_old_disks_finds_an_output_where_repair_has_moved_it() {
+    for id in [1, 2] {
+        let mut cluster = Cluster::of_eight().await;
+        cluster.commit("job", "first").await;
+        let images = cluster.images();
+        let moved = move_output(&cluster, id, [4, 5]).await;
+        cluster.reimage(&VOTERS, Some(&images));
+        cluster.revoke(&HOLDERS);
+        wait(10).await;
+        cluster.force().await;
+        assert_eq!(listed_output(&cluster).await, moved);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_holders_do_not_hide_the_present_ones_whichever_hand_in_first() {
+    for (id, late) in [(1, HOLDERS), (1, [4, 5].map(NodeId)), (2, HOLDERS)] {
+        let mut cluster = Cluster::of_eight().await;
+        cluster.commit("job", "first").await;
+        let moved = move_output(&cluster, id, [4, 5]).await;
+        cluster.crash(&late);
+        cluster.reimage(&VOTERS, None);
+        wait(1).await;
+        cluster.force().await;
+        cluster.start(&late);
+        wait(5).await;
+        let listed = listed_output(&cluster).await;
+        assert!(
+            listed.id == moved.id && moved.placement.keepers.iter().all(|it| listed.placement.keepers.contains(it))
+        );
+    }
 }
 
 /// Jobs "0", "1" and so on, with this much SQL each.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use xorcast_catalog::{
-    Applied, Command, Config, Error, LogIdentity, Obstacle, Refusal, Role, Stamp, Submission, check_data_folder,
+    Applied, Command, Config, Error, LogIdentity, Obstacle, QUERY_ID_PREFIX, Refusal, Role, Stamp, Submission,
+    check_data_folder,
 };
 use xorcast_model::{Cell, Design, Digest, Keeper, NodeId, Object, ObjectId, Output, OutputPart, Placement};
 use xorcast_store::DiskImage;
@@ -308,6 +309,41 @@ async fn the_id_of_a_job_whose_holders_are_lost_too_is_not_used_again() {
     wait(1).await;
     cluster.force().await;
     assert_eq!(cluster.run("job", "second").await, Err(Refusal::JobIdTaken("job".into()).into()));
+}
+
+/// "job" and then a thousand more commit. All voters and all holders are wiped, and recovery is forced.
+async fn after_losing_a_thousand_and_one(prefix: &str) -> Cluster {
+    let mut cluster = Cluster::of_eight().await;
+    cluster.commit("job", "first").await;
+    for number in 0..1_000 {
+        cluster.run(&format!("{prefix}{number:032x}"), "other").await.unwrap();
+    }
+    cluster.reimage(&[&VOTERS[..], &HOLDERS].concat(), None);
+    wait(1).await;
+    cluster.force().await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_do_not_make_the_witnesses_forget_a_job() {
+    let cluster = after_losing_a_thousand_and_one(QUERY_ID_PREFIX).await;
+    assert_eq!(cluster.run("job", "second").await, Err(Refusal::JobIdTaken("job".into()).into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_an_old_id_is_used_again_once_the_voters_and_its_holders_are_all_wiped() {
+    let cluster = after_losing_a_thousand_and_one("job ").await;
+    assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_an_id_is_used_again_while_every_box_that_answers_has_an_old_disk() {
+    let mut cluster = Cluster::of_eight().await;
+    let images = cluster.images();
+    cluster.commit("job", "first").await;
+    cluster.crash(&HOLDERS);
+    cluster.reimage(&cluster.nodes()[..6], Some(&images));
+    assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use xorcast_catalog::{Command, JobOptions, QUERY_ID_PREFIX, Stamp, Submission};
 use xorcast_model::{Grid, MemoryBudget, NodeId, Scratch, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Acknowledged, Job, JobState, Submit};
@@ -124,5 +126,48 @@ async fn ingest_sits_out_a_short_silence_whenever_it_begins() {
         let name = after_ms.to_string();
         assert!(tokio::join!(ingest(&nodes[4], &name, &rows), silence).0.unwrap().is_new);
         tokio::time::sleep(Duration::from_secs(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_too_long_for_the_log_fails_its_job() {
+    let network = Network::new(Grid::uniform(1, 5), 0);
+    let with_short_entries = |id| {
+        let mut parts = parts(&network, id, 2);
+        parts.log.command_bytes_max = 300;
+        parts
+    };
+    let nodes = start_all(&network, with_short_entries).await;
+    ingest(&nodes[1], "a", &rows(100)).await.unwrap();
+    let job = run(&nodes[2], "j", "sort t").await.unwrap();
+    assert_eq!(job.state, JobState::Failed);
+    assert!(job.reason.unwrap().contains("cannot be committed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_takes_up_an_old_query_only_if_a_client_asks_for_it() {
+    for (age_s, is_asked_for, end) in
+        [(900, false, JobState::Failed), (900, true, JobState::Committed), (60, false, JobState::Committed)]
+    {
+        let (network, nodes) = start(1 << 20).await;
+        ingest(&nodes[1], "a", &rows(100)).await.unwrap();
+        let leader = nodes[0].catalog.leader().borrow().unwrap();
+        let (id, client) = (format!("{QUERY_ID_PREFIX}{:032x}", 1), &nodes[usize::from(leader.0 == 0)]);
+        let submission = Submission {
+            id: id.clone(),
+            sql: "sort t".into(),
+            windows: [WINDOW].into(),
+            tables: ["t".into()].into(),
+            options: JobOptions { s: 2, deadline_ms: 60_000, ..JobOptions::default() },
+            by: Stamp { who: "test".into(), unix_ms: -1000 * age_s },
+            ..Submission::default()
+        };
+        client.catalog.propose(Command::Submit(submission), Instant::now() + WAIT).await.unwrap();
+        network.pause(leader);
+        if is_asked_for {
+            client.job(&id, WAIT).await.unwrap();
+        }
+        sleep(Duration::from_secs(150)).await;
+        assert_eq!(client.job(&id, Duration::ZERO).await.unwrap().state, end, "{age_s} s old");
     }
 }

@@ -145,7 +145,7 @@ async fn prepare(args: &mut Args, folder: &Path, output: &Path) -> Result<(Task,
     }
     let mut files = TaskArgs::of_folder(args.data.as_deref().unwrap_or(folder));
     files.sql = args.sql.clone().unwrap_or(files.sql);
-    let task = Task::read(&files, OutputFormat::Csv)?;
+    let task = Task::read(&files, OutputFormat::Csv).await?;
     args.grid = args.grid.fit(boxes_needed(task.files()));
     let sha256 = match known_sha256 {
         Some(sha256) => sha256,

@@ -74,7 +74,7 @@ pub async fn execute(command: Command) -> Result<()> {
             let (client, dir) = (cluster.client()?, temporary_folder()?);
             let (job, input) = export(&client, &job_id, dir.path()).await?;
             let note = other_zone_rules(&input).map(|note| format!("; {note}")).unwrap_or_default();
-            let task = Task::read(&task_args(dir.path(), &input), job.format)?;
+            let task = Task::read(&task_args(dir.path(), &input), job.format).await?;
             let output = dir.path().join("output");
             let committed = client.fetch(job, &output).await?.output_sha256;
             Task { now_unix_ms: input.now_unix_ms, ..task }.reference(&output, memory_mib).await?;

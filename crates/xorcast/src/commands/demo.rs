@@ -80,7 +80,7 @@ pub async fn demo(Args { rows, grid }: Args) -> Result<()> {
     }
     .write(folder.path())
     .await?;
-    let task = Task::read(&TaskArgs::of_folder(folder.path()), OutputFormat::Csv)?;
+    let task = Task::read(&TaskArgs::of_folder(folder.path()), OutputFormat::Csv).await?;
     let output = folder.path().join("output.csv");
     task.reference(&output, REFERENCE_MEMORY_MIB).await?;
 

@@ -24,7 +24,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let task = Task::read(&args.task, args.output.format())?;
+    let task = Task::read(&args.task, args.output.format()).await?;
     args.report.check_with(&args.output.output)?;
     let grid = args.grid.fit(boxes_needed(task.files()));
     let boxes = grid.grid()?.members.len();

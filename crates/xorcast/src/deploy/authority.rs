@@ -209,7 +209,11 @@ impl Authority {
     }
 
     /// Returns the boxes that missed the last step, and why.
+    ///
+    /// There are always two steps or more. Another copy of the folder may have given the first one's serial number to a few
+    /// boxes, which take only a higher one. Of two such copies, only one can reach most boxes and go on.
     async fn take_steps(&mut self) -> Result<Vec<String>> {
+        let first = self.roster.serial();
         loop {
             let boxes = &self.contents.config.network.boxes;
             let pushes = stream::iter(boxes).map(|it| self.push(it)).buffered(BOXES_AT_ONCE_MAX);
@@ -222,6 +226,7 @@ impl Authority {
             match keys.last() {
                 Some(newest) if newest.name != *send_with => *send_with = newest.name.clone(),
                 _ if keys.len() > 1 => keys.retain(|key| key.name == *send_with),
+                _ if self.roster.serial() == first => {}
                 _ => return Ok(missed),
             }
             self.sign()?;
@@ -258,7 +263,10 @@ impl Authority {
             NodeState::new(it.name.clone(), it.segment, api, config)
         });
         State::new(nodes.collect()).save(&self.dir)?;
-        self.issuer.write_certificate(&self.dir)?;
+        // While keys are changing, a predecessor's certificate fits all boxes, and this one only some.
+        if !self.issuer.is_successor() || self.contents.keys.keys.len() == 1 {
+            self.issuer.write_certificate(&self.dir)?;
+        }
         config.save()?;
         self.write_authority()
     }

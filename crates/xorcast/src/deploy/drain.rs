@@ -55,7 +55,9 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     check_running_s(&client, dir, config, margin.try_into()?).await?;
     // Its disk may outlive it.
     authority.add_link_key();
-    authority.publish(format!("drained {name}")).await
+    authority.issuer = authority.issuer.successor()?;
+    authority.publish(format!("drained {name}")).await?;
+    print(format_args!("Give every client the new api.crt and cluster.json. Until then it also trusts {name}'s key."))
 }
 
 /// A box keeps the s that it started with.

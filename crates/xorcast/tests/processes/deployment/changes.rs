@@ -112,3 +112,37 @@ fn a_box_that_reaches_no_other_does_not_serve_on_keys_that_may_be_old() {
     grid.run(2);
     eventually("both answer", || grid.site.doctor().contains("2 of 3 boxes answered"));
 }
+
+#[test]
+fn a_box_with_a_roster_from_another_copy_of_the_folder_follows_the_change_that_won() {
+    let mut grid = Grid::start_empty(4);
+    grid.copy("other", &["authority.toml", "grid.toml"]);
+    grid.cut_short("cluster token --cluster other rival --role admin", "other/grid.toml");
+    // It alone has got that roster, and is away.
+    grid.stop(4);
+    let rival = hex::decode(grid.field("other/authority.toml", "roster")).unwrap();
+    fs::write(grid.site.path("b4/data/b4/roster"), rival).unwrap();
+    grid.site.ok("cluster token --cluster c read --remove");
+    grid.run(4);
+    let won = hex::decode(grid.field("c/authority.toml", "roster")).unwrap();
+    eventually("b4 has the roster of the others", || fs::read(grid.site.path("b4/data/b4/roster")).unwrap() == won);
+}
+
+#[test]
+fn the_certificate_after_a_drain_does_not_fit_the_drained_box_and_the_old_one_fits_the_others() {
+    let mut grid = Grid::start_empty(4);
+    grid.copy("old", &["cluster.json", "api.crt", "admin.token"]);
+    grid.site.ok("cluster drain --cluster c b4");
+    grid.copy("before", &["cluster.json", "admin.token"]);
+    grid.site.write("before/api.crt", &grid.site.read("old/api.crt"));
+    grid.site.ok("table list --cluster before");
+
+    // Its own file starts it again, where no other box can tell it that it has left.
+    (1..=4).for_each(|index| grid.stop(index));
+    fs::remove_dir_all(grid.site.path("b4/data")).unwrap();
+    grid.run(4);
+    let report = || String::from_utf8(grid.site.command("doctor --cluster old").output().unwrap().stdout).unwrap();
+    eventually("b4 answers", || report().contains("reached no other box"));
+    grid.copy("old", &["api.crt"]);
+    assert!(report().contains("b4: invalid peer certificate"), "{}", report());
+}

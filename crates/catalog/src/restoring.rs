@@ -1,0 +1,61 @@
+//! The leader takes in what a witness hands in: jobs that the log lacks, and places to which repair has moved their outputs.
+
+use itertools::Itertools;
+use xorcast_model::Object;
+use xorcast_net::Link;
+
+use crate::message::NoAnswer;
+use crate::parts::Parts;
+use crate::{Command, Error, Job, Leadership, Owner, RecoveryChange};
+
+pub async fn restore(parts: &Parts, held: Vec<Job>, mut started: Vec<String>) -> Result<(), NoAnswer> {
+    let _alone = parts.restoring.lock().await;
+    let leadership = parts.leading.lock().clone().ok_or(NoAnswer::NotVoting)?;
+    let committed = leadership.state(|state| {
+        started.retain(|id| state.job(id).is_none());
+        Vec::from_iter(held.iter().filter(|job| state.lacks_result(job)).cloned())
+    });
+    if !committed.is_empty() || !started.is_empty() {
+        leadership.record(RecoveryChange::Restore { committed, started }).await.map_err(|_| NoAnswer::NotVoting)?;
+    }
+    for job in &held {
+        list_keepers(&leadership, job).await?;
+    }
+    parts.restored.send_replace(());
+    Ok(())
+}
+
+async fn list_keepers(leadership: &Leadership, held: &Job) -> Result<(), NoAnswer> {
+    let listed = leadership.state(|state| state.job(&held.id).filter(|_| !state.lacks_result(held)));
+    let pairs = listed.iter().flat_map(wholes).zip(wholes(held)).unique_by(|(listed, _)| listed.id);
+    for (old, held_object) in Vec::from_iter(pairs) {
+        let Some(new) = with_keepers_of(&old, held_object, &leadership.context.link) else { continue };
+        let owner = Owner::Output { job: held.id.clone() };
+        // A refusal means that repair has just moved it, and so has found it.
+        if let Err(Error::Unavailable(_)) = leadership.propose(Command::ReplaceObject { owner, old, new }).await {
+            return Err(NoAnswer::NotVoting);
+        }
+    }
+    Ok(())
+}
+
+fn wholes(job: &Job) -> impl Iterator<Item = Object> {
+    job.output().into_iter().flat_map(|output| &output.parts).map(|part| part.object.whole().into_owned())
+}
+
+/// Either may be the newer, so the keepers of both are listed, and repair drops those that lack their copies. Packs under
+/// another ID cannot be listed beside them. `None` if `listed` should stay.
+fn with_keepers_of(listed: &Object, mut held: Object, link: &Link) -> Option<Object> {
+    let known = &listed.placement.keepers;
+    if held.id != listed.id {
+        return known.iter().all(|keeper| !link.is_up(keeper.node)).then_some(held);
+    }
+    let (grid, keepers) = (link.grid(), &mut held.placement.keepers);
+    keepers.retain(|keeper| grid.members.contains_key(&keeper.node) && known.iter().all(|it| it.node != keeper.node));
+    if keepers.is_empty() {
+        return None;
+    }
+    keepers.extend(known.iter().filter(|keeper| grid.members.contains_key(&keeper.node)));
+    keepers.sort();
+    Some(held)
+}

@@ -1,0 +1,16 @@
+# A query that had lost its client ran again under every new leader
+
+**Found by.** An independent tester (a model), by reading.
+
+**How it showed.** Not seen on real boxes. A query that takes boxes past their memory also kills the box that would cancel it when its client hangs
+up.
+
+**Cause.** A new leader took up every unfinished job.
+
+**Fix.** It takes up a query that is over 10 minutes old only once a client asks for that job, and fails it if none does for 2 minutes.
+
+**Test.** `a_new_leader_takes_up_an_old_query_only_if_a_client_asks_for_it` in `crates/node/tests/node/operations.rs`.
+
+**Cost.** Such a query keeps one of the two places for those 2 minutes.
+
+**Tried.** Counting changes of leader against a job was weighed. Ordinary faults would then fail a query that somebody waits for.
