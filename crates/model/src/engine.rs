@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use schemars::JsonSchema;
@@ -77,10 +77,20 @@ pub enum EngineError {
 
 /// Fails once the call on this thread holds far more than its share, and the box has none to spare.
 pub fn check_memory() -> Result<()> {
-    match crate::meter::overrun() {
+    check_room(0)
+}
+
+/// Fails once the work is cancelled, or holds too much memory.
+pub fn check_may_go_on(cancelled: &AtomicBool) -> Result<()> {
+    if cancelled.load(Ordering::Relaxed) { Err(EngineError::Local("cancelled".into())) } else { check_memory() }
+}
+
+/// As [`check_memory`], before one step that may take `more_bytes`.
+pub fn check_room(more_bytes: usize) -> Result<()> {
+    match crate::meter::overrun(more_bytes) {
         None => Ok(()),
         Some(bytes) => Err(EngineError::Memory(format!(
-            "a step of the query holds over {} MiB that cannot spill, such as one group's list or one window's frame",
+            "a step of the query needs over {} MiB that cannot spill, such as one group's list or one window's frame",
             bytes >> 20
         ))),
     }

@@ -2,13 +2,14 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 /// Engines keep to their share only roughly, so a call is stopped at a multiple of it.
 const SHARES_ALLOWED: usize = 3;
 const ALLOWED_BYTES_MIN: usize = 48 << 20;
 
 static IS_MEMORY_SHORT: AtomicBool = AtomicBool::new(false);
+static SPARE_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 thread_local! {
     /// These only grow, and may wrap.
@@ -71,6 +72,11 @@ pub fn set_memory_short(is_short: bool) {
     IS_MEMORY_SHORT.store(is_short, Ordering::Relaxed);
 }
 
+/// What the process can still take, if its caches give way.
+pub fn set_spare_bytes(bytes: usize) {
+    SPARE_BYTES.store(bytes, Ordering::Relaxed);
+}
+
 /// Runs one call of an engine, whose share of the memory is `share_bytes`.
 pub fn metered<T>(share_bytes: usize, call: impl FnOnce() -> T) -> T {
     struct Restore(Option<(usize, usize)>);
@@ -84,15 +90,16 @@ pub fn metered<T>(share_bytes: usize, call: impl FnOnce() -> T) -> T {
     call()
 }
 
-/// What this thread's call was allowed, if it holds more and the process has none to spare.
-pub fn overrun() -> Option<usize> {
-    excess().filter(|_| IS_MEMORY_SHORT.load(Ordering::Relaxed))
+/// What this thread's call was allowed, if with `more_bytes` it would hold more, and the process cannot spare them.
+pub fn overrun(more_bytes: usize) -> Option<usize> {
+    let is_short = || IS_MEMORY_SHORT.load(Ordering::Relaxed) || more_bytes > SPARE_BYTES.load(Ordering::Relaxed);
+    excess(more_bytes).filter(|_| is_short())
 }
 
-fn excess() -> Option<usize> {
+fn excess(more_bytes: usize) -> Option<usize> {
     let (before, allowed_bytes) = CALL.get()?;
-    let grown_bytes = usize::try_from(held_bytes().wrapping_sub(before).cast_signed()).ok()?;
-    (grown_bytes > allowed_bytes).then_some(allowed_bytes)
+    let grown_bytes = usize::try_from(held_bytes().wrapping_sub(before).cast_signed()).unwrap_or(0);
+    (grown_bytes.saturating_add(more_bytes) > allowed_bytes).then_some(allowed_bytes)
 }
 
 #[cfg(test)]
@@ -111,15 +118,15 @@ mod tests {
         let _earlier = block();
         metered(0, || {
             drop(block());
-            assert_eq!(excess(), None);
+            assert_eq!(excess(0), None);
             let held = block();
-            assert_eq!((excess(), overrun()), (Some(ALLOWED_BYTES_MIN), None));
+            assert_eq!((excess(0), overrun(0)), (Some(ALLOWED_BYTES_MIN), None));
             drop(held);
         });
         metered(0, || {
             let scratch = Scratch::unlimited();
             let _kept = [scratch.keep(block()).unwrap(), scratch.keep(block()).unwrap()];
-            assert_eq!(excess(), None);
+            assert_eq!(excess(0), None);
         });
     }
 }

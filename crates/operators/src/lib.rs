@@ -10,3 +10,8 @@ pub use aggregates::{Combinable, aggregate_functions, over_counts, with_resource
 pub use reduce::{
     Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, first_rows_of, over_whole_partition, spine,
 };
+
+/// Carries one of the engine's errors through DataFusion.
+pub fn external(error: xorcast_model::engine::EngineError) -> datafusion::common::DataFusionError {
+    datafusion::common::DataFusionError::External(Box::new(error))
+}

@@ -6,12 +6,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use datafusion::error::DataFusionError;
 use xorcast_model::engine::{EngineError, Result};
 
-use crate::sql::message;
+pub use xorcast_operators::external;
 
-/// Carries one of our errors through DataFusion.
-pub fn external(error: EngineError) -> DataFusionError {
-    DataFusionError::External(Box::new(error))
-}
+use crate::sql::message;
 
 /// For an error while planning, when nothing has run.
 pub fn invalid(error: DataFusionError) -> EngineError {

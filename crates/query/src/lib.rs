@@ -16,6 +16,7 @@ mod results;
 mod reuse;
 mod rewrite;
 mod run;
+mod sizes;
 mod sql;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,10 @@ use xorcast_model::engine::{
 use xorcast_table::{Alteration, Table};
 
 pub use reference::{Progress, Reference, TableFiles, reference};
+
+/// DataFusion reports only part of what it allocates.
+#[global_allocator]
+static ALLOCATOR: xorcast_model::meter::Metered = xorcast_model::meter::Metered;
 
 pub fn engine() -> Arc<dyn Engine> {
     Arc::new(SqlEngine::default())

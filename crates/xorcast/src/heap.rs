@@ -63,6 +63,7 @@ pub fn keep_within(limit_bytes: usize, budget: MemoryBudget) -> std::io::Result<
         loop {
             let found = resident();
             least = least.min(found);
+            meter::set_spare_bytes(high.saturating_sub(found.saturating_sub(budget.used_bytes())));
             if found >= high.max(least + growth) || (budget.is_full() && relieved_at.elapsed() > FULL_INTERVAL) {
                 let (began, trimmed) = (Instant::now(), after_trim());
                 let reclaimed = budget.reclaim(trimmed.saturating_sub(low));

@@ -19,7 +19,7 @@ use xorcast_model::{MemoryBudget, Scratch};
 
 use super::extreme::{Extreme, MovingExtreme};
 use super::fold::{Accumulators, Fold};
-use super::holistic::{CountDistinct, Distinct, Holistic, Percentile, Summary};
+use super::holistic::{CountDistinct, Distinct, Holistic, MovingPercentile, Percentile, Summary};
 use super::key::{Key, RowKey};
 use super::moments::{Moments, Statistic};
 use super::moving::{Moving, MovingCount, MovingDistinctCount, MovingFold};
@@ -169,17 +169,22 @@ impl Function {
                 return plan_err!("{} does not take DISTINCT", self.name);
             }
             Kind::Statistic(statistic) => return self.once_if_distinct(Moments { statistic, column }, args),
-            Kind::Median => Percentile { fraction: 0.5, descending: false, interpolates: can_interpolate(input) },
-            Kind::Percentile { interpolates, descending } => {
-                let descending = descending.unwrap_or(args.order_bys.iter().any(|order| order.options.descending));
-                Percentile { fraction: self.fraction(args)?, descending, interpolates }
-            }
+            Kind::Median | Kind::Percentile { .. } => self.percentile(args)?,
         };
         if narrow::fits(input) {
             self.once_if_distinct(self.holistic_of::<i64, _>(percentile, input), args)
         } else {
             self.once_if_distinct(self.holistic_of::<RowKey, _>(percentile, input), args)
         }
+    }
+
+    fn percentile(&self, args: &AccumulatorArgs) -> Result<Percentile> {
+        let Kind::Percentile { interpolates, descending } = self.kind else {
+            let interpolates = can_interpolate(args.expr_fields[0].data_type());
+            return Ok(Percentile { fraction: 0.5, descending: false, interpolates });
+        };
+        let descending = descending.unwrap_or(args.order_bys.iter().any(|order| order.options.descending));
+        Ok(Percentile { fraction: self.fraction(args)?, descending, interpolates })
     }
 
     fn once_if_distinct(&self, fold: impl Fold, args: &AccumulatorArgs) -> Result<Box<dyn Accumulators>> {
@@ -331,6 +336,14 @@ impl AggregateUDFImpl for Function {
             (Some(builtin), _) => builtin.create_sliding_accumulator(args),
             (None, &Kind::Extreme { is_max }) => {
                 Ok(Box::new(MovingExtreme(Extreme { is_max, output: args.return_type().clone() })).sliding())
+            }
+            (None, Kind::Median | Kind::Percentile { .. }) if !args.is_distinct => {
+                let (percentile, input) = (self.percentile(&args)?, args.expr_fields[0].data_type().clone());
+                Ok(if narrow::fits(&input) {
+                    Box::new(MovingPercentile::<i64> { percentile, input, key: PhantomData }).sliding()
+                } else {
+                    Box::new(MovingPercentile::<RowKey> { percentile, input, key: PhantomData }).sliding()
+                })
             }
             (None, _) => Ok(self.fold(&args)?.sliding()),
         }

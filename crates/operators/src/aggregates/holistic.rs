@@ -1,5 +1,6 @@
 //! The aggregates that need every value of a group: percentiles, and anything over DISTINCT.
 
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type};
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use itertools::Itertools;
 use xorcast_model::Scratch;
 
@@ -140,13 +141,28 @@ impl Percentile {
         (if is_whole { share.round() } else { share.ceil() } as u64).saturating_sub(1)
     }
 
-    fn values_at<K: Key>(&self, bags: &mut [Bag<K>], input: &DataType, place: impl Fn(u64) -> u64) -> Result<ArrayRef> {
-        let select = |bag: &mut Bag<K>| match bag.len() {
-            0 => Ok(None),
-            count if self.descending => bag.select(count - 1 - place(count)),
-            count => bag.select(place(count)),
+    /// `select` gives the value that sorting would put at a rank of one group.
+    fn of_ranked<K: Key>(
+        &self,
+        counts: &[u64],
+        input: &DataType,
+        mut select: impl FnMut(usize, u64) -> Result<Option<K>>,
+    ) -> Result<ArrayRef> {
+        let mut values_at = |place: &dyn Fn(u64) -> u64| {
+            let one = |(group, &count): (usize, &u64)| match count {
+                0 => Ok(None),
+                _ if self.descending => select(group, count - 1 - place(count)),
+                _ => select(group, place(count)),
+            };
+            counts.iter().enumerate().map(one).process_results(|keys| K::write(keys, input))?
         };
-        bags.iter_mut().map(select).process_results(|keys| K::write(keys, input))?
+        if !self.interpolates {
+            return values_at(&|count| self.discrete_place(count));
+        }
+        let place = |count: u64| count.saturating_sub(1) as f64 * self.fraction;
+        let from = values_at(&|count| place(count).floor() as u64)?;
+        let to = values_at(&|count| place(count).ceil() as u64)?;
+        interpolate(&from, &to, counts.iter().map(|&count| place(count).fract()))
     }
 }
 
@@ -156,13 +172,54 @@ impl Summary for Percentile {
     }
 
     fn summarize<K: Key>(&self, bags: &mut [Bag<K>], input: &DataType) -> Result<ArrayRef> {
-        if !self.interpolates {
-            return self.values_at(bags, input, |count| self.discrete_place(count));
+        let counts = bags.iter().map(Bag::len).collect_vec();
+        self.of_ranked(&counts, input, |group, rank| bags[group].select(rank))
+    }
+}
+
+/// A percentile over a moving window. Its state is the frame's values, in order.
+#[derive(Debug)]
+pub struct MovingPercentile<K> {
+    pub percentile: Percentile,
+    pub input: DataType,
+    pub key: PhantomData<K>,
+}
+
+impl<K: Key> Fold for MovingPercentile<K> {
+    type Values = K::Column;
+    type State = VecDeque<K>;
+
+    const CAN_REMOVE: bool = true;
+
+    fn read(&self, args: &[ArrayRef]) -> Result<K::Column> {
+        K::read(&args[0])
+    }
+
+    fn add(&self, sorted: &mut VecDeque<K>, column: &K::Column, rows: Range<usize>) {
+        let is_first = sorted.is_empty();
+        for key in K::of(column, rows) {
+            sorted.insert(if is_first { sorted.len() } else { sorted.partition_point(|other| *other <= key) }, key);
         }
-        let place = |count: u64| count.saturating_sub(1) as f64 * self.fraction;
-        let from = self.values_at(bags, input, |count| place(count).floor() as u64)?;
-        let to = self.values_at(bags, input, |count| place(count).ceil() as u64)?;
-        interpolate(&from, &to, bags.iter().map(|bag| place(bag.len()).fract()))
+        if is_first {
+            sorted.make_contiguous().sort_unstable();
+        }
+    }
+
+    fn remove(&self, sorted: &mut VecDeque<K>, column: &K::Column, rows: Range<usize>) {
+        K::of(column, rows).for_each(|key| drop(sorted.remove(sorted.partition_point(|other| *other < key))));
+    }
+
+    fn encode(&self, _: &mut VecDeque<K>) -> Result<Vec<u8>> {
+        internal_err!("a moving window has no partial state")
+    }
+
+    fn merge(&self, _: &mut VecDeque<K>, _: &[u8]) -> Result<()> {
+        internal_err!("a moving window has no partial state")
+    }
+
+    fn finish(&self, frames: &mut [VecDeque<K>]) -> Result<ArrayRef> {
+        let counts = frames.iter().map(|sorted| sorted.len() as u64).collect_vec();
+        self.percentile.of_ranked(&counts, &self.input, |frame, rank| Ok(frames[frame].get(rank as usize).cloned()))
     }
 }
 

@@ -11,18 +11,21 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::{SortOptions, cast, concat, take};
 use arrow::datatypes::{DataType, FieldRef};
 use arrow::row::{RowConverter, Rows, SortField};
-use datafusion::common::{DataFusionError, Result, exec_datafusion_err};
+use datafusion::common::{Result, exec_datafusion_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use itertools::Itertools;
 use xorcast_model::Scratch;
-use xorcast_model::engine::check_memory;
+use xorcast_model::engine::check_room;
 
 use super::bag::Bag;
 use super::fold::Fold;
 use super::key::{Key, RowKey};
+use crate::external;
 use crate::narrow::{is_lossless, narrow, widen};
 
-const BATCH_ROWS: usize = 8192;
+const BATCH_BYTES: usize = 256 << 10;
+/// A result is put together from its parts, and then copied to its own type.
+const RESULT_COPIES: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Wanted {
@@ -136,20 +139,30 @@ impl Collect {
     fn unpack(&self, bags: &mut [Bag<RowKey>]) -> Result<(ArrayRef, Vec<usize>)> {
         let mut parts = vec![new_empty_array(self.packer.inputs[self.packer.call.value].data_type())];
         let (mut rows, mut lengths) = (Vec::new(), Vec::new());
+        let separator_bytes =
+            if let Wanted::Text { separator } = &self.packer.call.wanted { separator.len() } else { 0 };
+        let (mut rows_bytes, mut result_bytes) = (0, 0);
+        let mut add_part = |rows: Vec<RowKey>| -> Result<()> {
+            let part = self.packer.values(&rows)?;
+            result_bytes += part.to_data().get_slice_memory_size()? + rows.len() * separator_bytes;
+            parts.push(part);
+            check_room(result_bytes * RESULT_COPIES).map_err(external)
+        };
         for bag in bags {
             lengths.push(bag.read(|entries| -> Result<usize> {
                 let repeat = |(row, count)| std::iter::repeat_n(row, if self.is_distinct { 1 } else { count as usize });
-                entries.flat_map(repeat).try_fold(0, |length, row| {
+                entries.flat_map(repeat).try_fold(0, |length, row: RowKey| {
+                    rows_bytes += row.len();
                     rows.push(row);
-                    if rows.len() == BATCH_ROWS {
-                        check_memory().map_err(|error| DataFusionError::External(error.into()))?;
-                        parts.push(self.packer.values(&std::mem::take(&mut rows))?);
+                    if rows_bytes >= BATCH_BYTES {
+                        rows_bytes = 0;
+                        add_part(std::mem::take(&mut rows))?;
                     }
                     Ok(length + 1)
                 })
             })??);
         }
-        parts.push(self.packer.values(&rows)?);
+        add_part(rows)?;
         Ok((concat(&parts.iter().map(|part| part.as_ref()).collect_vec())?, lengths))
     }
 }

@@ -30,16 +30,17 @@ mod task;
 mod whole_window;
 mod window_frame;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
-use datafusion::common::{DataFusionError, Result};
-use xorcast_model::engine::{EngineError, Resources, check_memory};
+use datafusion::common::Result;
+use xorcast_model::engine::{self, Resources};
 
 pub use self::compile::over_whole_partition;
 pub use self::numbering::{cutoff_of, first_rows_of};
 pub use self::pipeline::{Emit, Fallback, Pipeline, spine};
 pub use self::scan::{Cutoff, Scan};
 pub use self::streams::Streams;
+use crate::external;
 
 #[derive(Clone, Copy)]
 pub struct Limits<'a> {
@@ -47,13 +48,6 @@ pub struct Limits<'a> {
     pub cancelled: &'a AtomicBool,
 }
 
-impl Limits<'_> {
-    fn check_cancelled(&self) -> Result<()> {
-        let is_cancelled = self.cancelled.load(Ordering::Relaxed);
-        if is_cancelled { Err(EngineError::Local("cancelled".into())) } else { check_memory() }.map_err(external)
-    }
-}
-
-fn external(error: EngineError) -> DataFusionError {
-    DataFusionError::External(Box::new(error))
+fn check_may_go_on(limits: Limits) -> Result<()> {
+    engine::check_may_go_on(limits.cancelled).map_err(external)
 }

@@ -110,7 +110,7 @@ impl Pipeline {
             spool.push(batch, &key)
         };
         if before.is_empty() {
-            rows.batches().try_for_each(|batch| deal(limits.check_cancelled().and(batch)?))?;
+            rows.batches().try_for_each(|batch| deal(super::check_may_go_on(limits).and(batch)?))?;
         } else {
             self.execute(before, rows, Source::Plain(rows), limits, &mut deal)?;
         }

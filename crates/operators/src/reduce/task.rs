@@ -147,7 +147,7 @@ impl<'a> Input<'a> {
         let (task, runs) = (self.task, self.runs.clone());
         let Some(depth) = self.depth.checked_sub(1) else {
             let frames = task.cut(runs, None).into_iter().flat_map(|runs| task.source.frames(&task.order[runs]));
-            return Box::new(frames.map(|frame| task.limits.check_cancelled().and(frame)));
+            return Box::new(frames.map(|frame| super::check_may_go_on(task.limits).and(frame)));
         };
         let below = move |runs| Self { task, depth, runs };
         match &task.steps[depth] {

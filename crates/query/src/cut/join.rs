@@ -5,7 +5,8 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::tree_node::TreeNodeRecursion::{Continue, Stop};
 use datafusion::common::{JoinType, Result};
-use datafusion::logical_expr::{Aggregate, Expr, Join, LogicalPlan, LogicalPlanBuilder, lit, when};
+use datafusion::logical_expr::utils::disjunction;
+use datafusion::logical_expr::{Aggregate, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, lit, when};
 use itertools::Itertools;
 use xorcast_model::engine::Source;
 
@@ -44,7 +45,7 @@ impl Cutter<'_> {
                     }
                     sides.pop();
                 }
-                sides.push(self.flow(&distinct(&join.right)?)?);
+                sides.push(self.flow(&LogicalPlan::Aggregate(distinct(&join.right)?))?);
             }
             _ => sides.push(self.flow(inputs[RIGHT])?),
         }
@@ -92,6 +93,14 @@ impl Cutter<'_> {
             && join.filter.is_none()
         {
             return self.not_in(sides, join);
+        }
+        if let LogicalPlan::Join(join) = node
+            && join.null_aware
+            && kind == JoinType::LeftAnti
+            && on.is_empty()
+            && join.filter.is_none()
+        {
+            return self.row_not_in(sides, join);
         }
         self.by_keys(node, kind, on, sides)
     }
@@ -160,6 +169,32 @@ impl Cutter<'_> {
         self.by_keys(&plain, join.join_type, &join.on, sides)?.map(build, Lineage::clone)
     }
 
+    /// `(a, b) NOT IN (rows)` is a plain anti join where neither side has a NULL. Rows that have one are usually few.
+    fn row_not_in(&mut self, sides: Vec<Flow>, join: &Join) -> Result<Flow> {
+        let node = LogicalPlan::Join(join.clone());
+        let sides: Vec<_> = sides.into_iter().map(|side| self.branches(side)).try_collect()?;
+        let keys: [Vec<Expr>; 2] = <(Vec<_>, Vec<_>)>::from_iter(join.on.iter().cloned()).into();
+        let all_of = |side: usize| Flow::Spread(sides[side].clone());
+        let part_of = |side: usize, has_null: bool| {
+            let test = disjunction(keys[side].iter().map(|part| part.clone().is_null())).unwrap_or(lit(false));
+            let test = if has_null { test } else { !test };
+            all_of(side)
+                .map(|rows| Filter::try_new(test.clone(), Arc::new(rows)).map(LogicalPlan::Filter), Lineage::clone)
+        };
+        let each_once = distinct(&join.right)?;
+        let doubtful = self.aggregate_over(part_of(RIGHT, true)?, &each_once)?;
+        let doubtful = self.branches(doubtful)?;
+        if !self.fits(&doubtful, SIDE_BYTES_MAX) {
+            return self.gather(vec![all_of(LEFT), all_of(RIGHT)], |plans| with_inputs(&node, plans));
+        }
+        let doubtful = leaf::side(flow::union(doubtful));
+        let plain = LogicalPlan::Join(Join { null_aware: false, null_aware_value_keys: 0, ..join.clone() });
+        let known = self.by_keys(&plain, join.join_type, &join.on, vec![part_of(LEFT, false)?, all_of(RIGHT)])?;
+        let known = known.map(|rows| with_inputs(&node, [rows, doubtful.clone()]), Lineage::clone)?;
+        let unknown = self.gather(vec![part_of(LEFT, true)?, all_of(RIGHT)], |plans| with_inputs(&node, plans))?;
+        Ok(Flow::of_branches([self.branches(known)?, self.branches(unknown)?].concat()))
+    }
+
     fn by_keys(&mut self, node: &LogicalPlan, kind: JoinType, on: &[(Expr, Expr)], sides: Vec<Flow>) -> Result<Flow> {
         let has_subquery =
             |expr: &Expr| expr.exists(|part| Ok(matches!(part, Expr::ScalarSubquery(_)))).unwrap_or(true);
@@ -211,12 +246,12 @@ fn is_scan(plan: &LogicalPlan) -> bool {
     walk.is_ok_and(|end| end != Stop)
 }
 
-fn distinct(input: &Arc<LogicalPlan>) -> Result<LogicalPlan> {
+fn distinct(input: &Arc<LogicalPlan>) -> Result<Aggregate> {
     let mut groups = rewrite::columns(input.schema());
     if groups.is_empty() {
         groups.push(lit(true));
     }
-    Aggregate::try_new(input.clone(), groups, Vec::new()).map(LogicalPlan::Aggregate)
+    Aggregate::try_new(input.clone(), groups, Vec::new())
 }
 
 /// A side can be copied to every box unless its rows appear in the output on their own account.

@@ -18,6 +18,7 @@ mod sets;
 mod ship;
 mod slabs;
 mod spec;
+mod union;
 mod window;
 
 use std::collections::BTreeMap;
@@ -35,7 +36,7 @@ pub use self::lookup::looks_up_on_heads;
 pub use self::ship::is_whole_minutes;
 pub use self::spec::{Cut, InputSpec, Role, StageSpec, Tokens};
 use crate::leaf::{self, Leaf, Origin};
-use crate::rewrite::{self, with_inputs};
+use crate::rewrite::with_inputs;
 use crate::sql::Compiled;
 
 /// A source up to this size may be given whole to every box.
@@ -124,16 +125,7 @@ impl Cutter<'_> {
                 self.together(input, &[])?.then(node)
             }
             LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => self.join(node),
-            LogicalPlan::Union(union) => {
-                let inputs: Vec<Flow> = union.inputs.iter().map(|input| self.flow(input)).try_collect()?;
-                let mut branches = Vec::new();
-                for input in inputs {
-                    for Branch { source, plan } in self.branches(input)? {
-                        branches.push(Branch { source, plan: rewrite::renamed(plan, &union.schema)? });
-                    }
-                }
-                Ok(Flow::of_branches(branches))
-            }
+            LogicalPlan::Union(union) => self.union(union),
             LogicalPlan::RecursiveQuery(_) => self.recursion(node),
             _ => {
                 let inputs = node.inputs().into_iter().map(|input| self.flow(input)).try_collect()?;

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -15,13 +15,13 @@ use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use futures::StreamExt;
 use xorcast_model::STACK_BYTES;
-use xorcast_model::engine::{EngineError, Resources, Result, check_memory};
+use xorcast_model::engine::{self, EngineError, Resources, Result};
 
 use super::feed::{self, Feed};
 use super::merge_joins::{MERGING_SESSION, with_null_keys_apart};
-use super::paced::{self, Pace};
 use super::pool::Pool;
-use super::{Emit, as_of, spill_files, unread};
+use super::slicer::Pace;
+use super::{Emit, as_of, paced, spill_files, unread};
 use crate::error::{failed, without_panic};
 use crate::sql::SESSION;
 
@@ -30,6 +30,9 @@ const HELD_FIRST_ROWS_MAX: usize = 10_000;
 const FRUGAL_BATCH_ROWS: usize = 1024;
 /// A sort would merge as many spilled runs as the pool holds, and leave nothing to the next sort.
 const FRUGAL_MERGED_RUNS_MAX: usize = 8;
+
+static NEVER: AtomicBool = AtomicBool::new(false);
+scoped_tls::scoped_thread_local!(static CANCELLED: AtomicBool);
 
 #[derive(Clone, Copy, Default)]
 pub struct Limits<'a> {
@@ -53,26 +56,28 @@ impl<'a> Limits<'a> {
         Self { cancelled: Some(cancelled), ..Self::of(resources) }
     }
 
-    pub fn check_cancelled(&self) -> Result<()> {
-        match self.cancelled {
-            Some(cancelled) if cancelled.load(Ordering::Relaxed) => Err(EngineError::Local("cancelled".into())),
-            _ => check_memory(),
-        }
+    pub fn check_may_go_on(&self) -> Result<()> {
+        engine::check_may_go_on(self.cancelled.unwrap_or(&NEVER))
     }
+}
+
+/// For a function that works long within one step of a run.
+pub fn check_may_go_on() -> Result<()> {
+    if CANCELLED.is_set() { CANCELLED.with(engine::check_may_go_on) } else { engine::check_memory() }
 }
 
 /// Every leaf of `plan` must be bound to its rows. A run that lacks memory before it has given any is made once more, frugally.
 pub fn execute(plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<()> {
     let pace = Pace::new(&plan);
     let outcome = execute_in_batches(plan.clone(), None, &pace, limits, &mut |batch| {
-        pace.go_on();
+        pace.width.go_on();
         emit(batch)
     });
-    if !matches!(outcome, Err(EngineError::Memory(_))) || !pace.go_on() {
+    if !matches!(outcome, Err(EngineError::Memory(_))) || !pace.width.go_on() {
         return outcome;
     }
     // Operators put rows together again by their number, and only a run shows how long they are.
-    let frugal_rows = pace.fitting_rows().min(FRUGAL_BATCH_ROWS);
+    let frugal_rows = pace.width.rows_of_small_batch().min(FRUGAL_BATCH_ROWS);
     execute_in_batches(as_of::by_sorting(plan).map_err(failed)?, Some(frugal_rows), &pace, limits, emit)
 }
 
@@ -98,7 +103,7 @@ fn execute_in_batches(
         let context = context_for(frugal_rows, limits.resources).map_err(failed)?;
         let mut batches = execute_stream(physical.clone(), Arc::new(context)).map_err(failed)?;
         // Operators yield now and then, even while they have nothing to give.
-        let mut next = |context: &mut Context| match limits.check_cancelled() {
+        let mut next = |context: &mut Context| match limits.check_may_go_on() {
             Ok(()) => {
                 pace.watcher.register(context.waker());
                 batches.poll_next_unpin(context).map_err(failed)
@@ -110,7 +115,8 @@ fn execute_in_batches(
         }
         unread::sides(&plan, &physical).map_err(failed)
     };
-    let unread = without_panic(EngineError::Query, || block_on(work))?;
+    let unread =
+        without_panic(EngineError::Query, || CANCELLED.set(limits.cancelled.unwrap_or(&NEVER), || block_on(work)))?;
     unread.into_iter().try_for_each(|side| execute(side, limits, &mut |_| Ok(())))
 }
 

@@ -212,7 +212,7 @@ impl Input {
         let Some(joiner) = &self.joiner else { return self.map_into(&mut parts, chunks, limits).map(|()| parts) };
         let (mut joined, mut bytes) = (Vec::new(), 0);
         joiner.run(chunks, &mut |chunk| {
-            limits.check_cancelled()?;
+            limits.check_may_go_on()?;
             if bytes >= OPENED_BYTES_MAX {
                 self.map_into(&mut parts, &std::mem::take(&mut joined), limits)?;
                 bytes = 0;

@@ -15,11 +15,13 @@ mod rank;
 mod reduce;
 mod sides;
 mod sieve;
+mod slicer;
 mod sort;
 mod spill_files;
 mod stage;
 mod token;
 mod unread;
+mod width;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
@@ -28,7 +30,7 @@ use itertools::Itertools;
 use xorcast_model::engine::{Result, weight};
 use xorcast_model::{Blob, Scratch};
 
-pub use self::execute::{Limits, check, execute};
+pub use self::execute::{Limits, check, check_may_go_on, execute};
 pub use self::fast::FastReduce;
 pub use self::lookups::Lookups;
 pub use self::sides::Sides;

@@ -71,7 +71,7 @@ impl Reducer {
         for input in inputs {
             let mut writer = PartsWriter::new(input, &resources.scratch);
             for batch in StreamReader::new(input.index, input.schema.clone(), streams.to_vec()) {
-                limits.check_cancelled()?;
+                limits.check_may_go_on()?;
                 let batch = batch?;
                 let row_bytes = decoded_bytes(&batch) / batch.num_rows().max(1) + 1;
                 let buckets =

@@ -23,7 +23,7 @@ use xorcast_table::Table;
 
 use super::kernel::Kernel;
 use super::planner::Planner;
-use super::{lists, names, time, unify};
+use super::{bounds, lists, names, time, unify};
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that only the rewriting of the text calls.
@@ -51,9 +51,6 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
         state.register_udaf(function).expect("a session accepts any function");
     }
     for function in super::functions::portable_maths().into_iter().chain(time::functions()) {
-        state.register_udf(Arc::new(function)).expect("a session accepts any function");
-    }
-    for function in super::swelling::measured_functions(&state).into_iter().chain([super::plain_text::md5()]) {
         state.register_udf(Arc::new(function)).expect("a session accepts any function");
     }
     state
@@ -128,11 +125,11 @@ impl ContextProvider for Catalog<'_> {
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         let respelled =
             || RESPELLED.into_iter().find(|kernel| kernel.name == name).map(|kernel| Arc::new(kernel.udf()));
-        SESSION.scalar_functions().get(name).cloned().or_else(respelled)
+        SESSION.scalar_functions().get(name).filter(|it| bounds::is_offered(it.name())).cloned().or_else(respelled)
     }
 
-    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
-        SESSION.higher_order_functions().get(name).cloned()
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
@@ -152,11 +149,17 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn udf_names(&self) -> Vec<String> {
-        SESSION.scalar_functions().keys().cloned().sorted().collect()
+        SESSION
+            .scalar_functions()
+            .keys()
+            .filter(|name| self.get_function_meta(name).is_some())
+            .cloned()
+            .sorted()
+            .collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
-        SESSION.higher_order_functions().keys().cloned().sorted().collect()
+        Vec::new()
     }
 
     fn udaf_names(&self) -> Vec<String> {

@@ -7,13 +7,15 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArguments, GroupByExpr, JoinConstraint, JoinOperator, LimitClause, Query, Select, SetExpr, TableFactor,
-    TableWithJoins, UnaryOperator, Value, Visitor,
+    TableWithJoins, Value, Visitor,
 };
 
 use super::SESSION;
 
 /// A CUBE of 12.
 const GROUPING_SETS_MAX: usize = 4096;
+/// DataFusion takes twice as long to plan each further level.
+const NESTED_SUBQUERIES_MAX: usize = 16;
 
 pub type Verdict = ControlFlow<String>;
 
@@ -28,7 +30,15 @@ fn lacks<const N: usize>(clauses: [(bool, &str); N]) -> Verdict {
     }
 }
 
-pub struct Clauses;
+#[derive(Default)]
+pub struct Clauses {
+    /// How many subqueries that are values or tests stand around the node.
+    subqueries: usize,
+}
+
+fn is_subquery(expr: &Expr) -> bool {
+    matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
+}
 
 impl Visitor for Clauses {
     type Break = String;
@@ -124,18 +134,24 @@ impl Visitor for Clauses {
         }
     }
 
+    fn post_visit_expr(&mut self, expr: &Expr) -> Verdict {
+        self.subqueries -= usize::from(is_subquery(expr));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &Expr) -> Verdict {
+        self.subqueries += usize::from(is_subquery(expr));
+        if self.subqueries > NESTED_SUBQUERIES_MAX {
+            return ControlFlow::Break(format!(
+                "subqueries in expressions nest more than {NESTED_SUBQUERIES_MAX} levels deep: write joins"
+            ));
+        }
         let differs = |what: &str, advice: &str| {
             ControlFlow::Break(format!("{what} means different things in different dialects: {advice}"))
         };
         match expr {
             Expr::Function(call) => check_call(call),
             Expr::SimilarTo { .. } => differs("SIMILAR TO", "use LIKE or ~"),
-            Expr::Substring { substring_from: Some(start), .. }
-                if matches!(**start, Expr::UnaryOp { op: UnaryOperator::Minus, .. }) =>
-            {
-                differs("a negative start", "use right()")
-            }
             Expr::Like { pattern, escape_char: None, .. } | Expr::ILike { pattern, escape_char: None, .. } if matches!(&**pattern, Expr::Value(it) if matches!(&it.value, Value::SingleQuotedString(text) if text.contains('\\'))) => {
                 differs("\\ in a LIKE pattern", "add ESCAPE '\\', and write \\\\ for a plain one")
             }

@@ -221,11 +221,19 @@ fn in_aggregate(
     pick_by_key(function, args, schema);
     let name = function.name();
     let keeps_values = (is_distinct && !name.starts_with("arg_")) || name == "median" || name.starts_with("percentile");
+    // One that interpolates takes the lengths of intervals.
+    if let Some(Expr::Cast(cast)) = args.first_mut().filter(|_| keeps_values)
+        && type_of(&cast.expr, schema) == INTERVAL
+        && matches!(cast.field.data_type(), DataType::Duration(_))
+    {
+        *cast.expr = intervals::IN_SURE_DAYS.call(vec![std::mem::take(&mut cast.expr)]);
+    }
     for arg in args.iter_mut().filter(|arg| keeps_values && has_interval(&type_of(arg, schema))) {
         if name != "count" && type_of(arg, schema) != INTERVAL {
             return plan_err!("not supported: {name} of this form over rows or lists that hold intervals: use epoch()");
         }
-        to_keys([arg], schema);
+        let value = std::mem::take(arg);
+        *arg = if name == "count" { key(value, schema) } else { intervals::IN_SURE_DAYS.call(vec![value]) };
     }
     Ok(())
 }

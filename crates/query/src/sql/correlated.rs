@@ -156,12 +156,13 @@ fn with_own_name(mut expr: Expr, names: &mut Names) -> Result<Transformed<Expr>>
     Ok(Transformed::yes(expr))
 }
 
-/// Each outer row is compared with each of the subquery's. For an order, its extreme will do, and a NULL if it has one.
+/// Each outer row is compared with each of the subquery's. Its extremes will do, and a NULL if it has one.
 fn deciding_values(test: &SetComparison) -> Result<Option<LogicalPlan>> {
     let (rows, is_all) = (&test.subquery.subquery, test.quantifier == SetQuantifier::All);
-    let needs_max = match test.op {
-        Operator::Gt | Operator::GtEq => is_all,
-        Operator::Lt | Operator::LtEq => !is_all,
+    let extremes: &[&str] = match (test.op, is_all) {
+        (Operator::Gt | Operator::GtEq, true) | (Operator::Lt | Operator::LtEq, false) => &["max"],
+        (Operator::Gt | Operator::GtEq, false) | (Operator::Lt | Operator::LtEq, true) => &["min"],
+        (Operator::Eq, true) | (Operator::NotEq, false) => &["min", "max"],
         _ => return Ok(None),
     };
     let data_type = rows.schema().field(0).data_type();
@@ -169,9 +170,16 @@ fn deciding_values(test: &SetComparison) -> Result<Option<LogicalPlan>> {
         return Ok(None);
     }
     let value = columns(rows.schema()).remove(0);
-    let extreme = SESSION.aggregate_functions()[if needs_max { "max" } else { "min" }].call(vec![value.clone()]);
-    let groups = Aggregate::try_new(rows.clone(), vec![value.is_null()], vec![extreme.alias("#extreme")])?;
-    project(LogicalPlan::Aggregate(groups), vec![named("#extreme")]).map(Some)
+    let call = |name: &&str| SESSION.aggregate_functions()[*name].call(vec![value.clone()]).alias(format!("#{name}"));
+    let groups = Aggregate::try_new(rows.clone(), vec![value.clone().is_null()], extremes.iter().map(call).collect())?;
+    let only = |name: &&str| {
+        project(LogicalPlan::Aggregate(groups.clone()), vec![named(format!("#{name}")).alias("#extreme")])
+    };
+    let mut each: Vec<_> = extremes.iter().map(only).try_collect()?;
+    if each.len() == 1 {
+        return Ok(each.pop());
+    }
+    Ok(Some(LogicalPlan::Union(Union::try_new_with_loose_types(each.into_iter().map(Arc::new).collect())?)))
 }
 
 /// The subquery at the top of `expr`, if it is one that DataFusion cannot plan.

@@ -3,8 +3,9 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, Select,
-    SelectItem, SelectItemQualifiedWildcardKind, TableAlias, TableFactor, Value, VisitorMut, WildcardAdditionalOptions,
+    CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName,
+    Select, SelectItem, SelectItemQualifiedWildcardKind, TableAlias, TableFactor, Value, VisitorMut,
+    WildcardAdditionalOptions,
 };
 
 use super::clauses::{Verdict, constraint, merges_columns, refuse_if};
@@ -111,15 +112,19 @@ fn expand_star(select: &mut Select) -> Verdict {
     ControlFlow::Continue(())
 }
 
+pub fn name_of(table: &TableFactor) -> Option<ObjectName> {
+    match table {
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            Some(alias.name.clone().into())
+        }
+        TableFactor::Table { name, .. } => Some(name.clone()),
+        _ => None,
+    }
+}
+
 /// `table.*`, without the columns that it shares with the tables before it.
 fn star_of(table: &TableFactor, on: Option<&JoinConstraint>) -> Option<SelectItem> {
-    let name = match table {
-        TableFactor::Table { name, alias, .. } => {
-            alias.as_ref().map_or(name.clone(), |alias| alias.name.clone().into())
-        }
-        TableFactor::Derived { alias, .. } => alias.as_ref()?.name.clone().into(),
-        _ => return None,
-    };
+    let name = name_of(table)?;
     let opt_exclude = match on {
         Some(JoinConstraint::Using(shared)) => Some(ExcludeSelectItem::Multiple(shared.clone())),
         Some(JoinConstraint::Natural) => return None,

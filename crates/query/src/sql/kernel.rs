@@ -3,10 +3,10 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, new_null_array};
-use arrow::compute::cast;
+use arrow::array::{ArrayRef, AsArray, UInt32Array, new_null_array};
+use arrow::compute::{cast, take};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef};
-use datafusion::common::{DFSchema, Result, ScalarValue, exec_datafusion_err, plan_datafusion_err};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, exec_datafusion_err, plan_datafusion_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -50,7 +50,7 @@ impl Kernel {
 
     fn run(&self, args: &Args) -> Result<ArrayRef> {
         (self.compute)(args).map_err(|error| match error {
-            datafusion::error::DataFusionError::ResourcesExhausted(_) => error,
+            DataFusionError::ResourcesExhausted(_) | DataFusionError::External(_) => error,
             _ => exec_datafusion_err!("in {}: {}", self.name, error.message()),
         })
     }
@@ -95,6 +95,15 @@ impl<T> Values<T> {
     }
 }
 
+impl<T> IntoIterator for Values<T> {
+    type Item = Option<T>;
+    type IntoIter = std::vec::IntoIter<Option<T>>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
 impl<T> FromIterator<Option<T>> for Values<T> {
     fn from_iter<I: IntoIterator<Item = Option<T>>>(values: I) -> Self {
         Self(values.into_iter().collect())
@@ -110,9 +119,22 @@ impl Args {
         Ok(cast(&self.arrays[index], &T::DATA_TYPE)?.as_primitive::<T>().iter().collect())
     }
 
+    /// The argument must be a VARCHAR.
+    pub fn texts(&self, index: usize) -> Values<&str> {
+        self.arrays[index].as_string::<i32>().iter().collect()
+    }
+
     pub fn parsed<T>(&self, index: usize, parse: impl Fn(&str) -> Result<T>) -> Result<Values<T>> {
         let texts = cast(&self.arrays[index], &DataType::Utf8)?;
         texts.as_string::<i32>().iter().map(|text| text.map(&parse).transpose()).collect()
+    }
+
+    /// Copies a constant to each row.
+    pub fn for_each_row(&self, values: &ArrayRef) -> Result<ArrayRef> {
+        if values.len() == self.rows {
+            return Ok(values.clone());
+        }
+        Ok(take(values, &UInt32Array::from_value(0, self.rows), None)?)
     }
 
     /// `row` gives `None` where an argument is NULL.

@@ -1,6 +1,8 @@
 //! Turns SQL into a logical plan whose result does not depend on the order of its input.
 
 mod arithmetic;
+mod as_text;
+mod bounds;
 mod catalog;
 mod chains;
 mod clauses;
@@ -19,7 +21,6 @@ mod optimizer;
 mod order;
 mod parameters;
 mod picks;
-mod plain_text;
 mod planner;
 mod repairs;
 mod repeats;
@@ -27,12 +28,14 @@ mod resort;
 mod semantics;
 mod shares;
 mod sliding;
+mod sorted_by_subquery;
 mod spellings;
-mod swelling;
+mod strings;
 mod text;
 mod ties;
 mod time;
 mod unify;
+mod using;
 mod wording;
 
 use datafusion::common::Result;
@@ -42,12 +45,12 @@ use datafusion::sql::sqlparser::ast::Statement;
 use xorcast_table::Table;
 
 pub use arithmetic::checked;
+pub use bounds::{USUAL_ROW_BYTES_MAX, may_swell};
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use order::{sort, total_order};
 pub use parameters::numeric_parameters;
-pub use swelling::{may_swell, slice_rows_max};
 pub use ties::relies_on_row_order;
 pub use wording::message;
 
@@ -77,10 +80,12 @@ pub fn compile(sql: &str, tables: &[Table], now_unix_ms: i64) -> Result<Compiled
         correlated::apply,
         semantics::apply,
         time::zones::in_output,
+        bounds::on_calls,
     ];
     let plan = optimizer::optimize(passes.iter().try_fold(plan, |plan, pass| pass(plan))?, now_unix_ms)?;
 
     let (plan, order) = order::of_output(guards::apply(plan)?)?;
+    let plan = bounds::on_operators(plan)?;
     let lookups = tables.iter().map(|table| table.info()).filter(|it| it.is_lookup).map(|it| it.name).collect();
     Ok(Compiled { plan, order, header, tables: tables.iter().map(|table| table.name().to_owned()).collect(), lookups })
 }

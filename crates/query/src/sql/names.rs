@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr as logical;
@@ -20,19 +20,23 @@ use super::dialect::text;
 use super::kernel::{IDENTITY, Kernel};
 use super::spellings::{call_of, has_column, parser};
 
-/// Takes a name, how many tables may share it, and what it means if they do not have it.
+/// Takes a name, how many tables must and may share it, and what it means if they do not have it.
 pub const COLUMN: Kernel = Kernel { name: "#column", ..IDENTITY };
 /// Its second argument tells its first from others of the same name. DataFusion leaves casts and brackets out of names.
 pub const NAMED: Kernel = Kernel { name: "#named", ..IDENTITY };
 
+pub fn first_column(name: &str, tables: RangeInclusive<usize>, otherwise: &Expr) -> Expr {
+    let number = |tables: &usize| Expr::value(Value::Number(tables.to_string(), false));
+    call_of(COLUMN.name, [text(name), number(tables.start()), number(tables.end()), otherwise.clone()])
+}
+
 pub fn settle(mut args: Vec<logical::Expr>, schema: &DFSchema) -> logical::Expr {
     let other = args.pop().unwrap_or_default();
-    let [logical::Expr::Literal(name, _), logical::Expr::Literal(ScalarValue::Int64(Some(most)), _)] = &args[..] else {
-        return other;
-    };
+    let constants = args.iter().filter_map(logical::Expr::as_literal).collect_vec();
+    let [name, ScalarValue::Int64(Some(fewest)), ScalarValue::Int64(Some(most))] = constants[..] else { return other };
     let mut found = schema.qualified_fields_with_unqualified_name(&name.to_string());
     found.retain(|(table, _)| table.is_some());
-    if !(1..=*most).contains(&(found.len() as i64)) || matches!(other, logical::Expr::LambdaVariable(_)) {
+    if !(*fewest..=*most).contains(&(found.len() as i64)) {
         return other;
     }
     logical::Expr::Column(Column::from(found[0]))
@@ -64,8 +68,10 @@ impl VisitorMut for Names {
             while let Expr::Nested(inner) = key {
                 *key = *inner.clone();
             }
-            if matches!(key, Expr::Identifier(_) | Expr::Value(_)) {
-                continue;
+            match &*key {
+                Expr::Identifier(name) if shared.is_unselected(name, select) => {}
+                Expr::Identifier(_) | Expr::Value(_) => continue,
+                _ => {}
             }
             let mut as_selected = key.clone();
             replace_names(&mut as_selected, |name, written| shared.replacement(name, written));
@@ -157,8 +163,16 @@ impl Shared {
     }
 
     fn column(&self, name: &str, otherwise: &Expr) -> Expr {
-        let most = Expr::value(Value::Number(self.tables_with(name).to_string(), false));
-        call_of(COLUMN.name, [text(name), most, otherwise.clone()])
+        first_column(name, 1..=self.tables_with(name), otherwise)
+    }
+
+    /// Whether it is a column that several joins merge, and that the select list may lack.
+    fn is_unselected(&self, name: &Ident, select: &Select) -> bool {
+        let is_named = |item: &SelectItem| match item {
+            SelectItem::ExprWithAlias { alias: own, .. } => own.value.eq_ignore_ascii_case(&name.value),
+            _ => false,
+        };
+        self.tables_with(&name.value.to_lowercase()) > 2 && !select.projection.iter().any(is_named)
     }
 
     fn replacement(&self, name: &str, written: &Expr) -> Option<Expr> {

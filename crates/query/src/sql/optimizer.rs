@@ -5,11 +5,11 @@ use std::sync::Arc;
 use chrono::{DateTime, Utc};
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{NullEquality, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{NullEquality, Result, Spans};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, Filter, JoinType, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, Filter, JoinType, LogicalPlan, Projection, Subquery};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use itertools::Either::{Left, Right};
 use itertools::Itertools;
@@ -57,6 +57,9 @@ impl OptimizerRule for Restrained {
             ("decorrelate_predicate_subquery", plan) if !plan.expressions().iter().any(tests_a_subquery) => {
                 Ok(Transformed::no(plan))
             }
+            ("decorrelate_predicate_subquery", plan) => {
+                self.0.rewrite(hide_own_aggregates(plan)?, config)?.map_data(show_own_aggregates)
+            }
             ("push_down_filter", LogicalPlan::Filter(filter)) => self.push_down(filter, config),
             (_, plan) => self.0.rewrite(plan, config),
         }
@@ -65,6 +68,36 @@ impl OptimizerRule for Restrained {
 
 fn tests_a_subquery(expr: &Expr) -> bool {
     expr.exists(|part| Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_)))).unwrap_or(true)
+}
+
+/// The rule gives up on some aggregates inside a correlated subquery, even if they use no outer column. It passes over
+/// whatever is marked as a subquery of its own.
+fn hide_own_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let hide = |node: LogicalPlan| {
+        if !matches!(node, LogicalPlan::Aggregate(_)) || !node.all_out_ref_exprs().is_empty() {
+            return Ok(Transformed::no(node));
+        }
+        let own = Subquery { subquery: Arc::new(node), outer_ref_columns: Vec::new(), spans: Spans::new() };
+        Ok(Transformed::new(LogicalPlan::Subquery(own), true, TreeNodeRecursion::Jump))
+    };
+    let in_subquery = |node: LogicalPlan| match &node {
+        LogicalPlan::Subquery(subquery) if !subquery.outer_ref_columns.is_empty() => node.transform_down(hide),
+        _ => Ok(Transformed::no(node)),
+    };
+    Ok(plan.map_subqueries(|subquery| subquery.transform_up_with_subqueries(in_subquery))?.data)
+}
+
+fn show_own_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let show = |mut input: LogicalPlan| {
+        while let LogicalPlan::Subquery(own) = &input
+            && own.outer_ref_columns.is_empty()
+            && matches!(*own.subquery, LogicalPlan::Aggregate(_) | LogicalPlan::Subquery(_))
+        {
+            input = (*own.subquery).clone();
+        }
+        Ok(Transformed::yes(input))
+    };
+    Ok(plan.transform_up_with_subqueries(|node| node.map_children(show))?.data)
 }
 
 impl Restrained {

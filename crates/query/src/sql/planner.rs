@@ -80,6 +80,8 @@ impl ExprPlanner for Planner {
             (name, [case]) if name == unify::TYPED.name => {
                 return planned(unify::operands(std::mem::take(case), schema)?);
             }
+            // It gives a view, and whatever holds one view holds all the buffers that came with it.
+            ("md5", _) => return planned(cast(call.func.call(call.args), DataType::Utf8)),
             ("to_date", [days]) if is_integer(days) => return planned(cast(std::mem::take(days), DataType::Date32)),
             ("trunc", [value, places @ ..]) if is_integer(value) && places.len() < 2 => {
                 let places = places.first().cloned().unwrap_or(lit(0_i64));

@@ -8,9 +8,9 @@ use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, ExprSchemable, Join, LogicalPlan, Window, cast};
 
-use super::frames;
 use super::names::NAMED;
 use super::unify::{self, Meeting};
+use super::{frames, sorted_by_subquery};
 use crate::rewrite::{columns, keeping_names, named, project};
 
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -38,6 +38,7 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         let node = keeping_names(node, |expr| expr.transform_up(repair))?;
         Ok(Transformed::yes(match node.data {
             LogicalPlan::Union(union) => unify::in_union(union)?,
+            LogicalPlan::Sort(sort) => sorted_by_subquery::with_its_columns(sort)?,
             LogicalPlan::Values(values) => unify::in_values(values)?,
             LogicalPlan::Join(mut join) => {
                 join.on

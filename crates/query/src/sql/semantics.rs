@@ -15,9 +15,8 @@ use super::arithmetic::checked;
 use super::functions::{FIRST_KNOWN, canonical};
 use super::guards::can_fail_for_some_row;
 use super::kernel::try_constants;
-use super::numbers;
-use super::planner::quoted;
 use super::time::{self, intervals};
+use super::{SESSION, as_text, numbers, strings};
 use crate::rewrite::{aliased, columns, keeping_names, project, size};
 
 /// Of the expression that an error names.
@@ -59,6 +58,8 @@ fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
         return plan_err!("not supported: a cast of fractions in a list or a row to integers: cast each by itself");
     }
     let expr = match &expr {
+        Expr::Cast(_) | Expr::TryCast(_) => as_text::rewrite(&expr, schema)?.unwrap_or(expr),
+        Expr::Like(like) => Expr::Like(strings::with_plain_backslashes(like.clone())),
         Expr::ScalarFunction(call) => replacement(call, schema)?.unwrap_or(expr),
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftLeft, right }) => {
             numbers::SHIFT_LEFT.call(vec![*left.clone(), *right.clone()])
@@ -101,12 +102,11 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
             args.push(spaces);
         }
         ("regexp_replace", [_, pattern, replacement, ..]) => {
-            let groups = quoted(pattern).map_or(usize::MAX, |pattern| pattern.matches('(').count());
-            if quoted(replacement).is_some_and(|text| names_no_group(text, groups)) {
-                return plan_err!(
-                    "in the replacement of regexp_replace, $ names a group that is not there: write $$ for a $"
-                );
-            }
+            *replacement = strings::regexp_replacement(std::mem::take(replacement), pattern)?;
+        }
+        // A NULL among the items matches nothing, and need not be matched.
+        ("array_has_all" | "array_has_any" | "array_intersect", [_, items]) if items.get_type(schema)?.is_nested() => {
+            *items = SESSION.scalar_functions()["array_compact"].call(vec![std::mem::take(items)]);
         }
         // DataFusion panics on a length below zero.
         ("lpad" | "rpad", [_, length, ..]) => {
@@ -115,24 +115,23 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         ("round", [value, _]) if value.get_type(schema)?.is_floating() => {
             return Ok(Some(numbers::ROUND.call(args)));
         }
+        ("coalesce" | "nvl", [Expr::ScalarFunction(inner), others @ ..])
+            if matches!(inner.name(), "coalesce" | "nvl") =>
+        {
+            return Ok(Some(SESSION.scalar_functions()["coalesce"].call([&inner.args[..], others].concat())));
+        }
         // DataFusion writes each argument but the last twice, which doubles with each level of nesting.
         ("coalesce" | "nvl", [first, others @ ..])
             if size(first) > REPEATED_NODES_MAX && !others.iter().any(|other| can_fail_for_some_row(other, schema)) =>
         {
             return Ok(Some(FIRST_KNOWN.call(args)));
         }
-        _ => return Ok(time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema))),
+        (name, args) => {
+            let of_times = || time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema));
+            return Ok(strings::in_place_of(name, args).or_else(of_times));
+        }
     }
     Ok(Some(call.func.call(args)))
-}
-
-/// Such a name would be replaced by nothing.
-fn names_no_group(replacement: &str, groups: usize) -> bool {
-    replacement.replace("$$", "").split('$').skip(1).any(|rest| {
-        let name =
-            rest.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_').next().unwrap_or_default();
-        !name.is_empty() && !name.parse().is_ok_and(|group: usize| group <= groups)
-    })
 }
 
 fn check(expr: &Expr) -> Result<()> {

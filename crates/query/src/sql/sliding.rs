@@ -12,11 +12,12 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, ExprSchemable, Signature, WindowFunctionDefinition,
 };
 use datafusion::physical_expr::PhysicalExpr;
-use xorcast_model::engine::check_memory;
+use xorcast_model::engine::check_room;
 
 use super::SESSION;
 use super::time::INTERVAL;
 use crate::error::external;
+use crate::sizes::value_bytes;
 
 /// A frame's result, times its rows.
 const FRAME_RESULTS_BYTES_MAX: usize = 128 << 20;
@@ -24,21 +25,24 @@ const FRAME_RESULTS_BYTES_MAX: usize = 128 << 20;
 /// The function to use in place of the call's own, if that cannot follow its frame.
 pub fn replacement(call: &WindowFunction, schema: &DFSchema) -> Option<Arc<AggregateUDF>> {
     let WindowFunctionDefinition::AggregateUDF(function) = &call.fun else { return None };
-    let refolding = || Arc::new(AggregateUDF::new_from_impl(Refolding(function.clone())));
+    let frame = &call.params.window_frame;
+    let is_running = frame.start_bound.is_unbounded() && !frame.end_bound.is_unbounded();
+    let refolding = || Arc::new(AggregateUDF::new_from_impl(Refolding(function.clone(), is_running)));
     match function.name() {
-        // All rows of a partition get their results in one step, and only the accumulator can stop that.
-        "string_agg" | "array_agg" if call.params.window_frame.end_bound.is_unbounded() => Some(refolding()),
+        // All peers get their results in one step, and only the accumulator can stop that.
+        "string_agg" | "array_agg" => Some(refolding()),
         _ if call.params.window_frame.start_bound.is_unbounded() => None,
         "bool_and" => Some(SESSION.aggregate_functions()["min"].clone()),
         "bool_or" => Some(SESSION.aggregate_functions()["max"].clone()),
-        "string_agg" | "bit_and" | "bit_or" | "bit_xor" | "regr_count" => Some(refolding()),
+        "bit_and" | "bit_or" | "bit_xor" | "regr_count" => Some(refolding()),
         "sum" if call.params.args[0].get_type(schema).ok()? == INTERVAL => Some(refolding()),
         _ => None,
     }
 }
 
+/// With whether its frame runs from the start of the partition to some row.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Refolding(Arc<AggregateUDF>);
+struct Refolding(Arc<AggregateUDF>, bool);
 
 impl AggregateUDFImpl for Refolding {
     fn name(&self) -> &str {
@@ -70,12 +74,14 @@ impl AggregateUDFImpl for Refolding {
             ignores_nulls: args.ignore_nulls,
             exprs: args.exprs.to_vec(),
             fields: args.expr_fields.to_vec(),
+            is_running: self.1,
             batches: VecDeque::new(),
+            folded: None,
         }))
     }
 }
 
-/// Keeps the frame's rows, and folds them afresh for each result.
+/// Keeps the frame's rows, and folds them afresh once some have left.
 #[derive(Debug)]
 struct Frame {
     function: Arc<AggregateUDF>,
@@ -85,7 +91,26 @@ struct Frame {
     ignores_nulls: bool,
     exprs: Vec<Arc<dyn PhysicalExpr>>,
     fields: Vec<FieldRef>,
+    is_running: bool,
     batches: VecDeque<Vec<ArrayRef>>,
+    /// The fold of the first batches, and how many those are.
+    folded: Option<(Box<dyn Accumulator>, usize)>,
+}
+
+impl Frame {
+    fn new_fold(&self) -> Result<Box<dyn Accumulator>> {
+        self.function.accumulator(AccumulatorArgs {
+            return_field: self.result.clone(),
+            schema: &self.schema,
+            ignore_nulls: self.ignores_nulls,
+            order_bys: &[],
+            is_reversed: false,
+            name: self.function.name(),
+            is_distinct: self.is_distinct,
+            exprs: &self.exprs,
+            expr_fields: &self.fields,
+        })
+    }
 }
 
 impl Accumulator for Frame {
@@ -96,6 +121,7 @@ impl Accumulator for Frame {
 
     fn retract_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
         let mut leaving = args[0].len();
+        self.folded = None;
         while let Some(first) = self.batches.pop_front() {
             let rows = first[0].len();
             if rows > leaving {
@@ -112,24 +138,24 @@ impl Accumulator for Frame {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut fold = self.function.accumulator(AccumulatorArgs {
-            return_field: self.result.clone(),
-            schema: &self.schema,
-            ignore_nulls: self.ignores_nulls,
-            order_bys: &[],
-            is_reversed: false,
-            name: self.function.name(),
-            is_distinct: self.is_distinct,
-            exprs: &self.exprs,
-            expr_fields: &self.fields,
-        })?;
-        self.batches.iter().try_for_each(|batch| fold.update_batch(batch))?;
-        let (result, rows) = (fold.evaluate()?, self.batches.iter().map(|batch| batch[0].len()).sum::<usize>());
-        if result.size().saturating_mul(rows) > FRAME_RESULTS_BYTES_MAX && self.function.name().ends_with("_agg") {
-            let (name, mib) = (self.function.name(), FRAME_RESULTS_BYTES_MAX >> 20);
-            return exec_err!("{name} over a frame would give its rows over {mib} MiB in all, which is the limit");
+        let (mut fold, folded) = self.folded.take().map_or_else(|| self.new_fold().map(|fold| (fold, 0)), Ok)?;
+        for batch in self.batches.range(folded..) {
+            // A constant separator comes once for each row.
+            check_room(batch.iter().map(|arg| value_bytes(arg, 0..arg.len())).sum()).map_err(external)?;
+            fold.update_batch(batch)?;
         }
-        check_memory().map_err(external)?;
+        let (result, name) = (fold.evaluate()?, self.function.name());
+        self.folded = Some((fold, self.batches.len()));
+        if name.ends_with("_agg") {
+            // In a running frame, the rows that came last are the peers that get this result.
+            let takers = self.batches.iter().rev().take(if self.is_running { 1 } else { usize::MAX });
+            let bytes = result.size().saturating_mul(takers.map(|batch| batch[0].len()).sum());
+            if bytes > FRAME_RESULTS_BYTES_MAX {
+                let mib = FRAME_RESULTS_BYTES_MAX >> 20;
+                return exec_err!("{name} over a frame would give its rows over {mib} MiB in all, which is the limit");
+            }
+        }
+        check_room(result.size()).map_err(external)?;
         Ok(result)
     }
 

@@ -51,6 +51,10 @@ const SYNONYMS: [(&str, &str); 10] = [
     ("string_split", "string_to_array"),
 ];
 
+/// What DuckDB means by the codes of a pattern that Chrono reads otherwise.
+const CODES: [(&str, &str); 5] =
+    [("%f", "%6f"), ("%g", "%3f"), ("%n", "%9f"), ("%c", "%Y-%m-%d %H:%M:%S"), ("%x", "%Y-%m-%d")];
+
 /// Stands first in a row, until the planner takes it out again.
 pub const ROW: &str = "#row";
 
@@ -138,11 +142,11 @@ fn respell_call(call: &mut Function) -> ControlFlow<String, bool> {
             if args.len() == 2 && pattern_of(&mut args[0]).is_some_and(|first| first.contains('%')) {
                 args.swap(0, 1);
             }
-            args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, false))?;
+            args.iter_mut().skip(1).try_for_each(|pattern| respell_codes(pattern, false))?;
             return ControlFlow::Continue(false);
         }
         "strptime" | "try_strptime" => {
-            args.iter_mut().skip(1).try_for_each(|pattern| respell_fractions(pattern, true))?;
+            args.iter_mut().skip(1).try_for_each(|pattern| respell_codes(pattern, true))?;
             let has_zone =
                 |pattern: &mut String| pattern.replace("%%", "").to_lowercase().replace(':', "").contains("%z");
             return ControlFlow::Continue(args.iter_mut().skip(1).filter_map(pattern_of).any(has_zone));
@@ -183,14 +187,14 @@ fn respell_call(call: &mut Function) -> ControlFlow<String, bool> {
     ControlFlow::Continue(false)
 }
 
-/// In DuckDB `%f` is microseconds and `%g` milliseconds. Chrono would read ".25" as 25 nanoseconds, and `%g` as a year.
-fn respell_fractions(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
+/// Chrono would also read ".25" as 25 microseconds.
+fn respell_codes(argument: &mut FunctionArg, is_parsing: bool) -> Verdict {
     let Some(pattern) = pattern_of(argument) else {
         return ControlFlow::Break("the pattern of strftime or strptime must be text in quotes".into());
     };
     let respell = |part: &str| {
         let part = if is_parsing { part.replace(".%f", "%.f").replace(".%g", "%.f") } else { part.to_owned() };
-        part.replace("%f", "%6f").replace("%g", "%3f")
+        CODES.iter().fold(part, |part, (theirs, ours)| part.replace(theirs, ours))
     };
     *pattern = pattern.split("%%").map(respell).collect::<Vec<_>>().join("%%");
     ControlFlow::Continue(())

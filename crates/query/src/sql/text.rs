@@ -17,6 +17,7 @@ use xorcast_table::Table;
 use super::clauses::Clauses;
 use super::dialect::Dialect;
 use super::names::Names;
+use super::using::LongChains;
 
 const SQL_BYTES_MAX: usize = 256 << 10;
 const NESTING_LEVELS_MAX: usize = 100;
@@ -136,6 +137,7 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     }
     let sql = sql.trim_start_matches('\u{feff}');
     let mut tokens = Tokenizer::new(&Words, sql).tokenize_with_location().map_err(ParserError::from)?;
+    check_numbers(&tokens)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     check_size(&tokens)?;
     // The second would name a column, where standard SQL joins the two.
@@ -162,13 +164,14 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     };
     spellings.name_columns(&mut query.body);
     let mut respell = || {
-        Visit::visit(&query, &mut Clauses)?;
+        Visit::visit(&query, &mut Clauses::default())?;
         VisitMut::visit(&mut query, &mut Dialect::default())
     };
     if let ControlFlow::Break(refusal) = respell() {
         return plan_err!("{refusal}");
     }
     _ = VisitMut::visit(&mut query, &mut names);
+    _ = VisitMut::visit(&mut query, &mut LongChains);
     if VisitMut::visit(&mut query, &mut Reads::default()).is_break() {
         return plan_err!("the SQL reads tables more than {READS_MAX} times, once its CTEs are written out");
     }
@@ -177,6 +180,28 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
 
 fn too_deep<T>() -> Result<T> {
     plan_err!("the SQL nests more than {NESTING_LEVELS_MAX} levels deep")
+}
+
+/// `0x10` would be read as bytes, and `0b11` or `1e` as a number with an alias.
+fn check_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
+    for (place, token) in tokens.iter().enumerate() {
+        let is_misread = match (&token.token, tokens.get(place + 1).map(|next| &next.token)) {
+            (Token::HexStringLiteral(digits), _) => {
+                token.span.end.column == token.span.start.column + ("0x".len() + digits.len()) as u64
+            }
+            (Token::Number(..), Some(Token::Word(word))) => {
+                word.keyword == Keyword::NoKeyword && word.quote_style.is_none()
+            }
+            _ => false,
+        };
+        if is_misread {
+            return plan_err!(
+                "letters follow a number{}: write it in decimal, and a space before a name",
+                token.span.start
+            );
+        }
+    }
+    Ok(())
 }
 
 fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {

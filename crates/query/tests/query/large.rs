@@ -190,3 +190,31 @@ fn values_that_swell_are_made_a_few_rows_at_a_time_or_refused() {
     let refusal = Cluster::new(0).run(&TABLES, "SELECT max(repeat(k, 3000000000 + id)) FROM t").unwrap_err();
     assert!(refusal.to_string().contains("a value of over 32 MiB"), "{refusal}");
 }
+
+#[test]
+fn rows_are_sought_among_many_without_pairing_them() {
+    let count = |test: &str| run(&format!("SELECT count(*) AS n FROM t WHERE {test}"));
+    // The NULL on the right may be any ID of "b", and that on the left may be any key of the ID 9.
+    let rows = "SELECT k, nullif(id + 8, 2000009) FROM t";
+    assert_eq!(count(&format!("(CASE WHEN id <> 9 THEN k END, id) NOT IN ({rows})")), "n\n12\n");
+    assert_eq!(count("id // 2 = ALL (SELECT id // 3000000 FROM t)"), "n\n2\n");
+    assert_eq!(count("id <> ANY (SELECT id FROM t)"), format!("n\n{ROWS}\n"));
+}
+
+#[test]
+fn a_median_moves_without_reading_its_frame_again() {
+    let frame = "ORDER BY id ROWS BETWEEN 50000 PRECEDING AND 50000 FOLLOWING";
+    let sql = format!(
+        "SELECT count(*) AS n FROM (SELECT id, median(id) OVER ({frame}) AS m FROM t WHERE id < 300000) WHERE m = id"
+    );
+    assert_eq!(run(&sql), "n\n200000\n");
+}
+
+#[test]
+fn one_long_row_in_a_join_leaves_a_later_sort_quick() {
+    let long = "SELECT repeat('x', 600000 + min(id)) AS s, 0 AS id FROM t";
+    let sql = format!(
+        "SELECT max(n) AS n FROM (SELECT lag(length(s)) OVER (ORDER BY value) AS n FROM range(200000) LEFT JOIN ({long}) ON value = id)"
+    );
+    assert_eq!(run(&sql), "n\n600000\n");
+}

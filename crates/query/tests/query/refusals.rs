@@ -60,7 +60,6 @@ fn mistakes_are_named() {
         ("SELECT kw FROM readings WHERE kw > $1", "$1 has no value"),
         ("SELECT kw ^ 2 FROM readings", "power(a, b)"),
         ("SELECT meter_id SIMILAR TO 'M.*' FROM readings", "use LIKE or ~"),
-        ("SELECT substr(meter_id, -2) FROM readings", "use right()"),
         ("SELECT strftime(ts, meter_id) FROM readings", "text in quotes"),
         ("SELECT extract(minute FROM max(ts) - min(ts)) FROM readings", "use epoch()"),
         ("SELECT kw // 2 FROM readings", "floor(a / b)"),
@@ -87,6 +86,11 @@ fn what_would_be_passed_over_or_misread() {
         ("SELECT (SELECT max(m.installed)) FROM meters m", "a column of that subquery"),
         ("SELECT [kw]::INTEGER[] FROM readings", "cast each by itself"),
         ("SELECT regexp_replace(meter_id, 'M', '$5') FROM readings", "write $$"),
+        (r"SELECT regexp_replace(meter_id, 'M', '\1') FROM readings", "a group that is not there"),
+        ("SELECT 0x10", "letters follow a number"),
+        ("SELECT 0b11", "letters follow a number"),
+        ("SELECT 1e", "letters follow a number"),
+        ("SELECT NULL::INTEGER[1000000000]", "fixed size"),
         ("SELECT 'a'\n'b'", "put a comma or ||"),
         ("SELECT array_max([(rev, kw)]) FROM readings", "unnest it first"),
     ]);
@@ -106,13 +110,6 @@ fn the_day_of_an_instant_that_has_no_one_zone() {
             assert_refused(&[(&format!("SELECT {part} FROM (SELECT {instant})"), "differs from row to row")]);
         }
     }
-}
-
-/// It should be answered. DataFusion gives up on an aggregate that has no key, even one that uses no outer column.
-#[test]
-fn known_issue_not_in_of_a_correlated_union_with_a_total() {
-    let rows = "SELECT max(id) FROM samples UNION ALL SELECT b.id FROM samples b WHERE b.grp = a.grp";
-    assert_refused(&[(&format!("SELECT id FROM samples a WHERE id NOT IN ({rows})"), "write a join")]);
 }
 
 #[test]
@@ -157,6 +154,7 @@ fn sql_past_the_limits() {
         (&format!("SELECT 1{}", " + 1".repeat(5000)), "operators"),
         (&format!("SELECT 1{}", " UNION SELECT 1".repeat(5000)), "SELECTs"),
         (&format!("SELECT 1 FROM readings GROUP BY CUBE ({})", ["rev"; 25].join(", ")), "4096 grouping sets"),
+        (&format!("SELECT {}1{}", "(SELECT ".repeat(17), ")".repeat(17)), "more than 16 levels"),
         (&doubling_ctes(30), "once its CTEs are written out"),
         (&stacked_subqueries(30), "once its subqueries are written out"),
     ]);
@@ -193,6 +191,10 @@ fn sql_near_the_limits_runs() {
                 format!("WITH t0 AS (SELECT id AS n FROM samples){steps} SELECT max(n) AS n FROM t30 WHERE n > 0"),
                 "n\n89\n",
             ),
+            (
+                format!("SELECT max({}grp{}) AS n FROM samples", "coalesce(".repeat(40), ", id * 0 + 7)".repeat(40)),
+                "n\n7\n",
+            ),
             (format!("SELECT {}1{} AS n", "(".repeat(80), ")".repeat(80)), "n\n1\n"),
             (format!("SELECT 1 AS n{}", " UNION SELECT max(rev) FROM readings".repeat(100)), "n\n1\n"),
         ] {
@@ -207,4 +209,13 @@ fn sql_near_the_limits_runs() {
             .join()
             .unwrap()
     });
+}
+
+#[test]
+fn months_do_not_become_days() {
+    for call in ["median(i)", "quantile_disc(i, 0.5)", "sum(DISTINCT i)", "array_agg(DISTINCT i)"] {
+        let sql = format!("SELECT {call} FROM (SELECT grp * INTERVAL '1 month' AS i FROM samples)");
+        let error = cluster::run(&corpus::tables(0), &sql, 0).unwrap_err().to_string();
+        assert!(error.contains("an interval has months"), "{call}: {error}");
+    }
 }

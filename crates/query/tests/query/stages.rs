@@ -95,3 +95,13 @@ fn any_and_all_do_not_compare_every_row_with_every_row() {
     assert_eq!(plan("<> ALL"), plan("NOT IN"));
     assert!(plan(">= ALL").contains("IS NULL"), "{}", plan(">= ALL"));
 }
+
+#[test]
+fn the_columns_of_one_cte_become_rows_in_one_stage() {
+    let latest = "SELECT * FROM readings QUALIFY row_number() OVER (PARTITION BY meter_id ORDER BY ts DESC) = 1";
+    let uses = ["kw", "kvar", "volts"].map(|column| format!("SELECT meter_id, {column} FROM d")).join(" UNION ALL ");
+    let mut cluster = crate::cluster::Cluster::new(0);
+    cluster.large_share = 0.0;
+    cluster.run(&corpus::tables(0), &format!("WITH d AS ({latest}) {uses}")).unwrap();
+    assert_eq!(cluster.stages.len(), 1);
+}

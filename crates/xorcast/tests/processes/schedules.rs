@@ -140,10 +140,12 @@ fn the_hourly_recipe_follows_the_results_that_it_reads() {
     let hour = |day: &str, rest: &str| format!("0054,{day}T10:00:00Z,{rest}\n");
     let first = result_becomes(&site, "hourly", MONDAY, &hour(MONDAY, "1.0,900.000,4,False"), false);
     result_becomes(&site, "weekly", MONDAY, &hour(MONDAY, "1.0,,900.000,,False"), false);
-    // The hours between the two Mondays have no results.
+    // The hours between the two Mondays have no results. So they get no job, which would give the hour before again.
     let report =
         result_becomes(&site, "weekly", NEXT_MONDAY, &hour(NEXT_MONDAY, "2.0,1.0,1800.000,900.000,False"), true);
     assert_eq!(report["incomplete_results"][0]["missing_windows"].as_array().unwrap().len(), 167);
+    let next_hour = format!("{RESULT} --window {MONDAY}T11:00Z").replace("--name s", "--name weekly");
+    assert!(!site.command(&next_hour).output().unwrap().status.success());
 
     deliver_quarter(&site, MONDAY, 30, 3_600, true);
     result_becomes(&site, "hourly", MONDAY, &hour(MONDAY, "2.0,4500.000,5,False"), false);

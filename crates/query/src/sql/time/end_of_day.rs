@@ -1,4 +1,4 @@
-//! A TIME may be 24:00, the end of a day's last interval. Arrow gives NULL for its parts, and cannot make text of it.
+//! A TIME may be 24:00, the end of a day's last interval. Arrow gives NULL for its parts.
 
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit, when};
@@ -9,8 +9,6 @@ use super::clock::DAY_US;
 /// Rewrites the top of `expr`, whose operands must have been given their types.
 pub fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let (time, answer) = match &expr {
-        Expr::Cast(to) if to.field.data_type().is_string() => (&*to.expr, lit("24:00:00")),
-        Expr::TryCast(to) if to.field.data_type().is_string() => (&*to.expr, lit("24:00:00")),
         Expr::ScalarFunction(call) if call.name() == "date_part" => {
             let part = call.args[0].as_literal().map(|part| part.to_string().to_lowercase()).unwrap_or_default();
             (

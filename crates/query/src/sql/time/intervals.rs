@@ -20,6 +20,17 @@ const MONTH_DAYS: i64 = 30;
 
 pub const IN_DAYS: Kernel =
     Kernel { name: "in_days", takes: "an interval", types: |args| Some((args.to_vec(), INTERVAL)), compute: in_days };
+/// For an aggregate that would give the days in place of the interval.
+pub const IN_SURE_DAYS: Kernel = Kernel {
+    name: "a percentile or DISTINCT aggregate",
+    compute: |args| {
+        if args.values::<IntervalMonthDayNanoType>(0)?.into_iter().flatten().any(|span| span.months != 0) {
+            return exec_err!("an interval has months, which would become 30 days each: use epoch()");
+        }
+        in_days(args)
+    },
+    ..IN_DAYS
+};
 pub const LONGEST: Kernel = Kernel { name: "longest", compute: |args| extreme(args, -1), ..IN_DAYS };
 pub const SHORTEST: Kernel = Kernel { name: "shortest", compute: |args| extreme(args, 1), ..IN_DAYS };
 const LENGTH: Kernel = Kernel {

@@ -70,7 +70,7 @@ fn as_text(data_type: &DataType) -> Option<DataType> {
 
 impl Args {
     /// Microseconds since 1970, or for a TIME since midnight.
-    fn times(&self, index: usize) -> Result<Values<i64>> {
+    pub fn times(&self, index: usize) -> Result<Values<i64>> {
         let array = &self.arrays[index];
         let in_us = as_timestamp_or_time(array.data_type()).unwrap_or(DURATION);
         let counts = cast(&cast_with_options(array, &in_us, &DEFAULT_CAST_OPTIONS)?, &DataType::Int64)?;

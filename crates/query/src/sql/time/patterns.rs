@@ -127,6 +127,9 @@ impl Reader {
             return parts.to_naive_datetime_with_offset(0).ok().map(clock::count);
         }
         // A part that was read keeps its value: setting it again fails.
+        if parts.year_mod_100() == Some(69) && parts.year().is_none() {
+            _ = parts.set_year_div_100(19);
+        }
         if parts.year_mod_100().is_none() && parts.isoyear().is_none() {
             _ = parts.set_year(1900);
         }

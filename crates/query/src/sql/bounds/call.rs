@@ -1,0 +1,236 @@
+//! A call that is measured before it runs, and then run a few rows at a time.
+
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::concat;
+use arrow::datatypes::{DataType, FieldRef, Int64Type};
+use datafusion::common::{Result, exec_err, resources_err};
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+use itertools::Itertools;
+use xorcast_model::engine::check_room;
+
+use super::costs::Cost;
+use crate::error::external;
+use crate::run::check_may_go_on;
+use crate::sizes::value_bytes;
+
+const ROW_ADDED_BYTES_MAX: u64 = 32 << 20;
+/// A few seconds at worst.
+const ROW_STEPS_MAX: u64 = 1_000_000_000;
+const BATCH_ADDED_BYTES_MAX: usize = 64 << 20;
+/// Between two pieces, a call can be stopped.
+const PIECE_BYTES_MAX: u64 = 16 << 20;
+const PIECE_STEPS_MAX: u64 = 100_000_000;
+
+struct Argument {
+    values: ArrayRef,
+    is_constant: bool,
+}
+
+/// One row's arguments. One that is missing or NULL is empty.
+pub struct Row<'a> {
+    args: &'a [Argument],
+    row: usize,
+}
+
+impl Row<'_> {
+    fn read<'a, T: Default>(&'a self, place: usize, read: impl FnOnce(&'a dyn Array, usize) -> Option<T>) -> T {
+        let Some(Argument { values, is_constant }) = self.args.get(place) else { return T::default() };
+        let row = if *is_constant { 0 } else { self.row };
+        values.is_valid(row).then(|| read(values.as_ref(), row)).flatten().unwrap_or_default()
+    }
+
+    pub fn args(&self) -> usize {
+        self.args.len()
+    }
+
+    pub fn is_constant(&self, place: usize) -> bool {
+        self.args.get(place).is_none_or(|arg| arg.is_constant)
+    }
+
+    pub fn bytes(&self, place: usize) -> u64 {
+        self.read(place, |values, row| Some(value_bytes(values, row..row + 1) as u64))
+    }
+
+    pub fn all_bytes(&self) -> u64 {
+        (0..self.args()).map(|place| self.bytes(place)).sum()
+    }
+
+    pub fn longest_bytes(&self) -> u64 {
+        (0..self.args()).map(|place| self.bytes(place)).max().unwrap_or(0)
+    }
+
+    /// Those of a list and the lists in it, or the bytes of a text.
+    pub fn items(&self, place: usize) -> u64 {
+        self.read(place, |values, row| {
+            let (mut values, mut rows, mut items) = (values, row..row + 1, None);
+            while let Some(lists) = values.as_list_opt::<i32>() {
+                rows = lists.value_offsets()[rows.start] as usize..lists.value_offsets()[rows.end] as usize;
+                (values, items) = (lists.values().as_ref(), items.max(Some(rows.len())));
+            }
+            Some(items.unwrap_or_else(|| value_bytes(values, rows)) as u64)
+        })
+    }
+
+    pub fn most_items(&self) -> u64 {
+        (0..self.args()).map(|place| self.items(place)).max().unwrap_or(0)
+    }
+
+    /// What an item of a list takes beyond its own bytes as text, or takes as a NULL.
+    pub fn item_text_bytes(&self, place: usize) -> u64 {
+        match self.args.get(place).map(|arg| arg.values.data_type()) {
+            Some(DataType::List(item)) if item.data_type().is_string() => 4,
+            Some(DataType::List(item)) if item.data_type().is_integer() => 12,
+            _ => 32,
+        }
+    }
+
+    pub fn count(&self, place: usize) -> u64 {
+        self.read(place, |values, row| match values.as_primitive_opt::<Int64Type>() {
+            Some(counts) => counts.value(row).try_into().ok(),
+            None => Some(if values.data_type().is_null() { 0 } else { u64::MAX }),
+        })
+    }
+
+    pub fn text(&self, place: usize) -> &str {
+        self.read(place, |values, row| match values.data_type() {
+            DataType::LargeUtf8 => Some(values.as_string::<i64>().value(row)),
+            DataType::Utf8View => Some(values.as_string_view().value(row)),
+            _ => Some(values.as_string_opt::<i32>()?.value(row)),
+        })
+    }
+}
+
+pub fn bounded(function: Arc<ScalarUDF>, cost: Cost) -> ScalarUDF {
+    ScalarUDF::new_from_impl(Bounded { function, cost })
+}
+
+#[derive(Debug)]
+pub struct Bounded {
+    function: Arc<ScalarUDF>,
+    pub cost: Cost,
+}
+
+/// Some rows, and the most memory that they can take.
+type Piece = (Range<usize>, u64);
+
+impl Bounded {
+    fn pieces(&self, args: &[Argument], rows: usize) -> Result<Vec<Piece>> {
+        let (name, mut pieces, mut piece_steps) = (self.name(), vec![(0..0, 0)], 0);
+        for row in 0..rows {
+            let measure = |cost: Option<fn(&Row) -> u64>| cost.map_or(0, |cost| cost(&Row { args, row }));
+            let (added_bytes, steps) = (measure(self.cost.added_bytes), measure(self.cost.steps));
+            if added_bytes > ROW_ADDED_BYTES_MAX {
+                return exec_err!(
+                    "{name} may give a value of over {} MiB, which is the limit",
+                    ROW_ADDED_BYTES_MAX >> 20
+                );
+            }
+            if steps > ROW_STEPS_MAX {
+                return exec_err!("{name} takes arguments whose lengths multiply to {ROW_STEPS_MAX} at most");
+            }
+            let bytes = added_bytes + measure(self.cost.passing_bytes).min(PIECE_BYTES_MAX);
+            piece_steps += steps;
+            match pieces.last_mut() {
+                Some((rows, held))
+                    if row == 0 || (*held + bytes <= PIECE_BYTES_MAX && piece_steps <= PIECE_STEPS_MAX) =>
+                {
+                    (rows.end, *held) = (row + 1, *held + bytes);
+                }
+                _ => {
+                    pieces.push((row..row + 1, bytes));
+                    piece_steps = steps;
+                }
+            }
+        }
+        Ok(pieces)
+    }
+
+    fn in_pieces(&self, call: &ScalarFunctionArgs, pieces: Vec<Piece>) -> Result<ArrayRef> {
+        let column_bytes = |arg: &ColumnarValue| match arg {
+            ColumnarValue::Array(values) => value_bytes(values, 0..values.len()),
+            ColumnarValue::Scalar(_) => 0,
+        };
+        let bytes_max = call.args.iter().map(column_bytes).max().unwrap_or(0) + BATCH_ADDED_BYTES_MAX;
+        let (mut results, mut bytes) = (Vec::new(), 0);
+        for (rows, most_bytes) in pieces {
+            let slice = |arg: &ColumnarValue| match arg {
+                ColumnarValue::Array(values) => values.slice(rows.start, rows.len()).into(),
+                constant => constant.clone(),
+            };
+            let args = call.args.iter().map(slice).collect();
+            let result = self.run(ScalarFunctionArgs { args, number_rows: rows.len(), ..call.clone() }, most_bytes)?;
+            let result = result.into_array(rows.len())?;
+            bytes += value_bytes(&result, 0..rows.len());
+            if bytes > bytes_max {
+                return resources_err!(
+                    "{} would add over {} MiB to one batch",
+                    self.name(),
+                    BATCH_ADDED_BYTES_MAX >> 20
+                );
+            }
+            results.push(result);
+        }
+        check_room(bytes).map_err(external)?;
+        Ok(concat(&results.iter().map(AsRef::as_ref).collect_vec())?)
+    }
+
+    fn run(&self, call: ScalarFunctionArgs, most_bytes: u64) -> Result<ColumnarValue> {
+        check_may_go_on().and_then(|()| check_room(most_bytes as usize)).map_err(external)?;
+        self.function.invoke_with_args(call)
+    }
+}
+
+impl PartialEq for Bounded {
+    fn eq(&self, other: &Self) -> bool {
+        self.function == other.function
+    }
+}
+
+impl Eq for Bounded {}
+
+impl Hash for Bounded {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.function.hash(hasher);
+    }
+}
+
+impl ScalarUDFImpl for Bounded {
+    fn name(&self) -> &str {
+        self.function.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.function.signature()
+    }
+
+    fn coerce_types(&self, args: &[DataType]) -> Result<Vec<DataType>> {
+        self.function.coerce_types(args)
+    }
+
+    fn return_type(&self, args: &[DataType]) -> Result<DataType> {
+        self.function.return_type(args)
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        self.function.return_field_from_args(args)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let argument = |arg: &ColumnarValue| match arg {
+            ColumnarValue::Array(values) => Ok(Argument { values: values.clone(), is_constant: false }),
+            ColumnarValue::Scalar(value) => value.to_array().map(|values| Argument { values, is_constant: true }),
+        };
+        let args: Vec<_> = call.args.iter().map(argument).try_collect()?;
+        let rows = if args.iter().all(|arg| arg.is_constant) { 1 } else { call.number_rows };
+        match self.pieces(&args, rows)? {
+            pieces if pieces.len() > 1 => self.in_pieces(&call, pieces).map(ColumnarValue::Array),
+            whole => self.run(call, whole[0].1),
+        }
+    }
+}
