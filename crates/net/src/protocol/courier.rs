@@ -237,10 +237,13 @@ impl Courier {
         self.lost_at = Some(self.now());
     }
 
+    pub fn has_seen_loss(&self) -> bool {
+        self.lost_at.is_some_and(|at| self.now() < at + LOSS_MEMORY)
+    }
+
     /// Sends the latest datagram again, if packets get lost and that is cheap. The receiver drops the second to arrive.
     pub fn copy_last(&mut self, is_urgent: bool) {
-        let is_lossy = self.lost_at.is_some_and(|at| self.now() < at + LOSS_MEMORY);
-        let Some(last) = self.outbox.last().filter(|_| is_lossy) else { return };
+        let Some(last) = self.outbox.last().filter(|_| self.has_seen_loss()) else { return };
         let airtime_bytes_max = self.own_segment().share_bits_per_second / 8 * COPY_AIRTIME_MAX_US / 1_000_000;
         let has_room = is_urgent || !self.segment_is_busy && last.bytes.len() <= BULK_COPY_BYTES_MAX;
         if has_room && (last.bytes.len() + FRAMING_BYTES) as u64 <= airtime_bytes_max {

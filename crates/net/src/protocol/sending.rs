@@ -87,8 +87,13 @@ impl Transfer {
         self.remote && self.outgoing.class != Class::Control
     }
 
-    fn patience(&self, far_bulk_wait: Duration) -> Duration {
-        match self.is_far_bulk() {
+    /// Where frames get lost and the air is free, silence more likely means a loss than a wait for a slot.
+    fn may_wait_for_slots(&self, courier: &Courier) -> bool {
+        self.is_far_bulk() && (courier.segment_is_busy || !courier.has_seen_loss())
+    }
+
+    fn patience(&self, far_bulk_wait: Duration, courier: &Courier) -> Duration {
+        match self.may_wait_for_slots(courier) {
             true => (far_bulk_wait * 2).clamp(*FAR_BULK_POLL_AFTER.start(), *FAR_BULK_POLL_AFTER.end()),
             false => POLL_AFTER * (1 + u32::from(self.remote)),
         }
@@ -104,13 +109,13 @@ impl Transfer {
     }
 
     /// How long after its last frame it is first polled. The receiver of a whole reply answers without a slot.
-    fn first_patience(&self, far_bulk_wait: Duration) -> Duration {
+    fn first_patience(&self, far_bulk_wait: Duration, courier: &Courier) -> Duration {
         let is_request = !self.outgoing.id.is_reply();
         match self.is_far_bulk() && (is_request || self.outgoing.is_all_sent()) {
             true => (far_bulk_wait * 2).clamp(POLL_AFTER, if is_request { Duration::MAX } else { 2 * POLL_AFTER }),
             false => Duration::MAX,
         }
-        .min(self.patience(far_bulk_wait))
+        .min(self.patience(far_bulk_wait, courier))
     }
 
     fn note_losses(&mut self, node: NodeId, losses: Losses, courier: &mut Courier) {
@@ -314,7 +319,7 @@ impl Sending {
         }
         let wait = match transfer.outgoing.backlog_bytes() {
             _ if transfer.legs[&from].stall.is_hopeless(now) => Duration::ZERO,
-            0 => (transfer.patience(far_bulk_wait) * (1 << transfer.legs[&from].polls.min(4)))
+            0 => (transfer.patience(far_bulk_wait, courier) * (1 << transfer.legs[&from].polls.min(4)))
                 .min(WAITING_POLL_INTERVAL_MAX),
             _ => KEEPALIVE_INTERVAL,
         };
@@ -346,7 +351,7 @@ impl Sending {
                 transfer.poll_quietly(key, courier);
             }
             courier.copy_last(transfer.is_urgent());
-            let poll_at = courier.now() + transfer.first_patience(self.far_bulk_wait);
+            let poll_at = courier.now() + transfer.first_patience(self.far_bulk_wait, courier);
             for leg in transfer.legs.values_mut().filter(|leg| !leg.delivered && leg.unanswered.is_none()) {
                 (leg.poll_at, leg.polls) = (poll_at, 0);
             }
@@ -381,7 +386,7 @@ impl Sending {
             let cost_before = courier.cost_bytes;
             let transfer = self.transfers.get_mut(&key).expect("a timer goes with its transfer");
             let (patience, class, loud) =
-                (transfer.patience(self.far_bulk_wait), transfer.outgoing.class, transfer.poll(false));
+                (transfer.patience(self.far_bulk_wait, courier), transfer.outgoing.class, transfer.poll(false));
             let busy = transfer.outgoing.backlog_bytes() > 0;
             let mut quiet = false;
             for (&node, leg) in transfer.legs.iter_mut().filter(|(_, leg)| leg.poll_at <= now) {

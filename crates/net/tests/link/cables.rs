@@ -119,3 +119,19 @@ async fn a_box_that_is_slow_or_was_away_is_not_said_to_lose_packets() {
         assert!(rig.links[1].lossy().is_empty());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn calls_between_segments_stay_quick_when_a_third_of_the_frames_are_lost() {
+    let rig = Rig::new(2, 3).await;
+    rig.network.set_cable_between_segments(Cable { loss: 1.0 / 3.0, ..Cable::default() });
+    for (service, request) in [(DIGEST, noise(8_000)), (DIGEST, noise(80_000)), (PULL, pull(600))] {
+        let mut times = Vec::new();
+        for _ in 0..300 {
+            let (reply, ms) = timed(rig.links[0].call(NodeId(4), service, Class::Output, request.clone())).await;
+            assert!(reply.is_ok());
+            times.push(ms);
+        }
+        times.sort_unstable();
+        assert!(times[150] < 250 && times[285] < 800, "median {} ms, and {} ms at 95%", times[150], times[285]);
+    }
+}
