@@ -5,7 +5,6 @@ what its boxes, spools and recorder had not synced is lost. Needs root, ext4, lo
 """
 
 import argparse
-import os
 import shlex
 import shutil
 import signal
@@ -119,7 +118,7 @@ class Host:
 class Site:
     def __init__(self, program: Path, plan: Plan, work: Path, cleanup: ExitStack, grid: list[str]) -> None:
         self.program, self.plan = program, plan
-        self.network = Segments(f"outages{os.getpid()}", 1, plan.machines)
+        self.network = Segments(work.name, 1, plan.machines)
         self.hosts = [Host(self.network, number, work) for number in self.network.boxes()]
         addresses = ",".join(map(self.network.address, self.network.boxes()))
         Cluster(program, work / "cluster").run("cluster", "init", "--hosts", addresses, *grid)
