@@ -10,7 +10,7 @@ use crate::{code, error};
 
 const HELD_BYTES_MAX: usize = 1 << 20;
 const STATEMENT_BYTES_MIN: usize = 512;
-/// A portal may keep a file open, and a batch of its rows.
+/// A portal may keep two files open, and their buffers.
 const PORTAL_BYTES_MIN: usize = HELD_BYTES_MAX / 16;
 
 /// The bytes of each, by kind and name.

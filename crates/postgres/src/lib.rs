@@ -1,5 +1,6 @@
 //! Answers queries over the PostgreSQL protocol, read-only. Each statement is one query of [`xorcast_node::Node`].
 
+mod answer;
 mod catalog;
 mod connection;
 #[doc(hidden)]
@@ -27,6 +28,7 @@ use tokio_rustls::TlsAcceptor;
 use xorcast_node::http::{Lobby, Tokens};
 use xorcast_node::{ErrorKind, Node, trial};
 
+use self::answer::Answers;
 use self::session::Session;
 
 pub const TRIAL_KINDS: [trial::Kind; 2] = [trial::answer::<catalog::Survey>, trial::answer::<catalog::Translation>];
@@ -43,8 +45,7 @@ pub type Tls = Box<dyn Fn() -> TlsAcceptor + Send + Sync>;
 pub struct Server {
     node: Node,
     tokens: Tokens,
-    /// An answer waits here, in a file without a name, while its rows are sent.
-    scratch_dir: PathBuf,
+    answers: Arc<Answers>,
     sessions: Arc<Semaphore>,
     cancellers: Arc<ConnectionManager>,
     cancel_keys: RandomPidSecretKeyGenerator,
@@ -53,7 +54,8 @@ pub struct Server {
 impl Server {
     pub fn new(node: Node, tokens: Tokens, scratch_dir: PathBuf) -> Self {
         let (cancellers, cancel_keys) = Default::default();
-        Self { node, tokens, scratch_dir, sessions: Arc::new(Semaphore::new(SESSIONS_MAX)), cancellers, cancel_keys }
+        let answers = Answers::new(scratch_dir, node.disk_reserve().clone());
+        Self { node, tokens, answers, sessions: Arc::new(Semaphore::new(SESSIONS_MAX)), cancellers, cancel_keys }
     }
 
     /// With `tls`, a client that does not use it is refused before it is asked for its password. This never returns.

@@ -1,6 +1,5 @@
 //! Turns an answer's columns and rows into PostgreSQL's.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
@@ -9,22 +8,19 @@ use arrow::datatypes::*;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::{BufMut, BytesMut};
 use chrono::{DateTime, NaiveDate};
-use futures::{TryStreamExt, stream};
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use futures::stream;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo, QueryResponse};
-use pgwire::error::{PgWireError, PgWireResult};
-use pgwire::messages::data::DataRow;
+use pgwire::error::PgWireResult;
 use pgwire::types::ToSqlText;
 use postgres_types::{ToSql, Type};
 use xorcast_model::engine::Column;
 
 use crate::{code, error};
 
-const BATCH_ROWS: usize = 1_024;
 const CHECKED: CastOptions = CastOptions { safe: false, format_options: FormatOptions::new() };
 
-type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+pub type Outcome<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
 /// Appends the value in a row that is not NULL.
 type Writer<'a> = Box<dyn Fn(usize, &mut BytesMut) -> Outcome<()> + 'a>;
 
@@ -73,24 +69,7 @@ pub fn one_text(fields: Vec<FieldInfo>, value: &str) -> PgWireResult<QueryRespon
     Ok(QueryResponse::new(fields, stream::iter([Ok(row.take_row())])))
 }
 
-/// Decodes a batch at a time, as the client takes them, and off the thread that serves the network.
-pub fn of_parquet(fields: Vec<FieldInfo>, file: File) -> PgWireResult<QueryResponse> {
-    let (fields, reader) = (Arc::new(fields), ParquetRecordBatchReader::try_new(file, BATCH_ROWS).map_err(unsendable)?);
-    let next = |(mut reader, fields): (ParquetRecordBatchReader, Arc<Vec<FieldInfo>>)| async move {
-        let work = tokio::task::spawn_blocking(move || {
-            let Some(batch) = reader.next() else { return Outcome::Ok(None) };
-            Ok(Some((stream::iter(encode(&batch?, &fields)?.into_iter().map(Ok)), (reader, fields))))
-        });
-        work.await.map_err(unsendable)?.map_err(unsendable)
-    };
-    Ok(QueryResponse::new(fields.clone(), stream::try_unfold((reader, fields), next).try_flatten()))
-}
-
-fn unsendable(problem: impl std::fmt::Display) -> PgWireError {
-    error(code::SYSTEM_ERROR, format!("the answer cannot be sent: {problem}"))
-}
-
-fn encode(batch: &RecordBatch, fields: &[FieldInfo]) -> Outcome<Vec<DataRow>> {
+pub fn encode(batch: &RecordBatch, fields: &[FieldInfo]) -> Outcome<Vec<BytesMut>> {
     let writers =
         batch.columns().iter().zip(fields).map(|(array, field)| Ok((array.logical_nulls(), writer(array, field)?)));
     let (writers, mut out) = (writers.collect::<Outcome<Vec<_>>>()?, BytesMut::new());
@@ -104,7 +83,7 @@ fn encode(batch: &RecordBatch, fields: &[FieldInfo]) -> Outcome<Vec<DataRow>> {
                 out[start..start + 4].copy_from_slice(&length.to_be_bytes());
             }
         }
-        Ok(DataRow::new(out.split(), writers.len().try_into()?))
+        Ok(out.split())
     };
     (0..batch.num_rows()).map(row).collect()
 }

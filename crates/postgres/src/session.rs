@@ -160,12 +160,13 @@ impl Session {
         let answer = timeout(limit, self.server.node.answer(who, request)).await;
         let answer = answer.map_err(|_| error(code::CANCELLED, "the query was cancelled, by statement_timeout"))?;
         let Answer { columns, notices, mut file } = answer.map_err(refusal)?;
-        let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.scratch_dir)?);
+        let mut parquet = tokio::fs::File::from_std(tempfile::tempfile_in(&self.server.answers.dir)?);
         while let Some(piece) = file.pieces.try_next().await.map_err(refusal)? {
             self.server.node.disk_reserve().admit(piece.len())?;
             parquet.write_all(&piece).await?;
         }
         parquet.flush().await?;
-        Ok((Response::Query(rows::of_parquet(rows::fields(&columns, format)?, parquet.into_std().await)?), notices))
+        let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.into_std().await);
+        Ok((Response::Query(rows), notices))
     }
 }

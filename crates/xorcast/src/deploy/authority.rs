@@ -3,7 +3,7 @@
 //! A change is saved there before any box sees it, and before the folder's other files are written. So the next command
 //! can finish one that was cut short at any point.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -25,7 +25,7 @@ use crate::files::{WholeFile, list, sha256_of};
 use crate::tls::Issuer;
 
 const AUTHORITY_FILE: &str = "authority.toml";
-/// Version 1 has no `unwritten`, and its rosters name no departed boxes.
+/// Version 1 has no `unwritten` or `unseen`, and its rosters name no departed boxes.
 const VERSION: u32 = 2;
 const EDITED_CONFIG_FILE: &str = "grid.edited.toml";
 pub(super) const BOXES_AT_ONCE_MAX: usize = 32;
@@ -39,6 +39,8 @@ struct Saved {
     #[serde(with = "hex")]
     roster: Vec<u8>,
     issuer: Issuer,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unseen: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unwritten: Option<Unwritten>,
 }
@@ -69,6 +71,9 @@ pub struct Authority {
     /// Those of `roster`, with any change that has not been signed yet.
     pub(super) contents: Contents,
     pub(super) peers: Peers,
+    /// Boxes that were added and have never answered. They do not count against a majority, or a wrong address could
+    /// not be taken back.
+    pub(super) unseen: BTreeSet<String>,
     unwritten: Option<Unwritten>,
 }
 
@@ -86,7 +91,8 @@ impl Authority {
             earlier_changes: Vec::new(),
         };
         let (roster, peers) = (Roster::sign(1, &contents, &secret)?, Peers::new(secret.public_key())?);
-        let mut authority = Self { dir, secret, issuer, roster, contents, peers, unwritten: None };
+        let mut authority =
+            Self { dir, secret, issuer, roster, contents, peers, unseen: BTreeSet::new(), unwritten: None };
         authority.save()?;
         authority.write_box_files()
     }
@@ -103,11 +109,11 @@ impl Authority {
         // The parser's own message would quote the secrets.
         let saved = toml::from_str(&fs::read_to_string(&path).map_err(bad_file(&path))?).ok();
         let saved = saved.filter(|saved: &Saved| (1..=VERSION).contains(&saved.version));
-        let Saved { secret, roster, issuer, unwritten, .. } =
+        let Saved { secret, roster, issuer, unseen, unwritten, .. } =
             saved.ok_or_else(|| bad_file(&path)("damaged, or of a newer version"))?;
         let roster = Roster::verify(roster.into(), &secret.public_key()).map_err(bad_file(&path))?;
         let (contents, peers) = (open(&roster, &secret, dir)?, Peers::new(secret.public_key())?);
-        Ok(Self { dir: dir.to_owned(), secret, issuer, roster, contents, peers, unwritten })
+        Ok(Self { dir: dir.to_owned(), secret, issuer, roster, contents, peers, unseen, unwritten })
     }
 
     /// Writes the files that a command which was cut short did not get to. If `grid.toml` has been edited since, that
@@ -132,8 +138,8 @@ impl Authority {
         let config = &self.contents.config;
         let fetch = |it: &BoxConfig| self.peers.fetch(config.api_address(&it.name), self.roster.serial() - 1);
         let answers: Vec<_> =
-            stream::iter(&config.network.boxes).map(fetch).buffer_unordered(BOXES_AT_ONCE_MAX).collect().await;
-        let (answered, all) = (answers.iter().flatten().count(), answers.len());
+            stream::iter(&config.network.boxes).map(fetch).buffered(BOXES_AT_ONCE_MAX).collect().await;
+        let (answered, all) = self.count_heard(&answers);
         ensure!(
             2 * answered > all,
             "only {answered} of {all} boxes answer, so nothing was changed: try `xorcast doctor`"
@@ -145,6 +151,14 @@ impl Authority {
         };
         (self.contents, self.roster) = (open(&newest, &self.secret, &self.dir)?, newest);
         Ok(Standing::Behind)
+    }
+
+    /// Takes one answer for each box. Gives how many have answered, and of how many that count.
+    fn count_heard<T, E>(&mut self, answers: &[Result<T, E>]) -> (usize, usize) {
+        let boxes = self.contents.config.network.boxes.iter().zip(answers);
+        let silent = BTreeSet::from_iter(boxes.filter(|(_, answer)| answer.is_err()).map(|(it, _)| &it.name));
+        self.unseen.retain(|name| silent.contains(name));
+        (answers.len() - silent.len(), answers.len() - self.unseen.len())
     }
 
     /// Also finishes the last change, so that the next one is judged by a grid that has it.
@@ -216,11 +230,16 @@ impl Authority {
         let first = self.roster.serial();
         loop {
             let boxes = &self.contents.config.network.boxes;
-            let pushes = stream::iter(boxes).map(|it| self.push(it)).buffered(BOXES_AT_ONCE_MAX);
-            let missed: Vec<_> = pushes.filter_map(async |outcome| outcome.err()).collect().await;
-            let (count, all) = (missed.len(), boxes.len());
-            if 2 * count >= all {
-                bail!("{count} of {all} boxes did not take the change ({}). Finish it with `cluster apply`", missed[0]);
+            let answers: Vec<_> =
+                stream::iter(boxes).map(|it| self.push(it)).buffered(BOXES_AT_ONCE_MAX).collect().await;
+            let (taken, all) = self.count_heard(&answers);
+            let missed = Vec::from_iter(answers.into_iter().filter_map(Result::err));
+            if 2 * taken <= all {
+                bail!(
+                    "{} of {all} boxes did not take the change ({}). Finish it with `cluster apply`",
+                    all - taken,
+                    missed[0]
+                );
             }
             let KeyRing { send_with, keys } = &mut self.contents.keys;
             match keys.last() {
@@ -249,7 +268,8 @@ impl Authority {
 
     fn write_authority(&self) -> Result<()> {
         let (secret, issuer, unwritten) = (self.secret.clone(), self.issuer.clone(), self.unwritten.clone());
-        let saved = Saved { version: VERSION, secret, roster: self.roster.bytes().to_vec(), issuer, unwritten };
+        let (roster, unseen) = (self.roster.bytes().to_vec(), self.unseen.clone());
+        let saved = Saved { version: VERSION, secret, roster, issuer, unseen, unwritten };
         WholeFile::create_secret(&self.dir.join(AUTHORITY_FILE))?.finish_with(toml::to_string(&saved)?.as_bytes())
     }
 

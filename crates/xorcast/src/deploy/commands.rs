@@ -135,6 +135,7 @@ async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>)
     authority.contents.next_id =
         new.network.boxes.iter().map(|it| it.id.0 + 1).fold(authority.contents.next_id, u16::max);
     authority.contents.config = new;
+    authority.unseen.extend(added.iter().map(|it| it.name.clone()));
     let names: Vec<_> = added.iter().map(|it| it.name.as_str()).collect();
     authority
         .publish(if added.is_empty() { "applied settings".into() } else { format!("added {}", names.join(", ")) })

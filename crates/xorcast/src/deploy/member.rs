@@ -16,7 +16,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
-use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -29,14 +28,13 @@ use xorcast_node::{Error, LogIdentity, Node};
 use super::connections::serve_http;
 use super::peers::{Peers, ROSTER_PATH};
 use super::roster::{Contents, Roster, Secret};
+use super::roster_file::RosterFile;
 use crate::config::{Config, identity_of};
 use crate::exit::{bad_file, bad_input};
-use crate::files::WholeFile;
 use crate::tls::TlsListener;
 
 pub const BOX_FILE_VERSION: u32 = 1;
-const ROSTER_FILE: &str = "roster";
-const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
+const AUDIT_TOPIC: &str = "roster";
 const PEERS_AT_START: usize = 8;
 const START_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A box that has missed a change of keys hears no one, and asks this often.
@@ -108,13 +106,11 @@ impl BoxFile {
 
 pub struct Member {
     file: BoxFile,
-    path: PathBuf,
+    saved: RosterFile,
     peers: Peers,
     roster: watch::Sender<Arc<Roster>>,
     /// The roster that the link, the tokens and TLS follow.
     obeyed: watch::Sender<Arc<Roster>>,
-    /// The serial number of the roster at `path`, and the right to write there.
-    saved: Arc<Mutex<u64>>,
     /// Since it started, another box has answered it.
     is_in_touch: AtomicBool,
 }
@@ -127,11 +123,11 @@ struct After {
 impl Member {
     /// Asks other boxes first, so that it does not start on keys that have been withdrawn.
     pub async fn join(file: BoxFile, data_dir: &Path) -> Result<Arc<Self>> {
-        let (path, roster) = (data_dir.join(ROSTER_FILE), Arc::new(file.roster()?));
+        let (saved, roster) = (RosterFile::in_folder(data_dir), Arc::new(file.roster()?));
         let peers = Peers::new(file.operator.clone())?;
         let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
-        let member = Self { file, path, peers, roster, obeyed, saved: Arc::default(), is_in_touch: false.into() };
-        if let Ok(bytes) = fs::read(&member.path)
+        let member = Self { file, saved, peers, roster, obeyed, is_in_touch: false.into() };
+        if let Some(bytes) = member.saved.read()
             && let Err(error) = member.offer(bytes.into()).await
         {
             tracing::warn!(%error, "ignoring the saved roster");
@@ -180,13 +176,17 @@ impl Member {
         tokio::select! {
             never = serve_http(listener, api.merge(routes)) => never,
             stopped = follow => stopped,
-            () = node.note_changes(ROSTER_FILE, to_note) => Ok(()),
+            () = node.note_changes(AUDIT_TOPIC, to_note) => Ok(()),
         }
     }
 
     async fn keep_up(&self, node: &Node, config: &Config) {
         let mut asked = Instant::now();
         loop {
+            let roster = self.roster.borrow().clone();
+            if self.saved.lacks(&roster) {
+                _ = self.saved.save(roster).await;
+            }
             sleep(LONELY_INTERVAL).await;
             let down = node.link.health().borrow().down.len();
             let is_lonely = node.catalog.leader().borrow().is_none() || 2 * down >= config.network.boxes.len();
@@ -222,18 +222,9 @@ impl Member {
         }
         roster.open(self.file.id, &self.file.secret)?;
         let roster = Arc::new(roster);
-        let (path, saved, copy) = (self.path.clone(), self.saved.clone(), roster.clone());
-        let save = tokio::task::spawn_blocking(move || {
-            let mut serial = saved.lock();
-            if copy.serial() > *serial {
-                match WholeFile::create(&path).and_then(|file| file.finish_with(copy.bytes())) {
-                    Ok(()) => *serial = copy.serial(),
-                    Err(error) => tracing::warn!(%error, "cannot save the roster"),
-                }
-            }
-        });
-        // A full or hung disk must not keep a stolen key alive. After a restart, other boxes have the roster.
-        _ = timeout(SAVE_WAIT_MAX, save).await;
+        if let Err(error) = self.saved.save(roster.clone()).await {
+            tracing::warn!(%error, "cannot save the roster yet");
+        }
         if roster.serial() > self.roster.borrow().serial() {
             self.roster.send_replace(roster);
         }

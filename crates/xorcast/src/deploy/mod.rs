@@ -14,6 +14,7 @@ pub mod inventory;
 mod member;
 mod peers;
 mod roster;
+mod roster_file;
 
 pub use self::authority::Authority;
 pub use self::connections::{IDLE_MAX, serve_http};

@@ -1,5 +1,9 @@
 //! A query that needs more than a box has fails as its own fault, and one that is merely large does not.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
 use crate::harness::{Site, WINDOW};
 
 /// Three boxes, and a table `t` whose `id` counts up to `rows`.
@@ -52,4 +56,24 @@ fn one_keys_map_output_may_be_larger_than_a_message() {
         format!("SELECT count(earlier) AS n FROM (SELECT lag(tag) OVER (ORDER BY id, n) AS earlier FROM ({tags}))");
     site.ok(&submit(&site, "tags", &sql));
     assert_eq!(site.read("out.csv"), "n\n599999\n");
+}
+
+#[test]
+fn postgres_clients_that_stop_reading_hold_little_memory() {
+    let site = site("--mbps 2000", 30_000);
+    let columns = Vec::from_iter((0..16).map(|column| format!("md5(id || '{column}') AS c{column}"))).join(", ");
+    let sql = format!("SET xorcast.from = '{WINDOW}'; SELECT {columns} FROM t\0");
+    let stall = |_| {
+        let mut socket = TcpStream::connect(site.node(1)["postgres"].as_str().unwrap()).unwrap();
+        let password = site.read("c/analyst.token").trim().to_owned() + "\0";
+        for (kind, body) in [("", "\0\x03\0\0user\0me\0\0"), ("p", &password), ("Q", &sql)] {
+            let length = (body.len() as u32 + 4).to_be_bytes();
+            socket.write_all(&[kind.as_bytes(), &length, body.as_bytes()].concat()).unwrap();
+        }
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        socket.read_exact(&mut [0; 10_000]).unwrap();
+        socket
+    };
+    let _stalled = Vec::from_iter((0..24).map(stall));
+    assert!(site.peak_mib(1) < 400, "{} MiB", site.peak_mib(1));
 }

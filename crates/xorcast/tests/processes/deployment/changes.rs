@@ -146,3 +146,25 @@ fn the_certificate_after_a_drain_does_not_fit_the_drained_box_and_the_old_one_fi
     grid.copy("old", &["api.crt"]);
     assert!(report().contains("b4: invalid peer certificate"), "{}", report());
 }
+
+#[test]
+fn more_new_boxes_than_old_ones_can_be_taken_back_if_they_never_ran() {
+    let grid = Grid::start(3);
+    grid.write_inventory(1..=7);
+    grid.site.ok("cluster apply --cluster c --inventory inventory.csv");
+    grid.site.ok("cluster revoke --cluster c b4 b5 b6 b7");
+    assert_eq!(grid.names(), ["b1", "b2", "b3"]);
+}
+
+#[test]
+fn a_roster_that_could_not_be_saved_is_saved_once_it_can_be() {
+    let grid = Grid::start_empty(3);
+    let path = grid.site.path("b3/data/b3/roster");
+    grid.site.ok("cluster token --cluster c first --role read");
+    eventually("b3 has saved a roster", || path.exists());
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    grid.site.ok("cluster token --cluster c read --remove");
+    fs::remove_dir(&path).unwrap();
+    let newest = hex::decode(grid.field("c/authority.toml", "roster")).unwrap();
+    eventually("b3 has saved the newest", || fs::read(&path).is_ok_and(|saved| saved == newest));
+}
