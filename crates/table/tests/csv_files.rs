@@ -223,12 +223,12 @@ proptest! {
         let style = if quotes_all { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
         let text = |rows: &[_]| write(csv::WriterBuilder::new().delimiter(delimiter).quote_style(style), rows);
         let read = |text: String| read("(a VARCHAR, b VARCHAR)", format!("a{}b\n{text}", char::from(delimiter)));
-        // The same bytes can be two or more rows with ditto marks. Only those may be refused.
+        // Only if the same bytes are also rows of two cells with ditto marks or inches may they be refused.
         let is_refused_as_rows = |row: &(String, String)| {
             let text = text(std::slice::from_ref(row));
-            let lines = Vec::from_iter(text.trim_end().split(['\r', '\n']));
-            let has_delimiter = |line: &str| line.contains(char::from(delimiter));
-            let are_rows = lines.len() > 1 && has_delimiter(lines[0]) && has_delimiter(lines[lines.len() - 1]);
+            let lines = Vec::from_iter(text.trim_end_matches('\n').split(['\r', '\n']));
+            let may_be_row = |line: &str| line.contains(char::from(delimiter)) && line.matches('"').count() % 2 == 1;
+            let are_rows = lines.len() > 1 && may_be_row(lines[0]) && may_be_row(lines[lines.len() - 1]);
             are_rows && read(text.clone()).is_err_and(|message| message.contains("look like rows"))
         };
         let rows = Vec::from_iter(rows.into_iter().filter(|row| !is_refused_as_rows(row)));

@@ -137,13 +137,32 @@ fn rows_with_gaps_are_not_taken_for_titles() {
 }
 
 #[test]
+fn one_line_of_text_above_the_header_is_refused_unless_something_shows_it_to_be_a_title() {
+    for (table, text) in [
+        (REGISTER, "Abbey Road,North\nmeter,feeder\nM1,F1\n"),
+        (REGISTER, "spare,none\nmeter,feeder\nM1,F1\n"),
+        (REGISTER, "spare,\nmeter,feeder\nM1,F1\nold,\n"),
+        (REGISTER, "Abbey,\nmeter,feeder\nthe Wharf,F1\nZoo,F2\n"),
+        (REGISTER, "zoo,\nmeter,feeder\nMill,F1\nAbbey,F2\n"),
+        (READINGS, "spare,north yard,\nmeter,site,kw\nM1,x1,1\nM2,x2,\n"),
+        (READINGS, "Abbey,,\nmeter,site,kw\nnorth,x,1\nsouth,y,2\n"),
+        ("(meter VARCHAR)", "spare\nmeter\nM1\n"),
+        ("(meter VARCHAR)", "Abbey Road\nmeter\nM1\n12 Mill Lane\n"),
+    ] {
+        assert_refused(table, text, "line 1: a row of data stands above the header");
+    }
+}
+
+#[test]
 fn a_title_is_told_from_the_rows_below_it() {
     let numbers = "(meter VARCHAR, a INT, b INT)";
     for (table, title, header, row) in [
         ("(meter VARCHAR)", "Meters to exclude", "meter", "M1"),
         ("(meter VARCHAR)", "Register\n2027-01-05", "meter", "M1"),
+        ("(meter VARCHAR)", "Register\n", "meter", "M1"),
         (numbers, "Export_2027,,", "meter,a,b", "M1,1,2"),
         (numbers, "Sheet1,,", "meter,a,b", "M1,1,2"),
+        (numbers, "Report,,", "meter,a,b", "M1,,"),
         (numbers, "Load report,,\nNorth region,,\nAll meters,,\n2027,,", "meter,a,b", "M1,1,2"),
         (REGISTER, "# exported by tool, version 2", "meter,feeder", "M1,F1"),
         (REGISTER, "Site:,North\nExported,2027-01-05", "meter,feeder", "M1,F1"),

@@ -82,9 +82,26 @@ fn the_end_of_the_day_reads_back() {
 }
 
 #[test]
-#[should_panic(expected = "empty text")]
-fn known_issue_a_csv_result_of_one_column_reads_empty_text_as_null() {
-    let rows =
-        RecordBatch::try_from_iter([("v", Arc::new(StringArray::from(vec![Some(""), None])) as ArrayRef)]).unwrap();
-    assert_eq!(read_back(&rows, OutputFormat::Csv, "v VARCHAR").unwrap().column(0).null_count(), 1, "empty text");
+fn a_csv_result_of_one_column_is_refused_where_empty_text_and_null_are_alike() {
+    let read = |value: ArrayRef, format, columns| {
+        let rows = RecordBatch::try_from_iter([("v", value)]).unwrap();
+        read_back(&rows, format, columns).map(|back| back.column(0) == rows.column(0))
+    };
+    let text = |value| Arc::new(StringArray::from(vec![Some("a"), value])) as ArrayRef;
+    for value in [Some(""), None] {
+        assert!(read(text(value), OutputFormat::Csv, "v VARCHAR").unwrap_err().contains("empty text or NULL"));
+        assert_eq!(read(text(value), OutputFormat::Parquet, "v VARCHAR"), Ok(true));
+    }
+    assert_eq!(read(text(Some("b")), OutputFormat::Csv, "v VARCHAR"), Ok(true));
+    assert_eq!(read(Arc::new(Int64Array::from(vec![None])), OutputFormat::Csv, "v BIGINT"), Ok(true));
+}
+
+#[test]
+fn a_number_is_not_read_back_as_a_time_a_date_or_a_truth_value() {
+    for (number, column) in [(13, "v TIME"), (20_270_105, "v DATE"), (1, "v BOOLEAN"), (13, "v TIMESTAMP")] {
+        let rows = RecordBatch::try_from_iter([("v", Arc::new(Int64Array::from(vec![number])) as ArrayRef)]).unwrap();
+        for format in [OutputFormat::Csv, OutputFormat::Parquet] {
+            assert!(read_back(&rows, format, column).is_err(), "{column}");
+        }
+    }
 }

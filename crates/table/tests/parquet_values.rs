@@ -102,3 +102,13 @@ fn a_large_marker_is_known_in_a_float() {
         assert_eq!(read(&table, of(Float32Array::from(vec![marker as f32, 1.0]))).as_deref(), Ok("\"\"\n1\n"));
     }
 }
+
+#[test]
+fn files_that_were_joined_are_refused() {
+    let part = |values: &[i64]| of(Int64Array::from(values.to_vec()));
+    let (first, unfinished) = (part(&[1, 2]), part(&[1, 2]).split_last_chunk::<8>().unwrap().0.to_vec());
+    for parts in [[&first, &part(&[3, 4])], [&first, &part(&[])], [&part(&[]), &first], [&unfinished, &first]] {
+        assert_refused("(v BIGINT)", parts.map(Vec::as_slice).concat(), "several Parquet files joined");
+    }
+    assert_eq!(read("(v VARCHAR)", of(StringArray::from(vec!["PAR1PAR1"]))).as_deref(), Ok("PAR1PAR1\n"));
+}

@@ -16,6 +16,7 @@ mod origin;
 mod parquet;
 mod parquet_batches;
 mod parquet_column;
+mod parquet_parts;
 mod parquet_sizes;
 mod plain_rows;
 mod rows;

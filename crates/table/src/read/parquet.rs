@@ -16,6 +16,7 @@ use super::assemble::{self, Assembler, BadValue};
 use super::origin::{self, Origin};
 use super::parquet_batches::Batches;
 use super::parquet_column::{self, Target};
+use super::parquet_parts::check_is_one_file;
 use super::parquet_sizes::LARGE_PAGE;
 use super::{Fault, check_size};
 use crate::definition::{match_key, type_name};
@@ -56,6 +57,7 @@ impl ParquetFile {
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
         let found = guarded("its footer", || ArrowReaderMetadata::load(&file, options))?;
         let (metadata, fields) = (found.metadata(), found.schema().fields());
+        check_is_one_file(&file, metadata)?;
         let is_stored = (metadata.file_metadata().key_value_metadata().into_iter().flatten())
             .any(|pair| pair.key == STORED_ROWS_KEY && pair.value.as_deref().is_some_and(|it| table.descends_from(it)));
         let table = if is_stored { table.without_options() } else { table.clone() };

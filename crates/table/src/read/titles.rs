@@ -13,7 +13,7 @@ const TWINS_MIN: usize = 3;
 const ID_LETTERS_MAX: usize = 4;
 
 /// A line's cells, without their quotes and padding.
-#[derive(PartialEq)]
+#[derive(Default, PartialEq)]
 pub struct Line(Vec<Vec<u8>>);
 
 #[derive(Default)]
@@ -22,15 +22,20 @@ pub struct Neighbours {
     pub above: Vec<Line>,
     /// The first rows below it.
     pub rows: Vec<Line>,
+    pub header: Line,
+    /// A blank line stands just above the header.
+    pub has_gap: bool,
 }
 
 impl Neighbours {
     pub fn is_title(&self, line: &Line) -> bool {
         let Some((position, first)) = line.filled().next() else { return true };
-        let is_label = first.ends_with(b":") || (first.starts_with(b"#") && is_words(first)) || first == b"#";
         let mut others = self.above.iter().chain(&self.rows).map(|other| other.cell(position));
-        if is_label || is_id(first) || others.any(|other| differ_in_digits_alone(first, other)) {
-            return is_label;
+        if is_label(first) || is_id(first) || others.any(|other| differ_in_digits_alone(first, other)) {
+            return is_label(first);
+        }
+        if self.above.contains(line) && !self.has_title_block() && self.belongs_with_rows(line, position) {
+            return false;
         }
         let (filled, width) = (line.filled().count(), line.0.len());
         let alike = self.above.iter().filter(|other| line.has_gaps_of(other)).collect_vec();
@@ -45,6 +50,35 @@ impl Neighbours {
         } else {
             !self.rows.iter().any(|row| is_like(row) || (line.has_gaps_of(row) && line.kinds_shared(row) > 0))
         }
+    }
+
+    fn has_title_block(&self) -> bool {
+        let mut firsts = self.above.iter().filter_map(|line| line.filled().next());
+        self.has_gap || firsts.any(|(_, first)| is_label(first) || is_date(first))
+    }
+
+    /// Whether the file has rows with just these cells filled, or a sort may have put the line where it is.
+    fn belongs_with_rows(&self, line: &Line, position: usize) -> bool {
+        let (first, filled) = (line.cell(position), line.filled().count());
+        let is_heading = is_words(first) && !self.rows.iter().any(|row| row.cell(position).contains(&b' '));
+        if filled > 1 {
+            return (filled == line.0.len() || !is_heading) && self.rows.iter().any(|row| line.has_gaps_of(row));
+        }
+        let has_digit = |cell: &[u8]| cell.iter().any(u8::is_ascii_digit);
+        let mut alike = self.rows.iter().filter(|row| has_digit(row.cell(position)) == has_digit(first));
+        let is_sorted = self.is_sorted();
+        let is_only_column = line.0.len() == 1 && !self.rows.is_empty();
+        !is_heading && (is_only_column || alike.any(|row| is_sorted || line.has_gaps_of(row)))
+    }
+
+    /// With the header among the rows, either way round, and with or without regard to letter case.
+    fn is_sorted(&self) -> bool {
+        let firsts = self.above.iter().chain([&self.header]).chain(&self.rows).map(|line| line.cell(0));
+        let is_sorted_by = |key: fn(&[u8]) -> Vec<u8>| {
+            let keys = firsts.clone().map(key).collect_vec();
+            keys.is_sorted() || keys.iter().rev().is_sorted()
+        };
+        self.rows.len() > 1 && (is_sorted_by(<[u8]>::to_vec) || is_sorted_by(<[u8]>::to_ascii_lowercase))
     }
 }
 
@@ -78,11 +112,18 @@ fn is_letter(byte: &u8) -> bool {
     byte.is_ascii_alphabetic() || !byte.is_ascii()
 }
 
-fn is_id(cell: &[u8]) -> bool {
+fn is_label(cell: &[u8]) -> bool {
+    cell.ends_with(b":") || (cell.starts_with(b"#") && is_words(cell)) || cell == b"#" || cell == b"sep="
+}
+
+fn is_date(cell: &[u8]) -> bool {
     let is_year = |digits: &[u8]| matches!(digits, [b'1', b'9', _, _] | [b'2', b'0', _, _]);
-    let is_date = !cell.iter().any(is_letter) && cell.split(|byte| !byte.is_ascii_digit()).any(is_year);
+    !cell.iter().any(is_letter) && cell.split(|byte| !byte.is_ascii_digit()).any(is_year)
+}
+
+fn is_id(cell: &[u8]) -> bool {
     let has_word = cell.split(|byte| !is_letter(byte)).any(|letters| letters.len() > ID_LETTERS_MAX);
-    cell.iter().any(u8::is_ascii_digit) && !cell.contains(&b' ') && !is_date && !has_word
+    cell.iter().any(u8::is_ascii_digit) && !cell.contains(&b' ') && !is_date(cell) && !has_word
 }
 
 /// As `Meter 9` and `Meter 10` do. Two dates or numbers tell nothing.

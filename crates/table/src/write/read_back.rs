@@ -11,7 +11,7 @@ use arrow::array::{
     new_null_array,
 };
 use arrow::compute::cast_with_options;
-use arrow::datatypes::{DataType, Schema, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -25,6 +25,8 @@ use crate::{CHECKED_CAST, DAY_US, SECOND_US, Table};
 const BATCH_ROWS: usize = 8_192;
 const WINDOW_START: &str = "window_start";
 const PROVISIONAL: &str = "provisional";
+const LONE_EMPTY_CELL: &str = "CSV of one column cannot say whether a cell is empty text or NULL; give the schedule \
+    a second column or the format parquet, and backfill the window";
 
 /// As in a `CREATE TABLE` statement.
 pub fn result_columns(output: &Schema) -> Vec<String> {
@@ -80,11 +82,10 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
             let mut header = Vec::new();
             records.read(|_, name| header.push(name.unwrap_or_default().to_owned()))?;
             let names = column_names(header.iter().map(String::as_str));
-            let is_read = |name: &String| {
-                let position = table.schema().fields().iter().position(|it| match_key(it.name()) == match_key(name));
-                position.is_some_and(is_wanted)
-            };
+            let is_read = |name: &String| field_named(table, name).is_some_and(|(column, _)| is_wanted(column));
             let (places, names): (Vec<_>, Vec<_>) = names.into_iter().enumerate().filter(|(_, it)| is_read(it)).unzip();
+            let is_text = |name| field_named(table, name).is_some_and(|(_, it)| *it.data_type() == DataType::Utf8);
+            let is_lone_text = header.len() == 1 && names.iter().map(String::as_str).any(is_text);
             let mut columns = names.iter().map(|_| StringBuilder::new()).collect_vec();
             loop {
                 let mut rows = 0;
@@ -97,7 +98,11 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                 if rows == 0 {
                     return Ok(());
                 }
-                emit(&names, &columns.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect_vec(), rows)?;
+                let arrays = columns.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect_vec();
+                if is_lone_text && arrays[0].null_count() > 0 {
+                    return Err(unreadable(&LONE_EMPTY_CELL));
+                }
+                emit(&names, &arrays, rows)?;
             }
         }
         OutputFormat::Parquet => {
@@ -111,6 +116,10 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
             })
         }
     }
+}
+
+fn field_named(table: &Table, name: &str) -> Option<(usize, FieldRef)> {
+    table.schema().fields().iter().cloned().find_position(|field| match_key(field.name()) == match_key(name))
 }
 
 /// Arrow would round a value that an earlier query wrote with more digits, or with a time of day. Values of another type
@@ -146,7 +155,9 @@ fn exact_cast(array: &ArrayRef, name: &str, to: &DataType) -> std::result::Resul
             let fraction = text.split_once('.').map_or("", |(_, digits)| digits.trim_end_matches('0'));
             fraction.len() <= *scale as usize && !text.contains('e')
         }),
-        DataType::Date32 => texts.iter().flatten().all(|text| !text.contains('T')),
+        DataType::Time64(_) => texts.iter().flatten().all(|text| text.contains(':')),
+        DataType::Date32 => texts.iter().flatten().all(|text| !text.contains('T') && text.rfind('-') > Some(0)),
+        DataType::Boolean => texts.iter().flatten().all(|text| matches!(text, "True" | "False")),
         DataType::Float32 | DataType::Float64 => {
             let again = print(&result)?;
             texts

@@ -7,7 +7,7 @@ use super::CsvFile;
 use crate::read::number::Numbers;
 use crate::read::origin::Origin;
 use crate::read::rows::{self, Span};
-use crate::read::titles::Line;
+use crate::read::titles::{Line, Neighbours};
 use crate::read::{Fault, header, sieve};
 
 /// What a title or a footer is compared with.
@@ -36,16 +36,28 @@ impl CsvFile {
         };
         let above =
             rows_in(0, start as usize).filter(|row| self.fit(row) != Fit::No).map(|row| self.line(&row)).collect_vec();
-        let is_in_part = |row: &Vec<Span>| {
-            let line = Span { start: row[0].start, end: row[row.len() - 1].end }.of(text);
-            !(sieve::begins_with_any(line, &self.options.footers) || (has_header && line == self.header.span.of(text)))
-        };
-        let below = rows_in(if has_header { end } else { start } as usize, text.len()).take_while(is_in_part);
+        let whole = |row: &[Span]| Span { start: row[0].start, end: row[row.len() - 1].end }.of(text);
+        let mut below = Vec::new();
+        for row in rows_in(if has_header { end } else { start } as usize, text.len()) {
+            let is_header = has_header && whole(&row) == self.header.span.of(text);
+            if is_header || sieve::begins_with_any(whole(&row), &self.options.footers) {
+                // It may be the next part's title.
+                below.pop_if(|last: &mut Vec<Span>| {
+                    is_header && self.fit(last) == Fit::TextAlone && has_one_cell(text, last)
+                });
+                break;
+            }
+            below.push(row);
+        }
         let is_filled = |row: &Vec<Span>| row.iter().any(|cell| !rows::content(cell.of(text)).is_empty());
-        let rows = below.filter(|row| self.has_row_width(row) && is_filled(row)).map(|row| self.line(&row));
+        let rows = below.into_iter().filter(|row| self.has_row_width(row) && is_filled(row)).map(|row| self.line(&row));
         // The titles come again in a joined file.
-        self.neighbours.rows = rows.filter(|row| !above.contains(row)).collect();
-        self.neighbours.above = above;
+        let rows = rows.filter(|row| !above.contains(row)).collect();
+        let header = self.line(&header::row_at(text, start as usize, delimiter).unwrap_or_default());
+        let titles = &text[..start as usize];
+        let is_blank = |line: &[u8]| line.iter().all(|&byte| byte.is_ascii_whitespace() || byte == delimiter);
+        let has_gap = header::line_starts(titles).last().is_some_and(|last| is_blank(&titles[last..]));
+        self.neighbours = Neighbours { above, rows, header, has_gap };
     }
 
     fn line(&self, row: &[Span]) -> Line {
@@ -148,4 +160,8 @@ impl CsvFile {
         let declared = under(Numbers::new(&self.options));
         if self.options.decimal_mark.is_none() { declared.max(under(Numbers::WITH_COMMA)) } else { declared }
     }
+}
+
+fn has_one_cell(text: &[u8], row: &[Span]) -> bool {
+    row.len() > 1 && row[1..].iter().all(|cell| rows::content(cell.of(text)).is_empty())
 }
