@@ -1,14 +1,19 @@
 #!/usr/bin/env python3
-"""Runs examples/forecaster.py against a stand-in box whose first download is cut short, and which knows no shares."""
+"""Runs examples/forecaster.py against a stand-in box that knows no shares.
+
+Its first answer is cut short, its next result holds a withdrawn file, and its first download is cut short.
+"""
 
 import json
 import runpy
+import socket
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 OUTPUT = b"feeder_id,minute,feeder_peak_kw\nF1,2027-01-05T10:00:00Z,1\nF2,2027-01-05T10:00:00Z,2\n"
-RESULT = {"job_id": "load@1", "provisional": False, "output_bytes": len(OUTPUT), "keys": []}
+RESULT = {"job_id": "load@1", "provisional": False, "withdrawn_input": False, "output_bytes": len(OUTPUT), "keys": []}
+ANSWERS = [b'{"job', json.dumps({**RESULT, "job_id": "wrong", "withdrawn_input": True}).encode()]
 DOWNLOADS = [OUTPUT[: OUTPUT.index(b"F2")], OUTPUT]
 
 
@@ -17,7 +22,10 @@ class Box(BaseHTTPRequestHandler):
         self.send_response(200)
         # With no length, every version of requests takes the cut body for a whole one.
         self.end_headers()
-        self.wfile.write(json.dumps(RESULT).encode() if self.path.startswith("/v1/result") else DOWNLOADS.pop(0))
+        if not self.path.startswith("/v1/result"):
+            self.wfile.write(DOWNLOADS.pop(0))
+        else:
+            self.wfile.write(json.dumps(RESULT).encode() if "after=wrong" in self.path else ANSWERS.pop(0))
 
 
 def main() -> None:
@@ -26,7 +34,17 @@ def main() -> None:
     forecaster = runpy.run_path(str(Path(__file__).parents[2] / "examples/forecaster.py"))
     load = forecaster["newest_load"](f"http://127.0.0.1:{server.server_port}", "token")
     assert list(load["feeder_id"]) == ["F1", "F2"], load
+    assert load.attrs == {"job_id": "load@1", "provisional": False}, load.attrs
     assert load["missing_share"].isna().all(), load
+
+    # A box that stops in the middle of a handshake is asked again.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        threading.Thread(target=forecaster["newest_load"], args=(url, "token"), daemon=True).start()
+        listener.settimeout(30)
+        for _ in range(2):
+            with listener.accept()[0] as connection:
+                connection.recv(1 << 16)
 
 
 if __name__ == "__main__":
