@@ -33,6 +33,10 @@ impl DamageList {
         self.0.borrow().contains(&id)
     }
 
+    pub fn ids(&self) -> BTreeSet<ObjectId> {
+        self.0.borrow().clone()
+    }
+
     /// Whether that is news.
     pub fn set(&self, id: ObjectId, is_damaged: bool) -> bool {
         self.0.send_if_modified(|ids| if is_damaged { ids.insert(id) } else { ids.remove(&id) })

@@ -151,6 +151,10 @@ impl Shelf {
         self.state.lock().entries.values().map(|entry| entry.info).collect()
     }
 
+    pub fn damaged_packs(&self) -> Vec<PackInfo> {
+        self.damaged.ids().into_iter().filter_map(|id| self.with_entry(id, |entry| entry.info)).collect()
+    }
+
     pub fn slowest_recent_write(&self) -> Duration {
         let recent = self.state.lock().slow_write.filter(|(at, _)| at.elapsed() < SLOW_WRITE_MEMORY);
         recent.map_or(Duration::ZERO, |(_, took)| took)

@@ -168,6 +168,11 @@ impl Vault {
         self.0.shelf.scrub(id, &self.0.cpu).await.is_some()
     }
 
+    /// Those that a read or a scrub has failed on. Each counts again once a scrub finds it whole.
+    pub fn damaged_packs(&self) -> Vec<PackInfo> {
+        self.0.shelf.damaged_packs()
+    }
+
     /// Removes this box's packs that sweeps have found unreferenced for `older_than`, and returns the bytes freed.
     ///
     /// No delay can rule out a put whose box is paused on its way to the log. So the packs are first offered to

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use xorcast_catalog::{Leadership, Owner};
 use xorcast_store::Disk;
-use xorcast_vault::Protection;
+use xorcast_vault::{PackInfo, Protection};
 
 pub(crate) use self::watch::Reports;
 use crate::Node;
@@ -21,6 +21,7 @@ use crate::Node;
 const SCRUB_DELAY: Duration = Duration::from_secs(10 * 60);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
+const RECHECK_INTERVAL: Duration = Duration::from_secs(20);
 const LOG_FOLDER: &str = "catalog";
 const LOG_SIZE_INTERVAL: Duration = Duration::from_secs(5);
 const VOTERS_INTERVAL: Duration = Duration::from_secs(2);
@@ -32,6 +33,7 @@ pub(crate) fn start(node: &Node, disk: Arc<dyn Disk>) {
     node.spawn(sweep::free_ended_jobs(node.clone()));
     node.spawn(sweep::remove_orphans(node.clone(), disk));
     node.spawn(scrub(node.clone()));
+    node.spawn(recheck_damaged(node.clone()));
     node.spawn(note_voters(node.clone()));
 }
 
@@ -59,11 +61,23 @@ async fn scrub(node: Node) {
         let packs = node.vault.packs();
         // A box that restarts often should not always begin with the same packs.
         let (later, first) = packs.split_at((node.clock)().unsigned_abs() as usize % packs.len().max(1));
-        for pack in first.iter().chain(later) {
-            node.vault.scrub(pack.id).await;
-            sleep(Duration::from_secs_f64(pack.bytes as f64 / SCRUB_BYTES_PER_SECOND)).await;
-        }
+        scrub_slowly(&node, [first, later].concat()).await;
         next_round.await;
+    }
+}
+
+/// A read may fail for a while only. If that meets too many keepers of an object, its repair is put off for long.
+async fn recheck_damaged(node: Node) {
+    loop {
+        sleep(RECHECK_INTERVAL).await;
+        scrub_slowly(&node, node.vault.damaged_packs()).await;
+    }
+}
+
+async fn scrub_slowly(node: &Node, packs: Vec<PackInfo>) {
+    for pack in packs {
+        node.vault.scrub(pack.id).await;
+        sleep(Duration::from_secs_f64(pack.bytes as f64 / SCRUB_BYTES_PER_SECOND)).await;
     }
 }
 

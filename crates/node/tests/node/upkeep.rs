@@ -182,6 +182,26 @@ async fn rot_is_found_by_the_scrub_and_mended_with_no_other_cause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn packs_that_could_not_be_read_for_a_while_count_again() {
+    let cluster = Cluster::of(1, 5, S).await;
+    let object = cluster.add_file().await;
+    let (pack, mut sound) = (format!("packs/{:016x}", object.id.0), Vec::new());
+    for (node, disk) in cluster.nodes.iter().zip(&cluster.disks) {
+        sound.push(disk.mount().read(&pack).await.unwrap());
+        assert!(disk.corrupt(&pack, Some(1)) && !node.vault.scrub(object.id).await);
+    }
+    assert_eq!(cluster.redundancy().await.lost, 1);
+    // The first scrub passes, and the failed repair is put off for longer and longer.
+    sleep(25 * MINUTE).await;
+    for (disk, bytes) in cluster.disks.iter().zip(sound) {
+        disk.mount().put(&pack, bytes).await.unwrap();
+    }
+    sleep(MINUTE).await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+    assert!(cluster.nodes.iter().all(|node| node.vault.has(object.id)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn orphans_go_and_can_never_be_listed_afterwards() {
     let cluster = Cluster::start().await;
     let listed = cluster.add_file().await;
