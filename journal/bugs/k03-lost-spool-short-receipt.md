@@ -11,7 +11,14 @@ result had 1 of 900 rows.
 truly had that one file and the collector sends it again after the loss, and that must become final. The manual now asks for the whole receipt again,
 and no longer speaks of a further one for the correction. The example collector always names all files.
 
-**Test.** None.
+**Test.** `files_that_a_receipt_left_out_count_once_they_come` in `crates/xorcast/tests/processes/spool/unknowable.rs` asserts that the short result is
+still final, and that it is put right when the lost file comes.
+
+**Why no box can tell.** Take two runs. In one, the lost spool held a file and its receipt. In the other it was empty, and the "correction" is the
+window's only file. The box was down while they differed, and the disk on which they did is gone. So every box reads the same bytes in both, and must
+decide alike. The second must be final, or one wiped box would hold back a window that is whole. Each case in which something is left is closed: a
+first file that was listed counts as unnamed, a first receipt that was taken still waits for its file, and a file still in the folder holds the
+further receipt back.
 
 **Cost.** Nothing.
 

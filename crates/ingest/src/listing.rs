@@ -71,7 +71,11 @@ impl Ingester {
     /// after the listing: whatever they lose from then on is seen.
     async fn check_is_stored(&self, files: Vec<&File>) -> Result<()> {
         let objects = Vec::from_iter(files.into_iter().flat_map(|file| &file.objects));
-        let lost = || Error::unavailable("the file's keepers do not confirm it, so it must be stored again");
+        let lost = || {
+            Error::unavailable(
+                "the file is listed, but its keepers do not confirm it: send it again under the same name",
+            )
+        };
         self.vault.is_still_stored(objects).await.then_some(()).ok_or_else(lost)
     }
 }

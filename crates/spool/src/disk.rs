@@ -160,3 +160,8 @@ fn with_folder(path: &Path) -> io::Result<PathBuf> {
         _ => Ok(path.to_owned()),
     }
 }
+
+/// Whether the box is at fault, and only for now. Any other error would come again, and hold up the folder for ever.
+pub(crate) fn is_passing(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN | libc::ETIMEDOUT))
+}

@@ -252,7 +252,8 @@ impl Feed {
     }
 
     fn take_receipt(&mut self, mut taker: Taker) -> Option<BoxFuture<'static, Result<Taken>>> {
-        if self.early_receipts.hold_back(&taker.entry.name, taker.now_unix_s, self.table.window_s) {
+        let written_unix_s = (taker.entry.status.modified_ns / 1_000_000_000) as i64;
+        if self.early_receipts.hold_back(&taker.entry.name, written_unix_s, taker.now_unix_s, self.table.window_s) {
             return None;
         }
         taker.entry = match taker.entry.claim() {

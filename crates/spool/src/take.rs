@@ -11,7 +11,7 @@ use xorcast_ingest::{Digests, Error, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer,
 use xorcast_model::engine::{EngineError, TableInfo, Timed};
 use xorcast_model::{Blob, Digest, Moment, Object, Window};
 
-use crate::disk::FileKind;
+use crate::disk::{FileKind, is_passing};
 use crate::folder::Entry;
 use crate::history::{self, Lane};
 use crate::late_rows;
@@ -98,6 +98,7 @@ impl Taker {
         let (stored, synced) = futures::join!(self.store(lane, wanted, hash), sync);
         let (pass, Some(digests)) = stored? else { return Ok(Taken::IsHistory) };
         match (&pass.outcome, digests) {
+            (_, Err(error)) if is_passing(&error) => Err(error.into()),
             (_, Err(error)) => self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::new()).await,
             (Err(error @ EngineError::Local(_)), _) => Err(Error::unavailable(error)),
             (Err(error), Ok(it)) => {
@@ -108,7 +109,7 @@ impl Taker {
                 let windows = pass.tally.rows.keys().copied().collect();
                 match self.deliver(digests, pass).await {
                     // Some of these windows may have its rows by now.
-                    Err(Error::Invalid(why)) => {
+                    Err(why @ (Error::Invalid(_) | Error::Refused(Refusal::Copy { .. }))) => {
                         self.refuse(Some(digests.sha256), format!("{}: {why}", self.name()), windows).await
                     }
                     outcome => return outcome,

@@ -8,7 +8,7 @@ use xorcast_catalog::{Intake, Label};
 use xorcast_ingest::{Error, RECEIPT_BYTES_MAX, Receipt, Result, check_start, plausible_windows};
 use xorcast_model::Window;
 
-use crate::disk::FileKind;
+use crate::disk::{FileKind, is_passing};
 use crate::take::Taker;
 
 const ENDING: &str = ".receipt";
@@ -21,7 +21,7 @@ pub(crate) fn is_receipt(name: &OsStr) -> bool {
 }
 
 /// Holds back the receipts of a collector whose clock is fast, each until its window has closed. If the box dies before
-/// that, results must not be final on its word.
+/// that, results must not be final on its word. A receipt's time of writing tells of it after a restart too.
 pub(crate) struct EarlyReceipts {
     /// The last window that had not begun when its receipt came.
     through: Window,
@@ -30,12 +30,14 @@ pub(crate) struct EarlyReceipts {
 impl EarlyReceipts {
     pub const NONE: Self = Self { through: Window::EARLIEST };
 
-    pub fn hold_back(&mut self, name: &OsStr, now_unix_s: i64, window_s: u32) -> bool {
+    pub fn hold_back(&mut self, name: &OsStr, written_unix_s: i64, now_unix_s: i64, window_s: u32) -> bool {
         let window = window_in(&name.to_string_lossy(), window_s).ok();
         let Some(window) = window.filter(|it| plausible_windows(now_unix_s, window_s).contains(it)) else {
             return false;
         };
-        if window.start_unix_s > now_unix_s {
+        let is_early_at =
+            |unix_s| window.start_unix_s > unix_s && plausible_windows(unix_s, window_s).contains(&window);
+        if is_early_at(now_unix_s) || is_early_at(written_unix_s) {
             self.through = self.through.max(window);
         }
         window <= self.through && now_unix_s * 1000 < window.close_unix_ms(window_s)
@@ -67,7 +69,8 @@ impl Taker {
         }
         let mut bytes = Vec::new();
         let file = self.entry.folder.disk.open(&self.entry.path());
-        file.and_then(|file| file.take(RECEIPT_BYTES_MAX).read_to_end(&mut bytes)).map_err(Error::invalid)?;
+        let read = file.and_then(|file| file.take(RECEIPT_BYTES_MAX).read_to_end(&mut bytes));
+        read.map_err(|error| if is_passing(&error) { error.into() } else { Error::invalid(error) })?;
         Ok((window, Receipt::parse(&String::from_utf8_lossy(&bytes))?))
     }
 
@@ -80,6 +83,7 @@ impl Taker {
                 self.ingester.take_in(&self.table.name, receipt).await?;
                 self.remove()
             }
+            Err(error @ Error::Unavailable(_)) => Err(error),
             Err(error) => {
                 self.refuse(None, format!("{}: {error}", self.name()), BTreeSet::from_iter(self.receipt_window())).await
             }
@@ -103,11 +107,20 @@ mod tests {
     fn once_a_receipt_comes_before_its_window_has_begun_each_waits_for_its_close() {
         let mut early = EarlyReceipts::NONE;
         let mut waits = |start_unix_s, now_unix_s| {
-            early.hold_back(OsStr::new(&format!("{}{ENDING}", Window { start_unix_s })), now_unix_s, 900)
+            early.hold_back(OsStr::new(&format!("{}{ENDING}", Window { start_unix_s })), now_unix_s, now_unix_s, 900)
         };
         assert_eq!(
             [waits(0, 899), waits(1_800, 899), waits(900, 1_799), waits(900, 1_800)],
             [false, true, true, false]
         );
+    }
+
+    #[test]
+    fn a_box_that_has_restarted_goes_by_when_a_receipt_was_written() {
+        let name = format!("{}{ENDING}", Window { start_unix_s: 900 });
+        let waits = |written_unix_s, now_unix_s| {
+            { EarlyReceipts::NONE }.hold_back(OsStr::new(&name), written_unix_s, now_unix_s, 900)
+        };
+        assert_eq!([waits(899, 1_799), waits(899, 1_800), waits(900, 1_799)], [true, false, false]);
     }
 }

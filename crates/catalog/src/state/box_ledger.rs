@@ -8,7 +8,7 @@ use xorcast_model::{Digest, Window};
 
 use super::content::{Content, Progress, SourceIndex};
 use super::digest_map::{DigestMap, bucket_of};
-use super::{Label, RECEIPT_FILES_MAX, Refusal, Rejection, Rules, Shortfall, Source, window_after};
+use super::{File, Label, RECEIPT_FILES_MAX, Refusal, Rejection, Rules, Shortfall, Source, window_after};
 
 const SOURCES_PER_BOX_MAX: usize = 256;
 /// Forgetting one loses only its reason: a receipt still waits for the file.
@@ -213,6 +213,17 @@ impl BoxLedger {
 
     pub fn content(&self, sha256: Digest) -> Option<Content> {
         self.contents.get(sha256)
+    }
+
+    /// With those that have been stopped.
+    pub fn source_names(&self) -> impl Iterator<Item = &str> {
+        self.sources.iter().map(|source| source.name.as_str())
+    }
+
+    /// The name of the source that brought a listed file. It looks at all of the box's files.
+    pub fn source_of(&self, file: &File) -> Option<&str> {
+        let (_, content) = self.contents().find(|(_, content)| content.is_listed_as(file))?;
+        Some(&self.sources[usize::from(content.source)].name)
     }
 
     pub fn contents(&self) -> impl Iterator<Item = (Digest, Content)> {

@@ -296,4 +296,9 @@ pub enum Refusal {
     Withdrawn,
     #[error("schedule {schedule:?} reads table {table:?}")]
     TableScheduled { table: String, schedule: String },
+    #[error(
+        "it has the same rows as {original:?} from another folder of this box, so they would count twice. Keep archives \
+         outside the spool"
+    )]
+    Copy { original: String },
 }

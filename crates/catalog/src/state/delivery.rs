@@ -48,6 +48,10 @@ impl State {
         let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
         let (node, is_pushed, position) = (source.node, source.name == Source::INGEST, self.position);
         self.check_delivery(table, &delivery)?;
+        if let Some(original) = self.follows(Rules::Second).then(|| self.tables[table].original_of(&delivery)).flatten()
+        {
+            return Err(Refusal::Copy { original });
+        }
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         let index = ledger.hear_from(&source.name);
         ledger.learn_sha256(blake3, sha256);

@@ -5,6 +5,7 @@ mod box_ledger;
 mod calendar;
 mod command;
 mod content;
+mod copies;
 mod delivered_parts;
 mod delivery;
 mod digest_map;

@@ -1,4 +1,4 @@
-//! A spooled file that a power cut could shorten must not be listed: its rest would come back as another file.
+//! Spools on a disk that fails for a while.
 
 use std::ffi::OsString;
 use std::io::{self, Read};
@@ -14,15 +14,30 @@ use xorcast_spool::{FileStatus, RealDisk, SpoolDisk};
 
 use crate::site::{Site, window};
 
-struct Unsyncable {
+const TOO_MANY_OPEN_FILES: i32 = 24;
+
+#[derive(PartialEq)]
+enum Call {
+    Sync,
+    Open,
+}
+
+struct Ailing {
+    failing: Call,
     disk: RealDisk,
     is_mended: AtomicBool,
 }
 
-impl SpoolDisk for Unsyncable {
+impl Ailing {
+    fn check(&self, call: Call) -> io::Result<()> {
+        let works = call != self.failing || self.is_mended.load(Ordering::Relaxed);
+        works.then_some(()).ok_or_else(|| io::Error::from_raw_os_error(TOO_MANY_OPEN_FILES))
+    }
+}
+
+impl SpoolDisk for Ailing {
     fn sync_file(&self, _: &Path) -> BoxFuture<'static, io::Result<()>> {
-        let is_mended = self.is_mended.load(Ordering::Relaxed);
-        Box::pin(async move { is_mended.then_some(()).ok_or_else(|| io::Error::other("cannot sync")) })
+        Box::pin(std::future::ready(self.check(Call::Sync)))
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<OsString>> {
@@ -46,7 +61,7 @@ impl SpoolDisk for Unsyncable {
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn Read + Send>> {
-        self.disk.open(path)
+        self.check(Call::Open).and_then(|()| self.disk.open(path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -66,17 +81,29 @@ impl SpoolDisk for Unsyncable {
     }
 }
 
+/// Otherwise a power cut could shorten it, and its rest would come back as another file.
 #[tokio::test(start_paused = true)]
 async fn a_file_is_listed_only_once_it_is_synced() {
+    assert_taken_once_mended(Call::Sync).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_that_is_short_of_descriptors_refuses_no_file_or_receipt() {
+    assert_taken_once_mended(Call::Open).await;
+}
+
+async fn assert_taken_once_mended(failing: Call) {
     let (site, root) = (Site::small().await, tempfile::tempdir().unwrap());
-    let disk = Arc::new(Unsyncable { disk: RealDisk::open(root.path()).unwrap(), is_mended: false.into() });
+    let disk = Arc::new(Ailing { failing, disk: RealDisk::open(root.path()).unwrap(), is_mended: false.into() });
     std::fs::create_dir(root.path().join("t")).unwrap();
     std::fs::write(root.path().join("t/a"), xorcast_toy::timed_file(&[((1, 1), Some(window(0).start_unix_s))]))
         .unwrap();
+    std::fs::write(root.path().join(format!("t/{}.receipt", window(-1))), "none").unwrap();
     site.nodes[0].watch_spool_on(disk.clone(), root.path().into());
     for objects in [0, 1] {
         sleep(Duration::from_secs(10)).await;
         assert_eq!(site.nodes[0].redundancy().await.unwrap().objects, objects);
         disk.is_mended.store(true, Ordering::Relaxed);
     }
+    assert!(!root.path().join("t/refused").exists());
 }

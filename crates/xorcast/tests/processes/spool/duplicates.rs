@@ -77,3 +77,20 @@ fn files_count_once_however_often_their_box_is_killed() {
     }
     (0..3).for_each(|window| _ = spools.ends_final(window, "a,200,200\n"));
 }
+
+#[test]
+fn a_compressed_copy_in_an_archive_folder_does_not_count() {
+    let spools = Spools::new(&["n000"]);
+    let files = [spools.file("a.csv", "a", 0..10), spools.file("b.csv", "b", 5..15)];
+    files.iter().for_each(|file| spools.deliver("n000", file));
+    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
+    files.iter().for_each(|file| spools.deliver("n000/sent", &file.gzipped()));
+    let refused = spools.refused("n000/sent");
+    assert!(refused.len() == 2 && refused[0].1.contains("the same rows as \"a.csv\""), "{refused:?}");
+
+    // Another collector's file of the same size is no copy.
+    let other = spools.file("a.csv", "c", 0..10).gzipped();
+    spools.deliver_whole("n000/sent", 0, &other);
+    spools.vouch("n000", 0, &[&files[0], &files[1]]);
+    spools.ends_final(0, "a,10,10\nb,5,5\nc,10,10\n");
+}

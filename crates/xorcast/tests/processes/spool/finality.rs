@@ -130,3 +130,17 @@ fn a_window_for_which_every_source_says_none_is_final_and_empty() {
     ["n000", "n001"].iter().for_each(|source| spools.vouch(source, 0, &[]));
     spools.result(0, "", |rows, _| rows.is_empty());
 }
+
+#[test]
+fn a_receipt_that_was_written_before_its_window_waits_for_the_close_even_if_its_box_was_down() {
+    let spools = Spools::new(&["n000"]);
+    spools.fault("kill n000");
+    let window = spools.next_window() + 1;
+    let (receipt, start_unix_s) = (spools.receipt(window, &[]), spools.window(window).start_unix_s);
+    spools.drop_in("n000", &receipt);
+    let now_unix_s = || chrono::Utc::now().timestamp();
+    crate::harness::eventually("the window begins", || now_unix_s() > start_unix_s);
+    spools.fault("restart n000");
+    spools.wait_until_taken("n000", &receipt.name);
+    assert!(now_unix_s() >= start_unix_s + super::WINDOW_S - 1);
+}

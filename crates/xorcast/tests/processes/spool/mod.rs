@@ -22,7 +22,9 @@ mod writing;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
+use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -31,7 +33,7 @@ use ring::digest::{SHA256, digest};
 use serde_json::Value;
 use xorcast_model::Window;
 
-use crate::harness::{Site, entries, eventually};
+use crate::harness::{Site, entries, eventually, expect};
 
 const WINDOW_S: i64 = 10;
 const SCHEMA: &str = "CREATE TABLE t (ts TIMESTAMP, k VARCHAR NOT NULL, v BIGINT)
@@ -57,6 +59,12 @@ impl File {
 
     fn followed_by(&self, rows: &str) -> Self {
         Self::new(&self.name, [&self.bytes, rows.as_bytes()].concat())
+    }
+
+    fn gzipped(&self) -> Self {
+        let mut gzip = Command::new("gzip").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        gzip.stdin.take().unwrap().write_all(&self.bytes).unwrap();
+        Self::new(&format!("{}.gz", self.name), expect(gzip, 0).stdout)
     }
 
     fn sha256(&self) -> String {

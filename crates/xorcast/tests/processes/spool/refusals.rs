@@ -1,22 +1,13 @@
 //! Files and rows that a box cannot take.
 
 use std::fs;
-use std::io::Write;
-use std::process::Stdio;
 
 use super::{File, NO_RECEIPT, Spools, lacks};
-use crate::harness::expect;
-
-fn gzip(file: &File) -> Vec<u8> {
-    let mut gzip = std::process::Command::new("gzip").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    gzip.stdin.take().unwrap().write_all(&file.bytes).unwrap();
-    expect(gzip, 0).stdout
-}
 
 #[test]
 fn a_file_that_arrives_cut_holds_its_window_until_it_comes_whole() {
     let spools = Spools::new(&["n000"]);
-    let (good, whole) = (spools.file("a.csv", "a", 0..10), File::new("b.csv.gz", gzip(&spools.file("", "b", 0..10))));
+    let (good, whole) = (spools.file("a.csv", "a", 0..10), spools.file("b.csv", "b", 0..10).gzipped());
     let cut = File::new(&whole.name, &whole.bytes[..whole.bytes.len() - 20]);
     let receipt = spools.receipt(0, &[&good, &whole]);
     spools.fault("pause n000");
@@ -86,7 +77,7 @@ fn a_file_with_many_wild_times_keeps_its_good_rows_and_its_mended_copy_counts_on
     }
     spools.deliver_whole("n000", 0, &spools.file("0-mended.csv", "a", 0..10));
     [0, 1].into_iter().for_each(|window| _ = spools.operate(&format!("dismiss --window {}", spools.window(window))));
-    spools.ends_final(0, "a,10,10\n");
+    assert_eq!(spools.ends_final(0, "a,10,10\n")["set_aside_rows"], 0);
     assert_eq!(spools.ends_final(1, "a,9,9\n")["set_aside_rows"], 1);
 }
 
