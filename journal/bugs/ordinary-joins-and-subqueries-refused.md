@@ -2,7 +2,8 @@
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** A third `USING` of one column, `ORDER BY` a column that three tables share, `ORDER BY` a subquery of a column that is not selected,
+**How it showed.** `substr` by a `SMALLINT`, and a column of `USING` in the `WHERE` of a subquery, were refused.
+A third `USING` of one column, `ORDER BY` a column that three tables share, `ORDER BY` a subquery of a column that is not selected,
 and `NOT IN` of a correlated union with a total were refused. Forty nested `coalesce` did not plan in time.
 
 **Cause.** DataFusion matches a merged column with one join at a time, shows a sort only the select list, gives up on any total inside a correlated

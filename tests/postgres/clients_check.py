@@ -324,11 +324,17 @@ class Parameters(unittest.TestCase):
                 ("SELECT round(max(power(kw, $1)), $2) FROM t", ["0.5", "1"]),
                 ("SELECT DATE '2027-01-05' + INTERVAL $1 DAY, count(*) FROM t WHERE kw > $2", ["2", "8.5"]),
                 ("SELECT kw FROM t ORDER BY 1 LIMIT $1", ["2"]),
+                ("SELECT count(*) FROM t, (SELECT $1 AS low FROM t GROUP BY 1) WHERE kw > low", ["8.5"]),
+                ("SELECT count(*) FROM t, (SELECT DISTINCT ON (kw) $1 AS low FROM t) WHERE kw > low", ["8.5"]),
+                ("SELECT count(*) FROM t WHERE kw > list_max([$1, $2]) OR kw > [$1, $2][1]", ["8.5", "10"]),
+                ("SELECT kw > $1, count(*) FROM t GROUP BY kw > $1", ["8.5"]),
             ]:
                 sql = written = f"WITH t AS (SELECT * FROM {rows}) {sql}"
                 for number, value in enumerate(values, 1):
                     written = written.replace(f"${number}", value)
                 self.assertEqual(text_rows(connection, sql, *values), text_rows(connection, written), sql)
+            both = f"SELECT count(*) FROM {rows} WHERE name = $1 OR kw = $1"
+            self.assertEqual(text_rows(connection, both, "007"), text_rows(connection, "SELECT 1"))
             sql = f"SELECT count(*) FROM {rows} WHERE kw IN ({', '.join(f'${it}' for it in range(1, 3001))})"
             self.assertEqual(text_rows(connection, sql, *map(str, range(9, 3009))), [(3,)])
             sql = f"SELECT kw, $1, $1 || kw FROM {rows} WHERE name = $1 AND kw < $2"

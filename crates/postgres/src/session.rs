@@ -82,7 +82,7 @@ impl Session {
 
     async fn sql(&self, text: &Text, values: &[Value]) -> PgWireResult<String> {
         let settings = self.scopes.lock().now.clone();
-        untyped::statement(values, |literals| text.fill(literals, &settings), &self.server.node).await
+        untyped::statement(text, values, &settings, &self.server.node).await
     }
 
     pub async fn describe(

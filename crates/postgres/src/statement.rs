@@ -42,6 +42,17 @@ impl Text {
         self.0.iter().map(|piece| if let Piece::Parameter(index) = piece { index + 1 } else { 0 }).max().unwrap_or(0)
     }
 
+    /// The same with a parameter of its own in each place, and which parameter was there.
+    pub fn with_uses_apart(&self) -> (Self, Vec<usize>) {
+        let (mut pieces, mut uses) = (self.0.clone(), Vec::new());
+        for piece in &mut pieces {
+            if let Piece::Parameter(index) = piece {
+                uses.push(std::mem::replace(index, uses.len()));
+            }
+        }
+        (Self(pieces), uses)
+    }
+
     pub fn has_values(&self) -> bool {
         self.0.iter().any(|piece| !matches!(piece, Piece::Sql(_)))
     }

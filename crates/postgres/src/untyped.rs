@@ -7,13 +7,41 @@ use pgwire::error::PgWireResult;
 use xorcast_node::{ErrorKind, Node};
 
 use crate::parameters::Value;
+use crate::settings::Settings;
+use crate::statement::Text;
 use crate::{catalog, code, error, refusal};
 
 const ASKED_SINGLY_MAX: usize = 32;
 
+pub async fn statement(text: &Text, values: &[Value], settings: &Settings, node: &Node) -> PgWireResult<String> {
+    // One parameter may be a number in one place and text in another.
+    let (apart, uses) = text.with_uses_apart();
+    let doubtful = Vec::from_iter(uses.iter().filter(|&&at| values.get(at).is_some_and(|it| it.as_number.is_some())));
+    if BTreeSet::from_iter(&doubtful).len() < doubtful.len()
+        && let Some(each) = uses.iter().map(|&at| values.get(at)).collect::<Option<Vec<_>>>()
+    {
+        // The places must stay one if the plan needs them to, as a group's key and its column do.
+        let marked = Vec::from_iter(
+            each.iter().enumerate().map(|(at, it)| if it.as_number.is_some() { name(at) } else { it.literal.clone() }),
+        );
+        if numbers_in(apart.fill(&marked, settings)?, node).await?.is_some() {
+            return with_numbers(&each, |literals| apart.fill(literals, settings), node).await;
+        }
+    }
+    with_numbers(&Vec::from_iter(values), |literals| text.fill(literals, settings), node).await
+}
+
+/// The parameters that stand in a number's place, unless the statement cannot be planned with them.
+async fn numbers_in(sql: String, node: &Node) -> PgWireResult<Option<BTreeSet<String>>> {
+    match node.numeric_parameters(&catalog::resolve(sql, node).await?).await {
+        Err(problem) if problem.kind == ErrorKind::Invalid => Ok(None),
+        found => found.map(Some).map_err(refusal),
+    }
+}
+
 /// `fill` makes the statement from its parameters' literals.
-pub async fn statement(
-    values: &[Value],
+async fn with_numbers(
+    values: &[&Value],
     fill: impl Fn(&[String]) -> PgWireResult<String>,
     node: &Node,
 ) -> PgWireResult<String> {
@@ -24,10 +52,7 @@ pub async fn statement(
         let ask = async |asked: &[(usize, &String)]| {
             let mut marked = literals.clone();
             asked.iter().for_each(|&(at, _)| marked[at] = name(at));
-            match node.numeric_parameters(&catalog::resolve(fill(&marked)?, node).await?).await {
-                Err(problem) if problem.kind == ErrorKind::Invalid => Ok(None),
-                found => found.map(Some).map_err(refusal),
-            }
+            numbers_in(fill(&marked)?, node).await
         };
         let found = match ask(&open).await? {
             Some(found) => found,

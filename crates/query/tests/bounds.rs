@@ -57,6 +57,7 @@ fn a_call_that_would_take_hours_is_not_made() {
         "array_has_any(range(length(s) * 2), range(-60000, 0))",
         "repeat(s, 100) LIKE '%' || s || '_y'",
         "repeat(s, 100) ~ '(.{100}){100}y'",
+        "regexp_count(repeat(s, 30), '.*[^x]|x')",
         "ltrim(repeat(s, 100), s)",
     ] {
         assert_stopped(call, 1, "lengths multiply");
@@ -75,4 +76,9 @@ fn a_step_that_would_copy_a_value_to_every_row_is_not_taken() {
 #[test]
 fn a_batch_is_judged_by_what_it_gives_and_not_by_the_worst_case() {
     assert_eq!(run("sum(length(regexp_replace(s, '^x', repeat('y', 200))))", 200).unwrap(), "n\n6039800\n");
+}
+
+#[test]
+fn a_batch_that_grows_too_much_is_made_again_in_slices() {
+    assert_eq!(run("sum(length(replace(value::VARCHAR || 'z', 'z', s)))", 10_000).unwrap(), "n\n300038890\n");
 }

@@ -76,6 +76,7 @@ pub fn execute(plan: LogicalPlan, limits: Limits, emit: Emit<'_>) -> Result<()> 
     if !matches!(outcome, Err(EngineError::Memory(_))) || !pace.width.go_on() {
         return outcome;
     }
+    pace.expect_swelling();
     // Operators put rows together again by their number, and only a run shows how long they are.
     let frugal_rows = pace.width.rows_of_small_batch().min(FRUGAL_BATCH_ROWS);
     execute_in_batches(as_of::by_sorting(plan).map_err(failed)?, Some(frugal_rows), &pace, limits, emit)

@@ -7,6 +7,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::union::UnionExec;
@@ -14,11 +15,15 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, stream};
 
-use super::slicer::{Pace, Reader, Slicer};
+use super::slicer::{Pace, Reader, Slicer, gathered};
 
 pub fn after_each_operator(plan: Arc<dyn ExecutionPlan>, pace: &Arc<Pace>) -> Result<Arc<dyn ExecutionPlan>> {
     let paced = |input, reader| Arc::new(Paced { input, pace: pace.clone(), reader }) as Arc<dyn ExecutionPlan>;
-    let plan = plan.transform_up(|node| {
+    let plan = plan.transform_up(|mut node| {
+        // It would gather its rows by their number, however long they are.
+        if let Some(filter) = node.downcast_ref::<FilterExec>() {
+            node = Arc::new(filter.with_batch_size(1)?);
+        }
         let reader = match node.downcast_ref::<UnnestExec>() {
             Some(unnest) => {
                 Reader::Unnests(unnest.list_column_indices().iter().map(|it| it.index_in_input_schema).collect())
@@ -79,10 +84,36 @@ impl ExecutionPlan for Paced {
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let input = self.input.execute(partition, context)?.fuse();
-        let input = Box::pin(RecordBatchStreamAdapter::new(self.schema(), input));
+        let mut input = self.input.execute(partition, context)?;
+        // A merge of many tiny batches takes time with the square of their number.
+        if self.reader == Reader::Sorts || self.input.is::<FilterExec>() {
+            input = gathered(input);
+        }
         let slicer = Slicer::new(input, self.reader.clone(), self.pace.clone());
         let slices = stream::try_unfold(slicer, |mut slicer| async { Ok(slicer.next().await?.map(|it| (it, slicer))) });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), slices.fuse())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{RecordBatch, StringArray};
+    use datafusion::datasource::memory::MemorySourceConfig;
+    use datafusion::logical_expr::LogicalPlanBuilder;
+    use datafusion::physical_expr::expressions::{col as column, is_not_null};
+    use futures::TryStreamExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_filter_gives_long_rows_before_it_has_read_thousands() {
+        let long = Arc::new(StringArray::from(vec!["x".repeat(600_000)]));
+        let batch = RecordBatch::try_from_iter([("s", long as _)]).unwrap();
+        let rows = MemorySourceConfig::try_new_exec(&[vec![batch.clone(); 100]], batch.schema(), None).unwrap();
+        let test = is_not_null(column("s", &batch.schema()).unwrap()).unwrap();
+        let pace = Pace::new(&LogicalPlanBuilder::empty(false).build().unwrap());
+        let plan = after_each_operator(Arc::new(FilterExec::try_new(test, rows).unwrap()), &pace).unwrap();
+        plan.execute(0, Arc::default()).unwrap().try_next().await.unwrap();
+        assert_eq!(unpaced(&plan).metrics().unwrap().output_rows(), Some(1));
     }
 }

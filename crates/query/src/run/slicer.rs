@@ -1,14 +1,16 @@
 //! Hands one operator's rows to the next, in batches that are bounded in bytes and not only in rows.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::LogicalPlan;
-use futures::TryStreamExt;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::task::AtomicWaker;
+use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_model::engine::{check_memory, check_room};
 use xorcast_model::meter::taken_bytes;
 
@@ -24,14 +26,13 @@ const BATCH_BYTES_MAX: usize = 4 << 20;
 const SLICE_WORK_BYTES: usize = 4 << 20;
 const SLICE_ROWS_MAX: usize = 8192;
 const SLICE_GROWTH: usize = 4;
-/// A merge of many tiny batches takes time with the square of their number.
-const SORTED_ROWS_MIN: usize = 1024;
+const GATHERED_ROWS_MIN: usize = 4096;
 
 /// What all of one run's slicers share.
 #[derive(Debug)]
 pub struct Pace {
     /// If so, slices start at one row, and grow while they cost little.
-    may_swell: bool,
+    may_swell: AtomicBool,
     pub width: Width,
     /// Whoever looks whether the run is cancelled. Operators may run in tasks of their own, which would not wake it.
     pub watcher: AtomicWaker,
@@ -39,8 +40,35 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(plan: &LogicalPlan) -> Arc<Self> {
-        Arc::new(Self { may_swell: may_swell(plan), width: Width::of_constants(plan), watcher: AtomicWaker::new() })
+        Arc::new(Self {
+            may_swell: may_swell(plan).into(),
+            width: Width::of_constants(plan),
+            watcher: AtomicWaker::new(),
+        })
     }
+
+    /// For the second try of a run, as the first has shown what the plan did not.
+    pub fn expect_swelling(&self) {
+        self.may_swell.store(true, Relaxed);
+    }
+}
+
+/// Puts small batches together.
+pub fn gathered(input: SendableRecordBatchStream) -> SendableRecordBatchStream {
+    let schema = input.schema();
+    let batches = stream::try_unfold(input.fuse(), |mut input| async {
+        let (mut parts, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while rows < GATHERED_ROWS_MIN
+            && bytes < SMALL_BATCH_BYTES
+            && let Some(part) = input.try_next().await?
+        {
+            (rows, bytes) = (rows + part.num_rows(), bytes + decoded_bytes(&part));
+            parts.push(part);
+        }
+        let batch = if parts.len() > 1 { Some(concat_batches(&parts[0].schema(), &parts)?) } else { parts.pop() };
+        Ok(batch.map(|batch| (batch, input)))
+    });
+    Box::pin(RecordBatchStreamAdapter::new(schema, batches.fuse()))
 }
 
 /// What the next operator does with the rows.
@@ -69,21 +97,6 @@ impl Slicer {
     }
 
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        if self.reader != Reader::Sorts {
-            return self.next_slice().await;
-        }
-        let (mut slices, mut rows, mut bytes) = (Vec::new(), 0, 0);
-        while rows < SORTED_ROWS_MIN
-            && bytes < SMALL_BATCH_BYTES
-            && let Some(slice) = self.next_slice().await?
-        {
-            (rows, bytes) = (rows + slice.num_rows(), bytes + decoded_bytes(&slice));
-            slices.push(slice);
-        }
-        Ok(if slices.len() > 1 { Some(concat_batches(&slices[0].schema(), &slices)?) } else { slices.pop() })
-    }
-
-    async fn next_slice(&mut self) -> Result<Option<RecordBatch>> {
         let affordable_rows = self.affordable_rows();
         self.pace.watcher.wake();
         tokio::task::yield_now().await;
@@ -125,7 +138,7 @@ impl Slicer {
 
     /// A power of two, so that boxes which map the same rows nearly always slice them alike, and their streams can be coded.
     fn affordable_rows(&self) -> usize {
-        if !self.pace.may_swell {
+        if !self.pace.may_swell.load(Relaxed) || self.reader == Reader::Sorts {
             return usize::MAX;
         }
         let Some((rows, taken_before)) = self.last else { return 1 };

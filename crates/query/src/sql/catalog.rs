@@ -23,11 +23,12 @@ use xorcast_table::Table;
 
 use super::kernel::Kernel;
 use super::planner::Planner;
-use super::{bounds, lists, names, time, unify};
+use super::{bounds, lists, names, time, unify, using};
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that only the rewriting of the text calls.
-const RESPELLED: [Kernel; 5] = [names::COLUMN, names::NAMED, unify::TYPED, lists::ANY, time::ROUND];
+const RESPELLED: [Kernel; 6] =
+    [names::COLUMN, names::NAMED, using::OWN_OR_OUTER, unify::TYPED, lists::ANY, time::ROUND];
 
 /// It holds no tables and no data, so all jobs share it.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {

@@ -181,7 +181,7 @@ impl Shared {
 }
 
 /// Replaces names that have no table before them, but not those in subqueries.
-fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> Option<Expr>) {
+pub fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> Option<Expr>) {
     struct Replacer<F> {
         depth: usize,
         replace: F,

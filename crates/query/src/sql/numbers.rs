@@ -19,6 +19,14 @@ pub const TRUNCATE: Kernel = Kernel {
     compute: |args| on_integers(args, truncate),
 };
 pub const ROUND: Kernel = Kernel { name: "round_float", compute: round, ..IDENTITY };
+pub const AS_BIGINT: Kernel = Kernel {
+    name: "a start or a length",
+    takes: "an integer",
+    types: |args| {
+        args.iter().all(|it| it.is_integer() || it.is_null()).then(|| (vec![DataType::Int64], DataType::Int64))
+    },
+    ..IDENTITY
+};
 pub const AT_LEAST_ZERO: Kernel = Kernel {
     name: "at_least_zero",
     compute: |args| {

@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Operator, Window, lit};
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Window, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Value};
 use xorcast_table::Table;
 
@@ -31,6 +31,11 @@ const PICK_A_VALUE: [&str; 12] = [
     "median",
     "percentile_disc",
 ];
+
+/// They give some of the items of their lists.
+const PICK_ITEMS: &str = "array_any_value array_append array_compact array_concat array_distinct array_element array_except \
+                          array_intersect array_max array_min array_pop_back array_pop_front array_prepend array_remove \
+                          array_remove_all array_repeat array_reverse array_slice array_sort array_union flatten";
 
 pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String>> {
     let (plan, ..) = read(sql, tables, without_joined_parameters)?;
@@ -201,6 +206,9 @@ impl Found {
                     input.schema().maybe_index_of_column(column).into_iter().for_each(|at| self.add_column(input, at));
                 }
             }
+            Expr::ScalarFunction(call) if PICK_ITEMS.split(' ').any(|name| name == call.name()) => {
+                call.args.iter().for_each(|arg| self.add_over(arg, inputs))
+            }
             _ => outcomes(expr).into_iter().for_each(|expr| self.add_over(expr, inputs)),
         }
     }
@@ -221,6 +229,11 @@ impl Found {
             {
                 self.add(&calls[column + calls.len() - plan.schema().fields().len()], plan)
             }
+            LogicalPlan::Aggregate(aggregate) => {
+                let groups = grouping_set_to_exprlist(&aggregate.group_expr).unwrap_or_default();
+                groups.get(column).into_iter().for_each(|group| self.add(group, plan))
+            }
+            LogicalPlan::Distinct(Distinct::On(distinct)) => self.add(&distinct.select_expr[column], plan),
             LogicalPlan::Unnest(unnest) => self.add_column(&unnest.input, unnest.dependency_indices[column]),
             _ => self.add(&Expr::from(plan.schema().qualified_field(column)), plan),
         }

@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
-use super::{chains, names, numbers, unify};
+use super::{chains, names, numbers, unify, using};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -67,6 +67,13 @@ impl ExprPlanner for Planner {
         Ok(PlannerResult::Original(args))
     }
 
+    fn plan_substring(&self, mut args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        for count in args.iter_mut().skip(1).filter(|count| count.as_literal().is_none()) {
+            *count = numbers::AS_BIGINT.call(vec![std::mem::take(count)]);
+        }
+        Ok(PlannerResult::Original(args))
+    }
+
     fn plan_at_time_zone(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
         Ok(PlannerResult::Planned(time::TIMEZONE.call(args)))
     }
@@ -77,6 +84,10 @@ impl ExprPlanner for Planner {
         match (call.func.name(), &mut call.args[..]) {
             ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),
             (name, _) if name == names::COLUMN.name => return planned(names::settle(call.args, schema)),
+            (name, [Expr::Literal(column, _), own, outer]) if name == using::OWN_OR_OUTER.name => {
+                let is_own = schema.has_column_with_unqualified_name(&column.to_string());
+                return planned(std::mem::take(if is_own { own } else { outer }));
+            }
             (name, [case]) if name == unify::TYPED.name => {
                 return planned(unify::operands(std::mem::take(case), schema)?);
             }

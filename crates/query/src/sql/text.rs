@@ -17,7 +17,7 @@ use xorcast_table::Table;
 use super::clauses::Clauses;
 use super::dialect::Dialect;
 use super::names::Names;
-use super::using::LongChains;
+use super::using::Merged;
 
 const SQL_BYTES_MAX: usize = 256 << 10;
 const NESTING_LEVELS_MAX: usize = 100;
@@ -171,7 +171,7 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
         return plan_err!("{refusal}");
     }
     _ = VisitMut::visit(&mut query, &mut names);
-    _ = VisitMut::visit(&mut query, &mut LongChains);
+    _ = VisitMut::visit(&mut query, &mut Merged::default());
     if VisitMut::visit(&mut query, &mut Reads::default()).is_break() {
         return plan_err!("the SQL reads tables more than {READS_MAX} times, once its CTEs are written out");
     }

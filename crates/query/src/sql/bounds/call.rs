@@ -22,7 +22,8 @@ use crate::sizes::value_bytes;
 const ROW_ADDED_BYTES_MAX: u64 = 32 << 20;
 /// A few seconds at worst.
 const ROW_STEPS_MAX: u64 = 1_000_000_000;
-const BATCH_ADDED_BYTES_MAX: usize = 64 << 20;
+/// Well within what Arrow's offsets can count.
+const BATCH_BYTES_MAX: usize = 1 << 30;
 /// Between two pieces, a call can be stopped.
 const PIECE_BYTES_MAX: u64 = 16 << 20;
 const PIECE_STEPS_MAX: u64 = 100_000_000;
@@ -152,11 +153,6 @@ impl Bounded {
     }
 
     fn in_pieces(&self, call: &ScalarFunctionArgs, pieces: Vec<Piece>) -> Result<ArrayRef> {
-        let column_bytes = |arg: &ColumnarValue| match arg {
-            ColumnarValue::Array(values) => value_bytes(values, 0..values.len()),
-            ColumnarValue::Scalar(_) => 0,
-        };
-        let bytes_max = call.args.iter().map(column_bytes).max().unwrap_or(0) + BATCH_ADDED_BYTES_MAX;
         let (mut results, mut bytes) = (Vec::new(), 0);
         for (rows, most_bytes) in pieces {
             let slice = |arg: &ColumnarValue| match arg {
@@ -167,16 +163,13 @@ impl Bounded {
             let result = self.run(ScalarFunctionArgs { args, number_rows: rows.len(), ..call.clone() }, most_bytes)?;
             let result = result.into_array(rows.len())?;
             bytes += value_bytes(&result, 0..rows.len());
-            if bytes > bytes_max {
-                return resources_err!(
-                    "{} would add over {} MiB to one batch",
-                    self.name(),
-                    BATCH_ADDED_BYTES_MAX >> 20
-                );
+            if bytes > BATCH_BYTES_MAX {
+                return resources_err!("{} would give over {} MiB for one batch", self.name(), BATCH_BYTES_MAX >> 20);
             }
+            // The pieces are copied once more.
+            check_room(bytes).map_err(external)?;
             results.push(result);
         }
-        check_room(bytes).map_err(external)?;
         Ok(concat(&results.iter().map(AsRef::as_ref).collect_vec())?)
     }
 

@@ -55,7 +55,7 @@ pub const JOINS: Cost = adds(|row| row.all_bytes() - row.longest_bytes());
 /// It may compare each part of its first argument with each of its second.
 pub const PAIRS: Cost = Cost { steps: Some(|row| row.items(0).saturating_mul(row.items(1))), ..SLIGHT };
 pub const MATCHES: Cost = Cost {
-    steps: Some(|row| row.bytes(0).saturating_mul(regex_parts(row.text(1)))),
+    steps: Some(steps_of_one_match),
     passing_bytes: Some(|row| if row.is_constant(1) { 0 } else { regex_parts(row.text(1)) * REGEX_PART_BYTES }),
     ..SLIGHT
 };
@@ -101,7 +101,8 @@ const COSTS: &[(&str, Cost)] = &[
     ),
     ("array_append array_concat array_prepend array_union concat make_array overlay", JOINS),
     ("array_has_all array_has_any btrim levenshtein ltrim rtrim", PAIRS),
-    ("regexp_count regexp_instr regexp_like", MATCHES),
+    ("regexp_like", MATCHES),
+    ("regexp_count regexp_instr", Cost { steps: Some(steps_of_all_matches), ..MATCHES }),
     ("array_positions", adds(|row| 8 * row.items(0))),
     ("array_replace array_replace_all array_replace_n", adds(|row| row.items(0).saturating_mul(row.bytes(2)))),
     ("array_to_string", adds(|row| row.items(0).saturating_mul(row.item_text_bytes(0) + row.bytes(1) + row.bytes(2)))),
@@ -116,7 +117,16 @@ const COSTS: &[(&str, Cost)] = &[
         "regexp_match",
         Cost { added_bytes: Some(|row| (row.bytes(0) + 4) * (row.text(1).matches('(').count() as u64 + 1)), ..MATCHES },
     ),
-    ("regexp_replace", Cost { added_bytes: Some(|row| (row.bytes(0) + 1).saturating_mul(row.bytes(2))), ..MATCHES }),
+    (
+        "regexp_replace",
+        Cost {
+            added_bytes: Some(|row| (row.bytes(0) + 1).saturating_mul(row.bytes(2))),
+            steps: Some(
+                |row| if row.text(3).contains('g') { steps_of_all_matches(row) } else { steps_of_one_match(row) },
+            ),
+            ..MATCHES
+        },
+    ),
     ("repeat array_repeat", repeats(Factor::At(1), |row| row.bytes(0).max(1).saturating_mul(row.count(1)))),
     (
         "lpad rpad",
@@ -129,6 +139,16 @@ const COSTS: &[(&str, Cost)] = &[
 
 pub fn of(function: &str) -> Option<Cost> {
     COSTS.iter().find(|(names, _)| names.split(' ').any(|name| name == function)).map(|(_, cost)| *cost)
+}
+
+fn steps_of_one_match(row: &Row) -> u64 {
+    row.bytes(0).saturating_mul(regex_parts(row.text(1)))
+}
+
+/// With a repeat that has no end, the search for each match may read all the rest of the text, though quickly.
+fn steps_of_all_matches(row: &Row) -> u64 {
+    let is_open = row.text(1).contains(['*', '+']) || row.text(1).contains(",}");
+    steps_of_one_match(row).max(if is_open { row.bytes(0).saturating_pow(2) / 4 } else { 0 })
 }
 
 /// At least how many letters and classes a pattern has, with its counted repeats written out. The compiler refuses more.
