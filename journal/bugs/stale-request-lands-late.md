@@ -1,17 +1,15 @@
-# A request was carried out long after its client had left
+# A paused box could land a request after its own repeat
 
-**Found by.** Reading, and then a run.
+**Found by.** Reading.
 
-**How it showed.** A box was paused while a client sent `job cancel` or `withdraw` and hung up, as the command line does once another box has
-answered. When the box went on, it cancelled the job at the first try, and withdrew the file at the fourth or fifth.
+**How it showed.** Not seen in a run. A `withdraw`, `stop-feeding`, `cancel` or `schedule set` would undo what the operator had done since.
 
-**Cause.** The box began a request before it had looked whether the connection was closed.
+**Cause.** The client's repeat through another box is another proposal, and nothing tied either to the state that it was meant for.
 
-**Fix.** A request starts only after the runtime has polled its sockets.
+**Fix.** An operator's change carries the log's position from when it was asked for. It does nothing if the audit trail has had the same deed since,
+or any change of that schedule.
 
-**Test.** `api::a_request_whose_client_left_while_the_box_stood_still_is_not_carried_out`.
+**Test.** `crates/catalog/tests/state/overtaken.rs`: `a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat`. It needs the new entry, so
+it cannot run without the fix.
 
-**Cost.** Nothing measurable.
-
-**Tried.** Not built: a key in each request, by which the log would know a repeat. It would also cover a box that stops between reading a request and
-proposing it.
+**Cost.** One more read for each such request. A box that is paused before it reads the position relies on seeing that its client has gone.

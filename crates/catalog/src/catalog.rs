@@ -89,7 +89,8 @@ impl Catalog {
         let copies = self.context.last_leader.borrow().as_ref().map_or(1, |info| info.voters.len());
         let deadline = deadline + self.context.pace.transfer_time(proposal.command.len() * copies);
         let (verdict, entry): (Verdict, _) = self.ask_leader(Request::Propose(proposal), deadline).await?;
-        let (applied, is_input) = (verdict?, matches!(command, Command::Intake { .. } | Command::LoadLookup { .. }));
+        let (applied, is_input) =
+            (verdict?, matches!(command.change(), Command::Intake { .. } | Command::LoadLookup { .. }));
         match self
             .context
             .stop

@@ -69,4 +69,5 @@ reads! {
     fn known_feeders(table: String) -> Vec<NodeId> = |state| state.known_feeders(&table);
     fn is_named(table: String, node: NodeId, sha256: xorcast_model::Digest) -> bool = |state| state.is_named(&table, node, sha256);
     fn baselines(job: String) -> Baselines = |state| state.baselines(&job);
+    fn scheduled_queries(table: String) -> Vec<crate::ScheduledQuery> = |state| state.scheduled_queries(&table);
 }

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 
-use xorcast_catalog::{Applied, Command, Delivered, Delivery, File, Intake, Stamp};
+use xorcast_catalog::{Applied, Command, Delivered, Delivery, File, Intake, Position, Stamp};
 use xorcast_model::Digest;
 use xorcast_vault::Protection;
 
@@ -59,10 +59,13 @@ impl Ingester {
         }
     }
 
-    /// Makes `files` a lookup table's new version, and says whether it differs from the last.
-    pub async fn list_lookup(&self, table: &str, files: &mut [File], by: Stamp) -> Result<bool> {
+    /// Makes `files` a lookup table's new version, and says whether it differs from the last. They were read by the
+    /// definition that the table had at `seen`.
+    pub async fn list_lookup(&self, table: &str, files: &mut [File], seen: Position, by: Stamp) -> Result<bool> {
         self.vault.secure_input(files.iter_mut().flat_map(|file| &mut file.objects).collect()).await?;
-        let applied = self.propose(Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), by }).await?;
+        let applied = self
+            .propose(Command::LoadLookup { table: table.to_owned(), files: files.to_vec(), by }.as_of(seen))
+            .await?;
         self.check_is_stored(files.iter().collect()).await?;
         Ok(applied == Applied::Changed)
     }

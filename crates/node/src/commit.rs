@@ -19,6 +19,8 @@ use crate::Node;
 use crate::schedule::StoredResults;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(100);
+/// In a shorter pause, another job would hardly get going.
+const YIELDED_DELAY_MIN: Duration = Duration::from_secs(1);
 const WITNESS_RETRY_DELAY: Duration = Duration::from_millis(500);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(5);
 
@@ -27,11 +29,18 @@ pub(crate) fn key_of(job: &Job) -> Digest {
     Digest::of(&wire::encode(&(&job.id, job.pin.position, job.submitted.unix_ms, job.attempt)))
 }
 
+/// A job's standing in the queue.
+pub(crate) struct Turn {
+    pub is_suspended: watch::Receiver<bool>,
+    /// Set in the longer pauses between two tries, when others may have the job's place.
+    pub is_waiting: watch::Sender<bool>,
+}
+
 /// Dropped once the job has ended, or the lead is lost.
-pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, is_suspended: watch::Receiver<bool>) {
+pub(crate) async fn run_job(node: Node, lead: Leadership, job: Job, turn: Turn) {
     loop {
         tracing::info!(job = ?job.id, attempt = job.attempt, "running");
-        let work = try_join(compute(&node, &lead, &job, &is_suspended), have_witnessed(&lead, &job));
+        let work = try_join(compute(&node, &lead, &job, &turn), have_witnessed(&lead, &job));
         let outcome = AssertUnwindSafe(work).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|_| Err(JobError::Query("the coordinator met a bug: see its log".into())));
         let (attempt, unix_ms) = (job.attempt, node.best_unix_ms());
@@ -74,12 +83,7 @@ async fn have_witnessed(lead: &Leadership, job: &Job) -> Result<(), JobError> {
 
 /// Tries until the job's deadline, which counts from the first failure, so that a long job gets its tries too. Each try
 /// reads the placements anew, because repair may have moved objects.
-async fn compute(
-    node: &Node,
-    lead: &Leadership,
-    job: &Job,
-    is_suspended: &watch::Receiver<bool>,
-) -> Result<(Output, JobStats), JobError> {
+async fn compute(node: &Node, lead: &Leadership, job: &Job, turn: &Turn) -> Result<(Output, JobStats), JobError> {
     let (mut deadline, mut delay, mut results) = (None, RETRY_DELAY_MIN, StoredResults::default());
     let mut may_reuse_output = true;
     loop {
@@ -87,7 +91,7 @@ async fn compute(
         let input = input.map_err(|refusal| JobError::Query(refusal.to_string()))?;
         let scheduled = job.schedule.as_deref().zip(job.windows.last().copied()).filter(|_| job.pin.range.is_none());
         let pinned_results = input.results.clone();
-        let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, is_suspended.clone());
+        let mut spec = node.job_spec(key_of(job), input, scheduled, job.options.shuffle, turn.is_suspended.clone());
         if let Some((schedule, window)) = job.schedule.as_deref().zip(job.windows.last()).filter(|_| may_reuse_output) {
             let newest = |state: &State| state.revisions(schedule, *window).find_map(|it| it.output().cloned());
             spec.earlier_output = lead.state(newest).map(|output| output.parts).unwrap_or_default();
@@ -112,7 +116,9 @@ async fn compute(
         match outcome {
             Err(error @ JobError::Unavailable { .. }) if Instant::now() < deadline => {
                 tracing::warn!(job = ?job.id, %error, "will try again");
+                turn.is_waiting.send_replace(delay >= YIELDED_DELAY_MIN);
                 sleep(delay.min(deadline - Instant::now())).await;
+                turn.is_waiting.send_replace(false);
                 delay = (delay * 2).min(RETRY_DELAY_MAX);
             }
             outcome => return outcome,

@@ -1,6 +1,6 @@
 //! A table's sources, and an operator's word on readings that will never come or should not have.
 
-use xorcast_catalog::{Feed, Intake, Shortfall, Source};
+use xorcast_catalog::{Command, Feed, Intake, Shortfall, Source};
 use xorcast_model::{NodeId, Window};
 
 use crate::{Error, ErrorKind, Node, Result, api};
@@ -84,7 +84,7 @@ impl Node {
     }
 
     async fn take_in(&self, table: &str, intake: Intake) -> Result<()> {
-        Ok(self.ingester().take_in(table, intake).await.map(drop)?)
+        self.propose_unless_overtaken(Command::Intake { table: table.to_owned(), intake }).await.map(drop)
     }
 
     async fn feeder(&self, table: &str, name: &str) -> Result<(String, NodeId)> {

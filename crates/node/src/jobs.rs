@@ -93,7 +93,9 @@ impl Node {
 
     /// A job that has already ended stays as it is.
     pub async fn cancel(&self, who: &str, id: &str) -> Result<api::Job> {
-        self.view_applied(self.propose(Command::Cancel { job: id.to_owned(), by: self.stamp(who) }).await?)
+        self.view_applied(
+            self.propose_unless_overtaken(Command::Cancel { job: id.to_owned(), by: self.stamp(who) }).await?,
+        )
     }
 
     pub(crate) async fn find_job(&self, id: &str) -> Result<Job> {

@@ -160,6 +160,11 @@ impl Node {
         Ok(self.catalog.propose(command, self.deadline()).await?)
     }
 
+    /// For an operator's change that would do harm if it landed after its own repeat.
+    pub(crate) async fn propose_unless_overtaken(&self, change: Command) -> Result<Applied> {
+        self.propose(change.as_of(self.catalog.position(self.deadline()).await?)).await
+    }
+
     pub(crate) fn stamp(&self, who: &str) -> Stamp {
         Stamp { who: who.to_owned(), unix_ms: self.best_unix_ms() }
     }

@@ -168,10 +168,11 @@ impl Node {
         let (mut files, unread): (Vec<File>, Vec<_>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         self.restore_lookup(&table.name, &mut files).await?;
-        if self.table_now(table).await?.1 != *table {
+        let (seen, now) = self.table_now(table).await?;
+        if now != *table {
             return Err(table_has_changed());
         }
-        let is_new = self.ingester().list_lookup(&table.name, &mut files, self.stamp(who)).await?;
+        let is_new = self.ingester().list_lookup(&table.name, &mut files, seen, self.stamp(who)).await?;
         let acknowledge = |(index, file): (usize, &File)| {
             let same_as = files[..index].iter().find(|it| it.content == file.content).map(|it| it.name.clone());
             Acknowledged {

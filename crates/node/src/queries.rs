@@ -212,7 +212,7 @@ impl Node {
         if !named.is_empty() && given.is_some() {
             return Err(Error::invalid("give either windows or a range, not both"));
         } else if !named.is_empty() {
-            return Ok(Choice { windows: self.needed_among(named, study).await?, ..Choice::default() });
+            return self.needed_among(named, study).await;
         }
         let mut choice = Choice::default();
         let (mut result_ranges, mut spilling, mut unguarded) = (Vec::new(), BTreeSet::new(), Vec::new());
@@ -227,22 +227,12 @@ impl Node {
                 result_ranges.push(range.start..range.end.min(open));
                 continue;
             }
-            let needed =
-                self.catalog.windows_needed(scan.table.clone(), range.clone(), open, scan.window_s, self.deadline());
-            let needed = needed.await??;
-            choice.windows.extend(needed.within);
-            // A source that is away may have rows from before the table's first receipt.
-            match needed.unvouched {
-                Some((window, boxes)) if boxes.iter().any(|&it| !self.link.is_up(it)) => {
-                    _ = choice.windows.insert(window)
-                }
-                unvouched => choice.unvouched.extend(unvouched.map(|(window, _)| (scan.table.clone(), window))),
-            }
+            let spilled = self.choose_in(&scan.table, range.clone(), scan.window_s, study, &mut choice).await?;
             // Another window can be read only if WHERE keeps its other rows out.
             if bounded.is_some_and(|bounded| range.start <= bounded.start && bounded.end <= range.end) {
-                spilling.extend(needed.spilling);
+                spilling.extend(spilled);
             } else {
-                choice.passed_over.extend(needed.spilling);
+                choice.passed_over.extend(spilled);
                 unguarded.push(scan);
             }
         }
@@ -274,26 +264,45 @@ impl Node {
         Ok(())
     }
 
+    /// Adds a table's windows in a range. Gives those outside it that have rows of its time.
+    async fn choose_in(
+        &self,
+        table: &str,
+        range: Range<Window>,
+        window_s: u32,
+        study: &Study,
+        choice: &mut Choice,
+    ) -> Result<BTreeSet<Window>> {
+        let (has_start, open) = (!xorcast_catalog::has_no_start(&range), study.open_window(window_s));
+        let needed = self.catalog.windows_needed(table.to_owned(), range, open, window_s, self.deadline()).await??;
+        choice.windows.extend(needed.within);
+        // A source that is away may have rows from before the table's first receipt.
+        match needed.unvouched {
+            Some((window, boxes)) if boxes.iter().any(|&it| !self.link.is_up(it)) => _ = choice.windows.insert(window),
+            Some((window, _)) if has_start => _ = choice.unvouched.insert(table.to_owned(), window),
+            _ => {}
+        }
+        Ok(needed.spilling)
+    }
+
     /// As in a range, a window that has no rows and is not owed any is left out.
-    async fn needed_among(&self, named: BTreeSet<Window>, study: &Study) -> Result<BTreeSet<Window>> {
+    async fn needed_among(&self, named: BTreeSet<Window>, study: &Study) -> Result<Choice> {
         check_count(named.len())?;
         let tables: BTreeMap<_, _> = study.outline.scans.iter().map(|it| (&it.table, it.window_s)).collect();
         if !study.results.is_empty() {
-            return Ok(named);
+            return Ok(Choice { windows: named, ..Choice::default() });
         }
-        let mut needed = BTreeSet::new();
+        let mut choice = Choice::default();
         for window in named {
             for (&table, &window_s) in &tables {
-                let (only, open) = (window..window_after(window, 1), study.open_window(window_s));
-                let found = self.catalog.windows_needed(table.clone(), only, open, window_s, self.deadline()).await??;
-                needed.extend(found.within);
+                self.choose_in(table, window..window_after(window, 1), window_s, study, &mut choice).await?;
             }
-            if !needed.contains(&window) {
+            if !choice.windows.contains(&window) {
                 // It has to start a window of one of the tables.
                 tables.values().map(|&window_s| check_start(window, window_s)).reduce(|a, b| a.or(b)).transpose()?;
             }
         }
-        Ok(needed)
+        Ok(choice)
     }
 }
 

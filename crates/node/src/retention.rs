@@ -48,6 +48,7 @@ pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) 
     let mut disks_seen_at = None::<Instant>;
     loop {
         state_calendars(node, &lead).await;
+        name_departed(node, &lead).await;
         if lead.state(|state| !state.tables().is_empty())
             && agreement.is_none_or(|it| it.0.elapsed() > AGREEMENT_AGE_MAX)
         {
@@ -112,6 +113,12 @@ async fn state_calendars(node: &Node, lead: &Leadership) {
     }
 }
 
+async fn name_departed(node: &Node, lead: &Leadership) {
+    if let Some(departed) = lead.state(|state| state.newly_departed(&node.link.grid().nodes().collect())) {
+        _ = lead.propose(Command::Departed(departed)).await;
+    }
+}
+
 /// The leader's own monotonic clock times this, so no wrong date can take an output from under its reader.
 pub(crate) async fn forget_queries(node: Node) {
     let duty = async |lead: Leadership| {
@@ -167,7 +174,7 @@ impl Node {
             }
         }
         let (table, retention_s) = (table.name, Some(request.retention_s));
-        self.propose(Command::SetRetention { table, retention_s, by: self.stamp(who) }).await.map(drop)
+        self.propose_unless_overtaken(Command::SetRetention { table, retention_s, by: self.stamp(who) }).await.map(drop)
     }
 }
 

@@ -14,7 +14,7 @@ use xorcast_net::Class;
 use xorcast_schedule::{Queued, queue};
 
 use crate::Node;
-use crate::commit::{key_of, run_job};
+use crate::commit::{Turn, key_of, run_job};
 use crate::services::PHASE;
 
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -37,6 +37,7 @@ pub(crate) async fn run(node: Node) {
 
 struct Started {
     is_suspended: watch::Sender<bool>,
+    is_waiting: watch::Receiver<bool>,
     is_background: bool,
     _task: AbortOnDropHandle<()>,
 }
@@ -52,7 +53,8 @@ async fn run_jobs(node: &Node, mut lead: Leadership) {
             started.extract_if(.., |key, _| !running.contains(key)).for_each(|(key, _)| node.worker.release(key));
             first_seen.retain(|key, _| running.contains(key));
             running.into_iter().for_each(|key| _ = first_seen.entry(key).or_insert_with(Instant::now));
-            for queued in queue(state, now_unix_ms, |job| first_seen[&key_of(job)].elapsed()) {
+            let is_waiting = |job: &Job| started.get(&key_of(job)).is_some_and(|it| *it.is_waiting.borrow());
+            for queued in queue(state, now_unix_ms, |job| first_seen[&key_of(job)].elapsed(), is_waiting) {
                 let Queued { job, place, is_pressing, is_admitted, .. } = queued;
                 let key = key_of(job);
                 // A job that has been outranked since it began must get off the first schedule's threads.
@@ -77,15 +79,16 @@ fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool) -> Sta
     if is_background {
         (node.worker, node.cpu) = (node.worker.in_background(), node.cpu.in_background());
     }
-    let (is_suspended, watched) = watch::channel(false);
+    let ((is_suspended, watched), (waits, is_waiting)) = (watch::channel(false), watch::channel(false));
+    let turn = Turn { is_suspended: watched, is_waiting: waits };
     let _task = AbortOnDropHandle::new(tokio::spawn(async move {
         if is_abandoned(&node, &lead, &job).await {
             give_up(&node, &lead, job).await;
         } else {
-            run_job(node, lead, job, watched).await;
+            run_job(node, lead, job, turn).await;
         }
     }));
-    Started { is_suspended, is_background, _task }
+    Started { is_suspended, is_waiting, is_background, _task }
 }
 
 /// The box that would have cancelled it may have died, perhaps of this very query.

@@ -50,19 +50,28 @@ impl Node {
 
     /// A new column can widen a `SELECT *`, or make a name in a join ambiguous.
     async fn check_schedules_under(&self, table: &str, definition: &str) -> Result<()> {
-        let schedules = self.catalog.schedules(self.deadline()).await?;
-        for (name, schedule) in schedules.into_iter().filter(|(_, schedule)| schedule.tables.contains(table)) {
-            let mut query = self.query(&schedule.sql, schedule.format).await?;
+        for scheduled in self.catalog.scheduled_queries(table.to_owned(), self.deadline()).await? {
+            let (name, mut query) = (scheduled.schedule, self.query(&scheduled.sql, scheduled.format).await?);
             self.add_result_tables(&mut query).await?;
             let shape = async |query: Query| self.plan(query).await.map(|plan| (plan.result_columns(), plan.explain()));
-            let before = shape(query.clone()).await?;
+            let before = match shape(query.clone()).await {
+                Err(error) if error.kind == ErrorKind::Invalid && scheduled.kept_from.is_some() => continue,
+                before => before?,
+            };
             query.tables.iter_mut().filter(|it| it.name == table).for_each(|it| it.definition = definition.to_owned());
             let problem = match shape(query).await {
                 Ok(after) if after == before => continue,
-                Ok(_) => "would give other results: have it name its columns first".to_owned(),
+                Ok(_) => "would give other results, unless it named its columns".to_owned(),
                 Err(error) => format!("would fail: {error}"),
             };
-            return Err(Error::new(ErrorKind::NotNow, format!("schedule {name:?} {problem}")));
+            let reason = match scheduled.kept_from {
+                None => format!("schedule {name:?} {problem}"),
+                Some(window) => format!(
+                    "window {window} keeps earlier SQL of schedule {name:?} for its late rows, which {problem}. \
+                     Run `schedule backfill` from that window on, or wait until those windows have expired"
+                ),
+            };
+            return Err(Error::new(ErrorKind::NotNow, reason));
         }
         Ok(())
     }

@@ -38,8 +38,14 @@ impl Queued<'_> {
     }
 }
 
-/// Every unfinished job, oldest first. Without the time, no window counts as closing.
-pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, age: impl Fn(&Job) -> Duration) -> Vec<Queued<'a>> {
+/// Every unfinished job. Without the time, no window counts as closing. A job that `is_waiting` for boxes between two
+/// tries takes no place, and is not admitted.
+pub fn queue<'a>(
+    state: &'a State,
+    now_unix_ms: Option<i64>,
+    age: impl Fn(&Job) -> Duration,
+    is_waiting: impl Fn(&Job) -> bool,
+) -> Vec<Queued<'a>> {
     let schedules = state.ranked_schedules();
     let queued = |job: &'a Job| {
         let Job { schedule, windows, .. } = job;
@@ -50,10 +56,11 @@ pub fn queue<'a>(state: &'a State, now_unix_ms: Option<i64>, age: impl Fn(&Job) 
         let (place, is_urgent) = (place.unwrap_or(schedules.len()), state.is_urgent(job));
         Queued { job, place, is_pressing, is_admitted: false, is_urgent, age: age(job) }
     };
-    let mut jobs: Vec<_> = state.running_jobs().map(queued).collect();
+    let (waiting, mut jobs): (Vec<_>, Vec<_>) = state.running_jobs().map(queued).partition(|it| is_waiting(it.job));
     let is_closing = |it| now_unix_ms.is_some_and(|now| nearness(state, it, now) == Nearness::Closing);
     let closing = schedules.iter().position(is_closing);
     admitted(&jobs, &schedules, closing).into_iter().for_each(|index| jobs[index].is_admitted = true);
+    jobs.extend(waiting);
     jobs
 }
 

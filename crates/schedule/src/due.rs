@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, DEFAULT_RETENTION_S, File, Gaps, InputChange, Job, JobState, PAGE_ITEMS_MAX, RankedSchedule,
+    Command, DEFAULT_RETENTION_S, File, Gaps, InputChange, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule,
     ScheduleChange, Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
 };
 use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
@@ -74,7 +74,9 @@ impl Outlook<'_> {
         }
         let (schedules, cut_off) = (self.state.ranked_schedules(), self.cut_off_segments());
         let running = self.state.running_jobs().filter(|job| job.schedule.is_some());
-        let useless = running.filter(|job| self.is_stuck(job, &cut_off) || self.is_superseded(job, &cut_off));
+        let useless = running.filter(|job| {
+            self.is_stuck(job, &cut_off) || self.needs_too_many_boxes(job) || self.is_superseded(job, &cut_off)
+        });
         let cancellations = useless.map(|job| Command::Cancel { job: job.id.clone(), by: self.stamp() });
         let is_near_a_close = schedules.iter().any(|it| nearness(self.state, it, self.now_unix_ms) != Nearness::Far);
         let submissions = schedules.iter().flat_map(|it| self.submissions(it, is_near_a_close, &cut_off));
@@ -246,7 +248,7 @@ impl Outlook<'_> {
             results,
             lookups,
             format,
-            options: schedule.options,
+            options: JobOptions { s: schedule.options.s.min(self.faults_max as u16), ..schedule.options },
             provisional: true,
             leave_out,
             schedule: Some(name.clone()),
@@ -387,6 +389,12 @@ impl Outlook<'_> {
                 let windowed = input.files.into_iter().filter(|(table, _)| !job.pin.versions.contains_key(table));
                 !self.unreadable(windowed.flat_map(|(_, files)| files), cut_off).is_empty()
             })
+    }
+
+    /// A job from before s was lowered commits only on its own s + 1 boxes. The next one needs fewer.
+    fn needs_too_many_boxes(&self, job: &Job) -> bool {
+        let (s, up) = (usize::from(job.options.s), self.grid.nodes().filter(|node| !self.down.contains(node)).count());
+        s > self.faults_max && up <= s
     }
 
     /// Whether a provisional job has most of its work ahead, while its window could have a final result. It is judged by

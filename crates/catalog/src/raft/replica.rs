@@ -51,7 +51,7 @@ impl Replica {
 
     /// A retry must not take effect twice: a late `Submit` would undo a `Cancel`.
     pub fn apply_once(&mut self, id: u64, command: Command) -> Verdict {
-        let job = match &command {
+        let job = match command.change() {
             Command::AddFile { .. }
             | Command::AddSpooledFile { .. }
             | Command::NoteMarker { .. }

@@ -45,6 +45,8 @@ enum Standing {
     Presumed,
     Feeding,
     Stopped,
+    /// A pusher that counts on an operator's word, even before its first file.
+    Announced,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,7 +97,11 @@ impl SourceRecord {
     }
 
     fn counts(&self) -> bool {
-        self.standing != Standing::Stopped && (self.is_spool() || self.files > 0 || self.receipts.is_some())
+        match self.standing {
+            Standing::Stopped => false,
+            Standing::Announced => true,
+            Standing::Presumed | Standing::Feeding => self.is_spool() || self.files > 0 || self.receipts.is_some(),
+        }
     }
 }
 
@@ -113,12 +119,17 @@ impl BoxLedger {
         self.sources.iter().any(|source| source.is_spool() && source.standing == Standing::Feeding)
     }
 
-    pub fn has_had_receipt(&self) -> bool {
-        self.sources.iter().any(|source| source.receipts.is_some())
+    pub fn expects_receipts(&self) -> bool {
+        self.has_spool() || self.sources.iter().any(|it| it.receipts.is_some() || it.standing == Standing::Announced)
     }
 
     pub fn has_receipt(&self, window: Window) -> bool {
         self.sources.iter().any(|source| source.accounts.get(&window).is_some_and(Account::is_vouched_for))
+    }
+
+    /// An operator's word does not count here.
+    pub fn has_own_receipt(&self, window: Window) -> bool {
+        self.sources.iter().any(|source| source.has_sent_receipt(window))
     }
 
     /// Whether an operator has stood in for a receipt or a file of the window, so that it may lack rows of this box.
@@ -127,6 +138,20 @@ impl BoxLedger {
             Some(account) if account.has_receipt => !account.struck_off.is_empty(),
             _ => source.is_vouched_for(window),
         })
+    }
+
+    /// Whether every source has sent its own receipt for the window, and every file that those name has come or was withdrawn.
+    pub fn has_met_receipts(&self, window: Window) -> bool {
+        let has_come = |&sha256: &Digest| self.content(sha256).is_some_and(|it| it.progress != Progress::Awaited);
+        self.sources().all(|source| {
+            source.shortfall(window).is_none()
+                && source.accounts.get(&window).is_some_and(|it| it.has_receipt && it.struck_off.iter().all(has_come))
+        })
+    }
+
+    /// Whether some window no longer waits for this file.
+    pub fn has_struck_off(&self, sha256: Digest) -> bool {
+        self.sources.iter().flat_map(|it| it.accounts.values()).any(|account| account.struck_off.contains(&sha256))
     }
 
     /// `None` once the box has said whether it has a folder, and until then whether it is counted on.
@@ -167,8 +192,34 @@ impl BoxLedger {
     /// A source that is heard from feeds, even if it had been stopped.
     pub fn hear_from(&mut self, name: &str) -> SourceIndex {
         let source = self.record(name, Standing::Feeding);
-        (source.standing, source.has_held_files) = (Standing::Feeding, true);
+        source.has_held_files = true;
+        if source.standing != Standing::Announced {
+            source.standing = Standing::Feeding;
+        }
         self.find(name).expect("it was just recorded") as SourceIndex
+    }
+
+    /// The source owes receipts from now on, whatever has come from it.
+    pub fn announce(&mut self, name: &str) {
+        let index = self.hear_from(name);
+        if name == Source::INGEST {
+            self.sources[usize::from(index)].standing = Standing::Announced;
+        }
+    }
+
+    /// Its sources, without anything that they have sent. One that has only pushed files never took part in receipts.
+    pub fn successor(&self) -> Option<Self> {
+        let mut next = Self::default();
+        for source in self.sources() {
+            let standing = match source.standing {
+                Standing::Feeding if source.is_spool() => Standing::Feeding,
+                Standing::Feeding if source.receipts.is_some() => Standing::Announced,
+                Standing::Announced => Standing::Announced,
+                _ => continue,
+            };
+            next.record(&source.name, standing).has_held_files = source.has_held_files;
+        }
+        (!next.sources.is_empty()).then_some(next)
     }
 
     pub fn presume(&mut self) {
@@ -320,6 +371,14 @@ impl BoxLedger {
         }
     }
 
+    /// A file that was refused, and that no receipt names, gets a record too.
+    pub fn expect(&mut self, sha256: Digest) -> Option<Content> {
+        if let Some(&(source, ..)) = self.rejections.iter().find(|&&(_, rejected, _)| rejected == sha256) {
+            self.update(sha256, source, |_| {});
+        }
+        self.content(sha256)
+    }
+
     /// With those that an operator has dismissed.
     pub fn rejections(&self) -> impl Iterator<Item = (Digest, &Rejection)> {
         self.rejections.iter().map(|(_, sha256, rejection)| (*sha256, rejection))
@@ -354,6 +413,13 @@ impl BoxLedger {
         for account in self.sources.iter_mut().map(|source| source.accounts.entry(window).or_default()) {
             account.awaited.remove(&sha256);
             account.struck_off.insert(sha256);
+        }
+    }
+
+    /// Another box has listed the file's rows of these windows, in place of this one.
+    pub fn hand_over(&mut self, sha256: Digest, windows: &BTreeSet<Window>) {
+        if let Some(content) = self.content(sha256) {
+            self.update(sha256, content.source, |content| content.windows.retain(|it| !windows.contains(it)));
         }
     }
 

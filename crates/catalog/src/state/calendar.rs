@@ -5,15 +5,14 @@ use std::ops::Range;
 
 use xorcast_model::{NodeId, Window};
 
-use super::ranges::{starts, window_after};
+use super::ranges::starts;
 use super::results::LATEST;
 use super::tables::TableData;
 use super::{PAGE_ITEMS_MAX, Spared, State, Table};
-use crate::DEFAULT_RETENTION_S;
 
 impl TableData {
     /// The first and the last window that it has or has had.
-    fn recorded(&self) -> Option<(Window, Window)> {
+    pub fn recorded(&self) -> Option<(Window, Window)> {
         let kept = self.windows.keys().next().copied().zip(self.windows.keys().next_back().copied());
         let expired = self.tombstones.runs().next().into_iter().chain(self.tombstones.runs().next_back());
         kept.into_iter().chain(expired).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
@@ -88,36 +87,6 @@ impl State {
             awaited.extend((!windows.is_empty()).then(|| (name.clone(), windows)));
         }
         awaited
-    }
-
-    /// Release 0.3.0 left no trace of a pushed table's expired windows. If such a table has outlived a retention, any
-    /// window before its oldest may have had rows.
-    pub(super) fn adopt_untraced_expiry(&mut self) {
-        let is_untraced = |data: &TableData| self.is_from_marks(&data.table) && !data.ledger.has_spool();
-        let untraced = self.tables.iter().filter(|(name, data)| is_untraced(data) && self.has_outlived_retention(name));
-        let oldest = untraced.filter_map(|(name, data)| Some((name.clone(), data.recorded()?.0)));
-        for (name, oldest) in Vec::from_iter(oldest) {
-            let data = self.tables.get_mut(&name).expect("it was just found");
-            data.tombstones.adopt(Window::EARLIEST..=window_after(oldest, -i64::from(data.window_s.max(1))), []);
-        }
-    }
-
-    /// The audit trail tells when it was made, and which retentions it has had.
-    fn has_outlived_retention(&self, table: &str) -> bool {
-        let data = &self.tables[table];
-        let Some(made) = self.audit.iter().find(|it| it.position == data.table.created_at) else { return true };
-        let has_passed = |unix_ms: i64, retention_s: u64| {
-            unix_ms.saturating_sub_unsigned(retention_s.saturating_mul(1000)) > made.by.unix_ms
-        };
-        let (mut retention_s, prefix) = (DEFAULT_RETENTION_S, format!("set the retention of table {table:?} to "));
-        for entry in self.audit.iter().filter(|it| it.position > made.position) {
-            if has_passed(entry.by.unix_ms, retention_s) {
-                return true;
-            } else if let Some(set) = entry.what.strip_prefix(&prefix) {
-                retention_s = set.trim_end_matches(" s").parse().unwrap_or(DEFAULT_RETENTION_S);
-            }
-        }
-        data.windows.values().any(|files| has_passed(files.keep_from_unix_ms, retention_s))
     }
 
     /// The tables of release 0.3.0 that have had no file since, so that the log does not know their calendar.

@@ -219,9 +219,25 @@ pub enum Command {
         version: super::Position,
         files: Vec<File>,
     },
+    /// An operator's change, asked for when the log was at `seen`. It does nothing if it has been overtaken since.
+    AsOf {
+        seen: super::Position,
+        change: Box<Command>,
+    },
+    /// These boxes, and no others, have fed tables and left the grid.
+    Departed(BTreeSet<NodeId>),
 }
 
 impl Command {
+    pub fn as_of(self, seen: super::Position) -> Self {
+        Self::AsOf { seen, change: Box::new(self) }
+    }
+
+    /// Without its condition.
+    pub fn change(&self) -> &Self {
+        if let Self::AsOf { change, .. } = self { change } else { self }
+    }
+
     pub(super) fn is_since_receipts(&self) -> bool {
         matches!(
             self,

@@ -52,12 +52,13 @@ impl State {
         {
             return Err(Refusal::Copy { original });
         }
+        let is_split_anew = !is_pushed && self.follows(Rules::Second) && self.was_split_otherwise(table, &delivery);
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         let index = ledger.hear_from(&source.name);
         ledger.learn_sha256(blake3, sha256);
         let known = ledger.content(sha256);
         let (was_split, mut windows) =
-            known.as_ref().map_or_else(Default::default, |it| (it.is_split, it.windows.clone()));
+            known.as_ref().map_or_else(Default::default, |it| (it.is_split && !is_split_anew, it.windows.clone()));
         // A long history takes many entries, and each must cost no more than its own windows.
         let mut concerned = BTreeSet::from_iter(windows.iter().copied());
         if was_split && !is_pushed {
@@ -132,7 +133,10 @@ impl State {
             data.ledger.of_mut(node).await_again(sha256, name);
         }
         if let Some(name) = own_name.filter(|_| delivered.is_new && is_complete && self.follows(Rules::Second)) {
-            self.windowed_mut(table)?.await_dismissal(node, &name);
+            self.windowed_mut(table)?.await_dismissal(node, sha256, &name);
+        }
+        if delivered.is_new {
+            self.succeed_departed(table, node, [sha256, blake3]);
         }
         self.pack_idle_windows();
         Ok(Applied::Delivered(delivered))
@@ -141,6 +145,7 @@ impl State {
     pub(super) fn check_delivery(&mut self, table: &str, delivery: &Delivery) -> Result<(), Refusal> {
         let Delivery { source, parts, stored_after, .. } = delivery;
         self.condemned.check(parts.iter().flat_map(|(_, file)| &file.objects))?;
+        let was_withdrawn = self.was_withdrawn_from_departed(table, source.node, [delivery.sha256, delivery.blake3]);
         let data = self.windowed_mut(table)?;
         data.check_sources(source.node, [&source.name])?;
         let ascends = parts.is_sorted_by(|a, b| a.0 < b.0);
@@ -152,7 +157,8 @@ impl State {
             .ledger
             .of(source.node)
             .and_then(|ledger| ledger.content(delivery.blake3).or(ledger.content(delivery.sha256)));
-        let is_withdrawn = known.as_ref().is_some_and(|content| content.progress == Progress::Withdrawn);
+        let own = known.as_ref().filter(|it| it.progress != Progress::Awaited);
+        let is_withdrawn = own.map_or(was_withdrawn, |content| content.progress == Progress::Withdrawn);
         if is_withdrawn && source.name != Source::INGEST {
             return Err(Refusal::Withdrawn);
         }
@@ -172,6 +178,18 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Whether 0.3.0 listed this file with other rows in some window. It read some times differently.
+    fn was_split_otherwise(&self, table: &str, Delivery { source, blake3, parts, is_complete, .. }: &Delivery) -> bool {
+        let Some(old) = self.tables[table].ledger.of(source.node).and_then(|it| it.content(*blake3)) else {
+            return false;
+        };
+        // A history comes in several deliveries, newest windows first.
+        let is_covered = |window: &Window| *is_complete || parts.first().is_some_and(|(first, _)| first <= window);
+        let listings =
+            self.listings(table, source.node, &old, &old.windows.iter().copied().filter(is_covered).collect());
+        listings.iter().any(|(at, listed)| !parts.iter().any(|(window, file)| (window, file.rows) == (at, listed.rows)))
     }
 
     /// A box's listings of this content, in order of window.
@@ -217,9 +235,11 @@ impl State {
     /// Retires the listings of one file, and marks the jobs that hold them or its rows of the `expired` windows.
     fn take_back(&mut self, table: &str, listings: &[(Window, File)], expired: &[Window]) -> Result<(), Refusal> {
         let Some((_, file)) = listings.first() else { return Ok(()) };
-        let (now, data) = (self.position, self.windowed_mut(table)?);
+        let (now, departed) = (self.position, self.additions.departed.clone());
+        let data = self.windowed_mut(table)?;
         data.retire(listings, now);
-        let is_same = |other: &File| (other.node, other.content) == (file.node, file.content);
+        let is_same =
+            |other: &File| other.content == file.content && (other.node == file.node || departed.contains(&other.node));
         let mut holdings = data.former_holdings(listings.iter().map(|&(window, _)| window), is_same);
         let added_at = holdings.values().flatten().map(|holding| holding.pins.start).min().unwrap_or(now);
         holdings

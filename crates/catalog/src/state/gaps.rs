@@ -107,7 +107,10 @@ impl State {
     pub(super) fn gaps_of(&self, tables: &BTreeSet<String>, windows: &BTreeSet<Window>, is_scheduled: bool) -> Gaps {
         let (mut gaps, mut room) = (Gaps::default(), SHORTFALLS_MAX);
         for (name, data) in tables.iter().filter_map(|name| self.tables.get_key_value(name)) {
-            gaps.expired.extend(windows.iter().filter(|&&it| data.tombstones.has(it) || self.has_lost_input(name, it)));
+            // A schedule has the window's earlier result to go by, and a backfill is an operator's second word.
+            let is_short = |window| !is_scheduled && self.is_short_refill(name, window);
+            let has_lost = |&&it: &&Window| data.tombstones.has(it) || self.has_lost_input(name, it) || is_short(it);
+            gaps.expired.extend(windows.iter().filter(has_lost));
             if data.table.is_lookup || !(is_scheduled || data.ledger.expects_receipts()) {
                 continue;
             }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
+use super::content::Progress;
 use super::{
     Applied, Delivery, Label, Position, Refusal, Rejection, Rules, Source, Stamp, State, Verdict, changed, check_name,
 };
@@ -45,7 +46,7 @@ pub enum Intake {
         window_s: u32,
         files: Vec<(Digest, String)>,
     },
-    /// Takes a file out of later jobs or, if it has not come, off the window's receipts. `file` is a name or a digest.
+    /// Takes a file out of later jobs and, if it has not come, off the window's receipts. `file` is a name or a digest.
     Withdraw {
         node: NodeId,
         window: Window,
@@ -229,7 +230,7 @@ impl State {
             }
             Intake::StartFeeding { source, .. } => {
                 data.check_sources(source.node, [&source.name])?;
-                data.ledger.of_mut(source.node).hear_from(&source.name);
+                data.ledger.of_mut(source.node).announce(&source.name);
             }
             Intake::Calendar { window_s } => data.window_s = window_s,
             Intake::StopFeeding { node, source, .. } => {
@@ -275,9 +276,20 @@ impl State {
         for (sha256, listing) in meant {
             match listing {
                 Some(name) => self.withdraw_listing(table, node, sha256, window, &name)?,
-                None => self.windowed_mut(table)?.ledger.of_mut(node).strike_off(window, sha256),
+                None => self.withdraw_unlisted(table, node, sha256, window)?,
             }
         }
         Ok(Applied::Changed)
+    }
+
+    /// A file that has not come, or not yet for this window, must not count if it turns up.
+    fn withdraw_unlisted(&mut self, table: &str, node: NodeId, sha256: Digest, window: Window) -> Result<(), Refusal> {
+        let follows_second = self.follows(Rules::Second);
+        let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
+        ledger.strike_off(window, sha256);
+        if follows_second && ledger.expect(sha256).is_some_and(|it| it.progress == Progress::Awaited) {
+            self.withdraw_listing(table, node, sha256, window, "")?;
+        }
+        Ok(())
     }
 }

@@ -168,6 +168,9 @@ impl State {
             self.record(submission.by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));
         }
         self.inherit_marks(&job);
+        if job.attempt == 1 {
+            self.note_given_up(&job);
+        }
         self.jobs.put(job.clone());
         Ok(Applied::Job(Box::new(job)))
     }
@@ -263,7 +266,7 @@ impl State {
                     self.note_roll_up_versions(&job);
                 }
                 JobState::Cancelled(_) if super::is_query_id(id) => {}
-                JobState::Cancelled(cancelled) => self.record(cancelled.by.clone(), format!("cancelled job {id:?}")),
+                JobState::Cancelled(cancelled) => self.record(cancelled.by.clone(), super::was_cancelled(id)),
                 JobState::Running(_) | JobState::Failed(_) => {}
             }
             job.state = end;

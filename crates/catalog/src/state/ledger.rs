@@ -73,7 +73,7 @@ impl Feed {
 
 /// A clone shares each box's part until that changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Ledger {
+pub(crate) struct Ledger {
     boxes: BTreeMap<NodeId, Arc<BoxLedger>>,
 }
 
@@ -82,20 +82,26 @@ impl Ledger {
         self.boxes.iter().filter(move |(_, it)| it.has_given_up(window)).map(|(&node, _)| node)
     }
 
-    pub fn of(&self, node: NodeId) -> Option<&BoxLedger> {
+    pub(super) fn of(&self, node: NodeId) -> Option<&BoxLedger> {
         self.boxes.get(&node).map(Arc::as_ref)
     }
 
-    pub fn of_mut(&mut self, node: NodeId) -> &mut BoxLedger {
+    pub(super) fn of_mut(&mut self, node: NodeId) -> &mut BoxLedger {
         Arc::make_mut(self.boxes.entry(node).or_default())
     }
 
-    pub fn boxes(&self) -> impl Iterator<Item = (NodeId, &BoxLedger)> {
+    pub(super) fn boxes(&self) -> impl Iterator<Item = (NodeId, &BoxLedger)> {
         self.boxes.iter().map(|(&node, ledger)| (node, &**ledger))
     }
 
-    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut BoxLedger> {
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut BoxLedger> {
         self.boxes.values_mut().map(Arc::make_mut)
+    }
+
+    /// For a table that is made again. A source owes receipts until it is stopped.
+    pub fn successor(&self, departed: &BTreeSet<NodeId>) -> Self {
+        let boxes = self.boxes().filter(|(node, _)| !departed.contains(node));
+        Self { boxes: boxes.filter_map(|(node, ledger)| Some((node, Arc::new(ledger.successor()?)))).collect() }
     }
 
     pub fn has_sources(&self) -> bool {
@@ -107,7 +113,7 @@ impl Ledger {
     }
 
     pub fn expects_receipts(&self) -> bool {
-        self.boxes.values().any(|it| it.has_spool() || it.has_had_receipt())
+        self.boxes.values().any(|it| it.expects_receipts())
     }
 
     pub fn first_receipt(&self) -> Option<Window> {
@@ -122,6 +128,10 @@ impl Ledger {
     /// An operator's word does not count here.
     pub fn has_every_receipt(&self, window: Window) -> bool {
         self.boxes.values().flat_map(|it| it.sources()).all(|source| source.has_sent_receipt(window))
+    }
+
+    pub fn has_met_receipts(&self, window: Window) -> bool {
+        self.has_sources() && self.boxes.values().all(|it| it.has_met_receipts(window))
     }
 
     pub fn has_receipt(&self, window: Window) -> bool {

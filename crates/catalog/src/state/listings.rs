@@ -145,10 +145,9 @@ impl TableData {
         let former = Vec::from_iter(
             files.withdrawn_at.iter().filter(|(_, at)| **at >= position).map(|(key, &at)| (&listings[key], at)),
         );
-        // A file that was read again has the rows of the listing whose place it took.
+        // A file that was read again, or sent again for a box that has left, has the rows of the listing whose place it took.
         let was_pinned = |it: &Listed| {
-            let mut own =
-                former.iter().filter(|(old, _)| (old.file.node, old.file.content) == (it.file.node, it.file.content));
+            let mut own = former.iter().filter(|(old, _)| old.file.content == it.file.content);
             own.clone().any(|&(_, at)| at == it.added_at) && own.any(|(old, _)| old.added_at < position)
         };
         let later = listings

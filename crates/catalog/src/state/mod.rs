@@ -8,6 +8,7 @@ mod content;
 mod copies;
 mod delivered_parts;
 mod delivery;
+mod departed;
 mod digest_map;
 mod files;
 mod gaps;
@@ -20,9 +21,11 @@ mod late_files;
 mod ledger;
 mod listings;
 mod objects;
+mod overtaken;
 mod queries;
 mod ranges;
 mod recovery;
+mod refills;
 mod refused_listings;
 mod reread;
 mod reruns;
@@ -34,6 +37,7 @@ mod schedules;
 mod since_pin;
 mod table_changes;
 mod tables;
+mod untraced_expiry;
 pub mod v1;
 mod window_runs;
 mod withdrawn_input;
@@ -52,9 +56,10 @@ pub use job::{
 pub use label::Label;
 pub use ledger::{Feed, Rejection, Source};
 pub use objects::Owner;
-pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, is_query_id};
+pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, has_no_start, is_query_id};
 pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
 pub use recovery::*;
+pub use reruns::ScheduledQuery;
 pub use result_tables::{PinnedResult, PinnedResults, ResultGaps, results_definition, schedule_behind};
 pub use retention::Spared;
 pub use rules::Rules;
@@ -124,7 +129,7 @@ impl State {
 
     pub fn apply(&mut self, command: Command) -> Result<Applied, Refusal> {
         self.position += 1;
-        let deed = describe(&command);
+        let deed = describe(command.change());
         let verdict = self.execute(command);
         self.tables.values_mut().for_each(|data| data.late.settle());
         let applied = verdict?;
@@ -186,6 +191,10 @@ impl State {
             Command::NoteSpills { table, window, spills } => self.note_spills(&table, window, spills),
             Command::ChangeTable { name, created_at, change, by } => self.change_table(name, created_at, change, by),
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
+            Command::AsOf { seen, change } => self.execute_as_of(seen, *change),
+            Command::Departed(nodes) => {
+                changed(std::mem::replace(&mut self.additions.departed, nodes.clone()) != nodes)
+            }
             Command::Recovery(change) => self.change_recovery(change),
             old @ (Command::AddFile { .. }
             | Command::SubmitV1(_)
@@ -248,6 +257,10 @@ fn describe(command: &Command) -> Option<(Stamp, String)> {
         _ => return None,
     };
     Some((by.clone(), what))
+}
+
+fn was_cancelled(id: &str) -> String {
+    format!("cancelled job {id:?}")
 }
 
 fn changed(did_change: bool) -> Verdict {

@@ -97,7 +97,7 @@ impl State {
             starts(early.start, open, &early, window_s).take(RANGE_WINDOWS_MAX).find(|it| !within.contains(it));
         let owing =
             newest.map(|it| (it, BTreeSet::from_iter(data.ledger.shortfalls(it).map(|(source, _)| source.node))));
-        let unvouched = owing.filter(|(_, boxes)| !boxes.is_empty() && !has_no_start(&range));
+        let unvouched = owing.filter(|(_, boxes)| !boxes.is_empty());
         Ok(WindowsNeeded { within, spilling, unvouched })
     }
 
@@ -166,6 +166,6 @@ fn owed<'a>(
 }
 
 /// Whether a range begins before any time that SQL can name.
-pub(super) fn has_no_start(range: &Range<Window>) -> bool {
+pub fn has_no_start(range: &Range<Window>) -> bool {
     range.start.start_unix_s < YEAR_ONE_UNIX_S
 }

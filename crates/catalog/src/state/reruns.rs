@@ -3,12 +3,24 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
+use xorcast_model::engine::OutputFormat;
 
 use super::{Job, Position, Refusal, Rules, State};
 
 /// Of one table. A roll-up over results can run again for ever, but a version may be as large as a day of readings.
 const ROLL_UP_VERSIONS_MAX: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduledQuery {
+    pub schedule: String,
+    pub sql: String,
+    pub format: OutputFormat,
+    /// If it is no longer the schedule's own, the first window that keeps it.
+    pub kept_from: Option<Window>,
+}
 
 impl State {
     /// Whether the tables and the lookup versions of this job's query are still there.
@@ -17,34 +29,8 @@ impl State {
             && job.pin.readings().all(|(table, _)| self.tables.contains_key(table))
     }
 
-    /// Whether one of `tables` was dropped and made again since this result, and has not got its rows back.
-    pub fn lacks_dropped_input(&self, result: &Job, tables: &BTreeSet<String>) -> bool {
-        result.pin.readings().filter(|(name, _)| tables.contains(*name)).any(|(name, pinned)| {
-            let is_refilled =
-                self.additions.refilled.get(name).is_some_and(|it| it.range(result.span()).next().is_some());
-            let rows = || self.input_change(name, result.span()).and_then(|change| change.rows).unwrap_or(0);
-            self.tables.get(name).is_some_and(|data| data.table.created_at > result.pin.position)
-                && !is_refilled
-                && rows() < pinned.rows
-        })
-    }
-
-    /// Whether a window of this result has expired, and has not got back every source's receipt and as many rows. An
-    /// operator may have called it whole by mistake, since the same command dismisses refused files.
-    pub fn lacks_expired_input(&self, result: &Job) -> bool {
-        result.pin.readings().any(|(name, pinned)| {
-            let Some(data) = self.tables.get(name) else { return false };
-            let kept = || data.windows.range(result.span());
-            let mut refilled = kept().map(|(&window, _)| window).filter(|&it| data.tombstones.has_had(it)).peekable();
-            let rows = || kept().fold(0, |rows: u64, (_, files)| rows.saturating_add(files.totals.rows));
-            refilled.peek().is_some()
-                && !self.has_withdrawn_input(result)
-                && (rows() < pinned.rows || !refilled.all(|window| data.ledger.has_every_receipt(window)))
-        })
-    }
-
     /// The results of any schedule that read one of these windows.
-    fn results_over(&self, windows: &BTreeSet<Window>) -> Vec<Job> {
+    pub(super) fn results_over(&self, windows: &BTreeSet<Window>) -> Vec<Job> {
         let jobs = self.jobs.scheduled_in(windows).filter(|job| windows.range(job.span()).next().is_some());
         let slots = BTreeSet::from_iter(jobs.filter_map(|job| Some((job.schedule.clone()?, *job.windows.last()?))));
         let result = |(name, window): &(String, Window)| {
@@ -53,16 +39,19 @@ impl State {
         slots.iter().filter_map(result).collect()
     }
 
-    /// An operator says that a window is whole again, after it expired or went with its table.
-    pub(super) fn accept_refill(&mut self, table: &str, window: Window) -> bool {
-        let mut results = self.results_over(&[window].into());
-        results.retain(|job| self.follows(Rules::Second) && job.pin.tables.contains_key(table));
-        let Some(data) = self.tables.get_mut(table).filter(|data| data.windows.contains_key(&window)) else {
-            return false;
-        };
-        let replaces_dropped = results.iter().any(|job| job.pin.position < data.table.created_at);
-        let is_new = replaces_dropped && self.additions.refilled.entry(table.to_owned()).or_default().insert(window);
-        is_new | data.tombstones.lift(window) | self.accept_lost_input(table, window)
+    /// The queries over a table that a schedule has, or that its windows keep.
+    pub fn scheduled_queries(&self, table: &str) -> Vec<ScheduledQuery> {
+        let own = self.schedules.iter().filter(|(_, it)| it.tables.contains(table));
+        let own = own.map(|(name, it)| (name.clone(), it.sql.clone(), it.format, None));
+        let windows = self.tables.values().flat_map(|data| data.windows.keys().filter(|&&it| !data.tombstones.has(it)));
+        let results = self.results_over(&windows.copied().collect()).into_iter();
+        let kept =
+            results.filter(|job| job.pin.tables.contains_key(table) && self.can_run_again(job)).filter_map(|job| {
+                let name = job.schedule.filter(|name| self.schedules.contains_key(name))?;
+                Some((name, job.sql, job.format, job.windows.last().copied()))
+            });
+        let queries = own.chain(kept).unique_by(|(name, sql, ..)| (name.clone(), sql.clone()));
+        queries.map(|(schedule, sql, format, kept_from)| ScheduledQuery { schedule, sql, format, kept_from }).collect()
     }
 
     /// A window keeps the tables of its result, though its schedule may have moved on to others.

@@ -67,10 +67,11 @@ impl Tombstones {
 impl State {
     /// Whether some input has come since the last `Command::Age`, and so has no date to expire from.
     pub fn has_undated_input(&self) -> bool {
-        self.tables.values().any(|data| {
-            data.windows.values().any(|files| !files.is_dated)
-                || data.versions.keys().any(|version| !data.version_dates.contains_key(version))
-        })
+        !self.additions.emptied.is_empty()
+            || self.tables.values().any(|data| {
+                data.windows.values().any(|files| !files.is_dated)
+                    || data.versions.keys().any(|version| !data.version_dates.contains_key(version))
+            })
     }
 
     /// The windows that `Command::Age` would drop, with their tables.
@@ -86,6 +87,7 @@ impl State {
 
     pub(super) fn age(&mut self, now_unix_ms: i64, default_retention_s: Option<u64>, spared: &Spared) -> Verdict {
         let did_date = self.has_undated_input();
+        self.date_untraced_expiry(now_unix_ms);
         for data in self.tables.values_mut() {
             for files in data.windows.values_mut().filter(|files| !files.is_dated) {
                 (files.keep_from_unix_ms, files.is_dated) = (files.keep_from_unix_ms.max(now_unix_ms), true);
@@ -101,6 +103,7 @@ impl State {
         for (table, windows) in &windows {
             if self.follows(Rules::Second) {
                 self.note_expiring_rows(table, windows);
+                self.note_expiring_windows(table, windows);
             }
         }
         for (table, part) in &dropped {

@@ -10,8 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::Window;
+use xorcast_model::{NodeId, Window};
 
+use super::ledger::Ledger;
 use super::{Position, State, Verdict, changed};
 
 /// A stored format: add variants at the end. A program stops at an entry with rules that it does not know.
@@ -39,6 +40,18 @@ pub(super) struct Additions {
     pub roll_up_versions: BTreeSet<Position>,
     /// By table, the windows of which an operator has said that they replace those of a dropped table of that name.
     pub refilled: BTreeMap<String, BTreeSet<Window>>,
+    /// By job, the boxes of which an operator had given up some of its input.
+    pub given_up: BTreeMap<Position, BTreeSet<NodeId>>,
+    /// By table, the rows that its newest expired windows had.
+    pub expired_rows: BTreeMap<String, BTreeMap<Window, u64>>,
+    /// The boxes that have fed tables and left the grid.
+    pub departed: BTreeSet<NodeId>,
+    /// Pushed tables that release 0.3.0 left without windows, until the grid's time shows which may have expired.
+    pub emptied: BTreeSet<String>,
+    /// The sources of dropped tables, for the next table of that name.
+    pub dropped_sources: BTreeMap<String, Ledger>,
+    /// The length of each removed schedule's windows, if it had jobs.
+    pub removed_lengths_s: BTreeMap<String, u32>,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -50,6 +63,12 @@ pub(crate) enum Addition {
     ExpiredLaterRows(BTreeMap<Position, u64>),
     RollUpVersions(BTreeSet<Position>),
     Refilled(BTreeMap<String, BTreeSet<Window>>),
+    GivenUp(BTreeMap<Position, BTreeSet<NodeId>>),
+    ExpiredRows(BTreeMap<String, BTreeMap<Window, u64>>),
+    Departed(BTreeSet<NodeId>),
+    Emptied(BTreeSet<String>),
+    DroppedSources(BTreeMap<String, Ledger>),
+    RemovedLengths(BTreeMap<String, u32>),
 }
 
 impl State {
@@ -69,18 +88,36 @@ impl State {
         self.adopt_withdrawals();
         self.adopt_roll_up_versions();
         self.adopt_untraced_expiry();
+        self.adopt_given_up();
         changed(true)
     }
 
     pub(crate) fn additions(&self) -> Vec<Addition> {
-        let Additions { rules, withdrawn_input, expired_later_rows, roll_up_versions, refilled } =
-            self.additions.clone();
+        let Additions {
+            rules,
+            withdrawn_input,
+            expired_later_rows,
+            roll_up_versions,
+            refilled,
+            given_up,
+            expired_rows,
+            departed,
+            emptied,
+            dropped_sources,
+            removed_lengths_s,
+        } = self.additions.clone();
         vec![
             Addition::Rules(rules),
             Addition::WithdrawnInput(withdrawn_input),
             Addition::ExpiredLaterRows(expired_later_rows),
             Addition::RollUpVersions(roll_up_versions),
             Addition::Refilled(refilled),
+            Addition::GivenUp(given_up),
+            Addition::ExpiredRows(expired_rows),
+            Addition::Departed(departed),
+            Addition::Emptied(emptied),
+            Addition::DroppedSources(dropped_sources),
+            Addition::RemovedLengths(removed_lengths_s),
         ]
     }
 
@@ -92,6 +129,12 @@ impl State {
             Addition::ExpiredLaterRows(it) => additions.expired_later_rows = it,
             Addition::RollUpVersions(it) => additions.roll_up_versions = it,
             Addition::Refilled(it) => additions.refilled = it,
+            Addition::GivenUp(it) => additions.given_up = it,
+            Addition::ExpiredRows(it) => additions.expired_rows = it,
+            Addition::Departed(it) => additions.departed = it,
+            Addition::Emptied(it) => additions.emptied = it,
+            Addition::DroppedSources(it) => additions.dropped_sources = it,
+            Addition::RemovedLengths(it) => additions.removed_lengths_s = it,
         }
     }
 }

@@ -4,14 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 use xorcast_model::engine::{OutputFormat, RESULTS_PREFIX};
 
 use super::files::WindowFiles;
 use super::{
-    Applied, Command, Job, JobOptions, PAGE_ITEMS_MAX, Position, Refusal, Stamp, State, Submission, Verdict, changed,
-    check_name, schedule_behind, window_after,
+    Applied, Command, Job, JobOptions, PAGE_ITEMS_MAX, Position, Refusal, Rules, Stamp, State, Submission, Verdict,
+    changed, check_name, schedule_behind, window_after,
 };
 
 /// A backfill looks this far back from its end for windows that have expired.
@@ -274,10 +275,24 @@ impl State {
             Some(length_s != i64::from(schedule.window_s))
         });
         let has_run = self.windows_run(name).next().is_some();
-        if ranged.unwrap_or(has_run && reach.step_s.is_some() && (changes_length || earlier.is_none())) {
+        let is_other =
+            match earlier.map(|it| it.schedule.window_s).or(self.additions.removed_lengths_s.get(name).copied()) {
+                Some(length_s) if self.follows(Rules::Second) => length_s != schedule.window_s,
+                Some(_) => reach.step_s.is_some() && changes_length,
+                None => {
+                    reach.step_s.is_some() || (self.follows(Rules::Second) && self.has_shorter_windows(name, schedule))
+                }
+            };
+        if ranged.unwrap_or(has_run && is_other) {
             return refuse(format!("schedule {name:?} has results for windows of another length: use a new name"));
         }
         Ok(())
+    }
+
+    /// For a schedule that an earlier release removed, and of which only the jobs are left.
+    fn has_shorter_windows(&self, name: &str, schedule: &Schedule) -> bool {
+        let starts = self.jobs.slots(name, Window::EARLIEST..super::results::LATEST).map(|(it, _)| it.start_unix_s);
+        starts.dedup().tuple_windows().any(|(a, b)| b.abs_diff(a) < schedule.window_s.into())
     }
 
     fn set_reach(&mut self, name: &str, reach: Reach) -> bool {
@@ -311,8 +326,9 @@ impl State {
                 if let Some((reader, _)) = self.readers(&name).next() {
                     return Err(Refusal::Invalid(format!("schedule {reader:?} reads the results of {name:?}")));
                 }
-                if self.schedules.remove(&name).is_none() {
-                    return changed(false);
+                let Some(removed) = self.schedules.remove(&name) else { return changed(false) };
+                if self.follows(Rules::Second) && self.windows_run(&name).next().is_some() {
+                    self.additions.removed_lengths_s.insert(name.clone(), removed.window_s);
                 }
                 self.stop_schedule(&name, &by)?;
                 (by, was_removed(&name))
@@ -378,10 +394,10 @@ impl State {
     }
 }
 
-fn was_set(name: &str) -> String {
+pub(super) fn was_set(name: &str) -> String {
     format!("set schedule {name:?}")
 }
 
-fn was_removed(name: &str) -> String {
+pub(super) fn was_removed(name: &str) -> String {
     format!("removed schedule {name:?}")
 }

@@ -18,6 +18,8 @@ use super::{
 
 /// Past this, the windows that changed longest ago are packed. An open file takes about half a kilobyte.
 const OPEN_FILES_MAX: u64 = 25_000;
+/// Of which the sources are remembered.
+const DROPPED_TABLES_MAX: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -171,7 +173,8 @@ impl State {
             None => {
                 let table =
                     Table { name: name.clone(), definition, is_lookup, created_at: self.position, retention_s: None };
-                self.tables.insert(name, TableData::new(table));
+                let ledger = self.additions.dropped_sources.remove(&name).filter(|_| !is_lookup).unwrap_or_default();
+                self.tables.insert(name, TableData { ledger, ..TableData::new(table) });
                 Ok(Applied::Changed)
             }
         }
@@ -187,7 +190,13 @@ impl State {
         self.drop_windows(&name, &windows);
         versions.into_iter().for_each(|version| self.drop_part(&name, Part::Version(version)));
         self.additions.refilled.remove(&name);
-        self.tables.remove(&name);
+        self.additions.expired_rows.remove(&name);
+        let ledger = self.tables.remove(&name).map(|data| data.ledger.successor(&self.additions.departed));
+        if let Some(ledger) = ledger.filter(|it| self.follows(Rules::Second) && it.has_sources()) {
+            let dropped = &mut self.additions.dropped_sources;
+            (DROPPED_TABLES_MAX - 1..dropped.len()).for_each(|_| _ = dropped.pop_first());
+            dropped.insert(name.clone(), ledger);
+        }
         self.marks.tables.remove(&name);
         Ok(Applied::Changed)
     }

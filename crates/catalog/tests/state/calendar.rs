@@ -77,11 +77,35 @@ fn an_expired_window_that_is_called_whole_replaces_no_result_that_read_more() {
 }
 
 #[test]
+fn a_withdrawal_lets_an_expired_window_run_on_fewer_rows_only_if_its_receipts_are_met() {
+    let mut state = after([vouched(nth(1), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(1))]));
+    let (result, by) = (run(&mut state, "load", nth(1)), Stamp::default());
+    let withdraw = intake(Intake::Withdraw { node: NodeId(0), window: nth(1), file: "2.csv".into(), by: by.clone() });
+    apply(&mut state, [withdraw, expire(1 << 40), expire(1 << 41), push(nth(1), File { rows: 1, ..file(0, 3) })]);
+    apply(&mut state, [declare_lost(None), intake(Intake::Dismiss { window: nth(1), by })]);
+    assert!(state.lacks_expired_input(&result));
+    let [file, receipt] = vouched(nth(1), 1);
+    apply(&mut state, [vouched(nth(1), 3)[1].clone(), receipt, declare_lost(None)]);
+    assert!(state.lacks_expired_input(&result), "a file that it names was given up");
+    state.apply(file).unwrap();
+    assert!(!state.lacks_expired_input(&result));
+}
+
+#[test]
+fn a_job_by_hand_takes_an_expired_window_for_whole_only_once_it_has_its_rows_back() {
+    let mut state = after([add(file(0, 1)), add(file(0, 2)), expire(1 << 40), expire(1 << 41), add(file(0, 1))]);
+    state.apply(intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })).unwrap();
+    assert!(state.apply(Command::Submit(submission("j"))).unwrap_err().to_string().contains("has expired"));
+    state.apply(add(file(0, 2))).unwrap();
+    assert!(!job(&mut state, Command::Submit(submission("j"))).is_provisional());
+}
+
+#[test]
 fn a_query_learns_who_has_not_vouched_for_the_time_before_the_first_receipt() {
     let mut state = after(vouched(nth(3), 1));
     let unvouched = |state: &State, from| state.windows_needed(TABLE, from..nth(4), nth(9), 900).unwrap().unvouched;
     assert_eq!(unvouched(&state, nth(1)), Some((nth(2), [NodeId(0)].into())));
-    assert_eq!([nth(3), Window::EARLIEST].map(|from| unvouched(&state, from)), [None, None]);
+    assert_eq!([nth(3), Window::EARLIEST].map(|from| unvouched(&state, from)), [None, unvouched(&state, nth(1))]);
     state.apply(declare_lost(None)).unwrap();
     assert_eq!(unvouched(&state, nth(1)), None);
 }
@@ -113,12 +137,13 @@ fn windows_that_expired_under_0_3_0_are_not_taken_for_empty() {
 }
 
 #[test]
-#[should_panic(expected = "passes for never fed")]
-fn known_issue_a_pushed_table_of_which_0_3_0_expired_every_window_has_no_trace_of_them() {
+fn a_pushed_table_of_which_0_3_0_expired_every_window_does_not_pass_for_never_fed() {
     let (mut state, file) = (State::default(), file(0, 1));
     let old = Command::AddFile { table: TABLE.into(), window: nth(1), file, unix_ms: 0 };
     let expiry = Command::Expire { now_unix_ms: 90_000_000, default_retention_s: 86_400 };
     apply(&mut state, [create(TABLE, false), old, expiry, latest_rules()]);
-    let needed = state.windows_needed(TABLE, nth(1)..nth(3), nth(9), 900).unwrap();
-    assert!(!needed.within.is_empty(), "it passes for never fed");
+    assert!(state.has_undated_input());
+    apply(&mut state, [expire(90_000_000)]);
+    let needed = |range| state.windows_needed(TABLE, range, nth(100), 900).unwrap().within;
+    assert!(needed(nth(1)..nth(3)).contains(&nth(1)) && needed(nth(4)..nth(99)).is_empty());
 }

@@ -3,6 +3,8 @@
 mod calendar;
 mod commands;
 mod late_rows;
+mod mending;
+mod overtaken;
 mod queries;
 mod receipts;
 mod results;

@@ -6,19 +6,19 @@ use xorcast_model::*;
 
 use crate::commands::*;
 
-const NEXT: Window = Window { start_unix_s: 1_800 };
-const BOX: NodeId = NodeId(0);
+pub const NEXT: Window = Window { start_unix_s: 1_800 };
+pub const BOX: NodeId = NodeId(0);
 
-fn sha256(id: u64) -> Digest {
+pub fn sha256(id: u64) -> Digest {
     Digest::of(&file(0, id).content.0)
 }
 
-fn open(node: u16, folders: &[&str], holds_files: bool) -> Command {
+pub fn open(node: u16, folders: &[&str], holds_files: bool) -> Command {
     let folders = folders.iter().map(|&name| name.into()).collect();
     intake(Intake::OpenSpool { node: NodeId(node), folders, holds_files, grid: vec![BOX..=NodeId(node)] })
 }
 
-fn spooled(source: &str, id: u64, windows: &[Window]) -> Delivery {
+pub fn spooled(source: &str, id: u64, windows: &[Window]) -> Delivery {
     let name = Label::new(&format!("{id}.csv"), sha256(id)).to_string();
     let part = |(index, &window)| {
         (window, File { name: name.clone(), objects: vec![object(id + 100 * index as u64)], ..file(0, id) })
@@ -26,37 +26,37 @@ fn spooled(source: &str, id: u64, windows: &[Window]) -> Delivery {
     delivery(source, windows.iter().enumerate().map(part).collect())
 }
 
-fn spool(id: u64, windows: &[Window]) -> Command {
+pub fn spool(id: u64, windows: &[Window]) -> Command {
     intake(Intake::Deliver(spooled(Source::SPOOL, id, windows)))
 }
 
-fn receipt_of(source: Source, window: Window, ids: &[u64]) -> Command {
+pub fn receipt_of(source: Source, window: Window, ids: &[u64]) -> Command {
     let files = ids.iter().map(|&id| (sha256(id), format!("{id}.csv"))).collect();
     intake(Intake::Receipt { source, window, window_s: 900, files })
 }
 
-fn receipt(window: Window, ids: &[u64]) -> Command {
+pub fn receipt(window: Window, ids: &[u64]) -> Command {
     receipt_of(Source::new(BOX, Source::SPOOL), window, ids)
 }
 
-fn withdraw(file: &str) -> Command {
+pub fn withdraw(file: &str) -> Command {
     intake(Intake::Withdraw { node: BOX, window: WINDOW, file: file.into(), by: Stamp::default() })
 }
 
-fn dismiss() -> Command {
+pub fn dismiss() -> Command {
     intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })
 }
 
-fn lacks(state: &State) -> String {
+pub fn lacks(state: &State) -> String {
     state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).to_string().replace(&format!("for {WINDOW}, "), "")
 }
 
-fn lacks_after(state: &mut State, command: Command) -> String {
+pub fn lacks_after(state: &mut State, command: Command) -> String {
     state.apply(command).unwrap();
     lacks(state)
 }
 
-fn rows(state: &State) -> Vec<u64> {
+pub fn rows(state: &State) -> Vec<u64> {
     state.windows(TABLE, None, 10).iter().rev().map(|summary| summary.totals.rows).collect()
 }
 
@@ -189,8 +189,8 @@ fn a_withdrawn_file_leaves_later_jobs_only_and_does_not_come_back_through_the_sp
     assert_eq!(state.apply(spool(2, &[WINDOW, NEXT])), Err(Refusal::Withdrawn));
     state.apply(Command::Submit(submission("after"))).unwrap();
     assert_eq!((pinned(&state, "before", TABLE), pinned(&state, "after", TABLE)), (vec![1, 2], vec![1]));
-    assert!(is_new(&mut state, spool(3, &[WINDOW])), "a lost file that turns up counts");
-    assert_eq!((rows(&state), lacks(&state)), (vec![10, 0], String::new()));
+    assert_eq!(state.apply(spool(3, &[WINDOW])), Err(Refusal::Withdrawn), "though it had not come");
+    assert_eq!((rows(&state), lacks(&state)), (vec![5, 0], String::new()));
     assert!(state.apply(withdraw("9.csv")).unwrap_err().to_string().contains("has no file"));
 }
 
@@ -341,58 +341,6 @@ fn a_file_that_is_read_again_is_neither_late_nor_withdrawn_and_makes_no_other_lo
     assert!(state.apply(pushed).unwrap_err().to_string().contains("put it into the spool again"));
     state.apply(withdraw("1.csv")).unwrap();
     assert_eq!(state.job("j").unwrap().since_pin, SincePin { has_withdrawn_input: true, ..SincePin::default() });
-}
-
-#[test]
-fn the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy() {
-    let rejection = Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [WINDOW].into() };
-    let reject = intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection });
-    let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW]), reject, receipt(WINDOW, &[1, 2])]);
-    assert!(lacks(&state).starts_with("n000 refused"));
-    assert!(state.apply(dismiss()).unwrap_err().to_string().contains("still count"));
-    let (mut kept, by) = (state.clone(), Stamp::default());
-    let keep = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by });
-    assert_eq!((lacks_after(&mut kept, keep), rows(&kept)), (String::new(), vec![10]));
-    let mut mended = spooled(Source::SPOOL, 3, &[WINDOW]);
-    mended.parts[0].1.name = Label::new("1-mended.csv", sha256(3)).to_string();
-    apply(&mut state, [intake(Intake::Deliver(mended)), receipt(WINDOW, &[1, 2, 3])]);
-    assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![10]));
-}
-
-#[test]
-fn the_good_rows_of_a_file_with_many_strays_count_once_however_it_is_mended() {
-    let wild = |id: u64| {
-        let rejection =
-            Rejection { name: format!("{id}.csv-rows"), reason: "no time".into(), windows: [WINDOW].into() };
-        let listing = Delivery { is_complete: false, set_aside_rows: 2, ..spooled(Source::SPOOL, id, &[WINDOW]) };
-        let source = Source::new(BOX, Source::SPOOL);
-        [intake(Intake::Deliver(listing)), intake(Intake::Reject { source, sha256: sha256(id), rejection })]
-    };
-    let mended = |name: &str, rows| {
-        let mut mended = spooled(Source::SPOOL, 9, &[WINDOW]);
-        (mended.parts[0].1.name, mended.parts[0].1.rows) = (Label::new(name, sha256(9)).to_string(), rows);
-        [intake(Intake::Deliver(mended)), receipt(WINDOW, &[9])]
-    };
-    let start = [spool(3, &[WINDOW]), receipt(WINDOW, &[1, 2, 3])];
-    let refused = after(start.into_iter().chain(wild(1)).chain(wild(2)));
-    let dismissed = |mut state: State, commands: &[Command]| {
-        apply(&mut state, commands.to_vec());
-        assert!(lacks(&state).starts_with("n000 refused"));
-        state.apply(dismiss()).map_err(|refusal| refusal.to_string())?;
-        assert_eq!(lacks(&state), "");
-        Ok::<_, String>(rows(&state)[0])
-    };
-    assert_eq!(dismissed(refused.clone(), &[]), Ok(15));
-    assert_eq!(dismissed(refused.clone(), &mended("other.csv", 2)), Ok(17));
-    assert_eq!(dismissed(refused.clone(), &mended("1-mended.csv", 7)), Ok(17));
-    assert!(dismissed(refused.clone(), &mended("other.csv", 7)).unwrap_err().contains("still count"));
-
-    let mut too_early = refused;
-    too_early.apply(dismiss()).unwrap();
-    assert_eq!(dismissed(too_early, &mended("1.csv", 7)), Ok(17));
-
-    let busy = after(wild(1).into_iter().chain([spool(3, &[WINDOW]), receipt(WINDOW, &[1, 3])]));
-    assert_eq!(dismissed(busy, &mended("1.csv-rows", 2)), Ok(12));
 }
 
 #[test]
@@ -552,4 +500,59 @@ fn a_file_that_is_withdrawn_by_one_window_and_pushed_into_another_does_not_make_
     assert_eq!(lacks(&state), "");
     assert_eq!(lacks_after(&mut state, add(file(0, 2))), "n000 has not delivered \"2.csv\"");
     assert_eq!(lacks_after(&mut state, spool(2, &[WINDOW, NEXT])), "");
+}
+
+#[test]
+fn a_pusher_that_an_operator_has_announced_is_owed_until_it_is_stopped() {
+    let (source, by) = (Source::new(NodeId(1), Source::INGEST), Stamp::default());
+    let mut state = after([intake(Intake::StartFeeding { source, by: by.clone() }), add(file(0, 1))]);
+    assert!(matches!(state.apply(Command::Submit(submission("j"))), Err(Refusal::Incomplete(_))));
+    let own = receipt_of(Source::new(BOX, Source::INGEST), WINDOW, &[1]);
+    assert_eq!(lacks_after(&mut state, own), "n001/.ingest has sent no receipt");
+    assert_eq!(lacks_after(&mut state, intake(Intake::StopFeeding { node: NodeId(1), source: None, by })), "");
+}
+
+#[test]
+fn a_file_of_a_box_that_has_left_counts_once_when_another_box_sends_it_again() {
+    let again = |id| {
+        let mut delivery =
+            Delivery { source: Source::new(NodeId(1), Source::SPOOL), ..spooled(Source::SPOOL, id, &[WINDOW, NEXT]) };
+        delivery.parts.iter_mut().for_each(|(_, file)| file.node = NodeId(1));
+        intake(Intake::Deliver(delivery))
+    };
+    let mut state =
+        after([spool(1, &[WINDOW, NEXT]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2]), withdraw("2.csv")]);
+    let grid = [NodeId(1)].into();
+    let departed = Command::Departed(state.newly_departed(&grid).unwrap());
+    apply(&mut state, [departed, Command::Submit(submission("j")), again(1), again(1)]);
+    assert_eq!(lacks_after(&mut state, receipt_of(Source::new(NodeId(1), Source::SPOOL), WINDOW, &[1])), "");
+    assert_eq!((rows(&state), pinned(&state, "j", TABLE), state.newly_departed(&grid)), (vec![5, 5], vec![1], None));
+    assert_eq!(state.job("j").unwrap().since_pin, SincePin::default());
+    assert_eq!(state.apply(again(2)), Err(Refusal::Withdrawn));
+}
+
+#[test]
+fn a_table_that_is_made_again_has_the_sources_that_owed_receipts() {
+    let pusher = receipt_of(Source::new(NodeId(1), Source::INGEST), WINDOW, &[]);
+    let mut state = after([open(0, &["north"], true), pusher, add(file(2, 1))]);
+    let drop = drop_table(&state, TABLE);
+    apply(&mut state, [drop, create(TABLE, false), open(0, &["north"], false)]);
+    state.apply(receipt_of(Source::new(BOX, "north"), WINDOW, &[])).unwrap();
+    assert_eq!(lacks(&state), "n000 has sent no receipt; n001/.ingest has sent no receipt");
+}
+
+#[test]
+fn a_file_of_0_3_0_whose_rows_now_fall_into_other_windows_counts_once_when_it_comes_again() {
+    let old = spooled(Source::SPOOL, 1, &[WINDOW]).parts.remove(0).1;
+    let old = File { name: Label::new("1.csv", old.content).to_string(), objects: vec![object(7)], ..old };
+    let listed = Command::AddFile { table: TABLE.into(), window: WINDOW, file: old, unix_ms: 0 };
+    assert_eq!(rows(&after([listed, spool(1, &[NEXT])])), [0, 5]);
+}
+
+#[test]
+fn a_file_that_was_declared_lost_counts_if_it_turns_up() {
+    let lost =
+        Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by: Stamp::default() };
+    let state = after([receipt(WINDOW, &[1]), intake(lost), spool(1, &[WINDOW])]);
+    assert_eq!((rows(&state), lacks(&state)), (vec![5], String::new()));
 }

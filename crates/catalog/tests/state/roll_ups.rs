@@ -34,7 +34,7 @@ fn sum() -> Command {
     set("sum", &[RESULTS], nth(0), 1_800, 0)
 }
 
-fn remove(name: &str) -> Command {
+pub fn remove(name: &str) -> Command {
     Command::Schedules(ScheduleChange::Remove { name: name.into(), by: Stamp::default() })
 }
 
@@ -211,5 +211,74 @@ fn a_table_that_is_made_again_replaces_no_result_until_it_has_its_rows_back() {
         let mut state = state.clone();
         state.apply(command).unwrap();
         assert!(!lacks(&state));
+    }
+}
+
+#[test]
+fn a_result_knows_for_ever_what_was_given_up_in_any_window_behind_it() {
+    let (window, by) = (Some(nth(1)), Stamp::default());
+    let lost = intake(Intake::DeclareLost { node: NodeId(0), source: None, window, before: nth(2), by });
+    let mut before_the_rules = State::default();
+    before_the_rules.apply(create(TABLE, false)).unwrap();
+    for mut state in [after([]), before_the_rules] {
+        let schedules = [load(nth(0)), sum(), set("wide", &[TABLE], nth(0), 1_800, 0)];
+        apply(&mut state, vouched(nth(0), 1).into_iter().chain([push(nth(1), file(0, 2)), lost.clone()]));
+        apply(&mut state, schedules);
+        let slots = [("load", 0), ("load", 1), ("sum", 0), ("wide", 0)];
+        let ids = slots.map(|(name, index)| run(&mut state, name, nth(index)).id);
+        state.apply(latest_rules()).unwrap();
+        for later in [vec![], vouched(nth(1), 2).into(), vec![expire(1 << 40), expire(1 << 41)]] {
+            apply(&mut state, later);
+            assert_eq!(ids.each_ref().map(|id| state.baselines(id).given_up.len()), [0, 1, 1, 1]);
+        }
+    }
+}
+
+#[test]
+fn a_result_over_a_dropped_table_waits_for_an_operators_word_on_each_of_its_windows() {
+    let wide = || set("wide", &[TABLE], nth(0), 1_800, 0);
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2), vouched(nth(1), 3)].concat());
+    state.apply(wide()).unwrap();
+    let (result, drop) = (run(&mut state, "wide", nth(0)), drop_table(&state, TABLE));
+    apply(&mut state, [remove("wide"), drop, create(TABLE, false), wide()]);
+    for (index, lacks) in [(0, true), (1, false)] {
+        let dismiss = intake(Intake::Dismiss { window: nth(index), by: Stamp::default() });
+        apply(&mut state, vouched(nth(index), 4 + index as u64).into_iter().chain([dismiss]));
+        assert_eq!(state.lacks_dropped_input(&result, &[TABLE.into()].into()), lacks);
+    }
+}
+
+#[test]
+fn a_tables_scheduled_queries_include_those_that_its_windows_keep() {
+    let mut state = after(vouched(nth(0), 1).into_iter().chain([load(nth(0))]));
+    run(&mut state, "load", nth(0));
+    let schedule = Some(Schedule { sql: "new".into(), ..ranked(&state, "load").schedule });
+    state.apply(Command::SetSchedule { name: "load".into(), schedule, by: Stamp::default() }).unwrap();
+    let queries =
+        |state: &State| Vec::from_iter(state.scheduled_queries(TABLE).into_iter().map(|it| (it.sql, it.kept_from)));
+    assert_eq!(queries(&state), [("new".into(), None), ("q".into(), Some(nth(0)))]);
+    apply(&mut state, [expire(1 << 40), expire(1 << 41)]);
+    assert_eq!(queries(&state), [("new".into(), None)]);
+}
+
+#[test]
+fn a_schedule_that_has_results_cannot_go_on_with_a_table_of_other_windows() {
+    let mut before_the_rules = State::default();
+    before_the_rules.apply(create(TABLE, false)).unwrap();
+    for (mut state, lengths_s) in [(after([]), &[300, 3_600][..]), (before_the_rules, &[3_600])] {
+        apply(&mut state, [vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(0))]));
+        (0..2).for_each(|index| _ = run(&mut state, "load", nth(index)));
+        let (schedule, mut removed) = (ranked(&state, "load").schedule, state.clone());
+        apply(&mut removed, [remove("load"), latest_rules()]);
+        state.apply(latest_rules()).unwrap();
+        for mut state in [state, removed] {
+            for &window_s in lengths_s {
+                let (name, schedule) = ("load".into(), Schedule { window_s, ..schedule.clone() });
+                let (reach, columns, by) = Default::default();
+                let set = ScheduleChange::Set { name, schedule, priority: None, reach, columns, by };
+                assert!(state.apply(Command::Schedules(set)).unwrap_err().to_string().contains("another length"));
+            }
+            state.apply(load(nth(0))).unwrap();
+        }
     }
 }

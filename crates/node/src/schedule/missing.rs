@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xorcast_catalog::{BASELINE_WINDOWS, Baselines, Coverage, Job};
@@ -49,18 +49,20 @@ impl Node {
 
     pub(super) async fn missing_of(&self, job: &Job) -> Result<api::Missing> {
         let overall = |missing_share| api::Missing { missing_share, key_column: None, keys: Vec::new() };
-        let Some(name) = &job.schedule else { return Ok(overall((!job.is_provisional()).then_some(0.0))) };
-        let (schedules, Baselines { given_up, mut earlier }) =
+        let (schedules, Baselines { given_up, earlier }) =
             try_join(self.catalog.schedules(self.deadline()), self.catalog.baselines(job.id.clone(), self.deadline()))
                 .await?;
-        earlier.retain(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
-        let usual_rows = earlier.iter().map(|(it, _)| it.pin.window_rows()).max();
-        let missing_share = Evidence::of(job, &given_up, &earlier).share(job.pin.window_rows(), usual_rows);
-        let Some(coverage) = schedules.get(name).and_then(|it| it.coverage.as_ref()) else {
+        let (alike, others): (Vec<_>, Vec<_>) =
+            earlier.iter().partition(|(it, _)| windowed_tables(it).eq(windowed_tables(job)));
+        let most_rows = |results: &[&Baseline]| results.iter().map(|(it, _)| it.pin.window_rows()).max();
+        let usual_rows = Usual { alike: most_rows(&alike), other: most_rows(&others).filter(|_| alike.is_empty()) };
+        let missing_share = Evidence::of(job, &given_up, &alike).share(job.pin.window_rows(), usual_rows);
+        let Some(coverage) = job.schedule.as_ref().and_then(|name| schedules.get(name)?.coverage.as_ref()) else {
             return Ok(overall(missing_share));
         };
-        earlier.retain(|(it, _)| it.sql == job.sql && it.format == job.format);
-        let tallies = try_join_all(earlier.iter().map(|(job, _)| self.tally_of(job, coverage)));
+        let (alike, others): (Vec<_>, Vec<_>) =
+            earlier.iter().partition(|(it, _)| it.sql == job.sql && it.format == job.format);
+        let tallies = try_join_all(alike.iter().map(|(job, _)| self.tally_of(job, coverage)));
         let (own, tallies) = match try_join(self.tally_of(job, coverage), tallies).await {
             // The result itself must not be held back, and shares that are unknown mislead nobody.
             Err(error) if error.kind == ErrorKind::Invalid || !job.is_provisional() => {
@@ -69,19 +71,21 @@ impl Node {
             }
             outcome => outcome?,
         };
-        let evidence = Evidence::of(job, &given_up, &earlier);
+        // Other SQL may lack the columns.
+        let other_tallies = join_all(others.iter().map(|(job, _)| self.tally_of(job, coverage))).await;
+        let other_tallies = Vec::from_iter(other_tallies.into_iter().flatten());
+        let is_blind = !others.is_empty() && tallies.is_empty() && other_tallies.is_empty();
+        let evidence = if is_blind { Evidence::None } else { Evidence::of(job, &given_up, &alike) };
         // The query counts a corrected reading once, and the input has it twice.
         let total = |tally: &Arc<Tally>| tally.values().fold(0, |sum: u64, &count| sum.saturating_add(count));
-        let usual_total = tallies.iter().map(total).max();
-        let missing_share = usual_total.map_or(missing_share, |_| evidence.share(total(&own), usual_total));
-        let mut usual: BTreeMap<_, _> = own.keys().map(|key| (key, None)).collect();
-        for (key, &count) in tallies.iter().flat_map(|tally| tally.iter()) {
-            let most = usual.entry(key).or_default();
-            *most = Some(count).max(*most);
-        }
-        let keys = usual.into_iter().map(|(key, usual)| api::KeyShare {
-            key: key.clone(),
-            missing_share: evidence.share(own.get(key).copied().unwrap_or(0), usual),
+        let usual_total =
+            Usual { alike: tallies.iter().map(total).max(), other: other_tallies.iter().map(total).max() };
+        let missing_share = usual_total.alike.map_or(missing_share, |_| evidence.share(total(&own), usual_total));
+        let keys = BTreeSet::from_iter(tallies.iter().chain(&other_tallies).chain([&own]).flat_map(|it| it.keys()));
+        let keys = keys.into_iter().map(|key| {
+            let most = |tallies: &[Arc<Tally>]| tallies.iter().filter_map(|it| it.get(key)).max().copied();
+            let usual = Usual { alike: most(&tallies), other: most(&other_tallies) };
+            api::KeyShare { key: key.clone(), missing_share: evidence.share(own.get(key).copied().unwrap_or(0), usual) }
         });
         Ok(api::Missing { missing_share, key_column: Some(coverage.key.clone()), keys: keys.collect() })
     }
@@ -110,6 +114,17 @@ fn windowed_tables(job: &Job) -> impl Iterator<Item = &String> {
     job.pin.tables.keys().filter(|table| !job.pin.versions.contains_key(*table))
 }
 
+/// An earlier result, with the boxes that it may lack though its pin does not say so.
+type Baseline = (Job, BTreeSet<NodeId>);
+
+/// The highest count among the earlier results.
+#[derive(Clone, Copy)]
+struct Usual {
+    alike: Option<u64>,
+    /// Of those that ran another query. A fall from it may be the query's doing, so it only rules out a share of 0.
+    other: Option<u64>,
+}
+
 /// How much the earlier results can tell of this one. They say nothing about a box that they lacked too.
 #[derive(Clone, Copy)]
 enum Evidence {
@@ -117,20 +132,23 @@ enum Evidence {
     Vouched,
     /// Each box that it may lack was whole in one of them.
     Comparable,
-    /// Some box was whole in none, but has delivered files. A fall in a count is real, and a level count proves nothing.
+    /// Some box was whole in none but has delivered files, or all lacked windows. A fall in a count is real, and a level count proves nothing.
     LowerBound,
     None,
 }
 
 impl Evidence {
-    fn of(job: &Job, given_up: &BTreeSet<NodeId>, earlier: &[(Job, BTreeSet<NodeId>)]) -> Self {
+    fn of(job: &Job, given_up: &BTreeSet<NodeId>, earlier: &[&Baseline]) -> Self {
         let was_ever_without = |boxes: fn(&Job) -> BTreeSet<NodeId>| {
             let earlier = Vec::from_iter(earlier.iter().map(|(it, given_up)| &boxes(it) | given_up));
             (&boxes(job) | given_up).iter().all(|node| earlier.iter().any(|short| !short.contains(node)))
         };
-        if !job.is_provisional() && given_up.is_empty() {
+        let had_all_windows = !may_lack_windows(job) || earlier.iter().any(|(it, _)| !may_lack_windows(it));
+        if job.since_pin.has_withdrawn_input {
+            Self::None
+        } else if !job.is_provisional() && given_up.is_empty() {
             Self::Vouched
-        } else if was_ever_without(doubtful_boxes) && job.pin.gaps.sourceless.is_empty() {
+        } else if was_ever_without(doubtful_boxes) && had_all_windows && job.pin.gaps.sourceless.is_empty() {
             Self::Comparable
         } else if was_ever_without(short_boxes) {
             Self::LowerBound
@@ -140,16 +158,21 @@ impl Evidence {
     }
 
     /// To a hundredth of a percent, rounded up.
-    fn share(self, count: u64, usual: Option<u64>) -> Option<f64> {
-        let usual = usual.filter(|&usual| usual > 0).map(u128::from);
+    fn share(self, count: u64, Usual { alike, other }: Usual) -> Option<f64> {
+        let usual = alike.filter(|&usual| usual > 0).map(u128::from);
         let share = usual.map(|usual| (usual.saturating_sub(count.into()) * 10_000).div_ceil(usual) as f64 / 1e4);
         match self {
-            Self::Vouched => share.or(Some(0.0)),
-            Self::Comparable => share,
-            Self::LowerBound => share.filter(|&it| it > 0.0),
             Self::None => None,
+            Self::Vouched if Some(count) >= other => share.or(Some(0.0)),
+            Self::Comparable if Some(count) >= other => share,
+            _ => share.filter(|&it| it > 0.0),
         }
     }
+}
+
+/// A result that it read as provisional may lack windows in its turn.
+fn may_lack_windows(job: &Job) -> bool {
+    !job.pin.gaps.expired.is_empty() || !job.pin.gaps.results.is_empty()
 }
 
 fn doubtful_boxes(job: &Job) -> BTreeSet<NodeId> {
@@ -188,4 +211,38 @@ pub(super) fn tally(output: &[u8], coverage: &Coverage) -> Result<Tally> {
         }
     }
     Ok(tally)
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_catalog::{JobState, ResultGaps, Running};
+    use xorcast_model::Window;
+
+    use super::*;
+
+    fn roll_up(lacks_a_window: bool) -> Baseline {
+        let mut job = Job {
+            id: String::new(),
+            sql: String::new(),
+            windows: Default::default(),
+            format: Default::default(),
+            schedule: None,
+            submitted: Default::default(),
+            pin: Default::default(),
+            attempt: 1,
+            options: Default::default(),
+            state: JobState::Running(Running { since_unix_ms: 0 }),
+            since_pin: Default::default(),
+        };
+        let gaps = ResultGaps { missing: [Window::EARLIEST].into(), ..ResultGaps::default() };
+        job.pin.gaps.results.extend(lacks_a_window.then(|| ("results.load".into(), gaps)));
+        (job, BTreeSet::new())
+    }
+
+    #[test]
+    fn a_roll_up_that_lacks_windows_is_judged_only_by_a_whole_one() {
+        let ((job, given_up), usual) = (roll_up(true), Usual { alike: Some(300), other: None });
+        let share = |is_short, count| Evidence::of(&job, &given_up, &[&roll_up(is_short)]).share(count, usual);
+        assert_eq!([share(true, 300), share(true, 150), share(false, 300)], [None, Some(0.5), Some(0.0)]);
+    }
 }

@@ -45,6 +45,7 @@ impl Node {
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
             return Err(Error::invalid(format!("a schedule's name is 1 to {NAME_BYTES_MAX} letters, digits, - and _")));
         }
+        let seen = self.catalog.position(self.deadline()).await?;
         let earlier = self.find_schedule(&name).await?;
         let kept = earlier.as_ref().map(|it| &it.schedule);
         let format = format.or(kept.map(|it| it.format)).unwrap_or_default();
@@ -84,12 +85,14 @@ impl Node {
         let set = view(RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() });
         let (columns, by) = (plan.result_columns(), self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
-        self.propose(Command::Schedules(change)).await.map(|_| set)
+        self.propose(Command::Schedules(change).as_of(seen)).await.map(|_| set)
     }
 
     /// Cancels its running jobs. Its results stay.
     pub async fn remove_schedule(&self, who: &str, name: String) -> Result<()> {
-        self.propose(Command::Schedules(ScheduleChange::Remove { name, by: self.stamp(who) })).await.map(drop)
+        self.propose_unless_overtaken(Command::Schedules(ScheduleChange::Remove { name, by: self.stamp(who) }))
+            .await
+            .map(drop)
     }
 
     /// In the order in which they go.

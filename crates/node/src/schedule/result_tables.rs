@@ -106,6 +106,11 @@ impl StoredResults {
     }
 }
 
+fn names_results_of(sql: &str, schedule: &str) -> bool {
+    let is_in_name = |c: char| c.is_alphanumeric() || "-_.".contains(c);
+    sql.replace('"', "").split(|c| !is_in_name(c)).any(|word| word.strip_prefix(RESULTS_PREFIX) == Some(schedule))
+}
+
 fn groups(results: &[PinnedResult]) -> impl Iterator<Item = &[PinnedResult]> {
     let mut bytes = 0;
     results.chunk_by(move |earlier, _| {
@@ -133,8 +138,12 @@ impl Node {
             // SQL does not tell names apart by their letter case.
             let name = schedule.name.to_lowercase();
             if sql.contains(&name) && schedules.iter().filter(|it| it.name.to_lowercase() == name).count() == 1 {
-                offered
-                    .insert(format!("{RESULTS_PREFIX}{}", schedule.name), self.result_columns(schedule, query).await?);
+                match self.result_columns(schedule, query).await {
+                    Ok(columns) => _ = offered.insert(format!("{RESULTS_PREFIX}{}", schedule.name), columns),
+                    // SQL that an earlier release accepted must not stop the queries that only have its name in a word.
+                    Err(error) if error.kind == ErrorKind::Invalid && !names_results_of(&sql, &name) => {}
+                    Err(error) => return Err(error),
+                }
             }
         }
         query.tables.extend(query_tables(&offered));
@@ -277,4 +286,16 @@ fn query_tables(columns: &ResultColumns) -> impl Iterator<Item = QueryTable> {
         definition: results_definition(name, columns),
         bytes: 0,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_schedule_is_named_only_by_its_table() {
+        let texts =
+            ["from results.roll, t", "from results.\"roll\"", "from results.roll2", "select roll from results.x"];
+        assert_eq!(texts.map(|sql| names_results_of(sql, "roll")), [true, true, false, false]);
+    }
 }

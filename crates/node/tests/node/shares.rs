@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use xorcast_node::api::{DeclareLost, ResultQuery, SetSchedule};
+use xorcast_model::NodeId;
+use xorcast_node::api::{DeclareLost, ResultQuery, SetSchedule, StartFeeding, Submit, Withdraw};
 
 use crate::ingest;
 use crate::site::*;
@@ -71,4 +72,49 @@ async fn shares_that_were_asked_for_are_waited_for() {
     site.cpus[1].set_simulated_cost(Duration::from_secs(4));
     let query = ResultQuery { schedule: "s".into(), shares: Some(true), ..ResultQuery::default() };
     assert_eq!(site.nodes[1].await_result(&query).await.unwrap().missing.keys.len(), 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_has_fallen_since_the_sql_changed_has_no_share_of_zero() {
+    let site = Site::small().await;
+    site.deliver(0..5, -2).await;
+    site.schedule(-2).await;
+    site.job(-2, "", 30).await;
+    site.set("s", "group t", -2, None).await;
+    site.deliver(0..4, 0).await;
+    site.send_receipt(NodeId(4), 0, Vec::new()).await;
+    assert!(!site.job(0, "", 30).await.provisional);
+    assert!(site.shares().await.contains(&("4".into(), None)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_by_hand_has_no_share_once_a_box_was_given_up_or_a_file_withdrawn() {
+    let site = Site::small().await;
+    site.deliver(0..4, -2).await;
+    give_up(&site, -2).await;
+    site.deliver(0..5, -1).await;
+    let share = async |index: i64| {
+        let (job_id, windows) = (index.to_string(), vec![window(index).to_string()]);
+        let request = Submit { job_id, sql: "sort t".into(), windows, ..Submit::default() };
+        site.nodes[0].submit("test", request).await.unwrap();
+        site.nodes[0].missing(&site.ended(&index.to_string(), 30).await.job_id).await.unwrap().missing_share
+    };
+    assert_eq!([share(-2).await, share(-1).await], [None, Some(0.0)]);
+    let request = Withdraw { table: "t".into(), node: "n001".into(), window: window(-1).to_string(), file: "a".into() };
+    site.nodes[0].withdraw("test", request).await.unwrap();
+    assert_eq!(share(-1).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_box_is_not_judged_by_results_from_before_it_was_a_source() {
+    let site = Site::small().await;
+    site.deliver(0..5, -2).await;
+    site.schedule(-2).await;
+    site.job(-2, "", 30).await;
+    let request = StartFeeding { table: "t".into(), node: "n004".into(), source: Some("north".into()) };
+    site.nodes[0].start_feeding("test", request).await.unwrap();
+    site.deliver(0..5, -1).await;
+    site.until_after_close(-1_000).await;
+    let missing = site.nodes[0].result("s", Some(window(-1)), true).await.unwrap().missing;
+    assert!(missing.missing_share.is_none() && missing.keys.iter().all(|it| it.missing_share.is_none()), "{missing:?}");
 }

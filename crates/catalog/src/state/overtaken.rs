@@ -1,0 +1,31 @@
+//! A box may be paused with a request in hand. Its client then repeats the request through another box, and goes on to
+//! other changes, which the first copy must not undo when it lands.
+
+use super::schedules::{was_removed, was_set};
+use super::{Applied, Command, Position, Refusal, ScheduleChange, State, Verdict, describe, was_cancelled};
+
+impl State {
+    /// A change that the audit trail has since `seen` was made while this one was under way. So this one may count as
+    /// having come just before it.
+    pub(super) fn execute_as_of(&mut self, seen: Position, change: Command) -> Verdict {
+        let rivals = match &change {
+            Command::AsOf { .. } => return Err(Refusal::Invalid("a change can have only one condition".into())),
+            Command::LoadLookup { table, .. } if self.table_mut(table)?.defined_at() > seen => {
+                return Err(Refusal::Swept);
+            }
+            Command::Cancel { job, .. } => vec![was_cancelled(job)],
+            Command::Schedules(ScheduleChange::Set { name, .. } | ScheduleChange::Remove { name, .. }) => {
+                vec![was_set(name), was_removed(name)]
+            }
+            other => Vec::from_iter(describe(other).map(|(_, what)| what)),
+        };
+        let mut since = self.audit.iter().rev().take_while(|entry| entry.position > seen);
+        match change {
+            change if !since.any(|entry| rivals.contains(&entry.what)) => self.execute(change),
+            Command::Cancel { job, .. } => {
+                self.job(&job).map(|it| Applied::Job(Box::new(it))).ok_or(Refusal::NoJob(job))
+            }
+            _ => Ok(Applied::Unchanged),
+        }
+    }
+}

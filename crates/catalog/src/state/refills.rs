@@ -1,0 +1,77 @@
+//! Windows that are filled again after they expired, or went with their table. An operator may call one whole by mistake,
+//! since the same command dismisses refused files. So part of its rows must not pass for all.
+
+use std::collections::BTreeSet;
+
+use xorcast_model::Window;
+
+use super::{Job, RANGE_WINDOWS_MAX, Rules, State};
+
+impl State {
+    /// Whether one of `tables` was dropped and made again since this result, and has not got its rows back.
+    pub fn lacks_dropped_input(&self, result: &Job, tables: &BTreeSet<String>) -> bool {
+        result.pin.readings().filter(|(name, _)| tables.contains(*name)).any(|(name, pinned)| {
+            let read = || self.windows_read(name, &result.windows, result.pin.range.as_ref());
+            let is_refilled = self.additions.refilled.get(name).is_some_and(|it| it.is_superset(&read()));
+            let rows = || self.input_change(name, result.span()).and_then(|change| change.rows).unwrap_or(0);
+            self.tables.get(name).is_some_and(|data| data.table.created_at > result.pin.position)
+                && !is_refilled
+                && rows() < pinned.rows
+        })
+    }
+
+    /// Whether a window of this result has expired, and has not got back every source's receipt and as many rows. After a
+    /// withdrawal it should have fewer, and then needs every file that those receipts name.
+    pub fn lacks_expired_input(&self, result: &Job) -> bool {
+        result.pin.readings().any(|(name, pinned)| {
+            let Some(data) = self.tables.get(name) else { return false };
+            let kept = || data.windows.range(result.span());
+            let rows = || kept().fold(0, |rows: u64, (_, files)| rows.saturating_add(files.totals.rows));
+            let refilled = Vec::from_iter(kept().map(|(&window, _)| window).filter(|&it| data.tombstones.has_had(it)));
+            match self.has_withdrawn_input(result) {
+                _ if refilled.is_empty() => false,
+                true => !refilled.into_iter().all(|window| data.ledger.has_met_receipts(window)),
+                false => rows() < pinned.rows || !refilled.into_iter().all(|it| data.ledger.has_every_receipt(it)),
+            }
+        })
+    }
+
+    /// Whether a window has expired, has fewer rows than it had then, and only an operator vouches for it.
+    pub(super) fn is_short_refill(&self, table: &str, window: Window) -> bool {
+        let data = &self.tables[table];
+        let is_refill = self.follows(Rules::Second) && data.tombstones.has_had(window);
+        // What 0.3.0 kept lies among its expired windows.
+        let Some(files) = data.windows.get(&window).filter(|it| is_refill && !it.may_spill_anywhere) else {
+            return false;
+        };
+        let had_rows = self.additions.expired_rows.get(table).and_then(|rows| rows.get(&window));
+        had_rows.map_or(data.ledger.expects_receipts(), |&rows| files.totals.rows < rows)
+            && !data.ledger.boxes().any(|(_, ledger)| ledger.has_own_receipt(window))
+    }
+
+    pub(super) fn note_expiring_windows(&mut self, table: &str, windows: &BTreeSet<Window>) {
+        let (data, noted) = (&self.tables[table], self.additions.expired_rows.entry(table.to_owned()).or_default());
+        for &window in windows {
+            // Stragglers that expire in their turn say nothing of what the window once had.
+            if !data.tombstones.has(window) {
+                // A file that no receipt names may be half written, and not come again.
+                let is_in_doubt = data.ledger.expects_receipts()
+                    && data.ledger.shortfalls(window).any(|(_, it)| it.unnamed_files > 0);
+                noted.insert(window, if is_in_doubt { 0 } else { data.windows[&window].totals.rows });
+            }
+        }
+        (RANGE_WINDOWS_MAX..noted.len()).for_each(|_| _ = noted.pop_first());
+    }
+
+    /// An operator says that a window is whole again, after it expired or went with its table.
+    pub(super) fn accept_refill(&mut self, table: &str, window: Window) -> bool {
+        let mut results = self.results_over(&[window].into());
+        results.retain(|job| self.follows(Rules::Second) && job.pin.tables.contains_key(table));
+        let Some(data) = self.tables.get_mut(table).filter(|data| data.windows.contains_key(&window)) else {
+            return false;
+        };
+        let replaces_dropped = results.iter().any(|job| job.pin.position < data.table.created_at);
+        let is_new = replaces_dropped && self.additions.refilled.entry(table.to_owned()).or_default().insert(window);
+        is_new | data.tombstones.lift(window) | self.accept_lost_input(table, window)
+    }
+}

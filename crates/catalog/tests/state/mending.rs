@@ -1,0 +1,112 @@
+//! Refused files of which rows are listed, and their mended copies.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::receipts::*;
+
+/// A spooled file with so many rows in each window.
+fn named(name: &str, id: u64, rows: &[(Window, u64)]) -> Delivery {
+    let mut delivery = spooled(Source::SPOOL, id, &Vec::from_iter(rows.iter().map(|&(window, _)| window)));
+    for ((_, file), &(_, rows)) in delivery.parts.iter_mut().zip(rows) {
+        (file.name, file.rows) = (Label::new(name, sha256(id)).to_string(), rows);
+    }
+    delivery
+}
+
+fn sound(name: &str, id: u64, rows: &[(Window, u64)]) -> Command {
+    intake(Intake::Deliver(named(name, id, rows)))
+}
+
+/// File 1 is `data.csv`, and two of its rows have no time.
+fn after_refusal(rows: &[(Window, u64)]) -> State {
+    let listing = Delivery { is_complete: false, set_aside_rows: 2, ..named("data.csv", 1, rows) };
+    let rejection = Rejection { name: "data.csv-rows".into(), reason: "no time".into(), windows: [WINDOW].into() };
+    let reject = Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection };
+    after([intake(Intake::Deliver(listing)), intake(reject), receipt(WINDOW, &[1])])
+}
+
+#[test]
+fn a_later_file_passes_for_the_mended_copy_only_if_it_fits_in_every_window_and_its_name_means_that() {
+    let refused = after_refusal(&[(nth(0), 890), (WINDOW, 10)]);
+    let dismissed = |files: &[Command]| {
+        let mut state = refused.clone();
+        apply(&mut state, files.to_vec());
+        state.apply(dismiss()).is_ok().then(|| rows(&state))
+    };
+    let whole = [(nth(0), 890), (WINDOW, 12)];
+    assert_eq!(dismissed(&[sound("data.csv", 2, &whole)]), Some(vec![890, 12]));
+    assert_eq!(dismissed(&[sound("data.csv", 2, &whole[1..])]), None);
+    assert_eq!(dismissed(&[sound("data.csv", 2, &[(nth(0), 890), (WINDOW, 20)])]), None);
+    assert_eq!(dismissed(&[sound("data-north.csv", 2, &whole)]), None);
+    let usual = sound("data.csv", 3, &[(NEXT, 9)]);
+    assert_eq!(dismissed(&[usual.clone(), sound("data.csv", 2, &whole)]), None);
+    assert_eq!(dismissed(&[usual, sound("data-mended.csv", 2, &whole)]), Some(vec![890, 12, 9]));
+}
+
+#[test]
+fn rows_that_were_kept_wait_again_for_a_file_that_may_repeat_them_and_for_no_other() {
+    let (mut state, by) = (after_refusal(&[(WINDOW, 100)]), Stamp::default());
+    let keep = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by });
+    assert_eq!(lacks_after(&mut state, dismiss()), "");
+    for (name, id, rows) in [("unrelated.csv", 2, 99), ("data.csv", 3, 102)] {
+        apply(&mut state, [sound(name, id, &[(WINDOW, rows)]), receipt(WINDOW, &[id])]);
+        assert!(lacks(&state).starts_with("n000 refused"), "{name}");
+        assert_eq!(lacks_after(&mut state, keep.clone()), "");
+    }
+    apply(&mut state, [sound("data.csv", 4, &[(WINDOW, 1), (NEXT, 100)]), receipt(NEXT, &[4])]);
+    assert_eq!(lacks(&state), "");
+}
+
+#[test]
+fn the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy() {
+    let rejection = Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [WINDOW].into() };
+    let reject = intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection });
+    let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW]), reject, receipt(WINDOW, &[1, 2])]);
+    assert!(lacks(&state).starts_with("n000 refused"));
+    assert!(state.apply(dismiss()).unwrap_err().to_string().contains("still count"));
+    let (mut kept, by) = (state.clone(), Stamp::default());
+    let keep = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by });
+    assert_eq!((lacks_after(&mut kept, keep), rows(&kept)), (String::new(), vec![10]));
+    let mut mended = spooled(Source::SPOOL, 3, &[WINDOW]);
+    mended.parts[0].1.name = Label::new("1-mended.csv", sha256(3)).to_string();
+    apply(&mut state, [intake(Intake::Deliver(mended)), receipt(WINDOW, &[1, 2, 3])]);
+    assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![10]));
+}
+
+#[test]
+fn the_good_rows_of_a_file_with_many_strays_count_once_however_it_is_mended() {
+    let wild = |id: u64| {
+        let rejection =
+            Rejection { name: format!("{id}.csv-rows"), reason: "no time".into(), windows: [WINDOW].into() };
+        let listing = Delivery { is_complete: false, set_aside_rows: 2, ..spooled(Source::SPOOL, id, &[WINDOW]) };
+        let source = Source::new(BOX, Source::SPOOL);
+        [intake(Intake::Deliver(listing)), intake(Intake::Reject { source, sha256: sha256(id), rejection })]
+    };
+    let mended = |name: &str, rows| {
+        let mut mended = spooled(Source::SPOOL, 9, &[WINDOW]);
+        (mended.parts[0].1.name, mended.parts[0].1.rows) = (Label::new(name, sha256(9)).to_string(), rows);
+        [intake(Intake::Deliver(mended)), receipt(WINDOW, &[9])]
+    };
+    let start = [spool(3, &[WINDOW]), receipt(WINDOW, &[1, 2, 3])];
+    let refused = after(start.into_iter().chain(wild(1)).chain(wild(2)));
+    let dismissed = |mut state: State, commands: &[Command]| {
+        apply(&mut state, commands.to_vec());
+        assert!(lacks(&state).starts_with("n000 refused"));
+        state.apply(dismiss()).map_err(|refusal| refusal.to_string())?;
+        assert_eq!(lacks(&state), "");
+        Ok::<_, String>(rows(&state)[0])
+    };
+    assert_eq!(dismissed(refused.clone(), &[]), Ok(15));
+    assert_eq!(dismissed(refused.clone(), &mended("other.csv", 2)), Ok(17));
+    assert_eq!(dismissed(refused.clone(), &mended("1-mended.csv", 7)), Ok(17));
+    assert!(dismissed(refused.clone(), &mended("other.csv", 7)).unwrap_err().contains("still count"));
+
+    let mut too_early = refused;
+    too_early.apply(dismiss()).unwrap();
+    assert_eq!(dismissed(too_early, &mended("1.csv", 7)), Ok(17));
+
+    let busy = after(wild(1).into_iter().chain([spool(3, &[WINDOW]), receipt(WINDOW, &[1, 3])]));
+    assert_eq!(dismissed(busy, &mended("1.csv-rows", 2)), Ok(12));
+}

@@ -1,0 +1,45 @@
+//! Requests that a paused box sends after their repeats.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::roll_ups::{load, remove};
+
+#[test]
+fn a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat() {
+    let (node, by) = (NodeId(0), Stamp::default);
+    let withdraw = intake(Intake::Withdraw { node, window: WINDOW, file: "1.csv".into(), by: by() });
+    let stop = intake(Intake::StopFeeding { node, source: None, by: by() });
+    let lookup = |id| Command::LoadLookup { table: "names".into(), files: vec![file(0, id)], by: by() };
+    let cases = [
+        (withdraw, add(file(0, 1))),
+        (stop, add(file(0, 2))),
+        (cancel(), Command::Submit(submission("j"))),
+        (load(nth(1)), load(nth(2))),
+        (load(nth(1)), remove("load")),
+        (remove("load"), load(nth(2))),
+        (lookup(3), lookup(4)),
+    ];
+    for (request, sequel) in cases {
+        let mut state = after([create("names", true), add(file(0, 1)), Command::Submit(submission("j")), load(nth(0))]);
+        let (request, audited) = (request.as_of(state.position()), state.audit(None, 99).len());
+        state.apply(request.clone()).unwrap();
+        assert_eq!(state.audit(None, 99).len(), audited + 1, "{request:?}");
+        state.apply(sequel).unwrap();
+        let mut untouched = state.clone();
+        untouched.apply(latest_rules()).unwrap();
+        state.apply(request.clone()).unwrap();
+        assert!(state == untouched, "{request:?}");
+    }
+}
+
+#[test]
+fn a_lookup_table_takes_no_files_that_were_read_by_an_earlier_definition() {
+    let mut state = after([create("names", true)]);
+    let load = Command::LoadLookup { table: "names".into(), files: vec![file(0, 1)], by: Stamp::default() };
+    let (seen, drop) = (state.position(), drop_table(&state, "names"));
+    apply(&mut state, [drop, create("names", true)]);
+    assert_eq!(state.apply(load.clone().as_of(seen)), Err(Refusal::Swept));
+    assert_eq!(state.apply(load.as_of(state.position())), Ok(Applied::Changed));
+}
