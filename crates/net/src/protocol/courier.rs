@@ -4,7 +4,7 @@
 //! and that proves that it is no recording from before the receiver started. Only a box that gets a frame which it
 //! cannot open or trust says `Hello`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ const SHORT_FRAMES_MAX: u64 = 1 << (SHORT_COUNTER_BITS - 3);
 const LOSS_MEMORY: Duration = Duration::from_secs(60);
 /// Only those that take no longer: any frame at 200 Mbit/s, and none below 10.
 const COPY_AIRTIME_MAX_US: u64 = 64;
+/// Routers and tunnels lose packets in bursts, so a copy for another segment keeps its distance.
+const FAR_COPY_DELAY: Duration = Duration::from_millis(5);
 /// Of bulk, only those that are this short, and only while the segment has room.
 const BULK_COPY_BYTES_MAX: usize = 256;
 /// Long enough for the answer to the one before.
@@ -108,6 +110,8 @@ pub struct Courier {
     pub paths: Paths,
     pub segment_is_busy: bool,
     lost_at: Option<Time>,
+    /// Their airtime is paid for. Each leaves at its time.
+    far_copies: VecDeque<(Time, Datagram)>,
     probe_ration: Ration,
     cluster_keys: Vec<Prk>,
     key: FrameKey,
@@ -133,6 +137,7 @@ impl Courier {
             paths: Paths::default(),
             segment_is_busy: false,
             lost_at: None,
+            far_copies: VecDeque::new(),
             probe_ration: Ration::default(),
             cluster_keys: keys.keys.iter().map(extract).collect(),
             key: FrameKey::derive(&extract(keys.sending_key()?), me, incarnation),
@@ -247,7 +252,24 @@ impl Courier {
         let airtime_bytes_max = self.own_segment().share_bits_per_second / 8 * COPY_AIRTIME_MAX_US / 1_000_000;
         let has_room = is_urgent || !self.segment_is_busy && last.bytes.len() <= BULK_COPY_BYTES_MAX;
         if has_room && (last.bytes.len() + FRAMING_BYTES) as u64 <= airtime_bytes_max {
-            self.post(last.clone());
+            let copy = last.clone();
+            if copy.to.is_some_and(|node| !self.is_local(node)) {
+                self.charge(&copy);
+                self.far_copies.push_back((self.now() + FAR_COPY_DELAY, copy));
+            } else {
+                self.post(copy);
+            }
+        }
+    }
+
+    pub fn next_copy_at(&self) -> Option<Time> {
+        self.far_copies.front().map(|&(at, _)| at)
+    }
+
+    pub fn send_due_copies(&mut self) {
+        let now = self.now();
+        while let Some((_, copy)) = self.far_copies.pop_front_if(|(at, _)| *at <= now) {
+            self.outbox.push(copy);
         }
     }
 
@@ -348,10 +370,14 @@ impl Courier {
     }
 
     fn post(&mut self, datagram: Datagram) {
+        self.charge(&datagram);
+        self.outbox.push(datagram);
+    }
+
+    fn charge(&mut self, datagram: &Datagram) {
         let airtime = datagram.bytes.len() + FRAMING_BYTES;
         self.counters.sent[datagram.class] += airtime as u64;
         self.cost_bytes += airtime as i64;
-        self.outbox.push(datagram);
     }
 
     /// Decrypts into `plain`. Whatever is dropped is counted, unless it is for other boxes.

@@ -236,7 +236,8 @@ impl Endpoint {
         self.handle_timers();
         self.transmit();
         let Context { courier, health, sending, events, .. } = &mut self.context;
-        let timers = [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at()];
+        courier.send_due_copies();
+        let timers = [sending.next_timer(), self.caller.next_timer(), courier.next_probe_at(), courier.next_copy_at()];
         let alarm = courier.clock.set_alarm(timers.into_iter().flatten().fold(health.next_timer(), Time::min));
         let deadline = self.calendar.next_timer().map_or(alarm, |slot_at| slot_at.min(alarm));
         Output { datagrams: std::mem::take(&mut courier.outbox), events: std::mem::take(events), deadline }

@@ -135,3 +135,21 @@ async fn calls_between_segments_stay_quick_when_a_third_of_the_frames_are_lost()
         assert!(times[150] < 250 && times[285] < 800, "median {} ms, and {} ms at 95%", times[150], times[285]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_loss_between_segments_does_not_take_a_frame_and_its_copy() {
+    let rig = Rig::new(2, 3).await;
+    let lose = |loss| rig.network.set_cable_between_segments(Cable { loss, ..Cable::default() });
+    let call = || rig.links[0].call(NodeId(4), ECHO, Class::Control, noise(100));
+    lose(0.3);
+    for _ in 0..100 {
+        call().await.unwrap();
+    }
+    lose(1.0);
+    let burst = async {
+        sleep_ms(2).await;
+        lose(0.0);
+    };
+    let ((reply, ms), ()) = tokio::join!(timed(call()), burst);
+    assert!(reply.is_ok() && ms < 20, "{ms} ms");
+}
