@@ -33,6 +33,8 @@ pub type Input = BTreeMap<FileId, Vec<Row>>;
 pub struct Oracle {
     /// The furthest that any leader has come.
     pub state: State,
+    /// Whether the table had a source in the state before. Several entries may lie between the two.
+    had_source: bool,
     pub jobs: BTreeMap<String, Pinned>,
     pub expired: BTreeSet<Window>,
     /// The windows that the log has, each with its number of files and the time that this last grew, if that was seen.
@@ -89,6 +91,7 @@ impl Service<'_> {
             return Ok(());
         }
         let earlier = std::mem::replace(&mut self.oracle.borrow_mut().state, state.clone());
+        self.oracle.borrow_mut().had_source = !earlier.feeds(TABLE, self.plot.windows[0]).is_empty();
         let now = (earlier.position() > 0).then(Instant::now);
         self.note_removals()?;
         self.plot.windows.iter().try_for_each(|&window| self.check_expiry(state, window, now))?;
@@ -150,7 +153,12 @@ impl Service<'_> {
         let input = self.check_input(window, &files[TABLE], &job.pin.gaps, is_vouched_for_by_hand);
         let input = input.map_err(|(promise, what)| (promise, format!("job {id}: {what}")))?;
         self.check_query(state, &job, window)?;
-        if job.schedule.is_some() && !job.is_provisional() && state.feeds(TABLE, window).is_empty() {
+        let may_have_had_source = self.oracle.borrow().had_source && job.pin.position < state.position();
+        if job.schedule.is_some()
+            && !job.is_provisional()
+            && state.feeds(TABLE, window).is_empty()
+            && !may_have_had_source
+        {
             return Err((Promise::Final, format!("job {id} is final, and its table has no source")));
         }
 
