@@ -10,4 +10,7 @@
 
 **Test.** `a_long_audit_on_a_thin_link_hears_every_box` in `crates/vault/tests/vault/confirm.rs`.
 
+With 40 boxes at 1 Mbit/s, one still counted as silent, since a link is not shared evenly. Now a box is waited for while the answers of others keep
+coming, and the test has that case too. At 200 kbit/s, a fifth of the least share that is allowed, no first answer comes in time.
+
 **Cost.** Nothing measurable.

@@ -143,12 +143,24 @@ impl Vault {
         let listed = by_keeper(packs);
         let sizes = listed.values().map(|packs| packs.len().min(PACKS_PER_AUDIT_MAX));
         let packs_at_once = sizes.sorted().rev().take(AUDIT_CALLS_MAX).sum();
+        // A thin link is not shared evenly, so a box is not silent while the answers of others still come.
+        let last_answer = parking_lot::Mutex::new(Instant::now());
         let ask = async |(node, packs): (NodeId, Vec<Pack>)| {
             let (wait, mut lacking) = (AUDIT_WAIT + self.time_to_ask(node, packs_at_once), Vec::new());
             for packs in packs.chunks(PACKS_PER_AUDIT_MAX) {
-                let Some(more) = self.ask(node, packs, Look::Memory, Class::Repair, wait).await else {
-                    return (node, None);
+                let (mut answer, mut patience) =
+                    (pin!(self.ask(node, packs, Look::Memory, Class::Repair, Duration::MAX)), wait);
+                let more = loop {
+                    match timeout(patience, &mut answer).await {
+                        Ok(Some(more)) => break more,
+                        Ok(None) => return (node, None),
+                        Err(_) => patience = wait.saturating_sub(last_answer.lock().elapsed()),
+                    }
+                    if patience.is_zero() {
+                        return (node, None);
+                    }
                 };
+                *last_answer.lock() = Instant::now();
                 lacking.extend(more);
             }
             (node, Some(lacking))

@@ -46,10 +46,13 @@ async fn a_disk_is_failing_from_a_failed_write_until_the_next_good_one() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_audit_on_a_thin_link_hears_every_box() {
-    let cluster = Cluster::on(Network::with_rate(Grid::uniform(1, 14), 0, 1_000_000), 2, 2, 0).await;
-    let packs_on = |node| (0..8192).map(move |it| (ObjectId(u64::MAX - it), Keeper { node: id(node), shard: 0 }));
-    let audit = cluster.vaults[0].audit((0..14).flat_map(packs_on)).await;
-    assert_eq!((audit.silent.len(), audit.lost.len()), (0, 14 * 8192));
+    // With 40, even one round of questions takes longer than a box is waited for on a quick link.
+    for boxes in [14, 40] {
+        let cluster = Cluster::on(Network::with_rate(Grid::uniform(1, boxes as u16), 0, 1_000_000), 2, 2, 0).await;
+        let packs_on = |node| (0..8192).map(move |it| (ObjectId(u64::MAX - it), Keeper { node: id(node), shard: 0 }));
+        let audit = cluster.vaults[0].audit((0..boxes).flat_map(packs_on)).await;
+        assert_eq!((audit.silent.len(), audit.lost.len()), (0, boxes * 8192));
+    }
 }
 
 #[tokio::test(start_paused = true)]
