@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, File, Spills};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Blob, Digest, Object, SegmentId, Window};
-use xorcast_vault::{Freshness, Purpose, VaultError};
+use xorcast_vault::{Freshness, VaultError};
 
 use crate::{Digests, Error, Filled, Ingester, Packer, Result, topic};
 
@@ -137,8 +137,7 @@ impl Ingester {
         let deadline = self.catalog.deadline();
         loop {
             let outcome = if table.is_lookup {
-                // It is read for as long as it lasts, so its copies belong on flash.
-                self.vault.put_by(Vec::clone(&chunks), Purpose::Input { window }, design, None, is_urgent).await
+                self.vault.put_lookup(Vec::clone(&chunks), window, design).await
             } else {
                 self.vault.put_input(Vec::clone(&chunks), window, design, fresh, is_urgent).await
             };

@@ -19,6 +19,9 @@ use crate::{Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError
 /// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
 const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
 
+/// Beyond the `k` shards of a lookup table that other segments need to read it.
+const FAR_SPARES: usize = 2;
+
 /// What is to be placed, and how.
 pub struct Content {
     pub chunks: Vec<Bytes>,
@@ -52,7 +55,7 @@ impl Vault {
         topic: Option<Digest>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
-        self.put_with(chunks, purpose, design, topic, Copies::OnFlash, is_urgent).await
+        self.put_with(chunks, purpose, design, topic, Copies::OnFlash, is_urgent).await.map(|(object, _)| object)
     }
 
     /// `put_by` for a window's input, whose copies may stay off the flash. Without `fresh`, no job is waiting for them.
@@ -65,7 +68,28 @@ impl Vault {
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
         let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
-        self.put_with(chunks, Purpose::Input { window }, design, topic, copies, is_urgent).await
+        self.put_with(chunks, Purpose::Input { window }, design, topic, copies, is_urgent)
+            .await
+            .map(|(object, _)| object)
+    }
+
+    /// `put_by` for a lookup table, which every segment needs. So other segments get enough shards to read it by themselves.
+    /// It is read for as long as it lasts, so its copies belong on flash.
+    pub async fn put_lookup(
+        &self,
+        chunks: Vec<Bytes>,
+        window: Window,
+        design: Option<Design>,
+    ) -> Result<Object, VaultError> {
+        let purpose = Purpose::Input { window };
+        let (object, content) = self.put_with(chunks, purpose, design, None, Copies::OnFlash, false).await?;
+        let (placement, is_near) = (&object.placement, self.is_near());
+        let is_keeper = |node| placement.keepers.iter().any(|keeper| keeper.node == node);
+        let mut far = self.candidates(&placement.cell, |node| is_near(node) || is_keeper(node));
+        let kept_far = placement.keepers.iter().filter(|keeper| !is_near(keeper.node)).count();
+        let wanted = (usize::from(placement.k) + FAR_SPARES).saturating_sub(kept_far);
+        far.truncate(wanted.min((u8::MAX - placement.shards).into()));
+        Ok(Spread::new(self, &content, object, Failures::new()).add(&far).await)
     }
 
     async fn put_with(
@@ -76,7 +100,7 @@ impl Vault {
         topic: Option<Digest>,
         copies: Copies,
         is_urgent: bool,
-    ) -> Result<Object, VaultError> {
+    ) -> Result<(Object, Arc<Content>), VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > bytes_max(count) || count > OBJECT_CHUNKS_MAX {
             return Err(VaultError::TooLarge { bytes: bytes as u64, chunks: count as u64 });
@@ -106,7 +130,7 @@ impl Vault {
         if purpose == Purpose::Output {
             *self.0.last_output.lock() = Some((object.id, began));
         }
-        Ok(object)
+        Ok((object, content))
     }
 
     /// Each attempt is a new object, and each one that fails adds to `failures`, so this ends.

@@ -121,6 +121,15 @@ impl<'a> Spread<'a> {
         Ok(self.object.clone())
     }
 
+    /// Gives a safe object further keepers: those of `targets` that answer in time.
+    pub async fn add(mut self, targets: &[NodeId]) -> Object {
+        self.send(targets);
+        let patience = |spread: &Self| spread.patience(REPLACE_WAIT_MIN);
+        while !self.pending.is_subset(&self.lagging) && self.wait(patience, |_| true).await {}
+        self.object.placement.keepers.sort();
+        self.object.clone()
+    }
+
     async fn wait_for_members(&mut self) {
         let (link, members) = (&self.vault.0.link, self.object.placement.cell.members.clone());
         let grace = match self.content.is_urgent {

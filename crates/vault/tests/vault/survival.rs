@@ -106,3 +106,12 @@ async fn puts_amid_random_faults_succeed_and_survive_a_power_cut_and_s_more_loss
         cluster.kill(0..count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_table_outlasts_the_segment_that_loaded_it() {
+    let cluster = Cluster::start(3, 5, 2, 2).await;
+    let window = xorcast_model::Window { start_unix_s: 0 };
+    let object = cluster.vaults[0].put_lookup(chunks(1, 30), window, None).await.unwrap();
+    cluster.kill(0..5);
+    assert_eq!(cluster.vaults[7].fetch_all(Class::Repair, &object).await.unwrap(), chunks(1, 30));
+}
