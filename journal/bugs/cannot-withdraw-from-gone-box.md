@@ -8,6 +8,6 @@
 
 **Fix.** Any box in the table's ledger is known by its number.
 
-**Test.** `crates/node/tests/node/schedules.rs`: `a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid`.
+**Test.** `crates/node/tests/node/sources.rs`: `a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid`.
 
 **Cost.** Nothing measurable.

@@ -11,7 +11,7 @@ but one burst of corrections spent it too, and so did the first final results af
 **Fix.** A window's first eight final results neither wait for the share nor are charged to it. Provisional reruns, and windows that keep changing,
 are held to it as before.
 
-**Test.** `crates/node/tests/node/schedules.rs`: `old_windows_are_corrected_at_once_but_those_that_keep_changing_take_turns_in_a_tenth_of_the_time`.
+**Test.** `crates/node/tests/node/reruns.rs`: `old_windows_are_corrected_at_once_but_those_that_keep_changing_take_turns_in_a_tenth_of_the_time`.
 Its second half is the earlier test of the share, with the same load and limits.
 
 **Cost.** Where late rows change every window without end, each window gets up to seven more results. With reruns of 10 s and windows of 15 minutes,

@@ -8,6 +8,6 @@
 
 **Fix.** It is compared with the last job that committed, or that tried the window's own query.
 
-**Test.** `crates/node/tests/node/schedules.rs`: `a_backfill_that_is_given_up_does_not_swallow_a_change_that_it_pinned`.
+**Test.** `crates/node/tests/node/backfills.rs`: `a_backfill_that_is_given_up_does_not_swallow_a_change_that_it_pinned`.
 
 **Cost.** Nothing measurable.

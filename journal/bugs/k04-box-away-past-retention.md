@@ -9,7 +9,7 @@
 **Fix.** The leader spares each window that a source still owes, and those that a roll-up reads with it, among the newest 1,000 and while the disks
 have room. Rows that expire without a result stay in its `later_rows`.
 
-**Test.** `crates/node/tests/node/schedules.rs`: `a_window_waits_past_its_retention_for_a_source_that_owes_it`.
+**Test.** `crates/node/tests/node/retention.rs`: `a_window_waits_past_its_retention_for_a_source_that_owes_it`.
 `crates/catalog/tests/state/calendar.rs`: `rows_that_expire_without_reaching_a_result_stay_among_its_later_rows`.
 
 **Cost.** With a dead source that nobody gives up, a table of quarter hours keeps ten days of input, on the disks and in the voters' memory.

@@ -11,6 +11,6 @@
 its window runs again at once. See [the decision](../since-the-pin.md).
 
 **Test.** `crates/catalog/tests/state/roll_ups.rs`: `no_result_that_holds_a_withdrawn_file_passes_for_final_from_that_moment_on`.
-`crates/node/tests/node/schedules.rs`: `a_withdrawal_runs_an_old_window_at_once_though_as_many_rows_have_come`.
+`crates/node/tests/node/reruns.rs`: `a_withdrawal_runs_an_old_window_at_once_though_as_many_rows_have_come`.
 
 **Cost.** A withdrawal unpacks the jobs that were pinned since the file came. A result whose window has expired cannot run again, and stays withheld.

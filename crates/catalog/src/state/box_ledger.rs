@@ -467,16 +467,19 @@ impl BoxLedger {
     }
 
     /// Forgets the windows that are not `kept`, and the files that only they concern. A file without rows does not
-    /// show which window's receipt will name it, so the newest of those stay.
-    pub fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) {
+    /// show which window's receipt will name it, so the newest of those stay. Gives the files that have lost their first listing.
+    pub fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) -> Vec<Digest> {
         let is_kept = |window| kept.contains(&window);
         self.sources.iter_mut().for_each(|source| source.accounts.retain(|&window, _| is_kept(window)));
         self.rejections.retain(|(.., rejection)| rejection.windows.iter().any(|&window| is_kept(window)));
         let awaited = self.sources.iter().flat_map(|it| it.accounts.values().flat_map(|it| it.awaited.keys()));
         let awaited: BTreeSet<_> = awaited.collect();
-        let mut without_rows = Vec::new();
+        let (mut without_rows, mut expiring) = (Vec::new(), Vec::new());
         self.contents.retain(|sha256, content| {
             let is_remembered = rules >= Rules::Second && content.matters_to(kept);
+            expiring.extend(
+                (content.expired.is_empty() && !content.windows.iter().all(|&it| is_kept(it))).then_some(*sha256),
+            );
             content.retain_windows(is_kept, is_remembered);
             let stays = is_remembered
                 || !content.windows.is_empty()
@@ -496,6 +499,7 @@ impl BoxLedger {
             self.contents.set(sha256, Some(content));
         }
         self.contents.open(None);
+        expiring
     }
 
     /// Enters a listing of 0.3.0, under the only digest that it has.

@@ -216,6 +216,7 @@ impl State {
         let listings = self.listings(table, node, &content, &content.windows.iter().copied().collect()).into_iter();
         let (gone, kept): (Vec<_>, Vec<_>) =
             listings.partition(|(at, file)| content.is_split || (*at == window && file.name == name));
+        self.mark_holders_of_former_copy(table, sha256, &gone);
         self.take_back(table, &gone, if content.is_split { &content.expired } else { &[] })?;
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         gone.iter().for_each(|&(window, _)| ledger.strike_off(window, sha256));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, JobStats, Window, wire};
 
-use super::{Job, JobState, Position};
+use super::{Job, JobState, Position, window_after};
 
 const RECENT_JOBS_MAX: usize = 1_000;
 
@@ -106,6 +106,30 @@ impl JobBook {
             BTreeSet::from_iter(around).into_iter().flat_map(|it| keys.range((it, 0)..=(it, Position::MAX)))
         };
         self.scheduled.values().flat_map(in_window).map(|(_, position)| self.read(&self.pages[position]))
+    }
+
+    /// Also the later jobs that look back over them. A schedule's are searched for `lookback_s`, and for as long as they do.
+    pub fn scheduled_over<'a>(
+        &'a self,
+        windows: &'a BTreeSet<Window>,
+        lookback_s: impl Fn(&str) -> u32,
+    ) -> Vec<Cow<'a, Job>> {
+        let mut jobs = Vec::from_iter(self.scheduled_in(windows));
+        for name in self.scheduled.keys() {
+            let ends = windows.iter().copied().skip(1).chain([super::results::LATEST]);
+            for (&window, end) in windows.iter().zip(ends) {
+                let later =
+                    self.slots(name, window_after(window, 1)..end).map(|(own, position)| (own, self.at(position)));
+                let reach = window_after(window, lookback_s(name).into());
+                jobs.extend(
+                    later.take_while(|(own, job)| *own <= reach || job.span().start <= window).map(|(_, job)| job),
+                );
+            }
+        }
+        jobs.retain(|job| windows.range(job.span()).next().is_some());
+        jobs.sort_by_key(|job| job.pin.position);
+        jobs.dedup_by_key(|job| job.pin.position);
+        jobs
     }
 
     pub fn put(&mut self, job: Job) {

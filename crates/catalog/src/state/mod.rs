@@ -11,6 +11,7 @@ mod delivery;
 mod departed;
 mod digest_map;
 mod files;
+mod former_files;
 mod gaps;
 mod intake;
 mod job;

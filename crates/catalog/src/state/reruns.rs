@@ -29,9 +29,14 @@ impl State {
             && job.pin.readings().all(|(table, _)| self.tables.contains_key(table))
     }
 
+    /// The jobs of any schedule that read one of these windows, oldest first.
+    pub(super) fn scheduled_over<'a>(&'a self, windows: &'a BTreeSet<Window>) -> Vec<Cow<'a, Job>> {
+        self.jobs.scheduled_over(windows, |name| self.lookback_s(name))
+    }
+
     /// The results of any schedule that read one of these windows.
     pub(super) fn results_over(&self, windows: &BTreeSet<Window>) -> Vec<Job> {
-        let jobs = self.jobs.scheduled_in(windows).filter(|job| windows.range(job.span()).next().is_some());
+        let jobs = self.scheduled_over(windows).into_iter();
         let slots = BTreeSet::from_iter(jobs.filter_map(|job| Some((job.schedule.clone()?, *job.windows.last()?))));
         let result = |(name, window): &(String, Window)| {
             self.result_among(&Vec::<Cow<Job>>::from_iter(self.revisions(name, *window)), false).cloned()

@@ -126,7 +126,10 @@ impl State {
             self.drop_windows(table, windows);
             let (rules, data) = (self.rules(), self.tables.get_mut(table).expect("it had the part"));
             let kept = data.windows.keys().copied().collect();
-            data.ledger.all_mut().for_each(|it| it.retain_windows(&kept, rules));
+            let expired = Vec::from_iter(data.ledger.all_mut().flat_map(|it| it.retain_windows(&kept, rules)));
+            if rules >= Rules::Second {
+                self.additions.former_files.add(expired, self.position);
+            }
         }
         changed(did_date || !dropped.is_empty())
     }

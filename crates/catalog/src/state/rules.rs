@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
+use super::former_files::FormerFiles;
 use super::ledger::Ledger;
 use super::{Position, State, Verdict, changed};
 
@@ -52,6 +53,7 @@ pub(super) struct Additions {
     pub dropped_sources: BTreeMap<String, Ledger>,
     /// The length of each removed schedule's windows, if it had jobs.
     pub removed_lengths_s: BTreeMap<String, u32>,
+    pub former_files: FormerFiles,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -69,6 +71,7 @@ pub(crate) enum Addition {
     Emptied(BTreeSet<String>),
     DroppedSources(BTreeMap<String, Ledger>),
     RemovedLengths(BTreeMap<String, u32>),
+    FormerFiles(FormerFiles),
 }
 
 impl State {
@@ -85,6 +88,8 @@ impl State {
             return changed(false);
         }
         self.additions.rules = rules;
+        let after_the_last_pin = self.latest_jobs().next().map_or(0, |job| job.pin.position + 1);
+        self.additions.former_files.known_from = after_the_last_pin;
         self.adopt_withdrawals();
         self.adopt_roll_up_versions();
         self.adopt_untraced_expiry();
@@ -105,6 +110,7 @@ impl State {
             emptied,
             dropped_sources,
             removed_lengths_s,
+            former_files,
         } = self.additions.clone();
         vec![
             Addition::Rules(rules),
@@ -118,6 +124,7 @@ impl State {
             Addition::Emptied(emptied),
             Addition::DroppedSources(dropped_sources),
             Addition::RemovedLengths(removed_lengths_s),
+            Addition::FormerFiles(former_files),
         ]
     }
 
@@ -135,6 +142,7 @@ impl State {
             Addition::Emptied(it) => additions.emptied = it,
             Addition::DroppedSources(it) => additions.dropped_sources = it,
             Addition::RemovedLengths(it) => additions.removed_lengths_s = it,
+            Addition::FormerFiles(it) => additions.former_files = it,
         }
     }
 }

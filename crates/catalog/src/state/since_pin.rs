@@ -136,8 +136,10 @@ impl State {
     /// Rows that reached no result must not vanish from its `later_rows` when they expire.
     pub(super) fn note_expiring_rows(&mut self, table: &str, windows: &BTreeSet<Window>) {
         let data = &self.tables[table];
-        let readers =
-            self.jobs.scheduled_in(windows).filter(|it| it.output().is_some() && it.pin.tables.contains_key(table));
+        let readers = self
+            .scheduled_over(windows)
+            .into_iter()
+            .filter(|it| it.output().is_some() && it.pin.tables.contains_key(table));
         let expiring = readers.map(|job| {
             let rows = windows.range(job.span()).map(|&window| match job.pin.range {
                 Some(_) => data.rows_since(window, job.pin.position),

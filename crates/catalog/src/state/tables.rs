@@ -191,14 +191,22 @@ impl State {
         versions.into_iter().for_each(|version| self.drop_part(&name, Part::Version(version)));
         self.additions.refilled.remove(&name);
         self.additions.expired_rows.remove(&name);
-        let ledger = self.tables.remove(&name).map(|data| data.ledger.successor(&self.additions.departed));
-        if let Some(ledger) = ledger.filter(|it| self.follows(Rules::Second) && it.has_sources()) {
-            let dropped = &mut self.additions.dropped_sources;
-            (DROPPED_TABLES_MAX - 1..dropped.len()).for_each(|_| _ = dropped.pop_first());
-            dropped.insert(name.clone(), ledger);
+        if let Some(data) = self.tables.remove(&name).filter(|_| self.follows(Rules::Second)) {
+            self.remember_dropped(data);
         }
         self.marks.tables.remove(&name);
         Ok(Applied::Changed)
+    }
+
+    /// A table of the same name may follow.
+    fn remember_dropped(&mut self, TableData { table, ledger, .. }: TableData) {
+        let listed = ledger.boxes().flat_map(|(_, it)| it.contents()).filter(|(_, it)| !it.windows.is_empty());
+        self.additions.former_files.add(listed.map(|(sha256, _)| sha256), self.position);
+        let (sources, dropped) = (ledger.successor(&self.additions.departed), &mut self.additions.dropped_sources);
+        if sources.has_sources() {
+            (DROPPED_TABLES_MAX - 1..dropped.len()).for_each(|_| _ = dropped.pop_first());
+            dropped.insert(table.name, sources);
+        }
     }
 
     pub(super) fn load_lookup(&mut self, table: &str, files: Vec<File>, loaded: Stamp) -> Verdict {

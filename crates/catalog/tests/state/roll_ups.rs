@@ -282,3 +282,27 @@ fn a_schedule_that_has_results_cannot_go_on_with_a_table_of_other_windows() {
         }
     }
 }
+
+#[test]
+fn a_result_keeps_count_of_the_late_rows_that_expire_in_its_lookback() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2), vouched(nth(2), 3)].concat());
+    state.apply(set("back", &[TABLE], nth(2), 900, 1_800)).unwrap();
+    let id = run(&mut state, "back", nth(2)).id;
+    apply(&mut state, [expire(1 << 40), push(nth(1), file(0, 4)), expire(1 << 41), expire(1 << 42)]);
+    assert_eq!((state.windows(TABLE, None, 1).len(), state.job(&id).unwrap().since_pin.later_rows), (0, 5));
+}
+
+#[test]
+fn a_file_that_is_sent_again_and_withdrawn_marks_the_results_of_its_first_copy_and_a_straggler_none() {
+    let start = rolled_up(after([]));
+    let remade = [remove("total"), remove("sum"), remove("load"), drop_table(&start, TABLE), create(TABLE, false)];
+    for loss in [&remade[..], &[expire(1 << 40), expire(1 << 41)]] {
+        for (id, is_held) in [(2, true), (3, false)] {
+            let mut state = start.clone();
+            apply(&mut state, loss.iter().cloned().chain([push(nth(1), file(0, id)), withdraw(nth(1), id)]));
+            let are_withheld =
+                [("load", 0), ("load", 1), ("total", 0)].map(|(it, n)| final_result(&state, it, nth(n)).is_none());
+            assert_eq!(are_withheld, [false, is_held, is_held]);
+        }
+    }
+}

@@ -1,15 +1,21 @@
 //! Whole boxes with the toy engine, without sockets. Their network, disks and clock are simulated.
 
+mod backfills;
 mod lowered_s;
 mod monitoring;
 mod operations;
 mod placement;
+mod priorities;
 mod pushes;
 mod requests;
+mod reruns;
+mod retention;
 mod revisions;
 mod schedules;
+mod segments;
 mod shares;
 mod site;
+mod sources;
 mod spool_refusals;
 mod spool_syncs;
 mod upkeep;

@@ -118,3 +118,18 @@ async fn a_box_is_not_judged_by_results_from_before_it_was_a_source() {
     let missing = site.nodes[0].result("s", Some(window(-1)), true).await.unwrap().missing;
     assert!(missing.missing_share.is_none() && missing.keys.iter().all(|it| it.missing_share.is_none()), "{missing:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_final_result_shows_a_meter_that_its_collector_lost() {
+    let site = Site::small().await;
+    site.deliver(0..5, -2).await;
+    site.deliver(0..4, -1).await;
+    ingest(&site.nodes[4], window(-1), "a", &[(100, 1); 10]).await.unwrap();
+    site.vouch(4, -1, &[(100, 1); 10]).await;
+    site.schedule(-2).await;
+    site.job(-2, "", 10).await;
+    let result = site.nodes[1].result("s", None, false).await.unwrap();
+    assert_eq!((result.job.provisional, result.missing.missing_share), (false, Some(0.1)));
+    let short = site.shares().await.into_iter().filter(|(_, share)| *share != Some(0.0));
+    assert_eq!(Vec::from_iter(short), [("4".into(), Some(1.0))]);
+}

@@ -1,0 +1,82 @@
+//! Backfills, and the query that a window keeps.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use xorcast_catalog::Command;
+use xorcast_node::api::Backfill;
+
+use crate::output;
+use crate::site::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_window_keeps_its_query_until_a_backfill_which_outlives_its_leader() {
+    let site = Site::small().await;
+    for index in -4..0 {
+        site.deliver(0..5, index).await;
+    }
+    site.schedule(-3).await;
+    site.job(-3, "", 30).await;
+    site.set("s", "group t", -3, None).await;
+    site.ingest(2, -1, "late").await;
+    assert_eq!(site.job(-1, ".2", 10).await.sql, "sort t");
+
+    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(200)));
+    let request = Backfill { name: "s".into(), from: window(-4).to_string(), to: Some(window(-1).to_string()) };
+    assert_eq!(site.nodes[0].backfill("test", request).await.unwrap().windows.len(), 3);
+    site.network.cut(leader);
+    sleep(Duration::from_secs(60)).await;
+    site.network.heal(leader);
+    sleep(Duration::from_secs(5)).await;
+    let all = Vec::from_iter((0..5).flat_map(rows));
+    for (index, revision) in [(-2, ".2"), (-3, ".2"), (-4, "")] {
+        let job = site.job(index, revision, 1).await;
+        assert_eq!(output(&site.nodes[0], &job.job_id, 0).await, xorcast_toy::reference("group", &all));
+    }
+
+    site.set("s", "rekey t", -3, None).await;
+    site.ingest(2, -2, "late").await;
+    site.ingest(2, -1, "later").await;
+    assert_eq!([site.job(-2, ".3", 30).await.sql, site.job(-1, ".3", 30).await.sql], ["group t", "sort t"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backfill_says_which_windows_have_expired() {
+    let site = Site::small().await;
+    site.deliver(0..5, -2).await;
+    site.schedule(-2).await;
+    site.propose(Command::SetRetention { table: "t".into(), retention_s: Some(20), by: Default::default() }).await;
+    sleep(Duration::from_secs(40)).await;
+    site.deliver(0..4, -1).await;
+    site.ingest(1, -2, "straggler").await;
+    let request = Backfill { name: "s".into(), from: window(-9).to_string(), to: None };
+    let answer = site.nodes[1].backfill("test", request).await.unwrap();
+    let lists = [answer.windows, answer.provisional_windows, answer.expired_windows];
+    assert_eq!(lists, [-1, -1, -2].map(|index| vec![window(index).to_string()]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backfill_that_is_given_up_does_not_swallow_a_change_that_it_pinned() {
+    let site = Site::small().await;
+    site.deliver(0..4, -1).await;
+    site.schedule(-1).await;
+    assert!(site.job(-1, "", 10).await.provisional);
+    // With the schedule out of the way, the backfill's job is the first to see the last box's rows.
+    site.nodes[0].remove_schedule("test", "s".into()).await.unwrap();
+    site.deliver(4..5, -1).await;
+    let (id, windows, tables) = (format!("s@{}.2", window(-1)), [window(-1)].into(), ["t".into()].into());
+    let (sql, schedule) = ("no such query".into(), Some("s".into()));
+    site.propose(Command::Submit(xorcast_catalog::Submission {
+        id,
+        sql,
+        windows,
+        tables,
+        schedule,
+        ..Default::default()
+    }))
+    .await;
+    assert!(site.job(-1, ".2", 10).await.reason.is_some());
+    site.schedule(-1).await;
+    site.assert_output(&site.job(-1, ".3", 10).await, 0..5).await;
+}

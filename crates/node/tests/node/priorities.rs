@@ -1,0 +1,98 @@
+//! Which jobs have the grid, and that none starves.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use xorcast_model::Window;
+use xorcast_node::api::{JobState, Phase, Submit};
+use xorcast_node::{Delivery, Node};
+
+use crate::output;
+use crate::site::*;
+
+#[tokio::test(start_paused = true)]
+async fn analysts_jobs_stop_for_a_new_window_and_then_finish() {
+    let site = Site::small().await;
+    site.schedule(0).await;
+    site.deliver(0..5, 0).await;
+    site.until_after_close(-1_000).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(200)));
+    let windows = vec![window(0).to_string()];
+    let request =
+        |id: &str| Submit { job_id: id.into(), sql: "rekey t".into(), windows: windows.clone(), ..Submit::default() };
+    join_all(["a", "b", "c"].map(|id| site.nodes[1].submit("analyst", request(id)))).await;
+    site.until_after_close(500).await;
+    for (id, phase) in [("a", Some(Phase::Suspended)), ("b", Some(Phase::Suspended)), ("c", None)] {
+        let job = site.nodes[1].job(id, Duration::ZERO).await.unwrap();
+        assert_eq!((job.state, job.phase), (JobState::Running, phase));
+    }
+    let scheduled = site.job(0, "", 30).await;
+    for id in ["a", "b", "c"] {
+        let job = site.nodes[1].job(id, Duration::from_secs(120)).await.unwrap();
+        assert!(job.state == JobState::Committed && job.ended_unix_ms > scheduled.ended_unix_ms, "{job:?}");
+    }
+}
+
+/// Every map and every reduce takes 4 s. The others are at work on an earlier window when the first one's closes.
+async fn first_result_after_close_ms(others: &[&str]) -> i64 {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.deliver(0..5, 0).await;
+    site.until_after_close(-6_000).await;
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(4)));
+    for name in others {
+        site.set(name, "rekey t", -1, None).await;
+    }
+    site.set("s", "sort t", 0, Some(1)).await;
+    let first = site.job(0, "", 60).await;
+    site.assert_output(&first, 0..5).await;
+    let (mut last_unix_ms, all) = (first.ended_unix_ms, Vec::from_iter((0..5).flat_map(rows)));
+    for name in others {
+        let job = site.ended(&format!("{name}@{}", window(0)), 300).await;
+        assert!(job.ended_unix_ms > std::mem::replace(&mut last_unix_ms, job.ended_unix_ms), "{job:?}");
+    }
+    for name in others {
+        let job = site.ended(&format!("{name}@{}", window(-1)), 300).await;
+        assert_eq!(output(&site.nodes[0], &job.job_id, 0).await, xorcast_toy::reference("rekey", &all));
+    }
+    site.nodes.iter().for_each(Node::shut_down);
+    first.ended_unix_ms.unwrap() - CLOSE_UNIX_MS
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_schedules_do_not_delay_the_first_and_end_in_their_order() {
+    let (alone_ms, beside_ms) =
+        (first_result_after_close_ms(&[]).await, first_result_after_close_ms(&["z", "a"]).await);
+    assert!(beside_ms - alone_ms <= 300, "{alone_ms} ms alone, and {beside_ms} ms beside others");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_starves_behind_a_schedule_that_is_slower_than_its_windows() {
+    let site = Site::small().await;
+    site.deliver(0..5, -1).await;
+    site.nodes[0].create_table("test", "fast 5".into()).await.unwrap();
+    let first = Window { start_unix_s: CLOSE_UNIX_MS / 1000 };
+    for index in 0..30 {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, xorcast_toy::file(&[(1, index)])).unwrap();
+        let delivery = Delivery { name: "a".into(), path: file.path().into(), content: None };
+        let window = Window { start_unix_s: first.start_unix_s + 5 * index as i64 };
+        site.nodes[1].ingest("test", "fast", Some(window), vec![delivery]).await.unwrap();
+    }
+    site.cpus.iter().for_each(|cpu| cpu.set_simulated_costs(Duration::ZERO, Duration::from_secs(3)));
+    site.set("slow", "rekey fast", 1, None).await;
+    site.until_after_close(30_000).await;
+    site.set("s", "sort t", -1, None).await;
+    let windows = vec![window(-1).to_string()];
+    let request = Submit { job_id: "query".into(), sql: "sort t".into(), windows, ..Submit::default() };
+    site.nodes[1].submit("analyst", request).await.unwrap();
+    let (lower, query) = tokio::join!(site.job(-1, "", 110), site.ended("query", 110));
+    site.assert_output(&lower, 0..5).await;
+    site.assert_output(&query, 0..5).await;
+    let running = site.nodes[0].jobs(None, 100).await.unwrap().into_iter().filter(|job| job.state == JobState::Running);
+    assert!((1..=4).contains(&running.count()), "it is still behind, by a bounded number of jobs");
+    for index in 0..30 {
+        let window = Window { start_unix_s: first.start_unix_s + 5 * index };
+        assert_eq!(site.ended(&format!("slow@{window}"), 900).await.state, JobState::Committed);
+    }
+}

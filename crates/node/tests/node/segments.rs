@@ -1,0 +1,53 @@
+//! Windows of which a segment is cut off.
+
+use std::time::Duration;
+
+use xorcast_model::{Grid, NodeId, SegmentId};
+use xorcast_node::Node;
+use xorcast_node::api::JobState;
+
+use crate::site::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_cut_off_is_left_out_until_it_is_back() {
+    for cut_after_close_ms in [-5_000, 150] {
+        let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+        site.deliver(0..15, -1).await;
+        site.schedule(-1).await;
+        site.deliver(0..15, 0).await;
+        site.until_after_close(cut_after_close_ms.min(-200)).await;
+        site.cpus.iter().for_each(|cpu| cpu.set_simulated_cost(Duration::from_millis(100)));
+        site.until_after_close(cut_after_close_ms).await;
+        let cut: Vec<_> = site.nodes[0].link.grid().nodes_on(SegmentId(2)).collect();
+        cut.iter().for_each(|&node| site.network.cut(node));
+        let (partial, whole) = if cut_after_close_ms < 0 { ("", ".2") } else { (".2", ".3") };
+        let job = site.job(0, partial, 30).await;
+        assert_eq!(
+            (job.state, &job.left_out_segments[..], job.missing_boxes.len()),
+            (JobState::Committed, &[2][..], 5)
+        );
+        site.assert_output(&job, 0..10).await;
+        assert!(site.shares().await.contains(&("12".into(), Some(1.0))));
+        cut.iter().for_each(|&node| site.network.heal(node));
+        let job = site.job(0, whole, 30).await;
+        assert!(!job.provisional);
+        site.assert_output(&job, 0..15).await;
+        site.nodes.iter().for_each(Node::shut_down);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_of_which_nothing_can_be_read_has_no_result_until_it_can() {
+    let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+    site.deliver(0..15, -1).await;
+    site.schedule(-1).await;
+    let earlier = site.job(-1, "", 30).await;
+    site.deliver(10..15, 0).await;
+    (10..15).for_each(|node| site.network.cut(NodeId(node)));
+    site.until_after_close(30_000).await;
+    assert_eq!(site.nodes[0].result("s", None, true).await.unwrap().job.job_id, earlier.job_id);
+    assert_eq!(site.nodes[0].jobs(None, 10).await.unwrap().len(), 1);
+    assert!(!site.nodes[0].slots().await.unwrap()[0].has_result(), "the alerts must see a missed slot");
+    (10..15).for_each(|node| site.network.heal(NodeId(node)));
+    site.assert_output(&site.job(0, "", 10).await, 10..15).await;
+}

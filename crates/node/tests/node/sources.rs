@@ -1,0 +1,60 @@
+//! What a source's or an operator's word is taken for.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use xorcast_catalog::{Command, Intake};
+use xorcast_model::NodeId;
+
+use crate::site::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_window_in_which_every_source_had_nothing_has_a_final_empty_result() {
+    let site = Site::small().await;
+    site.schedule(-1).await;
+    for node in 0..5 {
+        sleep(Duration::from_secs(1)).await;
+        assert!(site.nodes[0].jobs(None, 1).await.unwrap().is_empty());
+        site.send_receipt(NodeId(node), -1, Vec::new()).await;
+    }
+    site.assert_output(&site.job(-1, "", 1).await, []).await;
+    assert!(site.nodes[1].result("s", Some(window(-1)), false).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid() {
+    let (site, gone) = (Site::small().await, NodeId(9));
+    site.vouch(9, -1, &[]).await;
+    let intake = Intake::StopFeeding { node: gone, source: None, by: Default::default() };
+    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    let (table, node, window) = ("t".into(), gone.to_string(), window(-1).to_string());
+    let request = xorcast_node::api::Withdraw { table, node, window, file: "b".into() };
+    let refusal = site.nodes[0].withdraw("test", request).await.unwrap_err();
+    assert!(refusal.message.contains("has no file"), "the log was not asked: {refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_vouches_for_a_window_that_is_still_to_come() {
+    let site = Site::small().await;
+    let (table, text) = (|| "t".to_owned(), "none".into());
+    let receipt = xorcast_node::api::SendReceipt { table: table(), window: window(2).to_string(), text };
+    assert!(site.nodes[0].push_receipt(receipt).await.unwrap_err().message.contains("has not begun"));
+    let (node, window) = (NodeId(1).to_string(), Some(window(0).to_string()));
+    let lost = xorcast_node::api::DeclareLost { table: table(), node, source: None, window };
+    assert!(site.nodes[0].declare_lost("test", lost).await.unwrap_err().message.contains("has not closed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_receipt_from_a_clock_that_is_less_than_a_window_fast_vouches_for_the_whole_window() {
+    let site = Site::small().await;
+    site.until_after_close(1_000).await;
+    site.schedule(1).await;
+    site.deliver(1..5, 1).await;
+    let receipt =
+        xorcast_node::api::SendReceipt { table: "t".into(), window: window(1).to_string(), text: "none".into() };
+    site.nodes[0].push_receipt(receipt).await.unwrap();
+    let (tables, windows) = (["t".into()].into(), [window(1)].into());
+    let leader = site.nodes[0].catalog.leader().borrow().unwrap();
+    let lead = site.nodes[usize::from(leader.0)].catalog.lead().await;
+    assert!(lead.state(|state| state.gaps(&tables, &windows)).is_empty(), "with a quarter of an hour to go");
+}
