@@ -1,0 +1,14 @@
+# The simulator judged a pin by a later state
+
+**Found by.** The simulator.
+
+**How it showed.** Service seed 1706988 said that a job was final though its table had no source.
+
+**Cause.** The oracle was wrong. It can see several entries at once. The job was pinned at entry 131 while the operator was stopping all sources, and
+was judged by the state at 132.
+
+**Fix.** If the state before had a source and entries follow the pin, the job may be final.
+
+**Test.** With only this change the seed passes. The planted bug `service-sourceless-is-final` tests the check.
+
+**Cost.** Nothing measurable.

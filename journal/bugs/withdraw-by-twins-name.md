@@ -1,0 +1,16 @@
+# Open: a file that was spooled under two names can be withdrawn by only one
+
+**Found by.** The standing check.
+
+**How it showed.** In `outages standing` a collector spooled a wrong file as `X.csv` and `X.again.csv`. Both left the spool. `withdraw` of `X.csv` was
+refused seven times with "has no file". The window stayed provisional in all five schedules, rightly, for a file that no receipt names. No result was
+wrong.
+
+**Cause.** The log's files have both names. So the likely cause is that the second name was listed first, and that a copy's name is not kept. It was
+not reproduced.
+
+**Fix.** None yet. `withdraw` also takes the file's digest, and `audit export` shows the listed name.
+
+**Test.** None of its own. The standing check sends 2% of files twice, so it meets this only now and then.
+
+**Cost.** None.
