@@ -61,4 +61,5 @@ leaves little room. Neither that segment nor 500 boxes were tried.
 ## Planted bugs
 
 All 50 were caught on Start with prompt corrections. Each was swept from seed 0, 20 seeds at a time, until it showed the promise that its patch expects. Most took 20 seeds.
-`log-terms-not-skipped` took 1,000, `service-own-clock-expires` 400 and `service-receipt-excused` 120. @P@
+`log-terms-not-skipped` took 1,000, `service-own-clock-expires` 400 and `service-receipt-excused` 120.
+With all changes, 14 were run again and caught, among them the three whose patches had to be rewritten.
