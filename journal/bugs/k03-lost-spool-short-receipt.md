@@ -11,7 +11,8 @@ result had 1 of 900 rows.
 truly had that one file and the collector sends it again after the loss, and that must become final. The manual now asks for the whole receipt again,
 and no longer speaks of a further one for the correction. The example collector always names all files.
 
-**Test.** `files_that_a_receipt_left_out_count_once_they_come` in `crates/xorcast/tests/processes/spool/unknowable.rs` asserts that the short result is
+**Test.** `known_issue_a_receipt_that_leaves_out_lost_files_makes_a_short_result_final_until_they_come` in
+`crates/xorcast/tests/processes/spool/unknowable.rs` asserts that the short result is
 still final, and that it is put right when the lost file comes.
 
 **Why no box can tell.** Take two runs. In one, the lost spool held a file and its receipt. In the other it was empty, and the "correction" is the

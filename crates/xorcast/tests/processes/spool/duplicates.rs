@@ -94,3 +94,13 @@ fn a_compressed_copy_in_an_archive_folder_does_not_count() {
     spools.vouch("n000", 0, &[&files[0], &files[1]]);
     spools.ends_final(0, "a,10,10\nb,5,5\nc,10,10\n");
 }
+
+#[test]
+fn known_issue_files_that_an_archive_folder_holds_joined_into_one_count_again() {
+    let spools = Spools::new(&["n000"]);
+    let [first, last] = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
+    [&first, &last].iter().for_each(|file| spools.deliver("n000", file));
+    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
+    spools.deliver("n000/sent", &spools.file("all.csv", "a", 0..10));
+    spools.result(0, "--provisional", |rows, _| rows == "a,20,20\n");
+}
