@@ -7,10 +7,10 @@ up.
 
 **Cause.** A new leader took up every unfinished job.
 
-**Fix.** It takes up a query that is over 10 minutes old only once a client asks for that job, and fails it if none does for 2 minutes.
+**Fix.** It takes up a query that is over 10 minutes old only once a client asks for that job, and fails it if none does for a minute.
 
-**Test.** `a_new_leader_takes_up_an_old_query_only_if_a_client_asks_for_it` in `crates/node/tests/node/operations.rs`.
+**Test.** `a_new_leader_takes_up_an_old_or_attached_query_only_if_a_client_asks_for_it` in `crates/node/tests/node/operations.rs`.
 
-**Cost.** Such a query keeps one of the two places for those 2 minutes.
+**Cost.** Until it is 10 minutes old, a query of `/v1/queries` still runs under every leader.
 
 **Tried.** Counting changes of leader against a job was weighed. Ordinary faults would then fail a query that somebody waits for.

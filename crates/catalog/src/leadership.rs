@@ -21,7 +21,7 @@ use crate::raft::election::three_quarters;
 use crate::raft::{LogId, Proposal, Replica, Vote};
 use crate::state::Verdict;
 use crate::voter::Voter;
-use crate::{Applied, Command, Error, InheritedQueries, Owner, RecoveryChange, Refusal, Result, State, is_query_id};
+use crate::{Applied, Command, Error, Interest, Owner, RecoveryChange, Refusal, Result, State, is_query_id};
 
 const RETRY: Duration = Duration::from_millis(100);
 const WITNESS_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ pub struct Leadership {
     room: Arc<Semaphore>,
     /// The boxes that a forced recovery waits for.
     pub(crate) awaited: Arc<Mutex<BTreeSet<NodeId>>>,
-    pub inherited: Arc<InheritedQueries>,
+    pub interest: Arc<Interest>,
 }
 
 /// The rounds in which a majority confirms the leader, one at a time.
@@ -64,9 +64,9 @@ impl Leadership {
         changed_results: mpsc::Sender<String>,
     ) -> Self {
         let replica = voter.machine.replica.subscribe();
-        let inherited = Arc::new(InheritedQueries::of(&replica.borrow().state));
+        let interest = Arc::new(Interest::at_opening(&replica.borrow().state));
         Self {
-            inherited,
+            interest,
             room: Arc::new(Semaphore::new(room_bytes(&context))),
             awaited: Arc::default(),
             context,
@@ -81,7 +81,7 @@ impl Leadership {
 
     /// The same from when clients can reach it. It can be lost sooner.
     pub(crate) fn for_serving(&self) -> Self {
-        Self { lost: self.lost.child_token(), inherited: Arc::new(self.state(InheritedQueries::of)), ..self.clone() }
+        Self { lost: self.lost.child_token(), interest: Arc::new(self.state(Interest::at_opening)), ..self.clone() }
     }
 
     /// Greater than that of any earlier leadership, on any box. Two boxes may lead in one of openraft's terms.
@@ -92,6 +92,10 @@ impl Leadership {
     /// Everything committed so far, unless another box has taken over unnoticed. Applying waits for `read`.
     pub fn state<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         read(&self.replica.borrow().state)
+    }
+
+    pub(crate) fn note_interest(&self, id: &str) {
+        self.state(|state| self.interest.note(state, id));
     }
 
     /// As committed. During a change, both the old voters and the new.

@@ -11,7 +11,7 @@
 //! | `state`, `config`, `error`, `voters`, `term`, `obstacle`, `pace` | Values and pure rules |
 //! | `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
 //! | `finder`, `voter`, `held_results`, `hand_in`, `witness`, `compaction` | A box's parts |
-//! | `inherited`, `leadership`, `membership`, `fitness`, `holders` | The leader's handle and its chores |
+//! | `interest`, `leadership`, `membership`, `fitness`, `holders` | The leader's handle and its chores |
 //! | `parts`, `campaign`, `leader`, `restoring`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `catalog`, `reads` | The handle that the rest of a box uses |
 
@@ -28,7 +28,7 @@ mod founding;
 mod hand_in;
 mod held_results;
 mod holders;
-mod inherited;
+mod interest;
 mod leader;
 mod leadership;
 mod membership;
@@ -51,7 +51,7 @@ mod witness;
 pub use catalog::{Catalog, Role, Status};
 pub use config::Config;
 pub use error::{Error, Result};
-pub use inherited::InheritedQueries;
+pub use interest::Interest;
 pub use leadership::Leadership;
 pub use obstacle::Obstacle;
 #[doc(hidden)]

@@ -91,7 +91,7 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> 
 async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
     let query: Read = wire::decode(query).map_err(|_| NoAnswer::Malformed)?;
     if let Read::job { id } = &query {
-        leadership(parts)?.inherited.note_asked(id);
+        leadership(parts)?.note_interest(id);
     }
     let leadership = leadership(parts)?;
     leadership.confirm().await?;
@@ -100,7 +100,7 @@ async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
 
 async fn wait_for_job(parts: &Parts, id: &str) -> Answer<Option<Job>> {
     let mut leadership = leadership(parts)?;
-    leadership.inherited.note_asked(id);
+    leadership.note_interest(id);
     let lost = leadership.lost();
     let ended = async {
         while leadership.state(|state| state.is_running(id)) {

@@ -74,11 +74,34 @@ impl Grid {
             None => node.to_string(),
         }
     }
+
+    /// For a text of the log's, which knows boxes only by their numbers, and quotes whatever users wrote.
+    pub fn with_names(&self, text: &str) -> String {
+        let (mut named, mut is_quoted) = (String::new(), false);
+        for word in text.split_inclusive(' ') {
+            let (head, rest) = word.split_at(word.find([' ', '/', ',', ';']).unwrap_or(word.len()));
+            let node = head.strip_prefix('n').and_then(|number| number.parse().ok()).map(NodeId);
+            match node.filter(|node| !is_quoted && node.to_string() == head) {
+                Some(node) => named.extend([&self.name(node), rest]),
+                None => named += word,
+            }
+            is_quoted ^= word.replace("\\\\", "").replace("\\\"", "").matches('"').count() % 2 == 1;
+        }
+        named
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numbers_become_names_except_in_quotes() {
+        let mut grid = Grid::uniform(1, 2);
+        grid.members.values_mut().zip(["n001", "b"]).for_each(|(member, name)| member.name = name.into());
+        let text = r#"n000 and n001/.ingest, not n1 or "a \" n000 \\", but n001"#;
+        assert_eq!(grid.with_names(text), r#"n001 and b/.ingest, not n1 or "a \" n000 \\", but b"#);
+    }
 
     #[test]
     fn a_box_that_has_left_never_goes_by_the_name_of_another() {

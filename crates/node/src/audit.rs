@@ -80,7 +80,11 @@ impl Node {
             position: entry.position,
             unix_ms: entry.by.unix_ms,
             who: entry.by.who,
-            what: entry.what,
+            // A roster's change has names already.
+            what: match Change::serial_in(&entry.what) {
+                Some(_) => entry.what,
+                None => self.link.grid().with_names(&entry.what),
+            },
         };
         Ok(self.catalog.audit(before, limit, self.deadline()).await?.into_iter().map(view).collect())
     }

@@ -1,5 +1,6 @@
 //! One box. [`Node`] has the operations and runs under simulation; [`http`] puts them on the network.
 
+mod abandoned;
 pub mod api;
 mod audit;
 mod commit;

@@ -109,6 +109,7 @@ impl Node {
         runner::serve_phases(&node);
         crate::monitor::serve(&node);
         node.spawn(runner::run(node.clone()));
+        node.spawn(crate::abandoned::end_queries(node.clone()));
         node.spawn(crate::stalls::run(node.clone()));
         node.spawn(crate::retention::forget_queries(node.clone()));
         time::serve(&node);
@@ -157,7 +158,13 @@ impl Node {
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<Applied> {
-        Ok(self.catalog.propose(command, self.deadline()).await?)
+        self.catalog.propose(command, self.deadline()).await.map_err(|error| match error {
+            xorcast_catalog::Error::Refused(refusal) => {
+                let error = crate::Error::from(refusal);
+                crate::Error { message: self.link.grid().with_names(&error.message), ..error }
+            }
+            error => error.into(),
+        })
     }
 
     /// For an operator's change that would do harm if it landed after its own repeat.

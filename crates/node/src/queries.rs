@@ -31,6 +31,25 @@ pub struct Answer {
     pub file: OutputFile,
 }
 
+/// How a client follows its query. The first digit of the ID says so, to every later leader too.
+#[derive(Clone, Copy)]
+pub(crate) enum Following {
+    /// On an open connection, for which a box waits.
+    Attached,
+    /// By the job's ID, when it likes.
+    Detached,
+}
+
+impl Following {
+    fn prefix(self) -> String {
+        format!("{QUERY_ID_PREFIX}{}", if matches!(self, Self::Attached) { 'a' } else { 'd' })
+    }
+
+    pub fn fits(self, id: &str) -> bool {
+        id.starts_with(&self.prefix())
+    }
+}
+
 struct Started {
     job: Job,
     columns: Vec<Column>,
@@ -69,7 +88,7 @@ impl Node {
     /// Returns as soon as the input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
         let Started { job, notices, .. } =
-            self.pin_query(who, self.study(&request.sql, request.format).await?, request).await?;
+            self.pin_query(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
         Ok(api::StartedQuery { job: self.view(job), notices })
     }
 
@@ -79,7 +98,7 @@ impl Node {
         let ((mut reply, replied), node, who) = (oneshot::channel(), self.clone(), who.to_owned());
         self.spawn_for_request(async move {
             let tables = study.tables.clone();
-            let outcome = match node.pin_query(&who, study, request).await {
+            let outcome = match node.pin_query(&who, study, request, Following::Attached).await {
                 Err(error) => Err(error),
                 Ok(Started { job, columns, notices }) => {
                     let answer = async {
@@ -156,14 +175,14 @@ impl Node {
         Ok(Study { outline, tables, now_unix_ms, results, result_window_s })
     }
 
-    async fn pin_query(&self, who: &str, study: Study, request: api::Sql) -> Result<Started> {
+    async fn pin_query(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Started> {
         let Choice { windows, of_results, passed_over, unvouched } = self.choose_windows(&request, &study).await?;
         let open: BTreeMap<_, _> =
             study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
         let Study { outline: Outline { sql, columns, tables, .. }, now_unix_ms, results, .. } = study;
         // The job's `now()` must be the one that chose its windows.
         let by = Stamp { who: who.to_owned(), unix_ms: now_unix_ms };
-        let id = query_id(who, &request)?;
+        let id = query_id(who, &request, following)?;
         let (s, deadline_ms) = (self.policy.faults_max.into(), DEFAULT_DEADLINE.as_millis() as u64);
         let submission = Submission {
             id: id.clone(),
@@ -178,19 +197,19 @@ impl Node {
             by,
             ..Submission::default()
         };
+        let describe = |gaps| self.link.grid().with_names(&describe(gaps, &open));
         let job = match self.catalog.propose(Command::Submit(submission), self.deadline()).await {
             // The same request came through another box first, at another time.
             Err(Refused(Refusal::JobIdTaken(_))) => self.find_job(&id).await?,
             Err(Refused(Refusal::Incomplete(gaps))) => {
                 let advice = "to accept that, give --provisional, provisional=true, or SET xorcast.provisional = on";
-                let message = format!("the input is not complete: {}; {advice}", describe(*gaps, &open));
+                let message = format!("the input is not complete: {}; {advice}", describe(*gaps));
                 return Err(Error::new(ErrorKind::NotNow, message));
             }
             applied => applied?.into_job().ok_or_else(|| Error::unavailable("the log did not return the job"))?,
         };
         let mut notices = Vec::from_iter(
-            job.is_provisional()
-                .then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone(), &open))),
+            job.is_provisional().then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone()))),
         );
         notices.extend(unvouched.into_iter().map(|(table, window)| {
             format!("table {table:?} has no receipts for window {window} and earlier, which are taken as they are")
@@ -347,8 +366,8 @@ fn check_count(windows: usize) -> Result<()> {
     Ok(())
 }
 
-fn query_id(who: &str, request: &api::Sql) -> Result<String> {
+fn query_id(who: &str, request: &api::Sql, following: Following) -> Result<String> {
     let drawn = request.key.is_none().then(|| generate::<[u8; 16]>(&SystemRandom::new()).map(|it| it.expose()));
     let drawn = drawn.transpose().map_err(|_| Error::unavailable("this box has no source of random numbers"))?;
-    Ok(format!("{QUERY_ID_PREFIX}{}", hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)))
+    Ok(following.prefix() + &hex::encode(Digest::of(&wire::encode(&(who, request, drawn))).0)[1..])
 }

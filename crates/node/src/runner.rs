@@ -7,22 +7,18 @@ use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use xorcast_catalog::{Command, Job, Leadership};
+use xorcast_catalog::{Job, Leadership};
 use xorcast_job::Phase;
-use xorcast_model::{Digest, JobError, wire};
+use xorcast_model::{Digest, wire};
 use xorcast_net::Class;
 use xorcast_schedule::{Queued, queue};
 
-use crate::Node;
 use crate::commit::{Turn, key_of, run_job};
 use crate::services::PHASE;
+use crate::{Node, abandoned};
 
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const PHASE_WAIT_MAX: Duration = Duration::from_millis(500);
-/// A new leader takes up an older query only once a client asks for it.
-const OLD_QUERY_AGE: Duration = Duration::from_secs(600);
-const ASKING_WAIT_MAX: Duration = Duration::from_secs(120);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn run(node: Node) {
     loop {
@@ -82,28 +78,10 @@ fn start(mut node: Node, lead: Leadership, job: Job, is_background: bool) -> Sta
     let ((is_suspended, watched), (waits, is_waiting)) = (watch::channel(false), watch::channel(false));
     let turn = Turn { is_suspended: watched, is_waiting: waits };
     let _task = AbortOnDropHandle::new(tokio::spawn(async move {
-        if is_abandoned(&node, &lead, &job).await {
-            give_up(&node, &lead, job).await;
-        } else {
-            run_job(node, lead, job, turn).await;
-        }
+        abandoned::until_wanted(&node, &lead, &job, &turn).await;
+        run_job(node, lead, job, turn).await;
     }));
     Started { is_suspended, is_waiting, is_background, _task }
-}
-
-/// The box that would have cancelled it may have died, perhaps of this very query.
-async fn is_abandoned(node: &Node, lead: &Leadership, job: &Job) -> bool {
-    let age_ms = node.best_unix_ms().saturating_sub(job.submitted.unix_ms);
-    age_ms > OLD_QUERY_AGE.as_millis() as i64 && lead.inherited.is_abandoned(&job.id, ASKING_WAIT_MAX).await
-}
-
-async fn give_up(node: &Node, lead: &Leadership, Job { id, attempt, .. }: Job) {
-    let reason = "nobody asked for this query after the leader had changed".into();
-    let error = JobError::Unavailable { reason, nodes: Vec::new() };
-    let command = Command::Fail { job: id, attempt, error, unix_ms: node.best_unix_ms() };
-    while let Err(xorcast_catalog::Error::Unavailable(_)) = lead.propose(command.clone()).await {
-        sleep(RETRY_DELAY).await;
-    }
 }
 
 pub(crate) fn serve_phases(node: &Node) {

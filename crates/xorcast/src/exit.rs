@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
-use tokio::signal::unix::{SignalKind, signal};
+use futures::future::OptionFuture;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use xorcast_model::engine::EngineError;
 use xorcast_node::{Error, ErrorKind};
 
@@ -30,11 +31,20 @@ struct Interrupted(SignalKind);
 pub async fn interruptible(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let (interrupt, terminate) = (SignalKind::interrupt(), SignalKind::terminate());
     let (mut interrupts, mut terminations) = (signal(interrupt)?, signal(terminate)?);
+    let mut hangups = heeds_hangups().then(|| signal(SignalKind::hangup())).transpose()?;
     tokio::select! {
         outcome = work => outcome,
+        Some(_) = OptionFuture::from(hangups.as_mut().map(Signal::recv)) => Err(Interrupted(SignalKind::hangup()).into()),
         _ = interrupts.recv() => Err(Interrupted(interrupt).into()),
         _ = terminations.recv() => Err(Interrupted(terminate).into()),
     }
+}
+
+/// Not under `nohup`. The signal is the lowest bit of the mask.
+fn heeds_hangups() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    ignored.is_some_and(|mask| mask & 1 == 0)
 }
 
 /// Like `println!`, but a reader that has gone away is not an error.

@@ -281,7 +281,7 @@ pub enum Refusal {
     NotLookup(String),
     #[error("lookup table {0:?} has not been loaded")]
     NotLoaded(String),
-    #[error("{node} already delivered a file {name:?} for window {window}, with other content")]
+    #[error("this box already delivered a file {name:?} for window {window}, with other content")]
     FileDiffers { node: NodeId, window: Window, name: String },
     #[error("the object has moved or expired")]
     ObjectMoved,

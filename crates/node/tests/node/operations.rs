@@ -5,10 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, JobOptions, QUERY_ID_PREFIX, Stamp, Submission};
-use xorcast_model::{Grid, MemoryBudget, NodeId, Scratch, Window};
+use xorcast_model::{Cpu, Grid, MemoryBudget, NodeId, Scratch, Window};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Acknowledged, Job, JobState, Submit};
-use xorcast_node::{ErrorKind, Node, Result};
+use xorcast_node::{ErrorKind, Node, Parts, Result};
 use xorcast_toy::Row;
 
 use crate::{output, parts, start_all};
@@ -144,30 +144,60 @@ async fn a_commit_that_is_too_long_for_the_log_fails_its_job() {
     assert!(job.reason.unwrap().contains("cannot be committed"));
 }
 
+/// Its ID starts with `a` if a box holds its client's connection, and otherwise with `d`.
+async fn start_query(node: &Node, kind: char, age_s: i64) -> String {
+    let submission = Submission {
+        id: format!("{QUERY_ID_PREFIX}{kind}{:031x}", 1),
+        sql: "sort t".into(),
+        windows: [WINDOW].into(),
+        tables: ["t".into()].into(),
+        options: JobOptions { s: 2, deadline_ms: 60_000, ..JobOptions::default() },
+        provisional: true,
+        by: Stamp { who: "test".into(), unix_ms: -1000 * age_s },
+        ..Submission::default()
+    };
+    node.catalog.propose(Command::Submit(submission.clone()), Instant::now() + WAIT).await.unwrap();
+    submission.id
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_new_leader_takes_up_an_old_query_only_if_a_client_asks_for_it() {
-    for (age_s, is_asked_for, end) in
-        [(900, false, JobState::Failed), (900, true, JobState::Committed), (60, false, JobState::Committed)]
-    {
+async fn a_new_leader_takes_up_an_old_or_attached_query_only_if_a_client_asks_for_it() {
+    for (kind, age_s, is_asked_for, end) in [
+        ('d', 900, false, JobState::Failed),
+        ('d', 900, true, JobState::Committed),
+        ('d', 60, false, JobState::Committed),
+        ('a', 0, false, JobState::Failed),
+        ('a', 0, true, JobState::Committed),
+    ] {
         let (network, nodes) = start(1 << 20).await;
         ingest(&nodes[1], "a", &rows(100)).await.unwrap();
         let leader = nodes[0].catalog.leader().borrow().unwrap();
-        let (id, client) = (format!("{QUERY_ID_PREFIX}{:032x}", 1), &nodes[usize::from(leader.0 == 0)]);
-        let submission = Submission {
-            id: id.clone(),
-            sql: "sort t".into(),
-            windows: [WINDOW].into(),
-            tables: ["t".into()].into(),
-            options: JobOptions { s: 2, deadline_ms: 60_000, ..JobOptions::default() },
-            by: Stamp { who: "test".into(), unix_ms: -1000 * age_s },
-            ..Submission::default()
-        };
-        client.catalog.propose(Command::Submit(submission), Instant::now() + WAIT).await.unwrap();
+        let client = &nodes[usize::from(leader.0 == 0)];
+        let id = start_query(client, kind, age_s).await;
         network.pause(leader);
         if is_asked_for {
             client.job(&id, WAIT).await.unwrap();
         }
-        sleep(Duration::from_secs(150)).await;
-        assert_eq!(client.job(&id, Duration::ZERO).await.unwrap().state, end, "{age_s} s old");
+        sleep(Duration::from_secs(90)).await;
+        assert_eq!(client.job(&id, Duration::ZERO).await.unwrap().state, end, "{kind}, {age_s} s old");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_query_ends_once_no_box_waits_for_it_unless_it_is_detached() {
+    for (kind, is_waited_for, end) in
+        [('a', false, JobState::Failed), ('a', true, JobState::Running), ('d', false, JobState::Running)]
+    {
+        let (network, cpu) = (Network::new(Grid::uniform(1, 5), 0), Cpu::simulated());
+        let nodes = start_all(&network, |id| Parts { cpu: cpu.clone(), ..parts(&network, id, 2) }).await;
+        ingest(&nodes[1], "a", &rows(100)).await.unwrap();
+        cpu.set_simulated_costs(Duration::ZERO, WAIT);
+        let (id, time) = (start_query(&nodes[4], kind, 0).await, Duration::from_secs(90));
+        if is_waited_for {
+            nodes[4].job(&id, time).await.unwrap();
+        } else {
+            sleep(time).await;
+        }
+        assert_eq!(nodes[0].job(&id, Duration::ZERO).await.unwrap().state, end, "{kind}");
     }
 }

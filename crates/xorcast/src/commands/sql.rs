@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::FutureExt;
 use tokio::time::timeout;
 use xorcast_model::Window;
 use xorcast_node::api::{Sql, StartedQuery};
@@ -47,21 +48,22 @@ pub async fn sql(args: Args) -> Result<()> {
         key: Some(rand::random::<u128>().to_string()),
         ..Sql::default()
     };
-    let (client, folder, mut running) = (args.cluster.client()?, temporary_folder()?, None);
+    let (client, folder, mut has_ended) = (args.cluster.client()?, temporary_folder()?, false);
+    // It outlives a signal, since the query may be about to start.
+    let started = client.post::<StartedQuery>("/v1/queries", &request).shared();
     let path = folder.path().join("answer.csv");
     let outcome = interruptible(async {
-        let StartedQuery { job, notices } = client.post("/v1/queries", &request).await?;
-        running = Some(job.job_id.clone());
+        let StartedQuery { job, notices } = started.clone().await?;
         let job = client.wait(job).await?;
-        running = None;
+        has_ended = true;
         notices.iter().for_each(|notice| _ = writeln!(io::stderr(), "xorcast: {notice}"));
         client.fetch(job, &path).await?;
         // On a thread of its own, so that a reader who has stopped reading does not hold up a signal.
         tokio::task::spawn_blocking(move || show(&path)).await?
     })
     .await;
-    if let Some(id) = running {
-        _ = timeout(CANCEL_WAIT_MAX, client.cancel(&id)).await;
+    if !has_ended {
+        _ = timeout(CANCEL_WAIT_MAX, async { anyhow::Ok(client.cancel(&started.await?.job.job_id).await?) }).await;
     }
     outcome
 }

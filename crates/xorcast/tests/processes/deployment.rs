@@ -171,6 +171,14 @@ fn a_revoked_box_and_all_that_it_knew_are_shut_out() {
 }
 
 #[test]
+fn refusals_and_the_audit_log_call_boxes_by_their_names() {
+    let Grid { site, .. } = &Grid::start(3);
+    site.ok("table start-feeding --cluster c --table t --node b3");
+    assert!(site.ok("audit log --cluster c").contains("had b3 start feeding"));
+    site.fails(&format!("table withdraw --cluster c --table t --node b3 --window {WINDOW} --file no.csv"), 2, "b3");
+}
+
+#[test]
 fn a_drained_voter_has_a_successor_even_if_nothing_needs_repair() {
     let mut grid = Grid::start_empty(5);
     grid.site.ok("cluster drain --cluster c b3");

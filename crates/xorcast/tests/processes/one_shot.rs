@@ -1,5 +1,7 @@
 //! `run`, `reference`, `demo` and `bench`.
 
+use std::process::Command;
+
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Site, TASK, entries, eventually};
@@ -78,14 +80,19 @@ fn a_killed_run_leaves_no_process() {
 
 #[test]
 fn reference_ends_on_a_signal_while_it_plans() {
-    let site = Site::new();
-    // The command opens the pipe once it listens for signals, and then waits for its SQL as it would for a slow plan.
-    assert!(std::process::Command::new("mkfifo").arg(site.path("job.sql")).status().unwrap().success());
-    let mut reference = site.spawn("reference --sql job.sql --output out.csv");
-    let _held_open = std::fs::File::create(site.path("job.sql")).unwrap();
-    kill_process(Pid::from_child(&reference), Signal::TERM).unwrap();
-    eventually("it has ended", || reference.try_wait().unwrap().is_some());
-    assert_eq!(reference.wait().unwrap().code(), Some(143));
+    for (signal, code) in [(Signal::TERM, 143), (Signal::HUP, 129)] {
+        let site = Site::new();
+        // The command opens the pipe once it listens for signals, and then waits for its SQL as for a slow plan.
+        assert!(Command::new("mkfifo").arg(site.path("job.sql")).status().unwrap().success());
+        // The tests themselves may run under `nohup`.
+        let mut command = Command::new("env");
+        command.args(["--default-signal=HUP", env!("CARGO_BIN_EXE_xorcast")]).current_dir(site.path(""));
+        let mut reference = command.args(["reference", "--sql", "job.sql", "--output", "out.csv"]).spawn().unwrap();
+        let _held_open = std::fs::File::create(site.path("job.sql")).unwrap();
+        kill_process(Pid::from_child(&reference), signal).unwrap();
+        eventually("it has ended", || reference.try_wait().unwrap().is_some());
+        assert_eq!(reference.wait().unwrap().code(), Some(code));
+    }
 }
 
 #[test]
