@@ -1,6 +1,6 @@
 //! SQL that cannot be planned is refused, and costs no box its life, memory or threads.
 
-use crate::harness::Site;
+use crate::harness::{Site, WINDOW};
 
 const ROWS: &str = "FROM r WHERE ts > '2027-01-05'";
 
@@ -35,4 +35,21 @@ fn sql_that_is_too_deep_too_large_or_too_slow_harms_no_box() {
     site.write("bad.sql", &format!("CREATE TABLE u (v BIGINT DEFAULT 1{})", " ILIKE 1".repeat(200_000)));
     site.fails("table create --cluster c --schema bad.sql", 2, "");
     assert!((0..5).all(|index| site.peak_mib(index) < 400));
+}
+
+#[test]
+fn known_issue_a_plan_that_passes_its_trial_can_take_a_box_past_its_memory() {
+    let site = Site::new();
+    site.write("t.sql", "CREATE TABLE t (k VARCHAR)");
+    site.write("a.csv", "k\nx\n");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --memory-mib 128");
+    site.ok("table create --cluster c --schema t.sql");
+    site.ok(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} a.csv"));
+    // The planner works out these 32 MiB and copies them, before the job can be failed for its size.
+    let text = nested(12, "'xx'", |inner| format!("replace({inner}, 'x', 'xxxx')"));
+    site.write("job.sql", &format!("SELECT count(*) FROM t WHERE k <> {text}"));
+    site.command(&format!("submit --cluster c --window {WINDOW} --job-id j --sql job.sql --output out.csv"))
+        .output()
+        .unwrap();
+    assert!((0..3).any(|index| site.peak_mib(index) > 160));
 }
