@@ -6,6 +6,8 @@
 splitting of or at empty text, `%y` of 69, `%c`, `%x`, `%n`, and NULL items in `array_has_any` gave other answers than DuckDB. `ts::VARCHAR LIKE
 '2027-01-05 10%'` found no row. A percentile of one month was 30 days.
 
+`list_sum` added integers and decimals as floats, and `list || NULL` gave a list.
+
 **Cause.** DataFusion and Arrow follow other rules, and the manual only listed most of them.
 
 **Fix.** They give DuckDB's answers (`sql/strings.rs`, `sql/as_text.rs`). Letters straight after a number are refused, and months in a percentile or a

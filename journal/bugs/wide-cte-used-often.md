@@ -9,5 +9,6 @@
 **Fix.** Inputs of a union that differ only in their select lists share one stage.
 
 **Test.** `the_columns_of_one_cte_become_rows_in_one_stage`.
+It was not run without the fix. The tester's script failed before it, and holds now.
 
 **Cost.** Nothing measurable.

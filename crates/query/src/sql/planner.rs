@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
-use super::{chains, names, numbers, unify, using};
+use super::{chains, lists, names, numbers, unify, using};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -20,7 +20,7 @@ pub struct Planner {
 impl ExprPlanner for Planner {
     /// `/` gives a DOUBLE, `//` divides whole numbers, and a date plus an interval is a timestamp.
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{And, BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Or, Plus};
+        use BinaryOperator::{And, BitwiseXor, Divide, DuckIntegerDivide, Minus, Multiply, Or, Plus, StringConcat};
         let mut raw = match if self.makes_chains { chains::extend(raw, schema) } else { PlannerResult::Original(raw) } {
             PlannerResult::Original(raw) if !matches!(raw.op, And | Or) => raw,
             settled => return Ok(settled),
@@ -36,6 +36,12 @@ impl ExprPlanner for Planner {
             Divide if is_span(&left) => intervals::DIVIDE.call(vec![raw.left, raw.right]),
             Multiply if is_span(&left) => intervals::MULTIPLY.call(vec![raw.left, raw.right]),
             Multiply if is_span(&right) => intervals::MULTIPLY.call(vec![raw.right, raw.left]),
+            StringConcat if lists::join_types(&[left.clone(), right.clone()]).is_some() => {
+                return Ok(PlannerResult::Planned(unify::operands(
+                    lists::JOIN.call(vec![raw.left, raw.right]),
+                    schema,
+                )?));
+            }
             BitwiseXor => return plan_err!("^ means different things in different dialects: use power(a, b)"),
             DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
             DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),
@@ -93,6 +99,9 @@ impl ExprPlanner for Planner {
             }
             // It gives a view, and whatever holds one view holds all the buffers that came with it.
             ("md5", _) => return planned(cast(call.func.call(call.args), DataType::Utf8)),
+            ("array_sum", [list]) if list.get_type(schema).is_ok_and(|it| lists::sum_types(&[it]).is_some()) => {
+                return planned(lists::SUM.call(call.args));
+            }
             ("to_date", [days]) if is_integer(days) => return planned(cast(std::mem::take(days), DataType::Date32)),
             ("trunc", [value, places @ ..]) if is_integer(value) && places.len() < 2 => {
                 let places = places.first().cloned().unwrap_or(lit(0_i64));

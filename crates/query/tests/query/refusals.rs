@@ -219,3 +219,10 @@ fn months_do_not_become_days() {
         assert!(error.contains("an interval has months"), "{call}: {error}");
     }
 }
+
+/// It should be answered.
+#[test]
+fn known_issue_a_third_natural_join_is_refused() {
+    let joins = "meters a NATURAL JOIN meters b NATURAL JOIN meters c NATURAL JOIN meters d";
+    assert_refused(&[(&format!("SELECT count(*) FROM {joins}"), "several tables have the column")]);
+}
