@@ -197,8 +197,10 @@ impl Taker {
                 if tally.is_history { Err(EngineError::Local("it is history".into())) } else { Ok(()) }
             });
             let mut packers = Vec::from_iter(packers.into_values());
+            // The newest rows always get their own object, by which the log knows a copy of the file.
+            let first_alone = tally.rows.keys().next_back().map_or(first_live, |&newest| newest.min(first_live));
             let mut entries = packers.rchunks_mut(PARTS_PER_ENTRY_MAX);
-            let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_live)));
+            let outcome = outcome.and_then(|()| entries.try_for_each(|packers| late_rows::flush(packers, first_alone)));
             Pass { wanted, tally, outcome, objects: Vec::new() }
         };
         self.ingester.cpu.heavy(read).await

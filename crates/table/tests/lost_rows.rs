@@ -163,6 +163,7 @@ fn a_title_is_told_from_the_rows_below_it() {
         (numbers, "Export_2027,,", "meter,a,b", "M1,1,2"),
         (numbers, "Sheet1,,", "meter,a,b", "M1,1,2"),
         (numbers, "Report,,", "meter,a,b", "M1,,"),
+        (numbers, "Sheet1,,", "meter,a,b", "M1,1,2\nM1,3,4"),
         (numbers, "Load report,,\nNorth region,,\nAll meters,,\n2027,,", "meter,a,b", "M1,1,2"),
         (REGISTER, "# exported by tool, version 2", "meter,feeder", "M1,F1"),
         (REGISTER, "Site:,North\nExported,2027-01-05", "meter,feeder", "M1,F1"),

@@ -31,11 +31,14 @@ fn size(file: &File) -> (u64, u64) {
     (file.rows, file.objects.iter().map(|object| object.bytes).sum())
 }
 
-/// Which late rows share an object depends on when their file was taken, so only some parts may have the same digests.
+/// Which late rows share an object depends on when their file was taken. Parts can be compared only if they were packed alike.
 fn have_same_rows(parts: &[(Window, File)], others: &[(Window, File)]) -> bool {
+    let packing = |file: &File| Vec::from_iter(file.objects.iter().map(|object| object.whole().bytes));
     let digests = |file: &File| Vec::from_iter(file.objects.iter().map(|object| object.whole().digest));
-    let mut pairs = parts.iter().zip(others).map(|((_, part), (_, other))| (part, other));
+    let pairs = parts.iter().zip(others).map(|((_, part), (_, other))| (part, other));
+    let mut comparable = pairs.clone().filter(|(part, other)| packing(part) == packing(other)).peekable();
     parts.len() == others.len()
         && pairs.clone().all(|(part, other)| size(part) == size(other))
-        && pairs.any(|(part, other)| !part.objects.is_empty() && digests(part) == digests(other))
+        && comparable.peek().is_some()
+        && comparable.all(|(part, other)| digests(part) == digests(other))
 }

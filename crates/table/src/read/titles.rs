@@ -78,7 +78,9 @@ impl Neighbours {
             let keys = firsts.clone().map(key).collect_vec();
             keys.is_sorted() || keys.iter().rev().is_sorted()
         };
-        self.rows.len() > 1 && (is_sorted_by(<[u8]>::to_vec) || is_sorted_by(<[u8]>::to_ascii_lowercase))
+        // A meter's readings repeat its name, and are in order whatever stands above them.
+        let is_register = self.rows.len() > 1 && self.rows.iter().map(|row| row.cell(0)).all_unique();
+        is_register && (is_sorted_by(<[u8]>::to_vec) || is_sorted_by(<[u8]>::to_ascii_lowercase))
     }
 }
 

@@ -104,3 +104,13 @@ fn known_issue_files_that_an_archive_folder_holds_joined_into_one_count_again() 
     spools.deliver("n000/sent", &spools.file("all.csv", "a", 0..10));
     spools.result(0, "--provisional", |rows, _| rows == "a,20,20\n");
 }
+
+#[test]
+fn a_file_with_another_value_in_an_earlier_window_is_no_copy() {
+    let spools = Spools::new(&["n000/east", "n000/fixes"]);
+    let with_late_row =
+        |value| spools.file("a.csv", "a", 10..20).followed_by(&format!("{},a,{value}\n", spools.time(9)));
+    spools.deliver("n000/east", &with_late_row(9));
+    spools.deliver("n000/fixes", &with_late_row(8));
+    assert!(!spools.folder("n000/fixes").join("refused").exists());
+}
