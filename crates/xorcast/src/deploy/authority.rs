@@ -71,9 +71,11 @@ pub struct Authority {
     /// Those of `roster`, with any change that has not been signed yet.
     pub(super) contents: Contents,
     pub(super) peers: Peers,
-    /// Boxes that were added and have never answered. They do not count against a majority, or a wrong address could
-    /// not be taken back.
+    /// Boxes that were added and have answered no command since. They may well be running.
     pub(super) unseen: BTreeSet<String>,
+    /// The boxes that this command adds or revokes. Those that are unseen do not count against a majority, or a wrong
+    /// address could not be taken back.
+    pub(super) named: BTreeSet<String>,
     unwritten: Option<Unwritten>,
 }
 
@@ -91,8 +93,17 @@ impl Authority {
             earlier_changes: Vec::new(),
         };
         let (roster, peers) = (Roster::sign(1, &contents, &secret)?, Peers::new(secret.public_key())?);
-        let mut authority =
-            Self { dir, secret, issuer, roster, contents, peers, unseen: BTreeSet::new(), unwritten: None };
+        let mut authority = Self {
+            dir,
+            secret,
+            issuer,
+            roster,
+            contents,
+            peers,
+            unseen: BTreeSet::new(),
+            named: BTreeSet::new(),
+            unwritten: None,
+        };
         authority.save()?;
         authority.write_box_files()
     }
@@ -113,7 +124,17 @@ impl Authority {
             saved.ok_or_else(|| bad_file(&path)("damaged, or of a newer version"))?;
         let roster = Roster::verify(roster.into(), &secret.public_key()).map_err(bad_file(&path))?;
         let (contents, peers) = (open(&roster, &secret, dir)?, Peers::new(secret.public_key())?);
-        Ok(Self { dir: dir.to_owned(), secret, issuer, roster, contents, peers, unseen, unwritten })
+        Ok(Self {
+            dir: dir.to_owned(),
+            secret,
+            issuer,
+            roster,
+            contents,
+            peers,
+            unseen,
+            named: BTreeSet::new(),
+            unwritten,
+        })
     }
 
     /// Writes the files that a command which was cut short did not get to. If `grid.toml` has been edited since, that
@@ -158,7 +179,7 @@ impl Authority {
         let boxes = self.contents.config.network.boxes.iter().zip(answers);
         let silent = BTreeSet::from_iter(boxes.filter(|(_, answer)| answer.is_err()).map(|(it, _)| &it.name));
         self.unseen.retain(|name| silent.contains(name));
-        (answers.len() - silent.len(), answers.len() - self.unseen.len())
+        (answers.len() - silent.len(), answers.len() - self.unseen.intersection(&self.named).count())
     }
 
     /// Also finishes the last change, so that the next one is judged by a grid that has it.

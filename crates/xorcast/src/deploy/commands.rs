@@ -135,7 +135,8 @@ async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>)
     authority.contents.next_id =
         new.network.boxes.iter().map(|it| it.id.0 + 1).fold(authority.contents.next_id, u16::max);
     authority.contents.config = new;
-    authority.unseen.extend(added.iter().map(|it| it.name.clone()));
+    authority.named = added.iter().map(|it| it.name.clone()).collect();
+    authority.unseen.extend(authority.named.clone());
     let names: Vec<_> = added.iter().map(|it| it.name.as_str()).collect();
     authority
         .publish(if added.is_empty() { "applied settings".into() } else { format!("added {}", names.join(", ")) })
@@ -161,6 +162,7 @@ fn renumber(mut listed: NetworkConfig, known: &NetworkConfig, next_id: u16) -> N
 
 /// It goes ahead even if the boxes that are left cannot keep the policy, and lowers that.
 async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
+    authority.named = names.iter().cloned().collect();
     authority.catch_up().await?;
     for name in names {
         if !authority.contents.has_left(name) {

@@ -152,6 +152,8 @@ fn more_new_boxes_than_old_ones_can_be_taken_back_if_they_never_ran() {
     let grid = Grid::start(3);
     grid.write_inventory(1..=7);
     grid.site.ok("cluster apply --cluster c --inventory inventory.csv");
+    // They could be running, and following another copy of the folder.
+    grid.site.fails("cluster token --cluster c other --role read", 4, "only 3 of 7 boxes answer");
     grid.site.ok("cluster revoke --cluster c b4 b5 b6 b7");
     assert_eq!(grid.names(), ["b1", "b2", "b3"]);
 }
