@@ -556,3 +556,19 @@ fn a_file_that_was_declared_lost_counts_if_it_turns_up() {
     let state = after([receipt(WINDOW, &[1]), intake(lost), spool(1, &[WINDOW])]);
     assert_eq!((rows(&state), lacks(&state)), (vec![5], String::new()));
 }
+
+#[test]
+fn known_issue_a_file_that_was_spooled_under_two_names_is_withdrawn_only_by_the_first() {
+    let mut again = spooled(Source::SPOOL, 1, &[WINDOW]);
+    again.parts.iter_mut().for_each(|(_, file)| file.name = Label::new("again.csv", sha256(1)).to_string());
+    let mut state = after([open(0, &[], true), spool(1, &[WINDOW]), intake(Intake::Deliver(again))]);
+    assert!(state.apply(withdraw("again.csv")).is_err());
+    state.apply(withdraw("1.csv")).unwrap();
+}
+
+#[test]
+fn known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
+    let mut state = after([open(0, &[], true), spool(1, &[WINDOW]), receipt(WINDOW, &[1])]);
+    assert_eq!(lacks(&state), "");
+    assert!(lacks_after(&mut state, open(0, &["new"], true)).contains("new"));
+}
