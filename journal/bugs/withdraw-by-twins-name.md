@@ -6,11 +6,11 @@
 refused seven times with "has no file". The window stayed provisional in all five schedules, rightly, for a file that no receipt names. No result was
 wrong.
 
-**Cause.** The log's files have both names. So the likely cause is that the second name was listed first, and that a copy's name is not kept. It was
-not reproduced.
+**Cause.** The second name was listed first, and the name of a copy is not kept.
 
 **Fix.** None yet. `withdraw` also takes the file's digest, and `audit export` shows the listed name.
 
-**Test.** None of its own. The standing check sends 2% of files twice, so it meets this only now and then.
+**Test.** `known_issue_a_file_that_was_spooled_under_two_names_is_withdrawn_only_by_the_first` in `crates/catalog/tests/state/receipts.rs`. The standing
+check sends 2% of files twice, so it meets this only now and then.
 
 **Cost.** None.
