@@ -12,7 +12,7 @@ static IS_MEMORY_SHORT: AtomicBool = AtomicBool::new(false);
 static SPARE_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 
 thread_local! {
-    /// These only grow, and may wrap.
+    /// These may wrap.
     static TAKEN: Cell<usize> = const { Cell::new(0) };
     static GIVEN_UP: Cell<usize> = const { Cell::new(0) };
     /// What the thread held when its call began, and how much more the call may take.
@@ -61,6 +61,16 @@ pub(crate) fn note_given_up(bytes: usize) {
 /// All that this thread has ever allocated. Only differences mean anything, and they wrap.
 pub fn taken_bytes() -> usize {
     TAKEN.get()
+}
+
+/// Leaves out of [`taken_bytes`] what `work` takes and gives up again.
+pub fn counting_what_stays<T>(work: impl FnOnce() -> T) -> T {
+    let (taken, given_up) = (TAKEN.get(), GIVEN_UP.get());
+    let result = work();
+    let passing = TAKEN.get().wrapping_sub(taken).min(GIVEN_UP.get().wrapping_sub(given_up));
+    TAKEN.set(TAKEN.get().wrapping_sub(passing));
+    GIVEN_UP.set(GIVEN_UP.get().wrapping_sub(passing));
+    result
 }
 
 fn held_bytes() -> usize {

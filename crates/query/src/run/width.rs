@@ -2,11 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, resources_err};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 
-use crate::sql::USUAL_ROW_BYTES_MAX;
+use crate::sql::{USUAL_ROW_BYTES_MAX, copied_constant_bytes};
 
 /// A sort can merge many batches of this size.
 pub const SMALL_BATCH_BYTES: usize = 512 << 10;
@@ -23,11 +22,7 @@ impl Width {
     /// A constant is copied to every row.
     pub fn of_constants(plan: &LogicalPlan) -> Self {
         let width = Self::default();
-        let note = |part: &Expr| {
-            width.note(part.as_literal().map_or(0, |constant| constant.size()), true);
-            Ok(TreeNodeRecursion::Continue)
-        };
-        _ = plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(note)));
+        width.note(copied_constant_bytes(plan), true);
         width
     }
 

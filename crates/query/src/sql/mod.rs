@@ -45,7 +45,7 @@ use datafusion::sql::sqlparser::ast::Statement;
 use xorcast_table::Table;
 
 pub use arithmetic::checked;
-pub use bounds::{USUAL_ROW_BYTES_MAX, may_swell};
+pub use bounds::{USUAL_ROW_BYTES_MAX, copied_constant_bytes, may_swell};
 pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;

@@ -218,3 +218,12 @@ fn one_long_row_in_a_join_leaves_a_later_sort_quick() {
     );
     assert_eq!(run(&sql), "n\n600000\n");
 }
+
+#[test]
+fn a_pattern_is_not_compiled_again_for_each_row() {
+    let ids = (0..2000).map(|id| format!("^{}$", id * 3)).collect::<Vec<_>>().join("|");
+    let count =
+        |pattern: &str| run(&format!("SELECT count(*) AS n FROM t WHERE id < 100000 AND id::VARCHAR ~ ({pattern})"));
+    assert_eq!(count(&format!("'{ids}'")), "n\n2000\n");
+    assert_eq!(count("'^\\w{1,' || (40 + id % 3) || '}$'"), "n\n100000\n");
+}

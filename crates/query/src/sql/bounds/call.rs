@@ -1,5 +1,6 @@
 //! A call that is measured before it runs, and then run a few rows at a time.
 
+use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,8 +14,10 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use xorcast_model::engine::check_room;
+use xorcast_model::meter::counting_what_stays;
 
 use super::costs::Cost;
+use super::pattern::Pattern;
 use crate::error::external;
 use crate::run::check_may_go_on;
 use crate::sizes::value_bytes;
@@ -26,7 +29,9 @@ const ROW_STEPS_MAX: u64 = 1_000_000_000;
 const BATCH_BYTES_MAX: usize = 1 << 30;
 /// Between two pieces, a call can be stopped.
 const PIECE_BYTES_MAX: u64 = 16 << 20;
-const PIECE_STEPS_MAX: u64 = 100_000_000;
+const PIECE_STEPS_MAX: u64 = ROW_STEPS_MAX;
+/// Each piece compiles its patterns again, so even long ones must fit several at a time.
+const PIECE_PATTERNS_MIN: u64 = 8;
 
 struct Argument {
     values: ArrayRef,
@@ -37,10 +42,11 @@ struct Argument {
 pub struct Row<'a> {
     args: &'a [Argument],
     row: usize,
+    pub pattern: Pattern,
 }
 
-impl Row<'_> {
-    fn read<'a, T: Default>(&'a self, place: usize, read: impl FnOnce(&'a dyn Array, usize) -> Option<T>) -> T {
+impl<'a> Row<'a> {
+    fn read<T: Default>(&self, place: usize, read: impl FnOnce(&'a dyn Array, usize) -> Option<T>) -> T {
         let Some(Argument { values, is_constant }) = self.args.get(place) else { return T::default() };
         let row = if *is_constant { 0 } else { self.row };
         values.is_valid(row).then(|| read(values.as_ref(), row)).flatten().unwrap_or_default()
@@ -48,10 +54,6 @@ impl Row<'_> {
 
     pub fn args(&self) -> usize {
         self.args.len()
-    }
-
-    pub fn is_constant(&self, place: usize) -> bool {
-        self.args.get(place).is_none_or(|arg| arg.is_constant)
     }
 
     pub fn bytes(&self, place: usize) -> u64 {
@@ -98,7 +100,7 @@ impl Row<'_> {
         })
     }
 
-    pub fn text(&self, place: usize) -> &str {
+    pub fn text(&self, place: usize) -> &'a str {
         self.read(place, |values, row| match values.data_type() {
             DataType::LargeUtf8 => Some(values.as_string::<i64>().value(row)),
             DataType::Utf8View => Some(values.as_string_view().value(row)),
@@ -123,8 +125,17 @@ type Piece = (Range<usize>, u64);
 impl Bounded {
     fn pieces(&self, args: &[Argument], rows: usize) -> Result<Vec<Piece>> {
         let (name, mut pieces, mut piece_steps) = (self.name(), vec![(0..0, 0)], 0);
+        // The patterns that the last piece has, each of which it compiles once.
+        let (mut compiled, mut last) = (HashMap::new(), ("", Pattern::default()));
         for row in 0..rows {
-            let measure = |cost: Option<fn(&Row) -> u64>| cost.map_or(0, |cost| cost(&Row { args, row }));
+            let mut is_new = false;
+            let text = if self.cost.has_pattern { Row { args, row, pattern: last.1 }.text(1) } else { last.0 };
+            if !std::ptr::eq(text, last.0) {
+                is_new = !compiled.contains_key(text);
+                last = (text, *compiled.entry(text).or_insert_with(|| Pattern::of(text)));
+            }
+            let measure =
+                |cost: Option<fn(&Row) -> u64>| cost.map_or(0, |cost| cost(&Row { args, row, pattern: last.1 }));
             let (added_bytes, steps) = (measure(self.cost.added_bytes), measure(self.cost.steps));
             if added_bytes > ROW_ADDED_BYTES_MAX {
                 return exec_err!(
@@ -135,7 +146,9 @@ impl Bounded {
             if steps > ROW_STEPS_MAX {
                 return exec_err!("{name} takes arguments whose lengths multiply to {ROW_STEPS_MAX} at most");
             }
-            let bytes = added_bytes + measure(self.cost.passing_bytes).min(PIECE_BYTES_MAX);
+            let compiled_bytes = last.1.compiled_bytes().min(PIECE_BYTES_MAX / PIECE_PATTERNS_MIN);
+            // A constant pattern may be copied to each row.
+            let bytes = added_bytes + text.len() as u64 + if is_new { compiled_bytes } else { 0 };
             piece_steps += steps;
             match pieces.last_mut() {
                 Some((rows, held))
@@ -145,7 +158,7 @@ impl Bounded {
                 }
                 _ => {
                     pieces.push((row..row + 1, bytes));
-                    piece_steps = steps;
+                    (piece_steps, compiled) = (steps, HashMap::from([last]));
                 }
             }
         }
@@ -175,7 +188,9 @@ impl Bounded {
 
     fn run(&self, call: ScalarFunctionArgs, most_bytes: u64) -> Result<ColumnarValue> {
         check_may_go_on().and_then(|()| check_room(most_bytes as usize)).map_err(external)?;
-        self.function.invoke_with_args(call)
+        // Compiling takes as much for one row as for thousands, so smaller slices of rows would only repeat it.
+        let invoke = || self.function.invoke_with_args(call);
+        if self.cost.has_pattern { counting_what_stays(invoke) } else { invoke() }
     }
 }
 

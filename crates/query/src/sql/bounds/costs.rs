@@ -6,8 +6,6 @@ use super::call::Row;
 
 /// A constant count up to this adds little to a row.
 const SMALL_COUNT: i64 = 64;
-/// What a compiled regular expression may take for each letter or class in it.
-const REGEX_PART_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
@@ -15,8 +13,8 @@ pub struct Cost {
     pub added_bytes: Option<fn(&Row) -> u64>,
     /// Where its work grows faster than its arguments do.
     pub steps: Option<fn(&Row) -> u64>,
-    /// What it takes only while it runs.
-    pub passing_bytes: Option<fn(&Row) -> u64>,
+    /// Whether its second argument is a regular expression.
+    pub has_pattern: bool,
     factor: Factor,
 }
 
@@ -49,16 +47,12 @@ impl Cost {
 }
 
 /// Its result has a fixed size, or is about as long as one argument however often it is applied. Its work is in proportion.
-pub const SLIGHT: Cost = Cost { added_bytes: None, steps: None, passing_bytes: None, factor: Factor::None };
+pub const SLIGHT: Cost = Cost { added_bytes: None, steps: None, has_pattern: false, factor: Factor::None };
 /// Its result holds each argument once.
 pub const JOINS: Cost = adds(|row| row.all_bytes() - row.longest_bytes());
 /// It may compare each part of its first argument with each of its second.
 pub const PAIRS: Cost = Cost { steps: Some(|row| row.items(0).saturating_mul(row.items(1))), ..SLIGHT };
-pub const MATCHES: Cost = Cost {
-    steps: Some(steps_of_one_match),
-    passing_bytes: Some(|row| if row.is_constant(1) { 0 } else { regex_parts(row.text(1)) * REGEX_PART_BYTES }),
-    ..SLIGHT
-};
+pub const MATCHES: Cost = Cost { steps: Some(steps_of_one_match), has_pattern: true, ..SLIGHT };
 
 const fn adds(added_bytes: fn(&Row) -> u64) -> Cost {
     Cost { added_bytes: Some(added_bytes), ..SLIGHT }
@@ -113,10 +107,7 @@ const COSTS: &[(&str, Cost)] = &[
     ("replace", adds(|row| row.bytes(0) / row.bytes(1).max(1) * row.bytes(2).saturating_sub(row.bytes(1)))),
     ("string_to_array", adds(|row| 4 * (row.bytes(0) + 2))),
     ("translate", adds(|row| if row.text(2).is_ascii() { 0 } else { 3 * row.bytes(0) })),
-    (
-        "regexp_match",
-        Cost { added_bytes: Some(|row| (row.bytes(0) + 4) * (row.text(1).matches('(').count() as u64 + 1)), ..MATCHES },
-    ),
+    ("regexp_match", Cost { added_bytes: Some(|row| (row.bytes(0) + 4) * (row.pattern.groups + 1)), ..MATCHES }),
     (
         "regexp_replace",
         Cost {
@@ -142,32 +133,12 @@ pub fn of(function: &str) -> Option<Cost> {
 }
 
 fn steps_of_one_match(row: &Row) -> u64 {
-    row.bytes(0).saturating_mul(regex_parts(row.text(1)))
+    row.bytes(0).saturating_mul(row.pattern.parts)
 }
 
 /// With a repeat that has no end, the search for each match may read all the rest of the text, though quickly.
 fn steps_of_all_matches(row: &Row) -> u64 {
-    let is_open = row.text(1).contains(['*', '+']) || row.text(1).contains(",}");
-    steps_of_one_match(row).max(if is_open { row.bytes(0).saturating_pow(2) / 4 } else { 0 })
-}
-
-/// At least how many letters and classes a pattern has, with its counted repeats written out. The compiler refuses more.
-fn regex_parts(pattern: &str) -> u64 {
-    const PARTS_MAX: u64 = 1 << 18;
-    let count = |rest: &str| rest.split('}').next()?.split(',').filter_map(|it| it.trim().parse::<u64>().ok()).max();
-    let (mut open, mut parts, mut last) = (Vec::new(), 0, 1_u64);
-    for (place, letter) in pattern.char_indices().take(PARTS_MAX as usize) {
-        match letter {
-            '(' => open.push(parts),
-            ')' => last = parts - open.pop().unwrap_or(parts),
-            '{' => {
-                let rest = &pattern[place + 1..pattern.floor_char_boundary(place + 32)];
-                parts += last.saturating_mul(count(rest).unwrap_or(1)).min(PARTS_MAX);
-            }
-            _ => (parts, last) = (parts + 1, 1),
-        }
-    }
-    parts.min(PARTS_MAX)
+    steps_of_one_match(row).max(if row.pattern.has_endless_repeat { row.bytes(0).saturating_pow(2) / 4 } else { 0 })
 }
 
 #[cfg(test)]

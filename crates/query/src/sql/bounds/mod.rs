@@ -6,11 +6,13 @@
 mod call;
 mod costs;
 mod operators;
+mod pattern;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
@@ -71,7 +73,6 @@ fn has_fixed_size(data_type: &DataType) -> bool {
 pub fn may_swell(plan: &LogicalPlan) -> bool {
     let mut doublings = 0;
     let mut swells = |part: &Expr| match part {
-        Expr::Literal(constant, _) => constant.size() > USUAL_ROW_BYTES_MAX,
         Expr::ScalarFunction(call) => call.func.inner().downcast_ref::<Bounded>().is_some_and(|function| {
             doublings += usize::from(function.cost.may_grow());
             doublings > DOUBLINGS_MAX || function.cost.may_multiply(&call.args)
@@ -82,5 +83,26 @@ pub fn may_swell(plan: &LogicalPlan) -> bool {
     let in_node = |node: &LogicalPlan| {
         Ok(node.expressions().iter().any(|expr| expr.exists(|part| Ok(swells(part))).unwrap_or(true)))
     };
-    plan.exists(in_node).unwrap_or(true)
+    plan.exists(in_node).unwrap_or(true) || copied_constant_bytes(plan) > USUAL_ROW_BYTES_MAX
+}
+
+/// The size of the longest constant that may be copied to every row. A call measures its own pattern.
+pub fn copied_constant_bytes(plan: &LogicalPlan) -> usize {
+    let (mut longest, mut patterns) = (0, HashSet::new());
+    let mut note = |part: &Expr| {
+        match part {
+            Expr::Literal(constant, _) if !patterns.contains(&std::ptr::from_ref(part)) => {
+                longest = longest.max(constant.size());
+            }
+            Expr::ScalarFunction(call)
+                if call.func.inner().downcast_ref::<Bounded>().is_some_and(|it| it.cost.has_pattern) =>
+            {
+                patterns.extend(call.args.get(1).map(std::ptr::from_ref));
+            }
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    _ = plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)));
+    longest
 }
