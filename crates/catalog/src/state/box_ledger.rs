@@ -149,6 +149,11 @@ impl BoxLedger {
         })
     }
 
+    pub fn windows_awaiting(&self, sha256: Digest) -> Vec<Window> {
+        let accounts = self.sources.iter().flat_map(|source| &source.accounts);
+        accounts.filter(|(_, account)| account.awaited.contains_key(&sha256)).map(|(&window, _)| window).collect()
+    }
+
     /// Whether some window no longer waits for this file.
     pub fn has_struck_off(&self, sha256: Digest) -> bool {
         self.sources.iter().flat_map(|it| it.accounts.values()).any(|account| account.struck_off.contains(&sha256))

@@ -117,7 +117,7 @@ impl TableData {
         with_listing.collect()
     }
 
-    /// Goes by the box's later files in the window: by their names, and by how many rows they have.
+    /// Goes by the box's other files in the window: by their names, and by how many rows they have.
     fn mending(&self, window: Window, content: &Content, refused: &File) -> Mending {
         let (node, ledger) = (refused.node, self.ledger.of(refused.node).expect("it has the file"));
         let rejected = ledger.rejections().filter_map(|(sha256, _)| ledger.content(sha256));
@@ -132,10 +132,16 @@ impl TableData {
             let copy = shape_of(it);
             // Or it may be just the rows that were set aside.
             let has_more = copy.listed.values().sum::<u64>() > shape.set_aside;
-            copy.fits(&shape) && has_more && self.is_only_one_named_so(window, it, is_sound)
+            // Another collector may use the same names for other meters.
+            let is_from_its_source = || ledger.source_of(it) == ledger.source_of(refused);
+            copy.fits(&shape) && has_more && is_from_its_source() && self.is_only_one_named_so(window, it, is_sound)
         };
         if sound.iter().filter(is_later).any(|it| is_named_as_copy(&it.name, &refused.name) && is_copy(it)) {
             return Mending::Whole;
+        }
+        // A spool with a backlog takes its newest file first.
+        if sound.iter().any(|it| !is_later(&it) && is_namesake(&it.name, &refused.name) && shape_of(it).fits(&shape)) {
+            return Mending::Unclear;
         }
         let namesakes =
             || sound.iter().chain(&unsound).filter(is_later).filter(|it| is_namesake(&it.name, &refused.name));

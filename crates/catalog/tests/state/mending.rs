@@ -20,11 +20,15 @@ fn sound(name: &str, id: u64, rows: &[(Window, u64)]) -> Command {
 }
 
 /// File 1 is `data.csv`, and two of its rows have no time.
-fn after_refusal(rows: &[(Window, u64)]) -> State {
+fn refusal(rows: &[(Window, u64)]) -> [Command; 3] {
     let listing = Delivery { is_complete: false, set_aside_rows: 2, ..named("data.csv", 1, rows) };
     let rejection = Rejection { name: "data.csv-rows".into(), reason: "no time".into(), windows: [WINDOW].into() };
     let reject = Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection };
-    after([intake(Intake::Deliver(listing)), intake(reject), receipt(WINDOW, &[1])])
+    [intake(Intake::Deliver(listing)), intake(reject), receipt(WINDOW, &[1])]
+}
+
+fn after_refusal(rows: &[(Window, u64)]) -> State {
+    after(refusal(rows))
 }
 
 #[test]
@@ -43,6 +47,18 @@ fn a_later_file_passes_for_the_mended_copy_only_if_it_fits_in_every_window_and_i
     let usual = sound("data.csv", 3, &[(NEXT, 9)]);
     assert_eq!(dismissed(&[usual.clone(), sound("data.csv", 2, &whole)]), None);
     assert_eq!(dismissed(&[usual, sound("data-mended.csv", 2, &whole)]), Some(vec![890, 12, 9]));
+}
+
+#[test]
+fn an_operator_decides_on_a_namesake_from_another_collector_or_one_that_was_taken_first() {
+    let mut state = after_refusal(&[(WINDOW, 10)]);
+    let others = Delivery { source: Source::new(BOX, "south"), ..named("data.csv", 2, &[(WINDOW, 12)]) };
+    state.apply(intake(Intake::Deliver(others))).unwrap();
+    assert!(state.apply(dismiss()).is_err(), "another collector's");
+
+    let mut state = after([sound("data-mended.csv", 2, &[(WINDOW, 12)])]);
+    apply(&mut state, refusal(&[(WINDOW, 10)]));
+    assert!(state.apply(dismiss()).is_err(), "taken first");
 }
 
 #[test]

@@ -572,3 +572,25 @@ fn known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
     assert_eq!(lacks(&state), "");
     assert!(lacks_after(&mut state, open(0, &["new"], true)).contains("new"));
 }
+
+/// The boxes of which a job over the first window is known to lack rows.
+fn given_up(mut state: State) -> usize {
+    state.apply(Command::Submit(submission("j"))).unwrap();
+    state.baselines("j").given_up.len()
+}
+
+#[test]
+fn a_file_that_is_withdrawn_before_it_comes_is_given_up_in_all_its_windows() {
+    let withdraw = Intake::Withdraw { node: BOX, window: NEXT, file: "2.csv".into(), by: Stamp::default() };
+    assert_eq!(
+        given_up(after([spool(1, &[WINDOW]), receipt(WINDOW, &[1, 2]), receipt(NEXT, &[2]), intake(withdraw)])),
+        1
+    );
+}
+
+#[test]
+fn known_issue_what_a_stopped_source_still_owed_does_not_count_as_given_up() {
+    let stop = intake(Intake::StopFeeding { node: BOX, source: Some("b".into()), by: Stamp::default() });
+    let owed = receipt_of(Source::new(BOX, "b"), WINDOW, &[2]);
+    assert_eq!(given_up(after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), owed, stop])), 0);
+}

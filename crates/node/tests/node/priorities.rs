@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use xorcast_model::Window;
-use xorcast_node::api::{JobState, Phase, Submit};
+use xorcast_node::api::{JobState, Phase, SetSchedule, Submit};
 use xorcast_node::{Delivery, Node};
 
 use crate::output;
@@ -95,4 +95,17 @@ async fn nothing_starves_behind_a_schedule_that_is_slower_than_its_windows() {
         let window = Window { start_unix_s: first.start_unix_s + 5 * index };
         assert_eq!(site.ended(&format!("slow@{window}"), 900).await.state, JobState::Committed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_setting_that_loses_a_race_with_another_is_not_confirmed() {
+    let site = Site::small().await;
+    let request = || SetSchedule { name: "s".into(), sql: "sort t".into(), ..Default::default() };
+    site.nodes[0].set_schedule("test", request()).await.unwrap();
+    let (ranked, graced) = tokio::join!(
+        site.nodes[1].set_schedule("test", SetSchedule { priority: Some(7), ..request() }),
+        site.nodes[2].set_schedule("test", SetSchedule { grace_s: Some(9.0), ..request() }),
+    );
+    let stored = &site.nodes[0].schedules().await.unwrap()[0];
+    assert_eq!((ranked.is_ok(), graced.is_ok()), (stored.priority == 7, stored.grace_s == 9.0));
 }
