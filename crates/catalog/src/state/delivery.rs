@@ -132,7 +132,8 @@ impl State {
         if let Some(name) = own_name.as_ref().filter(|_| is_pushed && delivered.is_new) {
             data.ledger.of_mut(node).await_again(sha256, name);
         }
-        if let Some(name) = own_name.filter(|_| delivered.is_new && is_complete && self.follows(Rules::Second)) {
+        let is_all_there = is_complete || set_aside_rows > 0;
+        if let Some(name) = own_name.filter(|_| delivered.is_new && is_all_there && self.follows(Rules::Second)) {
             self.windowed_mut(table)?.await_dismissal(node, sha256, &name);
         }
         if delivered.is_new {

@@ -57,7 +57,8 @@ impl State {
                 // A file that no receipt names may be half written, and not come again.
                 let is_in_doubt = data.ledger.expects_receipts()
                     && data.ledger.shortfalls(window).any(|(_, it)| it.unnamed_files > 0);
-                noted.insert(window, if is_in_doubt { 0 } else { data.windows[&window].totals.rows });
+                let (rows, most) = (data.windows[&window].totals.rows, noted.entry(window).or_default());
+                *most = (*most).max(if is_in_doubt { 0 } else { rows });
             }
         }
         (RANGE_WINDOWS_MAX..noted.len()).for_each(|_| _ = noted.pop_first());

@@ -14,6 +14,7 @@ use super::{File, Label, Refusal, State};
 
 /// `07-mended.csv` is a copy of `07.csv`, and `07-north.csv` is not.
 const MENDED_WORDS: [&str; 3] = ["mended", "fixed", "corrected"];
+const SUFFIXES: [&str; 5] = ["csv", "parquet", "gz", "zst", "zstd"];
 /// A collector that gives all its files one name shows that within so many windows on either side.
 const NEIGHBOURS_SEARCHED: usize = 4;
 
@@ -74,12 +75,12 @@ impl State {
 }
 
 impl TableData {
-    /// A file called `name` has just come whole. If it may repeat the listed rows of a refused one, their windows wait
+    /// A file called `name` has just come, whole or but for rows that were set aside. If it may repeat the listed rows of a refused one, their windows wait
     /// for an operator, even one who has chosen to keep them.
     pub fn await_dismissal(&mut self, node: NodeId, sha256: Digest, name: &str) {
         let Some((ledger, new)) = self.ledger.of(node).and_then(|it| Some((it, it.content(sha256)?))) else { return };
         let (new_windows, mut doubled) = (BTreeSet::from_iter(&new.windows), Vec::new());
-        for (refused, rejection) in ledger.rejections() {
+        for (refused, rejection) in ledger.rejections().filter(|&(refused, _)| refused != sha256) {
             let overlaps = |it: &Content| it.is_split && it.windows.iter().any(|window| new_windows.contains(window));
             let Some(content) = ledger.content(refused).filter(overlaps) else { continue };
             let [old, new] =
@@ -134,7 +135,12 @@ impl TableData {
             let has_more = copy.listed.values().sum::<u64>() > shape.set_aside;
             // Another collector may use the same names for other meters.
             let is_from_its_source = || ledger.source_of(it) == ledger.source_of(refused);
-            copy.fits(&shape) && has_more && is_from_its_source() && self.is_only_one_named_so(window, it, is_sound)
+            let mends_only_it = unsound.iter().filter(|other| is_named_as_copy(&it.name, &other.name)).count() <= 1;
+            copy.fits(&shape)
+                && has_more
+                && mends_only_it
+                && is_from_its_source()
+                && self.is_only_one_named_so(window, it, is_sound)
         };
         if sound.iter().filter(is_later).any(|it| is_named_as_copy(&it.name, &refused.name) && is_copy(it)) {
             return Mending::Whole;
@@ -180,5 +186,8 @@ fn is_namesake(label: &str, refused: &str) -> bool {
 }
 
 fn is_named_as_copy(label: &str, refused: &str) -> bool {
-    addition(label, refused).is_some_and(|it| it.is_empty() || MENDED_WORDS.iter().any(|word| it.contains(word)))
+    addition(label, refused).is_some_and(|it| {
+        let words = it.split(|c: char| !c.is_alphanumeric()).filter(|word| !SUFFIXES.contains(word));
+        it.is_empty() || words.exactly_one().is_ok_and(|word| MENDED_WORDS.contains(&word))
+    })
 }

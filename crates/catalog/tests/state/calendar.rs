@@ -101,6 +101,14 @@ fn a_job_by_hand_takes_an_expired_window_for_whole_only_once_it_has_its_rows_bac
 }
 
 #[test]
+fn a_short_refill_that_expires_does_not_lower_what_the_window_had() {
+    let dismiss = || intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() });
+    let mut state = after([add(file(0, 1)), add(file(0, 2)), expire(1 << 40), expire(1 << 41)]);
+    apply(&mut state, [add(file(0, 3)), dismiss(), expire(1 << 42), expire(1 << 43), add(file(0, 4)), dismiss()]);
+    assert!(state.apply(Command::Submit(submission("j"))).unwrap_err().to_string().contains("has expired"));
+}
+
+#[test]
 fn a_query_learns_who_has_not_vouched_for_the_time_before_the_first_receipt() {
     let mut state = after(vouched(nth(3), 1));
     let unvouched = |state: &State, from| state.windows_needed(TABLE, from..nth(4), nth(9), 900).unwrap().unvouched;

@@ -19,16 +19,16 @@ fn sound(name: &str, id: u64, rows: &[(Window, u64)]) -> Command {
     intake(Intake::Deliver(named(name, id, rows)))
 }
 
-/// File 1 is `data.csv`, and two of its rows have no time.
-fn refusal(rows: &[(Window, u64)]) -> [Command; 3] {
-    let listing = Delivery { is_complete: false, set_aside_rows: 2, ..named("data.csv", 1, rows) };
+/// A file called `data.csv`, two of whose rows have no time.
+fn refusal(id: u64, rows: &[(Window, u64)]) -> [Command; 3] {
+    let listing = Delivery { is_complete: false, set_aside_rows: 2, ..named("data.csv", id, rows) };
     let rejection = Rejection { name: "data.csv-rows".into(), reason: "no time".into(), windows: [WINDOW].into() };
-    let reject = Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection };
-    [intake(Intake::Deliver(listing)), intake(reject), receipt(WINDOW, &[1])]
+    let reject = Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(id), rejection };
+    [intake(Intake::Deliver(listing)), intake(reject), receipt(WINDOW, &[id])]
 }
 
 fn after_refusal(rows: &[(Window, u64)]) -> State {
-    after(refusal(rows))
+    after(refusal(1, rows))
 }
 
 #[test]
@@ -44,6 +44,8 @@ fn a_later_file_passes_for_the_mended_copy_only_if_it_fits_in_every_window_and_i
     assert_eq!(dismissed(&[sound("data.csv", 2, &whole[1..])]), None);
     assert_eq!(dismissed(&[sound("data.csv", 2, &[(nth(0), 890), (WINDOW, 20)])]), None);
     assert_eq!(dismissed(&[sound("data-north.csv", 2, &whole)]), None);
+    assert_eq!(dismissed(&[sound("data-3-mended.csv", 2, &whole)]), None);
+    assert_eq!(dismissed(&[sound("data-uncorrected.csv", 2, &whole)]), None);
     let usual = sound("data.csv", 3, &[(NEXT, 9)]);
     assert_eq!(dismissed(&[usual.clone(), sound("data.csv", 2, &whole)]), None);
     assert_eq!(dismissed(&[usual, sound("data-mended.csv", 2, &whole)]), Some(vec![890, 12, 9]));
@@ -57,8 +59,23 @@ fn an_operator_decides_on_a_namesake_from_another_collector_or_one_that_was_take
     assert!(state.apply(dismiss()).is_err(), "another collector's");
 
     let mut state = after([sound("data-mended.csv", 2, &[(WINDOW, 12)])]);
-    apply(&mut state, refusal(&[(WINDOW, 10)]));
+    apply(&mut state, refusal(1, &[(WINDOW, 10)]));
     assert!(state.apply(dismiss()).is_err(), "taken first");
+}
+
+#[test]
+fn one_mended_copy_does_not_stand_for_several_refused_files() {
+    let mut state = after_refusal(&[(WINDOW, 10)]);
+    apply(&mut state, refusal(2, &[(WINDOW, 10)]).into_iter().chain([sound("data-mended.csv", 3, &[(WINDOW, 12)])]));
+    assert!(state.apply(dismiss()).is_err());
+}
+
+#[test]
+fn rows_that_were_kept_wait_again_for_a_copy_that_is_refused_too() {
+    let mut state = after_refusal(&[(WINDOW, 10)]);
+    state.apply(dismiss()).unwrap();
+    apply(&mut state, refusal(2, &[(WINDOW, 11)]));
+    assert!(state.apply(dismiss()).is_err());
 }
 
 #[test]
