@@ -102,7 +102,9 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
             args.push(spaces);
         }
         ("regexp_replace", [_, pattern, replacement, ..]) => {
-            *replacement = strings::regexp_replacement(std::mem::take(replacement), pattern)?;
+            let kind_of_text = replacement.get_type(schema)?;
+            *replacement =
+                strings::regexp_replacement(std::mem::take(replacement), pattern)?.cast_to(&kind_of_text, schema)?;
         }
         // A NULL among the items matches nothing, and need not be matched.
         ("array_has_all" | "array_has_any" | "array_intersect", [_, items]) if items.get_type(schema)?.is_nested() => {
@@ -128,7 +130,10 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         }
         (name, args) => {
             let of_times = || time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema));
-            return Ok(strings::in_place_of(name, args).or_else(of_times));
+            let Some(ours) = strings::in_place_of(name, args) else { return Ok(of_times()) };
+            // What stands around the call was typed for the kind of text that it gave.
+            let result = Expr::ScalarFunction(call.clone()).get_type(schema)?;
+            return ours.cast_to(&result, schema).map(Some);
         }
     }
     Ok(Some(call.func.call(args)))
