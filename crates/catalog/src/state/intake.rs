@@ -288,7 +288,7 @@ impl State {
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         ledger.strike_off(window, sha256);
         if follows_second && ledger.expect(sha256).is_some_and(|it| it.progress == Progress::Awaited) {
-            ledger.windows_awaiting(sha256).into_iter().for_each(|other| _ = ledger.strike_off(other, sha256));
+            ledger.windows_awaiting(sha256).into_iter().for_each(|other| ledger.strike_off(other, sha256));
             self.withdraw_listing(table, node, sha256, window, "")?;
         }
         Ok(())
