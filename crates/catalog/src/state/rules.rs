@@ -23,10 +23,11 @@ pub enum Rules {
     #[default]
     First,
     Second,
+    Third,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Second;
+    pub const LATEST: Self = Self::Third;
 }
 
 /// What the state has gained since snapshot version 3.
@@ -83,18 +84,26 @@ impl State {
         self.additions.rules
     }
 
+    /// Passes through each set of rules in turn, so that each does its mending once, and as it did when it was the latest.
     pub(super) fn adopt_rules(&mut self, rules: Rules) -> Verdict {
-        if self.follows(rules) {
-            return changed(false);
+        let before = self.rules();
+        for next in [Rules::Second, Rules::Third].into_iter().filter(|next| before < *next && *next <= rules) {
+            self.additions.rules = next;
+            match next {
+                Rules::First | Rules::Third => {}
+                Rules::Second => self.mend_for_second_rules(),
+            }
         }
-        self.additions.rules = rules;
+        changed(before < rules)
+    }
+
+    fn mend_for_second_rules(&mut self) {
         let after_the_last_pin = self.latest_jobs().next().map_or(0, |job| job.pin.position + 1);
         self.additions.former_files.known_from = after_the_last_pin;
         self.adopt_withdrawals();
         self.adopt_roll_up_versions();
         self.adopt_untraced_expiry();
         self.adopt_given_up();
-        changed(true)
     }
 
     pub(crate) fn additions(&self) -> Vec<Addition> {
