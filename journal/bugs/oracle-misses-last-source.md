@@ -12,3 +12,6 @@ was judged by the state at 132.
 **Test.** With only this change the seed passes. The planted bug `service-sourceless-is-final` tests the check.
 
 **Cost.** Nothing measurable.
+
+**Second reading.** An independent tester (a model) found the change justified, and slightly weaker than before: it also excuses a job that was pinned
+just after the stop, if the oracle sees both entries and a later one at once.

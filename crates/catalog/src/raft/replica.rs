@@ -93,30 +93,48 @@ mod tests {
 
     const COMMANDS: &[u8] = include_bytes!("../../tests/fixtures/commands-0.4.0.bin");
     const SNAPSHOT: &[u8] = include_bytes!("../../tests/fixtures/snapshot-0.4.0.bin");
+    const LOGS_0_5_0: &[u8] = include_bytes!("../../tests/fixtures/logs-0.5.0.bin");
 
-    fn replayed() -> Replica {
-        let (mut replica, commands) = (Replica::default(), wire::decode_compressed::<Vec<Command>>(COMMANDS).unwrap());
+    fn replayed(commands: Vec<Command>) -> Replica {
+        let mut replica = Replica::default();
         (0..).zip(commands).for_each(|(id, command)| _ = replica.apply_once(id, command));
         replica
     }
 
+    /// Each log's commands, and the snapshot that they gave.
+    fn logs_of_0_5_0() -> Vec<(Vec<Command>, Vec<u8>)> {
+        wire::decode_compressed(LOGS_0_5_0).unwrap()
+    }
+
     #[test]
     fn a_log_of_0_4_0_replays_to_the_state_and_the_verdicts_that_it_gave_then() {
-        let replica = replayed();
+        let replica = replayed(wire::decode_compressed(COMMANDS).unwrap());
         assert_eq!(replica.state, Replica::from_snapshot(SNAPSHOT).unwrap().state);
         assert!(wire::encode(&(VERSION_3, &replica)) == SNAPSHOT);
     }
 
     #[test]
+    fn logs_of_0_5_0_replay_to_the_states_and_the_verdicts_that_they_gave_then() {
+        for (commands, snapshot) in logs_of_0_5_0() {
+            let (replayed, stored) = (replayed(commands), Replica::from_snapshot(&snapshot).unwrap());
+            assert_eq!(replayed.state, stored.state);
+            assert_eq!(replayed.verdicts, stored.verdicts);
+        }
+    }
+
+    #[test]
     fn new_rules_give_one_state_after_a_replay_and_after_any_snapshot() {
-        let [replayed, loaded] = [replayed(), Replica::from_snapshot(SNAPSHOT).unwrap()].map(|mut replica| {
-            assert!(!replica.state.follows(Rules::Second));
-            replica.apply_once(u64::MAX, Command::Recovery(RecoveryChange::Rules(Rules::LATEST))).unwrap();
-            replica
-        });
-        assert!(replayed.state.follows(Rules::LATEST));
-        assert_eq!(replayed.state, loaded.state);
-        assert_eq!(replayed.state, Replica::from_snapshot(&loaded.to_snapshot()).unwrap().state);
+        let log_of_0_4_0 = (wire::decode_compressed(COMMANDS).unwrap(), SNAPSHOT.to_vec());
+        for (commands, snapshot) in logs_of_0_5_0().into_iter().chain([log_of_0_4_0]) {
+            let [replayed, loaded] = [replayed(commands), Replica::from_snapshot(&snapshot).unwrap()].map(|mut it| {
+                assert!(!it.state.follows(Rules::LATEST));
+                it.apply_once(u64::MAX, Command::Recovery(RecoveryChange::Rules(Rules::LATEST))).unwrap();
+                it
+            });
+            assert!(replayed.state.follows(Rules::LATEST));
+            assert_eq!(replayed.state, loaded.state);
+            assert_eq!(replayed.state, Replica::from_snapshot(&loaded.to_snapshot()).unwrap().state);
+        }
     }
 
     #[test]

@@ -41,7 +41,8 @@ fn announce(Report { job, output_sha256, missing }: &Report) -> Result<()> {
     let (size, copies) = (bytes(job.output_bytes.unwrap_or(0)), job.output_copies.len());
     print(format_args!("job {:?} is committed: {size} on {copies} boxes, SHA-256 {output_sha256}", job.job_id))?;
     if job.provisional {
-        print(format_args!("The result is PROVISIONAL. Missing boxes: {}", job.missing_boxes.join(" ")))?;
+        let label = if job.missing_boxes.is_empty() { "" } else { " Missing boxes: " };
+        print(format_args!("The result is PROVISIONAL.{label}{}", job.missing_boxes.join(" ")))?;
     }
     for source in job.missing_sources.iter().take(KEYS_NAMED_MAX) {
         print(format_args!(

@@ -63,19 +63,39 @@ fn stored_input_gives_the_same_results_from_whole_chunks_and_from_shards() {
     }
 }
 
+#[track_caller]
+fn assert_jobs_are_as_stored(site: &Site) {
+    for stored in site.json("expected/jobs.json").as_array().unwrap() {
+        let id = stored["job_id"].as_str().unwrap();
+        let job = site.ok_json(&format!("job show --cluster c --job-id {id}"));
+        stored.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&job[key], value, "{id}: {key}"));
+        let fetch = format!("job fetch --cluster c --provisional --job-id {id}");
+        assert_output(site, &fetch, &stored["position"].to_string());
+    }
+}
+
+#[test]
+fn every_job_of_0_5_0_keeps_its_bytes_and_what_it_was_called() {
+    let site = start_stored_cluster("cluster-0.5.0");
+    // The second time, the log has entries of this release too.
+    for _ in 0..2 {
+        assert_jobs_are_as_stored(&site);
+        site.ok("schedule result --cluster c --name half --output out.csv");
+        assert_eq!(site.read("out.csv"), "feeder,kw\nnorth,18000\nsouth,10000\n");
+        site.ok("audit verify --cluster c --job-id load@2027-01-05T10:15Z.3");
+        site.ok("cluster down --cluster c");
+        site.ok("cluster up --cluster c");
+    }
+    assert_output(&site, &format!("{SUBMIT} --job-id sum-2 --sql sum.sql"), "16");
+}
+
 #[test]
 fn every_job_of_0_3_0_keeps_its_bytes_and_what_it_was_called() {
     let site = start_stored_cluster("cluster-0.3.0");
     let jobs = site.json("expected/jobs.json");
     // The second time, the log has entries of this release too.
     for _ in 0..2 {
-        for stored in jobs.as_array().unwrap() {
-            let id = stored["job_id"].as_str().unwrap();
-            let job = site.ok_json(&format!("job show --cluster c --job-id {id}"));
-            stored.as_object().unwrap().iter().for_each(|(key, value)| assert_eq!(&job[key], value, "{id}: {key}"));
-            let fetch = format!("job fetch --cluster c --provisional --job-id {id}");
-            assert_output(&site, &fetch, &stored["position"].to_string());
-        }
+        assert_jobs_are_as_stored(&site);
         site.ok("schedule result --cluster c --name load --output out.csv --report report.json");
         assert_eq!(site.json("report.json")["job_id"], "load@2027-01-05T11:30Z.2");
         site.ok("audit verify --cluster c --job-id load@2027-01-05T10:15Z.2");
