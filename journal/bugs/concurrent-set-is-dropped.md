@@ -6,7 +6,7 @@
 
 **Cause.** The fix for [stale requests](stale-request-lands-late.md) makes an overtaken change do nothing, and the box reported that as success.
 
-**Fix.** The box then reads the schedule. If it differs from the request, the answer is that the client should ask again, which the command does.
+**Fix.** The [log refuses such a change](remove-loses-race-with-set.md), and the command asks again.
 
 **Test.** `crates/node/tests/node/priorities.rs`: `a_setting_that_loses_a_race_with_another_is_not_confirmed`.
 

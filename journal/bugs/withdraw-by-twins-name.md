@@ -1,4 +1,4 @@
-# Open: a file that was spooled under two names can be withdrawn by only one
+# A file that was spooled under two names could be withdrawn by only one
 
 **Found by.** The standing check.
 
@@ -6,11 +6,10 @@
 refused seven times with "has no file". The window stayed provisional in all five schedules, rightly, for a file that no receipt names. No result was
 wrong.
 
-**Cause.** The second name was listed first, and the name of a copy is not kept.
+**Cause.** The second name was listed first, and the name of a copy was not kept.
 
-**Fix.** None yet. `withdraw` also takes the file's digest, and `audit export` shows the listed name.
+**Fix.** The log keeps the names of a file that comes, or is refused, under several. A withdrawal by the other name is a repeat.
 
-**Test.** `known_issue_a_file_that_was_spooled_under_two_names_is_withdrawn_only_by_the_first` in `crates/catalog/tests/state/receipts.rs`. The standing
-check sends 2% of files twice, so it meets this only now and then.
+**Test.** `crates/catalog/tests/state/withdrawals.rs`: `a_file_that_came_under_two_names_is_withdrawn_by_either`, which got "has no file" before.
 
-**Cost.** None.
+**Cost.** Up to 8,192 such names for each table, until their files expire. Past that, the oldest go by their first name or their digest.

@@ -17,6 +17,8 @@ use crate::{Error, Node, Result, api};
 /// A window must outlive its own close, or it would expire before its job is submitted.
 const RETENTION_WINDOWS_MIN: u64 = 2;
 const INTERVAL: Duration = Duration::from_secs(5);
+/// A collector may turn to another box as soon as its own has left.
+const DEPARTURE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the agreed time is carried on by this box's monotonic clock.
 const AGREEMENT_AGE_MAX: Duration = Duration::from_secs(60);
 /// Input that is past its time first gets the results that it is owed, unless they take this long.
@@ -44,11 +46,14 @@ pub(crate) fn serve(node: &Node, disk: Arc<dyn Disk>) {
 /// Dates new input and expires old, for as long as this box leads. `is_needed` says whether a schedule still waits for
 /// input that is overdue at a time.
 pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
+    futures::join!(name_departed(node, &lead), age(node, lead.clone(), is_needed));
+}
+
+async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
     let (mut agreement, mut held_since) = (None::<(Instant, i64)>, None);
     let mut disks_seen_at = None::<Instant>;
     loop {
         state_calendars(node, &lead).await;
-        name_departed(node, &lead).await;
         if lead.state(|state| !state.tables().is_empty())
             && agreement.is_none_or(|it| it.0.elapsed() > AGREEMENT_AGE_MAX)
         {
@@ -114,8 +119,11 @@ async fn state_calendars(node: &Node, lead: &Leadership) {
 }
 
 async fn name_departed(node: &Node, lead: &Leadership) {
-    if let Some(departed) = lead.state(|state| state.newly_departed(&node.link.grid().nodes().collect())) {
-        _ = lead.propose(Command::Departed(departed)).await;
+    loop {
+        if let Some(departed) = lead.state(|state| state.newly_departed(&node.link.grid().nodes().collect())) {
+            _ = lead.propose(Command::Departed(departed)).await;
+        }
+        sleep(DEPARTURE_INTERVAL).await;
     }
 }
 

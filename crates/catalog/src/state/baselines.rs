@@ -7,7 +7,7 @@ use xorcast_model::{NodeId, Window};
 
 use super::box_ledger::SourceRecord;
 use super::queries::readings_range;
-use super::{Job, Rules, State, is_query_id, schedule_behind, window_after};
+use super::{Job, Position, Rules, State, is_query_id, schedule_behind, window_after};
 
 pub const BASELINE_WINDOWS: usize = 4;
 /// How many final results back to look for one of which nothing was given up.
@@ -70,12 +70,13 @@ impl State {
             let kept = read.into_iter().filter(|&window: &Window| !data.tombstones.has(window));
             boxes.extend(kept.flat_map(|window| data.ledger.given_up(window)));
         }
-        self.additions.given_up.extend((!boxes.is_empty()).then_some((job.pin.position, boxes)));
+        if !boxes.is_empty() {
+            self.additions.given_up.entry(job.pin.position).or_default().extend(boxes);
+        }
     }
 
     /// Oldest first, so that a roll-up finds the results that it read.
-    pub(super) fn adopt_given_up(&mut self) {
-        let mut next = 0;
+    pub(super) fn note_given_up_since(&mut self, mut next: Position) {
         while let Some(job) = { self.jobs.since(next).next().map(std::borrow::Cow::into_owned) } {
             next = job.pin.position + 1;
             self.note_given_up(&job);

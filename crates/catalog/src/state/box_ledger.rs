@@ -47,6 +47,10 @@ enum Standing {
     Stopped,
     /// A pusher that counts on an operator's word, even before its first file.
     Announced,
+    /// An operator has stopped it, and so given up what it still owed of the windows before this one.
+    Retired {
+        owed_before: Window,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,9 +100,21 @@ impl SourceRecord {
         self.name != Source::INGEST
     }
 
+    fn is_retired(&self) -> bool {
+        matches!(self.standing, Standing::Retired { .. })
+    }
+
+    fn has_given_up(&self, window: Window) -> bool {
+        match (self.accounts.get(&window).filter(|it| it.has_receipt), self.standing) {
+            (Some(account), _) => !account.struck_off.is_empty() || (self.is_retired() && !account.awaited.is_empty()),
+            (None, Standing::Retired { owed_before }) if window < owed_before => true,
+            (None, _) => self.is_vouched_for(window),
+        }
+    }
+
     fn counts(&self) -> bool {
         match self.standing {
-            Standing::Stopped => false,
+            Standing::Stopped | Standing::Retired { .. } => false,
             Standing::Announced => true,
             Standing::Presumed | Standing::Feeding => self.is_spool() || self.files > 0 || self.receipts.is_some(),
         }
@@ -134,10 +150,7 @@ impl BoxLedger {
 
     /// Whether an operator has stood in for a receipt or a file of the window, so that it may lack rows of this box.
     pub fn has_given_up(&self, window: Window) -> bool {
-        self.sources.iter().any(|source| match source.accounts.get(&window) {
-            Some(account) if account.has_receipt => !account.struck_off.is_empty(),
-            _ => source.is_vouched_for(window),
-        })
+        self.sources.iter().any(|source| source.has_given_up(window))
     }
 
     /// Whether every source has sent its own receipt for the window, and every file that those name has come or was withdrawn.
@@ -157,6 +170,10 @@ impl BoxLedger {
     /// Whether some window no longer waits for this file.
     pub fn has_struck_off(&self, sha256: Digest) -> bool {
         self.sources.iter().flat_map(|it| it.accounts.values()).any(|account| account.struck_off.contains(&sha256))
+    }
+
+    pub fn struck_off(&self, window: Window) -> BTreeSet<Digest> {
+        self.sources.iter().filter_map(|it| it.accounts.get(&window)).flat_map(|it| &it.struck_off).copied().collect()
     }
 
     /// `None` once the box has said whether it has a folder, and until then whether it is counted on.
@@ -212,17 +229,21 @@ impl BoxLedger {
         }
     }
 
-    /// Its sources, without anything that they have sent. One that has only pushed files never took part in receipts.
-    pub fn successor(&self) -> Option<Self> {
+    /// Its sources, without anything that they have sent.
+    pub fn successor(&self, rules: Rules) -> Option<Self> {
         let mut next = Self::default();
         for source in self.sources() {
             let standing = match source.standing {
                 Standing::Feeding if source.is_spool() => Standing::Feeding,
                 Standing::Feeding if source.receipts.is_some() => Standing::Announced,
                 Standing::Announced => Standing::Announced,
+                Standing::Feeding if rules >= Rules::Third => Standing::Feeding,
                 _ => continue,
             };
-            next.record(&source.name, standing).has_held_files = source.has_held_files;
+            let heir = next.record(&source.name, standing);
+            heir.has_held_files = source.has_held_files;
+            // A pusher without receipts counts by its files, and does not make the table expect any.
+            heir.files = u64::from(!heir.counts());
         }
         (!next.sources.is_empty()).then_some(next)
     }
@@ -244,7 +265,11 @@ impl BoxLedger {
         let has_held_folders = self.sources.iter().any(|source| !source.name.starts_with('.'));
         let own = self.record(Source::SPOOL, Standing::Feeding);
         own.has_held_files |= holds_files;
-        own.standing = if own.has_held_files || !has_held_folders { Standing::Feeding } else { Standing::Stopped };
+        if own.has_held_files || !has_held_folders {
+            own.standing = Standing::Feeding;
+        } else if !own.is_retired() {
+            own.standing = Standing::Stopped;
+        }
     }
 
     /// Those of the box's sources that an operator means: one, or all.
@@ -254,17 +279,27 @@ impl BoxLedger {
     }
 
     /// False if there is no such source.
-    pub fn stop(&mut self, name: Option<&str>) -> bool {
+    pub fn stop(&mut self, name: Option<&str>, owed_before: Option<Window>) -> bool {
         let chosen = self.chosen(name);
+        let stopped = owed_before.map_or(Standing::Stopped, |owed_before| Standing::Retired { owed_before });
         for &index in &chosen {
             self.excuse_files(index, |_| true);
             let source = &mut self.sources[index];
-            (source.standing, source.has_held_files, source.files) = (Standing::Stopped, false, 0);
+            (source.standing, source.has_held_files, source.files) = (stopped, false, 0);
         }
         if name.is_none() {
             self.deny();
         }
         !chosen.is_empty()
+    }
+
+    pub fn stopped(&self) -> impl Iterator<Item = &String> {
+        self.sources.iter().filter(|source| source.standing == Standing::Stopped).map(|source| &source.name)
+    }
+
+    /// For a source that was stopped under earlier rules.
+    pub fn retire(&mut self, name: &str, owed_before: Window) {
+        self.record(name, Standing::Stopped).standing = Standing::Retired { owed_before };
     }
 
     pub fn content(&self, sha256: Digest) -> Option<Content> {
@@ -389,6 +424,10 @@ impl BoxLedger {
         self.rejections.iter().map(|(_, sha256, rejection)| (*sha256, rejection))
     }
 
+    pub fn rejection(&self, sha256: Digest) -> Option<&Rejection> {
+        self.rejections().find(|&(it, _)| it == sha256).map(|(_, rejection)| rejection)
+    }
+
     /// Those that a receipt for the window waits for, and those that one may yet name.
     pub fn rejections_in(&self, window: Window) -> impl Iterator<Item = (Digest, &Rejection)> {
         self.rejections.iter().filter_map(move |(brought_by, sha256, rejection)| {
@@ -418,13 +457,6 @@ impl BoxLedger {
         for account in self.sources.iter_mut().map(|source| source.accounts.entry(window).or_default()) {
             account.awaited.remove(&sha256);
             account.struck_off.insert(sha256);
-        }
-    }
-
-    /// Another box has listed the file's rows of these windows, in place of this one.
-    pub fn hand_over(&mut self, sha256: Digest, windows: &BTreeSet<Window>) {
-        if let Some(content) = self.content(sha256) {
-            self.update(sha256, content.source, |content| content.windows.retain(|it| !windows.contains(it)));
         }
     }
 

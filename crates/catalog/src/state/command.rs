@@ -219,7 +219,7 @@ pub enum Command {
         version: super::Position,
         files: Vec<File>,
     },
-    /// An operator's change, asked for when the log was at `seen`. It does nothing if it has been overtaken since.
+    /// An operator's change, asked for when the log was at `seen`. It is refused if it has been overtaken since.
     AsOf {
         seen: super::Position,
         change: Box<Command>,
@@ -313,8 +313,10 @@ pub enum Refusal {
     #[error("schedule {schedule:?} reads table {table:?}")]
     TableScheduled { table: String, schedule: String },
     #[error(
-        "it has the same rows as {original:?} from another folder of this box, so they would count twice. Keep archives \
-         outside the spool"
+        "it has the same rows as {original:?} from another folder of this box, or from a box that has left, so they would \
+         count twice. Keep archives outside the spool"
     )]
     Copy { original: String },
+    #[error("another request of this kind came in between, so this one did nothing: ask again")]
+    Overtaken,
 }

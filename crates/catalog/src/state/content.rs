@@ -96,6 +96,11 @@ impl Content {
         *self = Self { named_through, named_twins: std::mem::take(&mut self.named_twins), ..listed };
     }
 
+    /// Likewise for what another box has listed.
+    pub fn inherit(&mut self, listed: Self) {
+        self.take_over(Self { source: self.source, ..listed });
+    }
+
     /// Whether it must be known even without a listing. A withdrawn file always must, or it could come back. A spooled
     /// one must while a further receipt for one of the `kept` windows may name it.
     pub fn matters_to(&self, kept: &BTreeSet<Window>) -> bool {

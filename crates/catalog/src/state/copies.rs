@@ -1,29 +1,46 @@
 //! Knows a file that one source of a box has delivered when it comes from another with other bytes, as it does if a
-//! collector keeps compressed copies in a folder inside its spool. The same rows give the same chunks.
+//! collector keeps compressed copies in a folder inside its spool, or sends them after its box has left. The same rows give the same chunks.
 
 use std::collections::BTreeSet;
 
-use xorcast_model::Window;
+use xorcast_model::{NodeId, Window};
 
 use super::tables::TableData;
-use super::{Delivery, File, Label, Source};
+use super::{Delivery, File, Label, Rules, Source, State};
 
-impl TableData {
+impl State {
     /// The name of the file of which this is a copy.
-    pub(super) fn original_of(&self, Delivery { source, sha256, parts, .. }: &Delivery) -> Option<String> {
-        let (ledger, (newest, part)) = (self.ledger.of(source.node)?, parts.last()?);
+    pub(super) fn original_of(&self, table: &str, Delivery { source, sha256, parts, .. }: &Delivery) -> Option<String> {
+        let (data, ledger) = (&self.tables[table], self.tables[table].ledger.of(source.node));
+        let is_listed = || ledger.and_then(|it| it.content(*sha256)).is_some_and(|it| !it.windows.is_empty());
         let is_other_folder = |name: &str| name != source.name && name != Source::INGEST;
-        let is_listed = || ledger.content(*sha256).is_some_and(|content| !content.windows.is_empty());
-        if source.name == Source::INGEST || !ledger.source_names().any(is_other_folder) || is_listed() {
+        let own = ledger.filter(|it| it.source_names().any(is_other_folder));
+        let departed = self.departed_besides(source.node).filter(|_| self.follows(Rules::Third));
+        let departed = Vec::from_iter(departed.filter(|&node| data.ledger.of(node).is_some()));
+        let has_rivals = own.is_some() || !departed.is_empty();
+        if !self.follows(Rules::Second) || source.name == Source::INGEST || !has_rivals || is_listed() {
             return None;
         }
-        let others = self.of_box_in(&[*newest].into(), source.node, |file| file.content != part.content);
-        let original = others.into_iter().filter(|(_, file)| size(file) == size(part)).find(|(_, file)| {
-            let windows = BTreeSet::from_iter(parts.iter().map(|&(window, _)| window));
-            have_same_rows(parts, &self.of_box_in(&windows, source.node, |it| it.content == file.content))
-                && ledger.source_of(file).is_some_and(is_other_folder)
+        let in_other_folder = own.and_then(|ledger| {
+            data.with_same_rows(source.node, parts).find(|file| ledger.source_of(file).is_some_and(is_other_folder))
         });
-        original.map(|(_, file)| Label::bare(&file.name))
+        let original =
+            in_other_folder.or_else(|| departed.iter().find_map(|&it| data.with_same_rows(it, parts).next()));
+        original.map(|file| Label::bare(&file.name))
+    }
+}
+
+impl TableData {
+    /// A box's files that have other bytes than these parts, and the same rows.
+    fn with_same_rows(&self, node: NodeId, parts: &[(Window, File)]) -> impl Iterator<Item = File> {
+        let alike = parts.last().into_iter().flat_map(move |(newest, part)| {
+            let others = self.of_box_in(&[*newest].into(), node, |file| file.content != part.content);
+            others.into_iter().map(|(_, file)| file).filter(move |file| size(file) == size(part))
+        });
+        alike.filter(move |file| {
+            let windows = BTreeSet::from_iter(parts.iter().map(|&(window, _)| window));
+            have_same_rows(parts, &self.of_box_in(&windows, node, |it| it.content == file.content))
+        })
     }
 }
 

@@ -44,14 +44,14 @@ pub struct Delivered {
 }
 
 impl State {
-    pub(super) fn deliver(&mut self, table: &str, delivery: Delivery) -> Verdict {
-        let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
-        let (node, is_pushed, position) = (source.node, source.name == Source::INGEST, self.position);
+    pub(super) fn deliver(&mut self, table: &str, mut delivery: Delivery) -> Verdict {
         self.check_delivery(table, &delivery)?;
-        if let Some(original) = self.follows(Rules::Second).then(|| self.tables[table].original_of(&delivery)).flatten()
-        {
+        if let Some(original) = self.original_of(table, &delivery) {
             return Err(Refusal::Copy { original });
         }
+        self.inherit_copy(table, &mut delivery);
+        let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
+        let (node, is_pushed, position) = (source.node, source.name == Source::INGEST, self.position);
         let is_split_anew = !is_pushed && self.follows(Rules::Second) && self.was_split_otherwise(table, &delivery);
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         let index = ledger.hear_from(&source.name);
@@ -65,6 +65,11 @@ impl State {
             concerned = delivery.parts.iter().map(|&(window, _)| window).filter(|it| concerned.contains(it)).collect();
         }
         let mut earlier = known.as_ref().map(|it| self.listings(table, node, it, &concerned)).unwrap_or_default();
+        if let Some(((_, listed), (_, file))) = earlier.first().zip(delivery.parts.first())
+            && (was_split || !is_pushed)
+        {
+            self.note_names(table, node, sha256, [&listed.name, &file.name]);
+        }
         let expired = known.as_ref().map(|it| it.expired.clone()).unwrap_or_default();
         let was_whole = was_split && known.is_some_and(|it| it.progress == Progress::Acknowledged);
         let shape = |listings: &[(Window, File)]| Vec::from_iter(listings.iter().map(|(at, file)| (*at, file.rows)));
@@ -81,6 +86,7 @@ impl State {
         let is_settled = was_whole || (is_pushed && !earlier.is_empty() && was_split);
         let mut delivered = Delivered::default();
         let own_name = delivery.parts.first().map(|(_, file)| file.name.clone());
+        let pushed = delivery.parts.first().filter(|_| is_pushed).map(|(window, file)| (*window, file.name.clone()));
         let mut standing_in = if is_settled && is_pushed { earlier.clone() } else { Vec::new() };
         for (window, file) in delivery.parts {
             let mut in_window = earlier.iter().filter(|(at, _)| *at == window).map(|(_, listed)| listed);
@@ -137,7 +143,7 @@ impl State {
             self.windowed_mut(table)?.await_dismissal(node, sha256, &name);
         }
         if delivered.is_new {
-            self.succeed_departed(table, node, [sha256, blake3]);
+            self.succeed_departed(table, node, [sha256, blake3], pushed);
         }
         self.pack_idle_windows();
         Ok(Applied::Delivered(delivered))
@@ -146,7 +152,8 @@ impl State {
     pub(super) fn check_delivery(&mut self, table: &str, delivery: &Delivery) -> Result<(), Refusal> {
         let Delivery { source, parts, stored_after, .. } = delivery;
         self.condemned.check(parts.iter().flat_map(|(_, file)| &file.objects))?;
-        let was_withdrawn = self.was_withdrawn_from_departed(table, source.node, [delivery.sha256, delivery.blake3]);
+        let was_withdrawn = self.was_withdrawn_from_departed(table, source.node, [delivery.sha256, delivery.blake3])
+            || self.was_withdrawn_by_name(table, delivery);
         let data = self.windowed_mut(table)?;
         data.check_sources(source.node, [&source.name])?;
         let ascends = parts.is_sorted_by(|a, b| a.0 < b.0);

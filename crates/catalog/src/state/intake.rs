@@ -13,8 +13,6 @@ use super::{
 
 pub const RECEIPT_FILES_MAX: usize = 10_000;
 const REASON_CHARS_MAX: usize = 500;
-/// Fewer might be a file's name.
-const DIGEST_DIGITS_MIN: usize = 8;
 const NO_FILE: &str = "has no file";
 
 /// A stored format: add variants at the end, and never reorder fields. Every digest is the first half of a SHA-256.
@@ -146,10 +144,20 @@ impl State {
         let is_repeatable = matches!(intake, Intake::Withdraw { .. } | Intake::StopFeeding { .. });
         let deed = intake.describe(table).filter(|_| is_repeatable && self.follows(Rules::Second));
         let created_at = self.tables.get(table).map_or(Position::MAX, |data| data.table.created_at);
-        let is_repeat =
+        let mut is_repeat =
             deed.is_some_and(|(_, what)| self.audit.iter().any(|it| it.position > created_at && it.what == what));
-        if let (Intake::Withdraw { node, window, file, .. }, true) = (&intake, is_repeat) {
-            self.tables[table].check_no_namesake(*node, *window, file)?;
+        if let Intake::Withdraw { node, window, file, .. } = &intake
+            && let Some(data) = self.tables.get(table)
+            && let Some(ledger) = data.ledger.of(*node)
+        {
+            let also_called = self.also_called(table, *node, file);
+            let contents = Vec::from_iter(also_called.iter().filter_map(|&it| Some((it, ledger.content(it)?))));
+            let struck_off = ledger.struck_off(*window);
+            is_repeat |=
+                contents.iter().any(|(key, it)| it.progress == Progress::Withdrawn && struck_off.contains(key));
+            if is_repeat {
+                data.check_no_namesake(*node, *window, file, |file| contents.iter().any(|it| it.1.is_listed_as(file)))?;
+            }
         }
         match self.change_intake(table, intake) {
             // A request that took effect may come again, and then finds nothing to take out.
@@ -193,10 +201,13 @@ impl State {
                 data.check_sources(source.node, [&source.name])?;
                 rejection.reason = rejection.reason.chars().take(REASON_CHARS_MAX).collect();
                 rejection.windows.iter().for_each(|&window| _ = data.windows.entry(window).or_default());
+                let ledger = data.ledger.of_mut(source.node);
                 if follows_second {
-                    data.ledger.of_mut(source.node).await_anew(sha256, &rejection.name);
+                    ledger.await_anew(sha256, &rejection.name);
                 }
-                data.ledger.of_mut(source.node).reject(&source.name, sha256, rejection);
+                let (earlier, name) = (ledger.rejection(sha256).map(|it| it.name.clone()), rejection.name.clone());
+                ledger.reject(&source.name, sha256, rejection);
+                earlier.into_iter().for_each(|it| self.note_names(table, source.node, sha256, [&it, &name]));
             }
             Intake::SpooledReceipt { seen, .. } if seen < data.table.created_at => return Err(Refusal::Swept),
             Intake::Receipt { source, window, window_s, files }
@@ -233,8 +244,9 @@ impl State {
                 data.ledger.of_mut(source.node).announce(&source.name);
             }
             Intake::Calendar { window_s } => data.window_s = window_s,
-            Intake::StopFeeding { node, source, .. } => {
-                let did_feed = data.ledger.of_mut(node).stop(source.as_deref());
+            Intake::StopFeeding { node, source, by } => {
+                let owed_before = self.owed_before(table, &by);
+                let did_feed = self.windowed_mut(table)?.ledger.of_mut(node).stop(source.as_deref(), owed_before);
                 return if did_feed || source.is_none() { changed(did_feed) } else { Err(not_feeding(node)) };
             }
         }
@@ -243,14 +255,11 @@ impl State {
 
     fn withdraw(&mut self, table: &str, node: NodeId, window: Window, file: &str) -> Verdict {
         check_name("a file's name", file)?;
+        let also_called = self.also_called(table, node, file);
         let data = self.windowed_mut(table)?;
         let ledger = data.ledger.of(node).ok_or_else(|| Refusal::NotFeeding { table: table.to_owned(), node })?;
-        let digits = file.to_ascii_lowercase();
         let is_meant = |sha256: Digest, name: &str| {
-            let known = sha256.to_string();
-            let has_digest =
-                digits.len() >= DIGEST_DIGITS_MIN && (known.starts_with(&digits) || digits.starts_with(&known));
-            has_digest || name == file || Label::bare(name) == file || Label::new(name, sha256).to_string() == file
+            Label::gives_digest(file, sha256) || Label::stands_for(file, name, sha256) || also_called.contains(&sha256)
         };
         let listed = data.of_box(window, node);
         // With each, the name of its listing if it has one.
@@ -283,7 +292,13 @@ impl State {
     }
 
     /// A file that has not come, or not yet for this window, must not count if it turns up.
-    fn withdraw_unlisted(&mut self, table: &str, node: NodeId, sha256: Digest, window: Window) -> Result<(), Refusal> {
+    pub(super) fn withdraw_unlisted(
+        &mut self,
+        table: &str,
+        node: NodeId,
+        sha256: Digest,
+        window: Window,
+    ) -> Result<(), Refusal> {
         let follows_second = self.follows(Rules::Second);
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         ledger.strike_off(window, sha256);

@@ -168,6 +168,7 @@ impl State {
             self.record(submission.by, format!("submitted job {:?}, attempt {}", job.id, job.attempt));
         }
         self.inherit_marks(&job);
+        self.inherit_stranding(&job);
         if job.attempt == 1 {
             self.note_given_up(&job);
         }

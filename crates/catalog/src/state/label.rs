@@ -5,6 +5,8 @@ use std::fmt;
 use xorcast_model::Digest;
 
 const DIGEST_DIGITS: usize = 16;
+/// Fewer might be a file's name.
+const DIGEST_DIGITS_MIN: usize = 8;
 /// Leaves room for the digest and the endings within the 255 bytes of a name.
 const NAME_BYTES_MAX: usize = 200;
 
@@ -31,6 +33,17 @@ impl Label {
     /// The name in a label, or the text itself if it is none.
     pub fn bare(text: &str) -> String {
         Self::parse(text).map_or_else(|| text.to_owned(), |label| label.name)
+    }
+
+    /// Whether an operator's `text` names the file that was listed as `name`.
+    pub fn stands_for(text: &str, name: &str, sha256: Digest) -> bool {
+        name == text || Self::bare(name) == text || Self::new(name, sha256).to_string() == text
+    }
+
+    /// Whether an operator's `text` is the start of this digest, or all of the SHA-256 of which it is half.
+    pub fn gives_digest(text: &str, sha256: Digest) -> bool {
+        let (digits, known) = (text.to_ascii_lowercase(), sha256.to_string());
+        digits.len() >= DIGEST_DIGITS_MIN && (known.starts_with(&digits) || digits.starts_with(&known))
     }
 
     /// For the rows of this file that are set aside.

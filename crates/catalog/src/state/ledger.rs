@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
 use super::box_ledger::BoxLedger;
-use super::{RefusedFile, Shortfall, State};
+use super::{RefusedFile, Rules, Shortfall, State};
 
 /// One collector.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,7 +90,7 @@ impl Ledger {
         Arc::make_mut(self.boxes.entry(node).or_default())
     }
 
-    pub(super) fn boxes(&self) -> impl Iterator<Item = (NodeId, &BoxLedger)> {
+    pub(super) fn boxes(&self) -> impl Iterator<Item = (NodeId, &BoxLedger)> + Clone {
         self.boxes.iter().map(|(&node, ledger)| (node, &**ledger))
     }
 
@@ -99,9 +99,9 @@ impl Ledger {
     }
 
     /// For a table that is made again. A source owes receipts until it is stopped.
-    pub fn successor(&self, departed: &BTreeSet<NodeId>) -> Self {
+    pub fn successor(&self, departed: &BTreeSet<NodeId>, rules: Rules) -> Self {
         let boxes = self.boxes().filter(|(node, _)| !departed.contains(node));
-        Self { boxes: boxes.filter_map(|(node, ledger)| Some((node, Arc::new(ledger.successor()?)))).collect() }
+        Self { boxes: boxes.filter_map(|(node, ledger)| Some((node, Arc::new(ledger.successor(rules)?)))).collect() }
     }
 
     pub fn has_sources(&self) -> bool {

@@ -2,11 +2,11 @@
 //! other changes, which the first copy must not undo when it lands.
 
 use super::schedules::{was_removed, was_set};
-use super::{Applied, Command, Position, Refusal, ScheduleChange, State, Verdict, describe, was_cancelled};
+use super::{Applied, Command, Position, Refusal, Rules, ScheduleChange, State, Verdict, describe, was_cancelled};
 
 impl State {
-    /// A change that the audit trail has since `seen` was made while this one was under way. So this one may count as
-    /// having come just before it.
+    /// A change that the audit trail has since `seen` was made while this one was under way. Only a client that still waits
+    /// can tell that this is no stale copy, so it is told to ask again.
     pub(super) fn execute_as_of(&mut self, seen: Position, change: Command) -> Verdict {
         let rivals = match &change {
             Command::AsOf { .. } => return Err(Refusal::Invalid("a change can have only one condition".into())),
@@ -22,9 +22,10 @@ impl State {
         let mut since = self.audit.iter().rev().take_while(|entry| entry.position > seen);
         match change {
             change if !since.any(|entry| rivals.contains(&entry.what)) => self.execute(change),
-            Command::Cancel { job, .. } => {
+            Command::Cancel { job, .. } if !(self.follows(Rules::Third) && self.is_running(&job)) => {
                 self.job(&job).map(|it| Applied::Job(Box::new(it))).ok_or(Refusal::NoJob(job))
             }
+            _ if self.follows(Rules::Third) => Err(Refusal::Overtaken),
             _ => Ok(Applied::Unchanged),
         }
     }

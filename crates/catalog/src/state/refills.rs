@@ -45,13 +45,18 @@ impl State {
             return false;
         };
         let had_rows = self.additions.expired_rows.get(table).and_then(|rows| rows.get(&window));
-        had_rows.map_or(data.ledger.expects_receipts(), |&rows| files.totals.rows < rows)
+        // Where its size is not known, `dismiss` is too easily meant otherwise. An operator can declare the rest lost.
+        let is_in_doubt =
+            || data.ledger.expects_receipts() || (self.follows(Rules::Third) && !data.ledger.has_receipt(window));
+        had_rows.map_or_else(is_in_doubt, |&rows| files.totals.rows < rows)
             && !data.ledger.boxes().any(|(_, ledger)| ledger.has_own_receipt(window))
     }
 
     pub(super) fn note_expiring_windows(&mut self, table: &str, windows: &BTreeSet<Window>) {
+        let is_short = |&window: &Window| self.follows(Rules::Third) && self.is_short_refill(table, window);
+        let windows = Vec::from_iter(windows.iter().copied().filter(|it| !is_short(it)));
         let (data, noted) = (&self.tables[table], self.additions.expired_rows.entry(table.to_owned()).or_default());
-        for &window in windows {
+        for window in windows {
             // Stragglers that expire in their turn say nothing of what the window once had.
             if !data.tombstones.has(window) {
                 // A file that no receipt names may be half written, and not come again.

@@ -1,7 +1,8 @@
 //! A file that the log has heard of before: a receipt may vouch for it, and it may bring columns that its table has gained.
 
-use xorcast_model::{Digest, NodeId, Window};
+use xorcast_model::{Digest, NodeId};
 
+use super::content::Content;
 use super::{Delivery, File, Refusal, Rules, Source, State, Verdict, changed};
 
 impl State {
@@ -16,23 +17,29 @@ impl State {
         self.check_delivery(table, &delivery)?;
         let (node, is_pushed, position) = (delivery.source.node, delivery.source.name == Source::INGEST, self.position);
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
-        let Some(content) = ledger.content(delivery.blake3).or(ledger.content(delivery.sha256)) else {
-            return changed(false);
-        };
-        let (data, follows_second) = (&self.tables[table], self.follows(Rules::Second));
-        if let ([(window, pushed)], true) = (&delivery.parts[..], follows_second && is_pushed && content.is_split) {
-            let is_whole = |it: &File| content.windows == [*window] && it.rows == pushed.rows;
-            let lacks_column = |&at: &Window| {
-                let is_older = |it: &File| data.added_at(at, node, &it.name) < Some(data.defined_at());
-                data.of_box(at, node).iter().any(|it| content.is_listed_as(it) && is_older(it) && !is_whole(it))
+        let content = ledger.content(delivery.blake3).or(ledger.content(delivery.sha256));
+        let follows_second = self.follows(Rules::Second);
+        if let ([(window, pushed)], true) = (&delivery.parts[..], follows_second && is_pushed) {
+            let data = &self.tables[table];
+            // A push cannot be read again in place of a copy that its box is yet to inherit.
+            let lacks_column = |holder: NodeId, content: &Content| {
+                let is_whole = |it: &File| holder == node && content.windows == [*window] && it.rows == pushed.rows;
+                content.windows.first().filter(|_| content.is_split).is_some_and(|&at| {
+                    let is_older = |it: &File| data.added_at(at, holder, &it.name) < Some(data.defined_at());
+                    data.of_box(at, holder).iter().any(|it| content.is_listed_as(it) && is_older(it) && !is_whole(it))
+                })
             };
-            if content.windows.first().is_some_and(lacks_column) {
+            let departed = self.departed_copies(table, node, &[delivery.sha256, delivery.blake3]);
+            if content.as_ref().is_some_and(|it| lacks_column(node, it))
+                || (self.follows(Rules::Third) && departed.iter().any(|it| lacks_column(it.node, &it.content)))
+            {
                 return Err(Refusal::Invalid(format!(
                     "{:?} came through the spool before the table gained a column: put it into the spool again",
                     pushed.name
                 )));
             }
         }
+        let Some(content) = content else { return changed(false) };
         let mut did_change = false;
         for (window, file) in delivery.parts {
             let data = &self.tables[table];

@@ -106,6 +106,11 @@ impl State {
                 self.note_expiring_windows(table, windows);
             }
         }
+        let read_by_roll_ups = dropped.iter().filter_map(|(_, part)| match part {
+            Part::Version(version) => self.additions.roll_up_versions.get(version).copied(),
+            Part::Window(_) => None,
+        });
+        let first_read_by_roll_ups = read_by_roll_ups.min();
         for (table, part) in &dropped {
             let data = self.tables.get_mut(table).expect("it has the part");
             match *part {
@@ -130,7 +135,9 @@ impl State {
             if rules >= Rules::Second {
                 self.additions.former_files.add(expired, self.position);
             }
+            self.forget_names_of_expired(table);
         }
+        first_read_by_roll_ups.into_iter().for_each(|version| self.note_stranded(version));
         changed(did_date || !dropped.is_empty())
     }
 

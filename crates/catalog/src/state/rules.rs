@@ -14,6 +14,7 @@ use xorcast_model::{NodeId, Window};
 
 use super::former_files::FormerFiles;
 use super::ledger::Ledger;
+use super::other_names::FileNames;
 use super::{Position, State, Verdict, changed};
 
 /// A stored format: add variants at the end. A program stops at an entry with rules that it does not know.
@@ -55,6 +56,12 @@ pub(super) struct Additions {
     /// The length of each removed schedule's windows, if it had jobs.
     pub removed_lengths_s: BTreeMap<String, u32>,
     pub former_files: FormerFiles,
+    /// The names of the files that have come under more than one.
+    pub other_names: FileNames,
+    /// Files that release 0.4.0 struck off, each with a name that shows it to be the one that was withdrawn.
+    pub withdrawn_if_named: FileNames,
+    /// The scheduled roll-ups that cannot run again, and those above them.
+    pub stranded: BTreeSet<Position>,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -73,6 +80,9 @@ pub(crate) enum Addition {
     DroppedSources(BTreeMap<String, Ledger>),
     RemovedLengths(BTreeMap<String, u32>),
     FormerFiles(FormerFiles),
+    OtherNames(FileNames),
+    WithdrawnIfNamed(FileNames),
+    Stranded(BTreeSet<Position>),
 }
 
 impl State {
@@ -90,8 +100,9 @@ impl State {
         for next in [Rules::Second, Rules::Third].into_iter().filter(|next| before < *next && *next <= rules) {
             self.additions.rules = next;
             match next {
-                Rules::First | Rules::Third => {}
+                Rules::First => {}
                 Rules::Second => self.mend_for_second_rules(),
+                Rules::Third => self.mend_for_third_rules(),
             }
         }
         changed(before < rules)
@@ -103,7 +114,13 @@ impl State {
         self.adopt_withdrawals();
         self.adopt_roll_up_versions();
         self.adopt_untraced_expiry();
-        self.adopt_given_up();
+        self.note_given_up_since(0);
+    }
+
+    fn mend_for_third_rules(&mut self) {
+        self.adopt_unseen_withdrawals();
+        self.adopt_stops();
+        self.note_stranded(0);
     }
 
     pub(crate) fn additions(&self) -> Vec<Addition> {
@@ -120,6 +137,9 @@ impl State {
             dropped_sources,
             removed_lengths_s,
             former_files,
+            other_names,
+            withdrawn_if_named,
+            stranded,
         } = self.additions.clone();
         vec![
             Addition::Rules(rules),
@@ -134,6 +154,9 @@ impl State {
             Addition::DroppedSources(dropped_sources),
             Addition::RemovedLengths(removed_lengths_s),
             Addition::FormerFiles(former_files),
+            Addition::OtherNames(other_names),
+            Addition::WithdrawnIfNamed(withdrawn_if_named),
+            Addition::Stranded(stranded),
         ]
     }
 
@@ -152,6 +175,9 @@ impl State {
             Addition::DroppedSources(it) => additions.dropped_sources = it,
             Addition::RemovedLengths(it) => additions.removed_lengths_s = it,
             Addition::FormerFiles(it) => additions.former_files = it,
+            Addition::OtherNames(it) => additions.other_names = it,
+            Addition::WithdrawnIfNamed(it) => additions.withdrawn_if_named = it,
+            Addition::Stranded(it) => additions.stranded = it,
         }
     }
 }

@@ -20,7 +20,7 @@ pub struct SincePin {
     pub later_rows: u64,
     /// It holds rows of a file that was withdrawn.
     pub has_withdrawn_input: bool,
-    /// It is a scheduled roll-up, and a window that it read has a later result.
+    /// It is a scheduled roll-up, and a window that it read has a later result, or should have and cannot.
     pub has_revised_input: bool,
 }
 
@@ -47,16 +47,16 @@ impl State {
         SincePin {
             later_rows: self.later_rows(job),
             has_withdrawn_input: self.has_withdrawn_input(job),
-            has_revised_input: self.has_revised_input(job),
+            has_revised_input: self.reads_revised_result(job) || self.reads_one_left_behind(job),
         }
     }
 
     /// Whether its output is known to be wrong, and not merely short.
     pub fn is_void(&self, job: &Job) -> bool {
-        self.has_withdrawn_input(job) || (self.has_revised_input(job) && !self.can_run_again(job))
+        self.has_withdrawn_input(job) || self.is_left_behind(job)
     }
 
-    fn has_revised_input(&self, job: &Job) -> bool {
+    pub(super) fn reads_revised_result(&self, job: &Job) -> bool {
         let mut changes = job.pin.results.keys().filter_map(|table| self.input_change(table, job.span()));
         job.schedule.is_some() && changes.any(|change| change.at > job.pin.position)
     }

@@ -191,7 +191,10 @@ impl State {
         versions.into_iter().for_each(|version| self.drop_part(&name, Part::Version(version)));
         self.additions.refilled.remove(&name);
         self.additions.expired_rows.remove(&name);
+        self.additions.other_names.forget_table(&name);
+        self.additions.withdrawn_if_named.forget_table(&name);
         if let Some(data) = self.tables.remove(&name).filter(|_| self.follows(Rules::Second)) {
+            self.note_stranded(data.table.created_at);
             self.remember_dropped(data);
         }
         self.marks.tables.remove(&name);
@@ -202,7 +205,8 @@ impl State {
     fn remember_dropped(&mut self, TableData { table, ledger, .. }: TableData) {
         let listed = ledger.boxes().flat_map(|(_, it)| it.contents()).filter(|(_, it)| !it.windows.is_empty());
         self.additions.former_files.add(listed.map(|(sha256, _)| sha256), self.position);
-        let (sources, dropped) = (ledger.successor(&self.additions.departed), &mut self.additions.dropped_sources);
+        let sources = ledger.successor(&self.additions.departed, self.rules());
+        let dropped = &mut self.additions.dropped_sources;
         if sources.has_sources() {
             (DROPPED_TABLES_MAX - 1..dropped.len()).for_each(|_| _ = dropped.pop_first());
             dropped.insert(table.name, sources);

@@ -21,12 +21,19 @@ pub(super) type Holdings = BTreeMap<Window, Vec<Holding>>;
 
 impl TableData {
     /// A mended file often has the name of the one that was withdrawn, and a repeat of that request must not take it out.
-    pub fn check_no_namesake(&self, node: NodeId, window: Window, name: &str) -> Result<(), Refusal> {
+    pub fn check_no_namesake(
+        &self,
+        node: NodeId,
+        window: Window,
+        name: &str,
+        is_also_called_so: impl Fn(&File) -> bool,
+    ) -> Result<(), Refusal> {
         let was_withdrawn = |file: &File| {
             let former = self.former_holdings([window], |it| (it.node, it.content) == (node, file.content));
             former.values().any(|holdings| !holdings.is_empty())
         };
-        if self.of_box(window, node).iter().any(|file| Label::bare(&file.name) == name && !was_withdrawn(file)) {
+        let is_called_so = |file: &File| Label::bare(&file.name) == name || is_also_called_so(file);
+        if self.of_box(window, node).iter().any(|file| is_called_so(file) && !was_withdrawn(file)) {
             return Err(Refusal::Invalid(format!(
                 "{name:?} was withdrawn before, and another file of that name has come since. To withdraw that one too, \
                  give 8 or more digits of its SHA-256"

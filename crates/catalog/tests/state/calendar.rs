@@ -109,6 +109,20 @@ fn a_short_refill_that_expires_does_not_lower_what_the_window_had() {
 }
 
 #[test]
+fn dismiss_alone_does_not_make_a_window_whole_whose_size_is_unknown() {
+    let dismiss = || intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() });
+    let mut state = after_under(Rules::First, [add(file(0, 1)), add(file(0, 2)), expire(1 << 40), expire(1 << 41)]);
+    state.apply(latest_rules()).unwrap();
+    for (id, unix_ms) in [(3, 1 << 42), (4, 1 << 44)] {
+        apply(&mut state, [expire(unix_ms), expire(unix_ms * 2), add(file(0, id)), dismiss()]);
+        assert!(state.apply(Command::Submit(submission("j"))).unwrap_err().to_string().contains("has expired"));
+    }
+    state.apply(declare_lost(Some(WINDOW))).unwrap();
+    assert!(!job(&mut state, Command::Submit(submission("j"))).is_provisional());
+    assert_eq!(state.baselines("j").given_up.len(), 1);
+}
+
+#[test]
 fn a_query_learns_who_has_not_vouched_for_the_time_before_the_first_receipt() {
     let mut state = after(vouched(nth(3), 1));
     let unvouched = |state: &State, from| state.windows_needed(TABLE, from..nth(4), nth(9), 900).unwrap().unvouched;

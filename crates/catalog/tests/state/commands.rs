@@ -107,10 +107,13 @@ pub fn latest_rules() -> Command {
 }
 
 pub fn after(commands: impl IntoIterator<Item = Command>) -> State {
+    after_under(Rules::LATEST, commands)
+}
+
+pub fn after_under(rules: Rules, commands: impl IntoIterator<Item = Command>) -> State {
     let mut state = State::default();
-    for command in [latest_rules(), create(TABLE, false)].into_iter().chain(commands) {
-        state.apply(command).unwrap();
-    }
+    apply(&mut state, [Command::Recovery(RecoveryChange::Rules(rules)), create(TABLE, false)]);
+    apply(&mut state, commands);
     state
 }
 

@@ -2,6 +2,7 @@
 
 mod calendar;
 mod commands;
+mod departed;
 mod late_rows;
 mod mending;
 mod overtaken;
@@ -9,6 +10,8 @@ mod queries;
 mod receipts;
 mod results;
 mod roll_ups;
+mod stopped;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 

@@ -29,7 +29,8 @@ fn a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat() {
         state.apply(sequel).unwrap();
         let mut untouched = state.clone();
         untouched.apply(latest_rules()).unwrap();
-        state.apply(request.clone()).unwrap();
+        let refusal = state.apply(request.clone()).expect_err("it must say that it did nothing");
+        assert!(refusal.to_string().contains("ask again"), "{request:?}");
         assert!(state == untouched, "{request:?}");
     }
 }

@@ -320,7 +320,7 @@ fn a_pushed_window_is_not_whole_while_the_spool_lists_the_same_file_in_parts() {
     assert_eq!(lacks_after(&mut state, intake(Intake::Deliver(whole))), "");
 }
 
-fn alter(state: &mut State) {
+pub fn alter(state: &mut State) {
     let change = TableChange::Alter { from: TABLE.into(), to: "wider".into(), statement: String::new() };
     let created_at = state.table(TABLE).unwrap().created_at;
     state.apply(Command::ChangeTable { name: TABLE.into(), created_at, change, by: Stamp::default() }).unwrap();
@@ -513,32 +513,25 @@ fn a_pusher_that_an_operator_has_announced_is_owed_until_it_is_stopped() {
 }
 
 #[test]
-fn a_file_of_a_box_that_has_left_counts_once_when_another_box_sends_it_again() {
-    let again = |id| {
-        let mut delivery =
-            Delivery { source: Source::new(NodeId(1), Source::SPOOL), ..spooled(Source::SPOOL, id, &[WINDOW, NEXT]) };
-        delivery.parts.iter_mut().for_each(|(_, file)| file.node = NodeId(1));
-        intake(Intake::Deliver(delivery))
-    };
-    let mut state =
-        after([spool(1, &[WINDOW, NEXT]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2]), withdraw("2.csv")]);
-    let grid = [NodeId(1)].into();
-    let departed = Command::Departed(state.newly_departed(&grid).unwrap());
-    apply(&mut state, [departed, Command::Submit(submission("j")), again(1), again(1)]);
-    assert_eq!(lacks_after(&mut state, receipt_of(Source::new(NodeId(1), Source::SPOOL), WINDOW, &[1])), "");
-    assert_eq!((rows(&state), pinned(&state, "j", TABLE), state.newly_departed(&grid)), (vec![5, 5], vec![1], None));
-    assert_eq!(state.job("j").unwrap().since_pin, SincePin::default());
-    assert_eq!(state.apply(again(2)), Err(Refusal::Withdrawn));
-}
-
-#[test]
 fn a_table_that_is_made_again_has_the_sources_that_owed_receipts() {
     let pusher = receipt_of(Source::new(NodeId(1), Source::INGEST), WINDOW, &[]);
     let mut state = after([open(0, &["north"], true), pusher, add(file(2, 1))]);
     let drop = drop_table(&state, TABLE);
     apply(&mut state, [drop, create(TABLE, false), open(0, &["north"], false)]);
     state.apply(receipt_of(Source::new(BOX, "north"), WINDOW, &[])).unwrap();
-    assert_eq!(lacks(&state), "n000 has sent no receipt; n001/.ingest has sent no receipt");
+    assert_eq!(
+        lacks(&state),
+        "n000 has sent no receipt; n001/.ingest has sent no receipt; n002/.ingest has sent no receipt"
+    );
+}
+
+#[test]
+fn a_pusher_of_a_dropped_table_owes_receipts_only_once_the_next_one_has_any() {
+    let mut state = after([add(file(1, 1))]);
+    let drop = drop_table(&state, TABLE);
+    apply(&mut state, [drop, create(TABLE, false), add(file(0, 2)), Command::Submit(submission("j"))]);
+    let own = receipt_of(Source::new(BOX, Source::INGEST), WINDOW, &[2]);
+    assert_eq!(lacks_after(&mut state, own), "n001/.ingest has sent no receipt");
 }
 
 #[test]
@@ -558,15 +551,6 @@ fn a_file_that_was_declared_lost_counts_if_it_turns_up() {
 }
 
 #[test]
-fn known_issue_a_file_that_was_spooled_under_two_names_is_withdrawn_only_by_the_first() {
-    let mut again = spooled(Source::SPOOL, 1, &[WINDOW]);
-    again.parts.iter_mut().for_each(|(_, file)| file.name = Label::new("again.csv", sha256(1)).to_string());
-    let mut state = after([open(0, &[], true), spool(1, &[WINDOW]), intake(Intake::Deliver(again))]);
-    assert!(state.apply(withdraw("again.csv")).is_err());
-    state.apply(withdraw("1.csv")).unwrap();
-}
-
-#[test]
 fn known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
     let mut state = after([open(0, &[], true), spool(1, &[WINDOW]), receipt(WINDOW, &[1])]);
     assert_eq!(lacks(&state), "");
@@ -574,7 +558,7 @@ fn known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_owed() {
 }
 
 /// The boxes of which a job over the first window is known to lack rows.
-fn given_up(mut state: State) -> usize {
+pub fn given_up(mut state: State) -> usize {
     state.apply(Command::Submit(submission("j"))).unwrap();
     state.baselines("j").given_up.len()
 }
@@ -586,11 +570,4 @@ fn a_file_that_is_withdrawn_before_it_comes_is_given_up_in_all_its_windows() {
         given_up(after([spool(1, &[WINDOW]), receipt(WINDOW, &[1, 2]), receipt(NEXT, &[2]), intake(withdraw)])),
         1
     );
-}
-
-#[test]
-fn known_issue_what_a_stopped_source_still_owed_does_not_count_as_given_up() {
-    let stop = intake(Intake::StopFeeding { node: BOX, source: Some("b".into()), by: Stamp::default() });
-    let owed = receipt_of(Source::new(BOX, "b"), WINDOW, &[2]);
-    assert_eq!(given_up(after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), owed, stop])), 0);
 }

@@ -185,6 +185,30 @@ fn a_roll_up_keeps_its_lookup_version_or_is_withheld_once_it_cannot_follow_a_rev
 }
 
 #[test]
+fn a_roll_up_over_one_that_cannot_follow_a_revision_is_withheld_too() {
+    for rules in [Rules::Second, Rules::LATEST] {
+        let mut state = rolled_up(after_under(rules, [create("names", true), load_names(100)]));
+        let over = |name, tables: &[&str]| set(name, tables, nth(0), 1_800, 0);
+        apply(&mut state, [over("named", &["results.sum", "names"]), over("above", &["results.named"])]);
+        state.apply(over("top", &["results.above"])).unwrap();
+        ["named", "above"].into_iter().for_each(|name| _ = run(&mut state, name, nth(0)));
+        for id in 101..140 {
+            state.apply(load_names(id)).unwrap();
+            run(&mut state, "named", nth(2));
+        }
+        apply(&mut state, [expire(1 << 41), expire(1 << 42), expire(1 << 43), latest_rules()]);
+        let top = run(&mut state, "top", nth(0));
+        let served = |state: &State| ["named", "above", "top"].map(|it| final_result(state, it, nth(0)).is_some());
+        assert_eq!(served(&state), [true; 3]);
+        run(&mut state, "sum", nth(0));
+        assert_eq!(served(&state), [false; 3]);
+        assert!(state.job(&top.id).unwrap().since_pin.has_revised_input);
+        ["named", "above", "top"].into_iter().for_each(|name| _ = run(&mut state, name, nth(0)));
+        assert_eq!(served(&state), [true; 3]);
+    }
+}
+
+#[test]
 fn a_table_is_not_dropped_while_a_window_that_may_run_again_reads_it() {
     let joined = set("load", &[TABLE, "names"], nth(0), 900, 0);
     let mut state = after([create("names", true), load_names(100), joined].into_iter().chain(vouched(nth(0), 1)));

@@ -7,8 +7,8 @@ mod results;
 use std::collections::BTreeSet;
 
 use xorcast_catalog::{
-    Applied, Command, Coverage, DEFAULT_RETENTION_S, JobOptions, RANGE_WINDOWS_MAX, Rank, RankedSchedule, Reach,
-    Schedule, ScheduleChange, schedule_behind, window_after,
+    Command, Coverage, DEFAULT_RETENTION_S, JobOptions, RANGE_WINDOWS_MAX, Rank, RankedSchedule, Reach, Schedule,
+    ScheduleChange, schedule_behind, window_after,
 };
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
@@ -85,13 +85,7 @@ impl Node {
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
         let (columns, by) = (plan.result_columns(), self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
-        if self.propose(Command::Schedules(change).as_of(seen)).await? == Applied::Unchanged {
-            // Only the client may try again: this request may be a stale copy of one that has been carried out.
-            let is_set = |it: RankedSchedule| RankedSchedule { rank: Rank { made_at: 0, ..it.rank }, ..it } == set;
-            if !self.find_schedule(&set.name).await?.is_some_and(is_set) {
-                return Err(Error::unavailable("another request has changed the schedule meanwhile: ask again"));
-            }
-        }
+        self.propose(Command::Schedules(change).as_of(seen)).await?;
         Ok(view(set))
     }
 

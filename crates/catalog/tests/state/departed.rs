@@ -1,0 +1,115 @@
+//! Files of a box that has left the grid, which come again through another.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::commands::*;
+use crate::receipts::*;
+
+const HEIR: NodeId = NodeId(1);
+
+fn departure() -> Command {
+    Command::Departed([BOX].into())
+}
+
+fn stop() -> Command {
+    intake(Intake::StopFeeding { node: BOX, source: None, by: Stamp::default() })
+}
+
+/// With other objects, as another box stores them.
+fn through_heir(mut delivery: Delivery) -> Delivery {
+    delivery.source.node = HEIR;
+    for (_, file) in &mut delivery.parts {
+        (file.node, file.objects) = (HEIR, vec![object(file.objects[0].id.0 + 1_000)]);
+    }
+    delivery
+}
+
+fn resent(delivery: Delivery) -> Command {
+    intake(Intake::Deliver(through_heir(delivery)))
+}
+
+fn pushed_whole(id: u64) -> Delivery {
+    delivery(Source::INGEST, vec![(WINDOW, File { rows: 10, ..file(0, id) })])
+}
+
+fn heirs_receipt(source: &str, ids: &[u64]) -> Command {
+    receipt_of(Source::new(HEIR, source), WINDOW, ids)
+}
+
+#[test]
+fn a_file_of_a_box_that_has_left_counts_once_when_another_box_sends_it_again() {
+    let again = |id| {
+        let mut delivery =
+            Delivery { source: Source::new(NodeId(1), Source::SPOOL), ..spooled(Source::SPOOL, id, &[WINDOW, NEXT]) };
+        delivery.parts.iter_mut().for_each(|(_, file)| file.node = NodeId(1));
+        intake(Intake::Deliver(delivery))
+    };
+    let mut state =
+        after([spool(1, &[WINDOW, NEXT]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2]), withdraw("2.csv")]);
+    let grid = [NodeId(1)].into();
+    let departed = Command::Departed(state.newly_departed(&grid).unwrap());
+    apply(&mut state, [departed, Command::Submit(submission("j")), again(1), again(1)]);
+    assert_eq!(lacks_after(&mut state, receipt_of(Source::new(NodeId(1), Source::SPOOL), WINDOW, &[1])), "");
+    assert_eq!((rows(&state), pinned(&state, "j", TABLE), state.newly_departed(&grid)), (vec![5, 5], vec![1], None));
+    assert_eq!(state.job("j").unwrap().since_pin, SincePin::default());
+    assert_eq!(state.apply(again(2)), Err(Refusal::Withdrawn));
+}
+
+#[test]
+fn a_push_leaves_the_rows_in_the_windows_where_the_departed_spool_put_them() {
+    let mut state = after([spool(1, &[WINDOW, NEXT]), receipt(WINDOW, &[1]), receipt(NEXT, &[1]), departure(), stop()]);
+    state.apply(Command::Submit(submission("j"))).unwrap();
+    let stands_in = Delivered { earlier: vec![object(1), object(101)], ..Delivered::default() };
+    for _ in 0..2 {
+        assert_eq!(state.apply(resent(pushed_whole(1))), Ok(Applied::Delivered(stands_in.clone())));
+    }
+    assert_eq!(
+        (lacks_after(&mut state, heirs_receipt(Source::INGEST, &[1])), rows(&state)),
+        (String::new(), vec![5, 5])
+    );
+    assert_eq!((state.job("j").unwrap().since_pin, pinned(&state, "j", TABLE)), (SincePin::default(), vec![1]));
+    let withdraw = Intake::Withdraw { node: HEIR, window: WINDOW, file: "1.csv".into(), by: Stamp::default() };
+    state.apply(intake(withdraw)).unwrap();
+    assert!(rows(&state) == [0, 0] && state.job("j").unwrap().since_pin.has_withdrawn_input);
+    apply(&mut state, [cancel(), expire(1 << 40), expire(1 << 41)]);
+    assert_eq!(state.object_count(), 0);
+}
+
+#[test]
+fn a_spool_splits_a_file_that_was_pushed_to_the_departed_box_into_whichever_window() {
+    for (windows, expected) in [(&[WINDOW][..], &[5][..]), (&[NEXT], &[0, 5]), (&[nth(0), NEXT], &[5, 0, 5])] {
+        let mut state = after([add(file(0, 1)), Command::Submit(submission("j")), departure()]);
+        apply(&mut state, [resent(spooled(Source::SPOOL, 1, windows)), resent(spooled(Source::SPOOL, 1, windows))]);
+        assert_eq!(rows(&state), expected);
+        assert_eq!(state.job("j").unwrap().since_pin.has_withdrawn_input, windows != [WINDOW]);
+        assert_eq!(state.files(TABLE, windows[0], None, 9)[0].objects, [object(1_001)]);
+    }
+}
+
+#[test]
+fn a_push_takes_the_place_of_one_pushed_twin() {
+    let twin = || File { name: "twin".into(), objects: vec![object(2)], ..file(0, 1) };
+    let mut state = after([add(file(0, 1)), add(twin()), departure()]);
+    for file in [twin(), file(0, 1), twin()] {
+        state.apply(resent(delivery(Source::INGEST, vec![(WINDOW, file)]))).unwrap();
+        assert_eq!(rows(&state), [10]);
+    }
+}
+
+#[test]
+fn a_push_cannot_bring_a_new_column_to_a_file_that_the_departed_spool_has_split() {
+    let mut state = after([spool(1, &[WINDOW, NEXT]), departure()]);
+    alter(&mut state);
+    let refusal = state.apply(intake(Intake::Reread(through_heir(pushed_whole(1))))).unwrap_err();
+    assert!(refusal.to_string().contains("put it into the spool again"));
+}
+
+#[test]
+fn a_compressed_copy_of_a_departed_boxs_file_is_refused() {
+    let mut copy = spooled(Source::SPOOL, 2, &[WINDOW]);
+    copy.source.node = HEIR;
+    (copy.parts[0].1.node, copy.parts[0].1.objects[0].digest) = (HEIR, object(1).digest);
+    let mut state = after([spool(1, &[WINDOW]), departure()]);
+    assert_eq!(state.apply(intake(Intake::Deliver(copy))), Err(Refusal::Copy { original: "1.csv".into() }));
+}
