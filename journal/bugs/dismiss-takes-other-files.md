@@ -10,10 +10,12 @@ made it withdraw `07.csv` beside `07-3.csv`. One `data-mended.csv` stood for thr
 **Fix.** A copy must be from the same source, add just that word, and fit the name of no other refused file. Otherwise `dismiss` is refused, and the
 operator decides.
 
-**Test.** `crates/catalog/tests/state/mending.rs`: `an_operator_decides_on_a_namesake_from_another_collector_or_one_that_was_taken_first`,
+**Test.** `crates/catalog/tests/state/guessed_copies.rs`: `an_operator_decides_on_a_namesake_from_another_collector_or_one_that_was_taken_first`,
 `one_mended_copy_does_not_stand_for_several_refused_files`, and two more names in `a_later_file_passes_for_the_mended_copy_...`.
 
 **Cost.** A copy that comes through another folder, or by `ingest`, needs a `withdraw` of the refused file.
 
 **Tried.** This is the third narrowing of one guess from names and counts. If it fails again, `dismiss` should stop guessing, and always leave listed
 rows to `withdraw` or `declare-lost`.
+
+**Since.** The third rules no longer guess: see [mended-copies.md](../mended-copies.md).

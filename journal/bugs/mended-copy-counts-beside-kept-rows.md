@@ -9,7 +9,9 @@ kept, and the copy was refused too.
 
 **Fix.** An earlier namesake that fits makes `dismiss` refuse. A file whose rows are listed but for those set aside makes kept rows wait again.
 
-**Test.** `crates/catalog/tests/state/mending.rs`: `an_operator_decides_on_a_namesake_...` and
+**Test.** `crates/catalog/tests/state/guessed_copies.rs`: `an_operator_decides_on_a_namesake_...` and
 `rows_that_were_kept_wait_again_for_a_copy_that_is_refused_too`.
 
 **Cost.** `dismiss` is refused somewhat more often.
+
+**Since.** The third rules no longer guess: see [mended-copies.md](../mended-copies.md).

@@ -9,8 +9,10 @@
 **Fix.** Such a refusal holds its windows back. `dismiss` withdraws the rows if a later file of that name has no fewer, and is refused otherwise, with
 the two ways on.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy`.
+**Test.** `crates/catalog/tests/state/guessed_copies.rs`: `the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy`.
 
 **Cost.** Nothing measurable.
 
 **Tried.** Always withdrawing them. Rows that were acknowledged would go where no mended file has come.
+
+**Since.** The third rules no longer guess: see [mended-copies.md](../mended-copies.md).

@@ -70,4 +70,5 @@ reads! {
     fn is_named(table: String, node: NodeId, sha256: xorcast_model::Digest) -> bool = |state| state.is_named(&table, node, sha256);
     fn baselines(job: String) -> Baselines = |state| state.baselines(&job);
     fn scheduled_queries(table: String) -> Vec<crate::ScheduledQuery> = |state| state.scheduled_queries(&table);
+    fn possible_copies(table: String, window: Window) -> Vec<PossibleCopy> = |state| state.possible_copies(&table, window);
 }

@@ -3,8 +3,8 @@
 use xorcast_catalog::fuzz::SEPARATOR;
 use xorcast_catalog::v1::{self, Span, SpoolLife};
 use xorcast_catalog::{
-    Command, Delivery, File, Intake, Owner, RecoveryChange, Rejection, Schedule, ScheduleChange, Source, Spills, Stamp,
-    Submission, TableChange,
+    Command, Delivery, File, Intake, Mending, Owner, RecoveryChange, Rejection, Schedule, ScheduleChange, Source,
+    Spills, Stamp, Submission, TableChange,
 };
 use xorcast_model::{
     Cell, Design, Digest, JobError, NodeId, Object, ObjectId, Output, OutputPart, Placement, SegmentId, Window, wire,
@@ -103,6 +103,11 @@ fn stories() -> [Vec<Command>; 2] {
             rejection: Rejection { name: name("8"), reason: name(""), windows: [window].into() },
         }),
         intake(Intake::Dismiss { window, by: by() }),
+        intake(Intake::KeepRefusedRows { window, by: by() }),
+        intake(Intake::Supersede {
+            mending: Mending { sha256: Digest([8; 16]), refused: (node, name("8")), copy: (node, name("4")), seen: 9 },
+            by: by(),
+        }),
         intake(Intake::Withdraw { node, window, file: name("4"), by: by() }),
         intake(Intake::DeclareLost { node, source: None, window: Some(window), before: window, by: by() }),
         submit(),

@@ -80,7 +80,13 @@ impl Node {
     /// The window may be final without its refused files.
     pub async fn dismiss_refusals(&self, who: &str, request: api::DismissRefusals) -> Result<()> {
         let (table, window) = (self.table(&request.table).await?.name, request.window.parse().map_err(Error::invalid)?);
-        self.take_in(&table, Intake::Dismiss { window, by: self.stamp(who) }).await
+        // A repeat of this request through another box may end first, while this one compares rows.
+        let seen = self.catalog.position(self.deadline()).await?;
+        self.withdraw_mended_files(who, &table, window).await?;
+        let by = self.stamp(who);
+        let intake =
+            if request.keep_rows { Intake::KeepRefusedRows { window, by } } else { Intake::Dismiss { window, by } };
+        self.propose(Command::Intake { table, intake }.as_of(seen)).await.map(drop)
     }
 
     async fn take_in(&self, table: &str, intake: Intake) -> Result<()> {

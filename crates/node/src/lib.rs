@@ -10,6 +10,7 @@ mod feeds;
 mod hosting;
 pub mod http;
 mod jobs;
+mod mended_copies;
 pub mod monitor;
 mod node;
 mod output;

@@ -7,6 +7,7 @@ use std::path::Path;
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
+use arrow::row::{RowConverter, SortField};
 use bytes::Bytes;
 use itertools::Itertools;
 use xorcast_codec::{ChunkWriter, check_widening, read_chunk};
@@ -121,6 +122,19 @@ pub fn export(table: &Table, chunks: &[Bytes]) -> Result<Bytes> {
     Ok(file.into())
 }
 
+/// Of the first `columns`.
+pub fn hash_rows(table: &Table, columns: usize, chunks: &[Bytes]) -> Result<Vec<u128>> {
+    let (schema, columns, mut hashes) = (table.schema(), Vec::from_iter(0..columns), Vec::new());
+    for chunk in chunks {
+        let batch = read_chunk(&schema, chunk, &columns)?;
+        let fields = batch.columns().iter().map(|column| SortField::new(column.data_type().clone())).collect();
+        let rows =
+            RowConverter::new(fields).and_then(|it| it.convert_columns(batch.columns())).map_err(error::failed)?;
+        hashes.extend(rows.iter().map(|row| xxhash_rust::xxh3::xxh3_128(row.as_ref())));
+    }
+    Ok(hashes)
+}
+
 fn canonical(batch: RecordBatch) -> Result<RecordBatch> {
     let columns = batch.columns().iter().map(sql::canonical_floats).collect();
     RecordBatch::try_new(batch.schema(), columns).map_err(error::failed)
@@ -176,5 +190,26 @@ mod tests {
             chunks
         });
         assert_eq!(before, after);
+    }
+
+    #[test]
+    fn rows_hash_alike_in_any_file_if_the_compared_columns_are_equal() {
+        let old = Table::parse("CREATE TABLE t (ts TIMESTAMP, meter VARCHAR, kw DOUBLE)").unwrap();
+        let new = Alteration::parse("ALTER TABLE t ADD COLUMN pf DOUBLE").unwrap().apply(&old).unwrap();
+        let hashes = |table: &Table, columns, text: &str| {
+            let (file, mut chunks) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+            std::fs::write(file.path(), text.replace('@', "2027-01-05 10:00:00")).unwrap();
+            let mut keep = |chunk| {
+                chunks.push(chunk);
+                Ok(())
+            };
+            read(table, file.path(), "a.csv", &mut keep, &mut |_| ()).unwrap();
+            hash_rows(&new, columns, &chunks).unwrap()
+        };
+        for (columns, matches) in [(3, 1), (4, 0)] {
+            let [row] = hashes(&old, columns, "ts,meter,kw\n@,a,7\n")[..] else { panic!() };
+            let others = hashes(&new, columns, "kw,pf,meter,ts\n7,1,b,@\n7.0,1,a,@\n7.01,1,a,@\n,1,a,@\n");
+            assert_eq!(others.iter().filter(|&&it| it == row).count(), matches);
+        }
     }
 }

@@ -17,7 +17,7 @@ const REJECTIONS_MAX: usize = 1_000;
 const FILES_WITHOUT_ROWS_MAX: usize = 256;
 /// More stay, as many as one receipt can name, if they came this shortly before the newest.
 const FILES_WITHOUT_ROWS_SPAN_S: i64 = 86_400;
-const AWAITED_NAMES_MAX: usize = 3;
+pub(super) const AWAITED_NAMES_MAX: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct BoxLedger {
@@ -112,7 +112,12 @@ impl SourceRecord {
         }
     }
 
-    fn counts(&self) -> bool {
+    /// Whether the window's shortfall has this file.
+    pub fn awaits(&self, window: Window, sha256: Digest) -> bool {
+        self.counts() && self.accounts.get(&window).is_some_and(|account| account.awaited.contains_key(&sha256))
+    }
+
+    pub fn counts(&self) -> bool {
         match self.standing {
             Standing::Stopped | Standing::Retired { .. } => false,
             Standing::Announced => true,
@@ -127,8 +132,13 @@ impl BoxLedger {
         self.sources.iter().filter(|source| source.counts())
     }
 
-    pub fn shortfalls(&self, window: Window) -> impl Iterator<Item = (&String, Shortfall)> {
-        self.sources.iter().filter_map(move |source| Some((&source.name, source.shortfall(window)?)))
+    /// With those that have been stopped.
+    pub fn all_sources(&self) -> impl Iterator<Item = (SourceIndex, &SourceRecord)> {
+        (0..).zip(&self.sources)
+    }
+
+    pub fn source(&self, index: SourceIndex) -> &SourceRecord {
+        &self.sources[usize::from(index)]
     }
 
     pub fn has_spool(&self) -> bool {

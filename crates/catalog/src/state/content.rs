@@ -52,7 +52,11 @@ impl Content {
     }
 
     pub fn is_listed_as(&self, file: &File) -> bool {
-        file.content.0.starts_with(&self.blake3_start)
+        self.has_blake3(file.content)
+    }
+
+    pub fn has_blake3(&self, blake3: Digest) -> bool {
+        blake3.0.starts_with(&self.blake3_start)
     }
 
     fn listings_in(&self, window: Window) -> usize {

@@ -88,6 +88,7 @@ impl State {
         let own_name = delivery.parts.first().map(|(_, file)| file.name.clone());
         let pushed = delivery.parts.first().filter(|_| is_pushed).map(|(window, file)| (*window, file.name.clone()));
         let mut standing_in = if is_settled && is_pushed { earlier.clone() } else { Vec::new() };
+        let changed_windows = Vec::from_iter(delivery.parts.iter().map(|&(window, _)| window));
         for (window, file) in delivery.parts {
             let mut in_window = earlier.iter().filter(|(at, _)| *at == window).map(|(_, listed)| listed);
             let twin = in_window.clone().next().map(|listed| listed.name.clone());
@@ -139,12 +140,20 @@ impl State {
             data.ledger.of_mut(node).await_again(sha256, name);
         }
         let is_all_there = is_complete || set_aside_rows > 0;
-        if let Some(name) = own_name.filter(|_| delivered.is_new && is_all_there && self.follows(Rules::Second)) {
+        if let Some(name) = own_name.filter(|_| delivered.is_new && is_all_there && self.rules() == Rules::Second) {
             self.windowed_mut(table)?.await_dismissal(node, sha256, &name);
         }
         if delivered.is_new {
             self.succeed_departed(table, node, [sha256, blake3], pushed);
         }
+        if !is_pushed && !is_settled {
+            match is_complete {
+                true => self.release_taken(table, (node, sha256)),
+                false if set_aside_rows > 0 => self.guard_unfinished(table, (node, sha256), &changed_windows),
+                false => {}
+            }
+        }
+        self.review_refused_rows(table, node, changed_windows);
         self.pack_idle_windows();
         Ok(Applied::Delivered(delivered))
     }
@@ -237,6 +246,7 @@ impl State {
                 (content.progress, content.is_split, content.expired) = (Progress::Withdrawn, false, Vec::new());
             }
         });
+        self.review_refused_rows(table, node, gone.into_iter().map(|(window, _)| window));
         self.pack_idle_windows();
         Ok(())
     }

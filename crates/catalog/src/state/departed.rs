@@ -76,6 +76,7 @@ impl State {
         let index = ledger.hear_from(&heir.name);
         ledger.update(key, index, |content| content.inherit(old));
         rejection.into_iter().for_each(|it| ledger.reject(&heir.name, key, it));
+        self.pass_on_guards(table, (node, key), (heir.node, key));
         if !is_pushed {
             // The spool has read the file by the table's present definition.
             delivery.replaces.extend(listings.iter().flat_map(|(_, file)| &file.objects).map(|object| object.id));
@@ -106,6 +107,7 @@ impl State {
                 content.windows.retain(|it| !windows.contains(it));
                 content.windows.extend(twins.iter().map(|&(window, _)| window));
             });
+            self.pass_on_guards(table, (node, key), (heir, sha256));
         }
     }
 }

@@ -8,7 +8,8 @@ use xorcast_model::{Digest, NodeId, Window};
 
 use super::content::Progress;
 use super::{
-    Applied, Delivery, Label, Position, Refusal, Rejection, Rules, Source, Stamp, State, Verdict, changed, check_name,
+    Applied, Delivery, Label, Mending, Position, Refusal, Rejection, Rules, Source, Stamp, State, Verdict, changed,
+    check_name,
 };
 
 pub const RECEIPT_FILES_MAX: usize = 10_000;
@@ -90,6 +91,16 @@ pub enum Intake {
     Calendar {
         window_s: u32,
     },
+    /// As `Dismiss`, and the listed rows of those files count beside all that the window has now.
+    KeepRefusedRows {
+        window: Window,
+        by: Stamp,
+    },
+    /// Withdraws a refused file, whose listed rows a box has found in another.
+    Supersede {
+        mending: Mending,
+        by: Stamp,
+    },
 }
 
 impl Intake {
@@ -105,6 +116,12 @@ impl Intake {
             }
             Self::Dismiss { window, by } => {
                 (by, format!("dismissed the refused files of table {table:?}, window {window}"))
+            }
+            Self::KeepRefusedRows { window, by } => {
+                (by, format!("dismissed the refused files of table {table:?}, window {window}, and kept their rows"))
+            }
+            Self::Supersede { mending: Mending { refused: (node, file), copy: (_, copy), .. }, by } => {
+                (by, format!("withdrew file {file:?} of {node} from table {table:?}, since {copy:?} has all its rows"))
             }
             Self::DeclareLost { node, source, window, before, by } => {
                 let when = window.map_or(format!("before {before}"), |window| format!("window {window}"));
@@ -208,6 +225,7 @@ impl State {
                 let (earlier, name) = (ledger.rejection(sha256).map(|it| it.name.clone()), rejection.name.clone());
                 ledger.reject(&source.name, sha256, rejection);
                 earlier.into_iter().for_each(|it| self.note_names(table, source.node, sha256, [&it, &name]));
+                self.guard_refused(table, (source.node, sha256));
             }
             Intake::SpooledReceipt { seen, .. } if seen < data.table.created_at => return Err(Refusal::Swept),
             Intake::Receipt { source, window, window_s, files }
@@ -217,20 +235,14 @@ impl State {
                 data.ledger.of_mut(source.node).add_receipt(&source.name, window, files);
             }
             Intake::Withdraw { node, window, file, .. } => return self.withdraw(table, node, window, &file),
-            Intake::Dismiss { window, .. } => {
-                let mut did_change = follows_second && self.withdraw_mended(table, window)?;
-                did_change |= self.accept_refill(table, window);
-                for ledger in self.windowed_mut(table)?.ledger.all_mut() {
-                    for sha256 in Vec::from_iter(ledger.rejections_in(window).map(|(sha256, _)| sha256)) {
-                        ledger.strike_off(window, sha256);
-                        did_change = true;
-                    }
-                }
-                return changed(did_change);
-            }
+            Intake::Supersede { mending, .. } => return self.supersede(table, mending),
+            Intake::Dismiss { window, .. } => return self.dismiss(table, window, false),
+            Intake::KeepRefusedRows { window, .. } => return self.dismiss(table, window, true),
             Intake::DeclareLost { node, source, window, before, .. } => {
                 if !data.ledger.of_mut(node).give_up(source.as_deref(), window, before) {
-                    return Err(not_feeding(node));
+                    // A stopped source owes nothing, but is still among the feeds while its refused rows are in doubt.
+                    let is_shown = data.ledger.refused_rows.sources_in_doubt().iter().any(|&(it, _)| it == node);
+                    return if is_shown { changed(false) } else { Err(not_feeding(node)) };
                 }
                 // The window gets a record, as by a receipt, even if nothing else ever came for it.
                 let is_on_calendar = |it: &Window| data.window_s > 0 && it.start_unix_s % i64::from(data.window_s) == 0;
@@ -247,10 +259,27 @@ impl State {
             Intake::StopFeeding { node, source, by } => {
                 let owed_before = self.owed_before(table, &by);
                 let did_feed = self.windowed_mut(table)?.ledger.of_mut(node).stop(source.as_deref(), owed_before);
+                self.review_after_move(table, node);
                 return if did_feed || source.is_none() { changed(did_feed) } else { Err(not_feeding(node)) };
             }
         }
         Ok(Applied::Changed)
+    }
+
+    fn dismiss(&mut self, table: &str, window: Window, keeps_rows: bool) -> Verdict {
+        let mut did_change = match self.rules() {
+            Rules::First => false,
+            Rules::Second => self.withdraw_mended(table, window)?,
+            Rules::Third => self.keep_refused_rows(table, window, keeps_rows)?,
+        };
+        did_change |= self.accept_refill(table, window);
+        for ledger in self.windowed_mut(table)?.ledger.all_mut() {
+            for sha256 in Vec::from_iter(ledger.rejections_in(window).map(|(sha256, _)| sha256)) {
+                ledger.strike_off(window, sha256);
+                did_change = true;
+            }
+        }
+        changed(did_change)
     }
 
     fn withdraw(&mut self, table: &str, node: NodeId, window: Window, file: &str) -> Verdict {

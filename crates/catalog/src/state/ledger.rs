@@ -10,8 +10,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
-use super::box_ledger::BoxLedger;
-use super::{RefusedFile, Rules, Shortfall, State};
+use super::box_ledger::{AWAITED_NAMES_MAX, BoxLedger, SourceRecord};
+use super::content::SourceIndex;
+use super::refused_rows::RefusedRows;
+use super::{Label, RefusedFile, Rules, Shortfall, State};
 
 /// One collector.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,6 +77,9 @@ impl Feed {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     boxes: BTreeMap<NodeId, Arc<BoxLedger>>,
+    /// A snapshot has these among its additions.
+    #[serde(skip)]
+    pub(super) refused_rows: RefusedRows,
 }
 
 impl Ledger {
@@ -101,7 +106,8 @@ impl Ledger {
     /// For a table that is made again. A source owes receipts until it is stopped.
     pub fn successor(&self, departed: &BTreeSet<NodeId>, rules: Rules) -> Self {
         let boxes = self.boxes().filter(|(node, _)| !departed.contains(node));
-        Self { boxes: boxes.filter_map(|(node, ledger)| Some((node, Arc::new(ledger.successor(rules)?)))).collect() }
+        let boxes = boxes.filter_map(|(node, ledger)| Some((node, Arc::new(ledger.successor(rules)?)))).collect();
+        Self { boxes, ..Self::default() }
     }
 
     pub fn has_sources(&self) -> bool {
@@ -138,23 +144,45 @@ impl Ledger {
         self.boxes.values().any(|it| it.has_receipt(window))
     }
 
+    fn all_sources(&self) -> impl Iterator<Item = (NodeId, SourceIndex, &SourceRecord)> {
+        self.boxes().flat_map(|(node, it)| it.all_sources().map(move |(index, source)| (node, index, source)))
+    }
+
+    /// A refused file whose rows are in doubt is awaited, whatever an operator has said of its source.
+    fn shortfall(&self, node: NodeId, index: SourceIndex, source: &SourceRecord, window: Window) -> Option<Shortfall> {
+        let mut shortfall = source.shortfall(window);
+        for (sha256, guard) in self.refused_rows.in_doubt(window, node) {
+            if guard.source == index && !source.awaits(window, sha256) {
+                let Shortfall { awaited_files, awaited_names, .. } = shortfall.get_or_insert_default();
+                *awaited_files += 1;
+                awaited_names.extend((awaited_names.len() < AWAITED_NAMES_MAX).then(|| Label::bare(&guard.name)));
+            }
+        }
+        shortfall
+    }
+
     pub fn shortfalls(&self, window: Window) -> impl Iterator<Item = (Source, Shortfall)> {
-        self.boxes.iter().flat_map(move |(&node, ledger)| {
-            ledger.shortfalls(window).map(move |(name, shortfall)| (Source::new(node, name), shortfall))
+        self.all_sources().filter_map(move |(node, index, source)| {
+            self.shortfall(node, index, source, window).map(|it| (Source::new(node, &source.name), it))
         })
     }
 
     pub fn refused_files(&self, window: Window) -> impl Iterator<Item = RefusedFile> {
-        self.boxes.iter().flat_map(move |(&node, ledger)| {
-            ledger.rejections_in(window).map(move |(_, it)| RefusedFile {
+        self.boxes().flat_map(move |(node, ledger)| {
+            let awaited = ledger.rejections_in(window).map(|(sha256, it)| (sha256, &it.name, &*it.reason));
+            let in_doubt = self.refused_rows.in_doubt(window, node).filter(|(_, guard)| guard.is_refused);
+            let all = awaited.chain(in_doubt.map(|(sha256, guard)| (sha256, &guard.name, IN_DOUBT)));
+            all.unique_by(|&(sha256, ..)| sha256).map(move |(_, name, reason)| RefusedFile {
                 window,
                 node,
-                name: it.name.clone(),
-                reason: it.reason.clone(),
+                name: name.clone(),
+                reason: reason.to_owned(),
             })
         })
     }
 }
+
+const IN_DOUBT: &str = "its rows count, and another file may repeat them: run `table dismiss`";
 
 /// More would only repeat that a source is silent.
 const SHORTFALLS_PER_FEED_MAX: usize = 100;
@@ -179,11 +207,13 @@ impl State {
     /// Nothing, for a table that needs no receipts.
     pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
         let Some(data) = self.tables.get(table).filter(|_| self.needs_receipts(table)) else { return Vec::new() };
-        let sources = data.ledger.boxes.iter().flat_map(|(&node, it)| it.sources().map(move |source| (node, source)));
+        let in_doubt = data.ledger.refused_rows.sources_in_doubt();
+        let sources =
+            data.ledger.all_sources().filter(|&(node, index, it)| it.counts() || in_doubt.contains(&(node, index)));
         let silent = data.silent_windows(before);
         sources
-            .map(|(node, source)| {
-                let owed = |&window: &Window| Some((window, source.shortfall(window)?));
+            .map(|(node, index, source)| {
+                let owed = |&window: &Window| Some((window, data.ledger.shortfall(node, index, source, window)?));
                 let recorded = data.windows.range(..before).rev().filter_map(|(window, _)| owed(window));
                 let silent = silent.iter().filter_map(owed).take(SHORTFALLS_PER_FEED_MAX);
                 let shortfalls =

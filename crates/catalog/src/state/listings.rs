@@ -127,6 +127,13 @@ impl TableData {
         later.take_while(|file| file.node == node).cloned().collect()
     }
 
+    /// Those that count now and are meant. It is quicker if they are known to be of `only_box`.
+    pub fn listed(&self, window: Window, only_box: Option<NodeId>, is_meant: impl Fn(&File) -> bool) -> Vec<Listed> {
+        let Some((files, listings)) = self.listings(window, only_box, 0) else { return Vec::new() };
+        let meant = listings.iter().filter(|(key, it)| is_meant(&it.file) && !files.withdrawn_at.contains_key(key));
+        meant.map(|(_, listed)| listed.clone()).collect()
+    }
+
     pub fn added_at(&self, window: Window, node: NodeId, name: &str) -> Option<Position> {
         let (_, listings) = self.listings(window, Some(node), 0)?;
         listings.get(&(node, name.to_owned())).map(|listed| listed.added_at)

@@ -13,6 +13,7 @@ mod digest_map;
 mod files;
 mod former_files;
 mod gaps;
+mod guessed_copies;
 mod intake;
 mod job;
 mod job_book;
@@ -21,6 +22,7 @@ mod label;
 mod late_files;
 mod ledger;
 mod listings;
+mod mended_copies;
 mod objects;
 mod old_withdrawals;
 mod other_names;
@@ -29,7 +31,7 @@ mod queries;
 mod ranges;
 mod recovery;
 mod refills;
-mod refused_listings;
+mod refused_rows;
 mod reread;
 mod reruns;
 mod result_tables;
@@ -60,6 +62,7 @@ pub use job::{
 };
 pub use label::Label;
 pub use ledger::{Feed, Rejection, Source};
+pub use mended_copies::{Mending, PossibleCopy};
 pub use objects::Owner;
 pub use queries::{QUERY_ID_PREFIX, Spills, WindowsNeeded, has_no_start, is_query_id};
 pub use ranges::{InputChange, RANGE_WINDOWS_MAX, window_after};
@@ -198,7 +201,11 @@ impl State {
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
             Command::AsOf { seen, change } => self.execute_as_of(seen, *change),
             Command::Departed(nodes) => {
-                changed(std::mem::replace(&mut self.additions.departed, nodes.clone()) != nodes)
+                let before = std::mem::replace(&mut self.additions.departed, nodes.clone());
+                for table in Vec::from_iter(self.tables.keys().cloned()) {
+                    nodes.difference(&before).for_each(|&node| self.review_after_move(&table, node));
+                }
+                changed(before != nodes)
             }
             Command::Recovery(change) => self.change_recovery(change),
             old @ (Command::AddFile { .. }

@@ -186,6 +186,7 @@ impl State {
         for files in windows.iter().filter_map(|window| data.windows.remove(window)) {
             self.objects.unlist(files.files().values().flat_map(|listed| &listed.file.objects));
         }
+        data.ledger.refused_rows.forget(windows);
         for (object, listings) in data.late.expire(windows, &data.windows, self.position) {
             self.objects.unlist(std::iter::repeat_n(&object, listings));
         }

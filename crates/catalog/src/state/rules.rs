@@ -15,6 +15,7 @@ use xorcast_model::{NodeId, Window};
 use super::former_files::FormerFiles;
 use super::ledger::Ledger;
 use super::other_names::FileNames;
+use super::refused_rows::RefusedRows;
 use super::{Position, State, Verdict, changed};
 
 /// A stored format: add variants at the end. A program stops at an entry with rules that it does not know.
@@ -83,6 +84,8 @@ pub(crate) enum Addition {
     OtherNames(FileNames),
     WithdrawnIfNamed(FileNames),
     Stranded(BTreeSet<Position>),
+    /// By table. Each table's ledger holds its own.
+    RefusedRows(BTreeMap<String, RefusedRows>),
 }
 
 impl State {
@@ -118,6 +121,7 @@ impl State {
     }
 
     fn mend_for_third_rules(&mut self) {
+        self.adopt_refused_rows();
         self.adopt_unseen_withdrawals();
         self.adopt_stops();
         self.note_stranded(0);
@@ -157,6 +161,7 @@ impl State {
             Addition::OtherNames(other_names),
             Addition::WithdrawnIfNamed(withdrawn_if_named),
             Addition::Stranded(stranded),
+            Addition::RefusedRows(self.refused_rows()),
         ]
     }
 
@@ -178,6 +183,7 @@ impl State {
             Addition::OtherNames(it) => additions.other_names = it,
             Addition::WithdrawnIfNamed(it) => additions.withdrawn_if_named = it,
             Addition::Stranded(it) => additions.stranded = it,
+            Addition::RefusedRows(it) => self.restore_refused_rows(it),
         }
     }
 }

@@ -3,8 +3,10 @@
 mod calendar;
 mod commands;
 mod departed;
+mod guessed_copies;
 mod late_rows;
 mod mending;
+mod mending_in_any_order;
 mod overtaken;
 mod queries;
 mod receipts;

@@ -1,13 +1,16 @@
 //! Refused files of which rows are listed, and their mended copies.
 
+use itertools::Itertools;
 use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
 use crate::receipts::*;
 
+const OTHER_BOX: NodeId = NodeId(1);
+
 /// A spooled file with so many rows in each window.
-fn named(name: &str, id: u64, rows: &[(Window, u64)]) -> Delivery {
+pub fn named(name: &str, id: u64, rows: &[(Window, u64)]) -> Delivery {
     let mut delivery = spooled(Source::SPOOL, id, &Vec::from_iter(rows.iter().map(|&(window, _)| window)));
     for ((_, file), &(_, rows)) in delivery.parts.iter_mut().zip(rows) {
         (file.name, file.rows) = (Label::new(name, sha256(id)).to_string(), rows);
@@ -15,131 +18,216 @@ fn named(name: &str, id: u64, rows: &[(Window, u64)]) -> Delivery {
     delivery
 }
 
-fn sound(name: &str, id: u64, rows: &[(Window, u64)]) -> Command {
+pub fn sound(name: &str, id: u64, rows: &[(Window, u64)]) -> Command {
     intake(Intake::Deliver(named(name, id, rows)))
 }
 
 /// A file called `data.csv`, two of whose rows have no time.
-fn refusal(id: u64, rows: &[(Window, u64)]) -> [Command; 3] {
+pub fn refusal(id: u64, rows: &[(Window, u64)]) -> [Command; 3] {
     let listing = Delivery { is_complete: false, set_aside_rows: 2, ..named("data.csv", id, rows) };
     let rejection = Rejection { name: "data.csv-rows".into(), reason: "no time".into(), windows: [WINDOW].into() };
     let reject = Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(id), rejection };
     [intake(Intake::Deliver(listing)), intake(reject), receipt(WINDOW, &[id])]
 }
 
-fn after_refusal(rows: &[(Window, u64)]) -> State {
-    after(refusal(1, rows))
+fn keep() -> Command {
+    intake(Intake::KeepRefusedRows { window: WINDOW, by: Stamp::default() })
 }
 
-#[test]
-fn a_later_file_passes_for_the_mended_copy_only_if_it_fits_in_every_window_and_its_name_means_that() {
-    let refused = after_refusal(&[(nth(0), 890), (WINDOW, 10)]);
-    let dismissed = |files: &[Command]| {
-        let mut state = refused.clone();
-        apply(&mut state, files.to_vec());
-        state.apply(dismiss()).is_ok().then(|| rows(&state))
-    };
-    let whole = [(nth(0), 890), (WINDOW, 12)];
-    assert_eq!(dismissed(&[sound("data.csv", 2, &whole)]), Some(vec![890, 12]));
-    assert_eq!(dismissed(&[sound("data.csv", 2, &whole[1..])]), None);
-    assert_eq!(dismissed(&[sound("data.csv", 2, &[(nth(0), 890), (WINDOW, 20)])]), None);
-    assert_eq!(dismissed(&[sound("data-north.csv", 2, &whole)]), None);
-    assert_eq!(dismissed(&[sound("data-3-mended.csv", 2, &whole)]), None);
-    assert_eq!(dismissed(&[sound("data-uncorrected.csv", 2, &whole)]), None);
-    let usual = sound("data.csv", 3, &[(NEXT, 9)]);
-    assert_eq!(dismissed(&[usual.clone(), sound("data.csv", 2, &whole)]), None);
-    assert_eq!(dismissed(&[usual, sound("data-mended.csv", 2, &whole)]), Some(vec![890, 12, 9]));
+fn declare_lost() -> Command {
+    intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by: Stamp::default() })
 }
 
-#[test]
-fn an_operator_decides_on_a_namesake_from_another_collector_or_one_that_was_taken_first() {
-    let mut state = after_refusal(&[(WINDOW, 10)]);
-    let others = Delivery { source: Source::new(BOX, "south"), ..named("data.csv", 2, &[(WINDOW, 12)]) };
-    state.apply(intake(Intake::Deliver(others))).unwrap();
-    assert!(state.apply(dismiss()).is_err(), "another collector's");
-
-    let mut state = after([sound("data-mended.csv", 2, &[(WINDOW, 12)])]);
-    apply(&mut state, refusal(1, &[(WINDOW, 10)]));
-    assert!(state.apply(dismiss()).is_err(), "taken first");
+fn stop(source: Option<&str>) -> Command {
+    intake(Intake::StopFeeding { node: BOX, source: source.map(Into::into), by: Stamp::default() })
 }
 
-#[test]
-fn one_mended_copy_does_not_stand_for_several_refused_files() {
-    let mut state = after_refusal(&[(WINDOW, 10)]);
-    apply(&mut state, refusal(2, &[(WINDOW, 10)]).into_iter().chain([sound("data-mended.csv", 3, &[(WINDOW, 12)])]));
-    assert!(state.apply(dismiss()).is_err());
+fn unreadable(node: NodeId, id: u64) -> Command {
+    let rejection = Rejection { name: "data.csv".into(), reason: "line 3".into(), windows: [WINDOW].into() };
+    intake(Intake::Reject { source: Source::new(node, Source::SPOOL), sha256: sha256(id), rejection })
 }
 
-#[test]
-fn rows_that_were_kept_wait_again_for_a_copy_that_is_refused_too() {
-    let mut state = after_refusal(&[(WINDOW, 10)]);
-    state.apply(dismiss()).unwrap();
-    apply(&mut state, refusal(2, &[(WINDOW, 11)]));
-    assert!(state.apply(dismiss()).is_err());
+/// A file of the window from this source, and its receipt.
+fn vouched_by(node: NodeId, source: &str, id: u64, rows: u64) -> [Command; 2] {
+    let mut delivery = Delivery { source: Source::new(node, source), ..named("data.csv", id, &[(WINDOW, rows)]) };
+    delivery.parts[0].1.node = node;
+    [intake(Intake::Deliver(delivery)), receipt_of(Source::new(node, source), WINDOW, &[id])]
 }
 
-#[test]
-fn rows_that_were_kept_wait_again_for_a_file_that_may_repeat_them_and_for_no_other() {
-    let (mut state, by) = (after_refusal(&[(WINDOW, 100)]), Stamp::default());
-    let keep = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by });
+fn copy(id: u64, rows: u64) -> [Command; 2] {
+    vouched_by(BOX, Source::SPOOL, id, rows)
+}
+
+fn ten_rows_refused() -> [Command; 3] {
+    refusal(1, &[(WINDOW, 10)])
+}
+
+fn after_keeping() -> State {
+    let state = after(ten_rows_refused().into_iter().chain([dismiss()]));
+    assert_eq!((lacks(&state), rows(&state)), (String::new(), vec![10]));
+    state
+}
+
+#[track_caller]
+fn assert_waits_for_a_decision(state: &State) {
+    let mut state = state.clone();
+    assert!(state.apply(dismiss()).is_err_and(|it| it.to_string().contains("still count")), "{:?}", rows(&state));
+    assert!(lacks(&state).starts_with("n000 refused"), "{}", lacks(&state));
+    assert!(state.feeds(TABLE, NEXT).iter().flat_map(|it| &it.shortfalls).any(|it| it.1.awaited_files > 0));
+    assert_eq!(lacks_after(&mut state.clone(), keep()), "");
+    state.apply(withdraw(&sha256(1).to_string())).unwrap();
     assert_eq!(lacks_after(&mut state, dismiss()), "");
-    for (name, id, rows) in [("unrelated.csv", 2, 99), ("data.csv", 3, 102)] {
-        apply(&mut state, [sound(name, id, &[(WINDOW, rows)]), receipt(WINDOW, &[id])]);
-        assert!(lacks(&state).starts_with("n000 refused"), "{name}");
-        assert_eq!(lacks_after(&mut state, keep.clone()), "");
+}
+
+pub fn supersede(mending: Mending) -> Command {
+    intake(Intake::Supersede { mending, by: Stamp::default() })
+}
+
+#[test]
+fn neither_a_name_nor_a_count_nor_an_order_decides_on_the_rows_of_a_refused_file() {
+    for (rows, is_first) in [1, 2, 10, 12, 13].into_iter().cartesian_product([false, true]) {
+        let mut commands = [ten_rows_refused().to_vec(), copy(2, rows).to_vec()];
+        commands.rotate_left(is_first.into());
+        assert_waits_for_a_decision(&after(commands.concat()));
     }
-    apply(&mut state, [sound("data.csv", 4, &[(WINDOW, 1), (NEXT, 100)]), receipt(NEXT, &[4])]);
-    assert_eq!(lacks(&state), "");
 }
 
 #[test]
-fn the_listed_rows_of_a_refused_file_do_not_count_beside_its_mended_copy() {
-    let rejection = Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [WINDOW].into() };
-    let reject = intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection });
-    let mut state = after([spool(1, &[WINDOW]), spool(2, &[WINDOW]), reject, receipt(WINDOW, &[1, 2])]);
-    assert!(lacks(&state).starts_with("n000 refused"));
-    assert!(state.apply(dismiss()).unwrap_err().to_string().contains("still count"));
-    let (mut kept, by) = (state.clone(), Stamp::default());
-    let keep = intake(Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by });
-    assert_eq!((lacks_after(&mut kept, keep), rows(&kept)), (String::new(), vec![10]));
-    let mut mended = spooled(Source::SPOOL, 3, &[WINDOW]);
-    mended.parts[0].1.name = Label::new("1-mended.csv", sha256(3)).to_string();
-    apply(&mut state, [intake(Intake::Deliver(mended)), receipt(WINDOW, &[1, 2, 3])]);
-    assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![10]));
+fn the_mended_copy_of_one_file_does_not_take_out_its_namesake() {
+    let withdrawn = [refusal(2, &[(WINDOW, 10)]).to_vec(), vec![withdraw(&sha256(2).to_string())]].concat();
+    for namesake in [withdrawn, vec![unreadable(BOX, 2), receipt(WINDOW, &[2])]] {
+        assert_waits_for_a_decision(&after(ten_rows_refused().into_iter().chain(namesake).chain(copy(3, 12))));
+    }
 }
 
 #[test]
-fn the_good_rows_of_a_file_with_many_strays_count_once_however_it_is_mended() {
-    let wild = |id: u64| {
-        let rejection =
-            Rejection { name: format!("{id}.csv-rows"), reason: "no time".into(), windows: [WINDOW].into() };
-        let listing = Delivery { is_complete: false, set_aside_rows: 2, ..spooled(Source::SPOOL, id, &[WINDOW]) };
-        let source = Source::new(BOX, Source::SPOOL);
-        [intake(Intake::Deliver(listing)), intake(Intake::Reject { source, sha256: sha256(id), rejection })]
-    };
-    let mended = |name: &str, rows| {
-        let mut mended = spooled(Source::SPOOL, 9, &[WINDOW]);
-        (mended.parts[0].1.name, mended.parts[0].1.rows) = (Label::new(name, sha256(9)).to_string(), rows);
-        [intake(Intake::Deliver(mended)), receipt(WINDOW, &[9])]
-    };
-    let start = [spool(3, &[WINDOW]), receipt(WINDOW, &[1, 2, 3])];
-    let refused = after(start.into_iter().chain(wild(1)).chain(wild(2)));
-    let dismissed = |mut state: State, commands: &[Command]| {
-        apply(&mut state, commands.to_vec());
-        assert!(lacks(&state).starts_with("n000 refused"));
-        state.apply(dismiss()).map_err(|refusal| refusal.to_string())?;
+fn rows_that_were_kept_wait_again_for_each_new_file_of_their_box_and_window() {
+    let mut state = after_keeping();
+    apply(&mut state, vouched_by(OTHER_BOX, Source::SPOOL, 2, 12));
+    assert_eq!(lacks_after(&mut state, sound("data.csv", 3, &[(NEXT, 12)])), "");
+    for id in [4, 5] {
+        apply(&mut state, copy(id, 1));
+        assert_waits_for_a_decision(&state);
+        apply(&mut state, [keep()].into_iter().chain(copy(id, 1)).chain(ten_rows_refused()));
         assert_eq!(lacks(&state), "");
-        Ok::<_, String>(rows(&state)[0])
-    };
-    assert_eq!(dismissed(refused.clone(), &[]), Ok(15));
-    assert_eq!(dismissed(refused.clone(), &mended("other.csv", 2)), Ok(17));
-    assert_eq!(dismissed(refused.clone(), &mended("1-mended.csv", 7)), Ok(17));
-    assert!(dismissed(refused.clone(), &mended("other.csv", 7)).unwrap_err().contains("still count"));
+    }
+    state.apply(sound("half.csv", 6, &[(WINDOW, 3)])).unwrap();
+    assert_eq!(lacks_after(&mut state, withdraw("half.csv")), "");
+}
 
-    let mut too_early = refused;
-    too_early.apply(dismiss()).unwrap();
-    assert_eq!(dismissed(too_early, &mended("1.csv", 7)), Ok(17));
+#[test]
+fn rows_that_were_kept_wait_again_for_a_second_try_that_is_refused_too() {
+    let mut state = after_keeping();
+    let [mut listing, rest @ ..] = refusal(2, &[(WINDOW, 11)]);
+    let Command::Intake { intake: Intake::Deliver(delivery), .. } = &mut listing else { unreachable!() };
+    delivery.parts[0].1.name = Label::new("data-2.csv", sha256(2)).to_string();
+    apply(&mut state, [listing].into_iter().chain(rest));
+    assert_waits_for_a_decision(&state);
+}
 
-    let busy = after(wild(1).into_iter().chain([spool(3, &[WINDOW]), receipt(WINDOW, &[1, 3])]));
-    assert_eq!(dismissed(busy, &mended("1.csv-rows", 2)), Ok(12));
+#[test]
+fn giving_up_a_source_does_not_keep_its_refused_rows_beside_another_file() {
+    for word in [declare_lost(), stop(Some(Source::SPOOL))] {
+        let steps = [vec![word], vouched_by(BOX, "new", 2, 12).to_vec()];
+        for order in steps.into_iter().permutations(2) {
+            assert_waits_for_a_decision(&after(ten_rows_refused().into_iter().chain(order.concat())));
+        }
+    }
+    assert_eq!(lacks_after(&mut after(ten_rows_refused()), declare_lost()), "");
+}
+
+#[test]
+fn a_collector_that_was_stopped_may_send_the_copy_through_any_box() {
+    let steps = [vec![stop(None)], vouched_by(OTHER_BOX, Source::SPOOL, 2, 12).to_vec()];
+    for order in steps.into_iter().permutations(2) {
+        let mut state = after(ten_rows_refused().into_iter().chain(order.concat()));
+        assert_eq!(state.apply(declare_lost()), Ok(Applied::Unchanged));
+        assert_waits_for_a_decision(&state);
+    }
+}
+
+#[test]
+fn a_file_of_a_box_that_has_left_is_in_doubt_once_another_box_refuses_it() {
+    let departure = [Command::Departed([BOX].into()), stop(None), unreadable(OTHER_BOX, 1)];
+    let mended = vouched_by(OTHER_BOX, Source::SPOOL, 2, 10);
+    assert_waits_for_a_decision(&after(copy(1, 10).into_iter().chain(departure).chain(mended)));
+}
+
+#[test]
+fn refused_rows_that_another_box_inherits_are_still_guarded() {
+    let pushed = File { node: OTHER_BOX, objects: vec![object(9)], ..file(0, 1) };
+    let mut state = after_keeping();
+    apply(&mut state, [Command::Departed([BOX].into()), stop(None), add(pushed)]);
+    apply(&mut state, vouched_by(OTHER_BOX, Source::SPOOL, 2, 12));
+    assert!(state.apply(dismiss()).unwrap_err().to_string().contains("still count"));
+}
+
+#[test]
+fn kept_rows_are_guarded_after_their_refusal_is_forgotten() {
+    let mut state = after_keeping();
+    let rejection = Rejection { name: "other.csv".into(), reason: "line 3".into(), windows: [NEXT].into() };
+    let source = Source::new(BOX, Source::SPOOL);
+    let reject = |id| Intake::Reject { source: source.clone(), sha256: sha256(id), rejection: rejection.clone() };
+    apply(&mut state, (10..1_100).map(reject).map(intake).chain(copy(2, 12)));
+    assert_waits_for_a_decision(&state);
+}
+
+#[test]
+fn a_refused_file_that_is_taken_after_all_does_not_count_beside_a_copy() {
+    let mut state = after_keeping();
+    apply(&mut state, copy(1, 10).into_iter().chain(copy(2, 12)));
+    assert_eq!(lacks(&state), "");
+    let mut state = after_keeping();
+    apply(&mut state, copy(2, 12).into_iter().chain(copy(1, 10)));
+    assert_waits_for_a_decision(&state);
+}
+
+#[test]
+fn a_history_with_a_few_strays_waits_for_nobody_once_it_is_whole() {
+    let whole = Delivery { set_aside_rows: 1, ..spooled(Source::SPOOL, 1, &[nth(0), WINDOW]) };
+    let newer = Delivery { parts: whole.parts[1..].to_vec(), is_complete: false, ..whole.clone() };
+    let mut state = after(copy(2, 9).into_iter().chain([receipt(WINDOW, &[1]), intake(Intake::Deliver(newer))]));
+    assert!(lacks(&state) == "n000 has not delivered \"1.csv\"" && state.possible_copies(TABLE, WINDOW).is_empty());
+    assert_eq!(lacks_after(&mut state, intake(Intake::Deliver(whole))), "");
+}
+
+#[test]
+fn a_file_gives_way_only_to_a_copy_that_still_counts_in_all_its_windows() {
+    let mut state = after(refusal(1, &[(nth(0), 890), (WINDOW, 10)]));
+    apply(&mut state, [sound("a.csv", 2, &[(WINDOW, 12)]), sound("b.csv", 3, &[(nth(0), 889), (WINDOW, 12)])]);
+    state.apply(sound("c.csv", 4, &[(nth(0), 890), (WINDOW, 12)])).unwrap();
+    let [PossibleCopy { mending, listings, .. }] = &state.possible_copies(TABLE, WINDOW)[..] else { panic!() };
+    assert_eq!(
+        Vec::from_iter(listings.iter().map(|(refused, copy)| (refused.rows, copy.rows))),
+        [(890, 890), (10, 12)]
+    );
+    let mut stale = state.clone();
+    stale.apply(withdraw("c.csv")).unwrap();
+    assert_eq!((stale.apply(supersede(mending.clone())), rows(&stale)), (Ok(Applied::Unchanged), vec![1_779, 34]));
+    assert_eq!(
+        [(); 2].map(|()| state.apply(supersede(mending.clone()))),
+        [Ok(Applied::Changed), Ok(Applied::Unchanged)]
+    );
+    assert_eq!(rows(&state), [1_779, 36]);
+}
+
+#[test]
+fn refused_rows_of_earlier_rules_are_guarded_and_an_operators_word_on_them_stands() {
+    for rules in [Rules::First, Rules::Second] {
+        let mut state = after_under(rules, copy(2, 1).into_iter().chain(ten_rows_refused()));
+        let mut undecided = state.clone();
+        undecided.apply(latest_rules()).unwrap();
+        assert_waits_for_a_decision(&undecided);
+        state.apply(dismiss()).unwrap();
+        assert_eq!(lacks_after(&mut state, latest_rules()), "");
+        apply(&mut state, copy(3, 1));
+        assert_waits_for_a_decision(&state);
+    }
+}
+
+#[test]
+fn refused_rows_are_forgotten_with_their_window() {
+    let mut state = after(ten_rows_refused().into_iter().chain(copy(2, 12)).chain([expire(1 << 40), expire(1 << 41)]));
+    apply(&mut state, copy(2, 12));
+    assert_eq!(lacks_after(&mut state, dismiss()), "");
 }

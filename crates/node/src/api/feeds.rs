@@ -117,4 +117,7 @@ pub struct SendReceipt {
 pub struct DismissRefusals {
     pub table: String,
     pub window: String,
+    /// No other file repeats the rows of refused files that still count.
+    #[serde(default)]
+    pub keep_rows: bool,
 }

@@ -58,7 +58,7 @@ async fn a_history_whose_newest_rows_were_listed_counts_once_when_it_is_mended()
     deliver(&root.path().join("t"), &windows, HUGE_KEY).await;
     assert_eq!(newest().await, (1, 1));
     deliver(&root.path().join("t"), &windows, 1).await;
-    let request = DismissRefusals { table: "t".into(), window: window(-11).to_string() };
+    let request = DismissRefusals { table: "t".into(), window: window(-11).to_string(), keep_rows: false };
     site.nodes[0].dismiss_refusals("test", request).await.unwrap();
     assert_eq!(newest().await, (1, 0));
 }

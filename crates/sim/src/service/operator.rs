@@ -243,7 +243,7 @@ impl Service<'_> {
         }
         if !gaps.expired.is_empty() {
             self.record.borrow_mut().refilled.push(window);
-            let request = api::DismissRefusals { table: TABLE.into(), window: window.to_string() };
+            let request = api::DismissRefusals { table: TABLE.into(), window: window.to_string(), keep_rows: false };
             let dismiss = async |node: &Node| node.dismiss_refusals(WHO, request.clone()).await;
             self.request(None, &format!("call {window} whole again"), dismiss).await;
         }

@@ -112,6 +112,9 @@ pub enum Command {
         table: TableArg,
         #[arg(long, value_name = "W")]
         window: Window,
+        /// Rows of those files that count are in no other file, and stay
+        #[arg(long)]
+        keep_rows: bool,
     },
 }
 
@@ -214,8 +217,8 @@ pub async fn execute(command: Command) -> Result<()> {
             }
             Ok(())
         }
-        Command::Dismiss { table: TableArg { cluster, table }, window } => {
-            let request = DismissRefusals { table, window: window.to_string() };
+        Command::Dismiss { table: TableArg { cluster, table }, window, keep_rows } => {
+            let request = DismissRefusals { table, window: window.to_string(), keep_rows };
             Ok(cluster.client()?.post("/v1/table/dismiss", &request).await?)
         }
         Command::Windows { table: TableArg { cluster, table }, limit } => {

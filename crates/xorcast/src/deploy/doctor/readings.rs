@@ -10,7 +10,7 @@ use crate::client::Client;
 
 pub async fn findings(client: &Client) -> Result<Vec<String>> {
     let advice = "`xorcast table feeds` lists them all. Have the collector send what is missing, or give it up with \
-        `xorcast table declare-lost`";
+        `xorcast table declare-lost`. A file that was refused needs `xorcast table dismiss`";
     let mut findings = Vec::new();
     for Table { name, .. } in client.get::<Vec<_>>("/v1/tables", &()).await? {
         let mut by_gap = BTreeMap::<_, Vec<_>>::new();

@@ -82,6 +82,21 @@ fn a_file_with_many_wild_times_keeps_its_good_rows_and_its_mended_copy_counts_on
 }
 
 #[test]
+fn a_mended_copy_is_known_by_its_rows_and_by_nothing_else() {
+    let spools = Spools::new(&["n000"]);
+    let refused = |key| spools.file("data.csv", key, 0..9).followed_by(&format!(",{key},1\n"));
+    for file in
+        [spools.file("unrelated.csv", "a", 0..10), refused("a"), refused("b"), spools.file("data.csv", "c", 0..10)]
+    {
+        spools.deliver_whole("n000", 0, &file);
+    }
+    let dismiss = format!("dismiss --window {}", spools.window(0));
+    spools.site.fails(&format!("table {dismiss} --table t --cluster c"), 2, "9 of \"data.csv\" of n000");
+    spools.operate(&format!("{dismiss} --keep-rows"));
+    spools.ends_final(0, "a,10,10\nb,9,9\nc,10,10\n");
+}
+
+#[test]
 fn a_file_that_can_never_be_stored_holds_up_no_later_window() {
     use rand::distr::{Alphanumeric, SampleString};
     let spools = Spools::new(&["n000"]);

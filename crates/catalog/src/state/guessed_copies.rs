@@ -1,7 +1,7 @@
-//! A refused file of which rows are listed: too many of its others have no plausible time, or a later part of it could not
-//! be stored, or it was taken before and is refused when it comes again. Its mended copy must not count beside those rows.
+//! Only for entries under the second rules, which must replay as they did. Change nothing here.
 //!
-//! The log sees names and counts, and no rows. Where those leave any doubt, an operator decides.
+//! Those rules guessed from names and counts whether a file was the mended copy of a refused one. See `refused_rows` for
+//! what has replaced them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
