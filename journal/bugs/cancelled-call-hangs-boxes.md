@@ -11,6 +11,6 @@ statement's timeout, and later queries got no answer.
 call looks between pieces of its rows whether it is cancelled.
 
 **Test.** `a_call_that_would_take_hours_is_not_made`.
-It was not run without the fix. The tester's script failed before it, and holds now.
+Release 0.4.0 gave no answer in 25 s to its `regexp_count`. The tester's script failed before it, and holds now.
 
 **Cost.** Nothing measurable.

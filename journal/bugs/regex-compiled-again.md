@@ -11,5 +11,6 @@ column took 30 times as long as before.
 A long constant pattern does not count as a long row.
 
 **Test.** `a_pattern_is_not_compiled_again_for_each_row`. It was not run without the fix. The tester's script failed before it.
+Release 0.4.0, which is older than the bug, answers a query like its second in 2 s.
 
 **Cost.** Nothing measurable.

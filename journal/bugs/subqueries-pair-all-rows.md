@@ -12,6 +12,6 @@ value. A moving percentile keeps its frame in order.
 
 **Test.** `rows_are_sought_among_many_without_pairing_them` and `a_median_moves_without_reading_its_frame_again`.
 
-`<> ANY` and the median gave no answer in 25 s on the program before the fix. `NOT IN` was not run without it.
+`<> ANY` and the median gave no answer in 25 s on the program before the fix. Release 0.4.0 refuses a `NOT IN` of that form.
 
 **Cost.** Nothing measurable.

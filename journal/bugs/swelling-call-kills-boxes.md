@@ -13,7 +13,8 @@ become such calls. A call runs in pieces, between which it can be cancelled. A s
 spare that (`check_room`).
 
 **Test.** `crates/query/tests/bounds.rs`, and `each_function_declares_its_cost_or_is_withheld`. They were not run without the fix, which takes the
-machine's memory; like statements were, on the program before it.
+machine's memory; like statements were, on the program before it. Release 0.4.0, limited to 256 MiB, made the 900 MB of their
+`replace`.
 
 **Cost.** The lengths of a growing function's arguments are read once more. The worst case of `replace` and `regexp_replace` decides whether one value
 is refused.

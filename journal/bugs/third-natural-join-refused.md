@@ -1,15 +1,18 @@
-# A third `NATURAL JOIN` by one column is refused (open)
+# A third `NATURAL JOIN` was refused, and a lateral join lost its `USING`
 
-**Found by.** Reading.
+**Found by.** Reading, and a comparison with DuckDB.
 
-**How it showed.** `a NATURAL JOIN b NATURAL JOIN c NATURAL JOIN d` is refused with "several tables have the column". With `USING` it works.
+**How it showed.** `a NATURAL JOIN b NATURAL JOIN c NATURAL JOIN d`, and `USING` beside brackets, were refused with "several tables have the column".
+`JOIN LATERAL (...) USING (k)` gave 25 rows for 5.
 
-**Cause.** DataFusion matches a merged column with one join at a time.
+**Cause.** DataFusion matches a merged column with one join at a time. It also drops the keys of a lateral join.
 
-**Fix.** None.
+**Fix.** DataFusion plans the join without a test, and `using_joins.rs` then finds its keys among the columns that no earlier join has merged. A
+lateral join's keys become its filter. A `NATURAL JOIN` with no column in common is refused.
 
-**Test.** `known_issue_a_third_natural_join_is_refused`.
+**Test.** The cases "many natural joins by one column" and "USING on both sides of brackets", refused before the fix, and "a lateral join keeps to its
+USING", whose inner form gave wrong counts.
 
 **Cost.** Nothing measurable.
 
-**Tried.** `USING` is rewritten to `ON` in the text, but the text does not say which columns a `NATURAL JOIN` shares.
+**Tried.** Rewriting `USING` to `ON` in the text, which does not say what columns a table has.

@@ -208,8 +208,44 @@ class Generator:
                 lambda: f"{no}EXISTS ({rows()})",
                 lambda: f"{left()} {no}IN ({rows()})",
                 lambda: f"{left()} {op} {self.pick('ANY', 'ALL')} ({rows()})",
+                lambda: self.row_in(scope),
             ]
         return f"({self.one_of(*makers)})"
+
+    def row_in(self, scope: Scope) -> str:
+        t = self.alias()
+        kinds = self.rng.choices(["int", "text", "decimal"], k=self.rng.randint(2, 3))
+        row, rows = (
+            ", ".join(self.leaf(kind, own) for kind in kinds)
+            for own in (scope.plain(), Scope((t,)))
+        )
+        test = self.test(Scope((t,)).plain())
+        return (
+            f"({row}) {self.pick('', 'NOT ')}IN (SELECT {rows} FROM b {t} WHERE {test})"
+        )
+
+    def frame(self) -> str:
+        """Over the columns v, n and w. Rows that its order does not tell apart are alike."""
+        bounds = ["2 PRECEDING", "1 PRECEDING", "CURRENT ROW", "1 FOLLOWING"]
+        first, last = sorted(self.rng.choices(range(len(bounds)), k=2))
+        start = self.pick(bounds[first], "UNBOUNDED PRECEDING")
+        end = self.pick(bounds[last], "UNBOUNDED FOLLOWING")
+        way = self.pick("", " DESC", " NULLS FIRST")
+        order = self.pick(f"n{way}, v, w ROWS", f"n{way} RANGE", f"n{way}, w GROUPS")
+        return f"({self.pick('', 'PARTITION BY w')} ORDER BY {order} BETWEEN {start} AND {end})"
+
+    def merging_joins(self, tables: int) -> str:
+        """Each table has the column i, and one of its own."""
+        if tables == 1:
+            t = self.alias()
+            return f"(SELECT i, j AS {t}_j FROM {self.pick('a', 'b')}) {t}"
+        left = self.rng.randrange(1, tables)
+        sides = [self.merging_joins(count) for count in (left, tables - left)]
+        join = self.pick("JOIN", "LEFT JOIN")
+        return self.pick(
+            f"({sides[0]} {join} {sides[1]} USING (i))",
+            f"({sides[0]} NATURAL {join} {sides[1]})",
+        )
 
     def tables(self) -> tuple[str, Scope]:
         left, right = self.alias(), self.alias()
@@ -247,6 +283,40 @@ class Generator:
             key = self.value(self.pick(*KINDS), scope.plain())
             return f"SELECT {plain()} AS v, {call} OVER (PARTITION BY {key} ORDER BY {plain()}{order}) AS n {tables}"
 
+        def columns() -> str:
+            number, word = (self.leaf(it, scope.plain()) for it in ("int", "text"))
+            return f"(SELECT {plain()} AS v, {number} AS n, {word} AS w {tables}) r"
+
+        def summary() -> str:
+            distinct = self.pick("", "DISTINCT ")
+            return self.pick(
+                f"count({distinct}v)",
+                f"sum({distinct}n)",
+                f"quantile_disc({distinct}n, 0.5)",
+                "count(DISTINCT n) FILTER (WHERE w <> 'a')",
+            )
+
+        def framed() -> str:
+            best = self.pick("min(v)", "max(v)")
+            return f"SELECT {best} OVER {self.frame()} AS v, NULL AS n FROM {columns()} UNION ALL SELECT NULL, {summary()} OVER {self.frame()} FROM {columns()}"
+
+        def grouping_sets() -> str:
+            sets = self.pick("ROLLUP (n, w)", "CUBE (n, w)", "w, ROLLUP (n)")
+            having = self.pick("", " HAVING n IS NULL", " HAVING w <> 'a'")
+            return f"SELECT max(v) AS v, 4 * {summary()} + grouping(n, w) AS n FROM {columns()} GROUP BY {sets}{having}"
+
+        def in_order_of_subquery() -> str:
+            end = self.pick("first", "last")
+            return f"SELECT {end}(v) AS v, {end}(n) AS n FROM (SELECT * FROM {columns()} ORDER BY n{order}, v DESC) GROUP BY w"
+
+        def as_text() -> str:
+            shown = self.value(self.pick("int", "text", "span", "row"), scope.plain())
+            return f"SELECT {plain()} AS v, [{shown}]::VARCHAR || array_to_string([{t}.ts, NULL], '/') AS n {tables}"
+
+        def merged() -> str:
+            joins = self.merging_joins(self.rng.randint(2, 5))
+            return f"SELECT {plain()} AS v, (SELECT sum(i) + count(*) FROM {joins}) AS n {tables}"
+
         inner = self.one_of(
             lambda: f"SELECT {value()} AS v, {t}.i AS n {tables}",
             lambda: f"SELECT {plain()} AS v, {self.test(scope)}::INTEGER AS n {tables}",
@@ -262,6 +332,11 @@ class Generator:
             ),
             lateral,
             window,
+            framed,
+            grouping_sets,
+            in_order_of_subquery,
+            as_text,
+            merged,
         )
         shown = {
             "time": "epoch(v)::BIGINT",

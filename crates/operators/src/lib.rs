@@ -6,7 +6,7 @@ mod kernels;
 mod narrow;
 mod reduce;
 
-pub use aggregates::{Combinable, aggregate_functions, over_counts, with_resources, without_sort};
+pub use aggregates::{Combinable, aggregate_functions, over_counts, over_growing_frame, with_resources, without_sort};
 pub use reduce::{
     Cutoff, Emit, Fallback, Limits, Pipeline, Scan, Streams, cutoff_of, first_rows_of, over_whole_partition, spine,
 };

@@ -44,9 +44,14 @@ pub trait Fold: Debug + Send + Sync + 'static {
     /// Undoes `add`. Called only if `CAN_REMOVE`.
     fn remove(&self, _state: &mut Self::State, _values: &Self::Values, _rows: Range<usize>) {}
 
-    fn encode(&self, state: &mut Self::State) -> Result<Vec<u8>>;
+    /// A fold that serves only windows needs neither this nor `merge`.
+    fn encode(&self, _state: &mut Self::State) -> Result<Vec<u8>> {
+        Err(no_partial_state())
+    }
 
-    fn merge(&self, state: &mut Self::State, encoded: &[u8]) -> Result<()>;
+    fn merge(&self, _state: &mut Self::State, _encoded: &[u8]) -> Result<()> {
+        Err(no_partial_state())
+    }
 
     /// The states stay usable.
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef>;
@@ -71,6 +76,10 @@ pub fn to_bytes(value: &impl Serialize) -> Result<Vec<u8>> {
 
 pub fn from_bytes<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|_| damaged_state())
+}
+
+fn no_partial_state() -> DataFusionError {
+    internal_datafusion_err!("a moving window has no partial state")
 }
 
 pub fn damaged_state() -> DataFusionError {
@@ -296,11 +305,11 @@ impl<F: Fold> Accumulator for Refolding<F> {
     }
 
     fn merge_batch(&mut self, _states: &[ArrayRef]) -> Result<()> {
-        Err(internal_datafusion_err!("a moving window has no partial state"))
+        Err(no_partial_state())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Err(internal_datafusion_err!("a moving window has no partial state"))
+        Err(no_partial_state())
     }
 
     fn size(&self) -> usize {

@@ -19,11 +19,12 @@ use xorcast_model::{MemoryBudget, Scratch};
 
 use super::extreme::{Extreme, MovingExtreme};
 use super::fold::{Accumulators, Fold};
-use super::holistic::{CountDistinct, Distinct, Holistic, MovingPercentile, Percentile, Summary};
+use super::frames::{MovingDistinct, MovingPercentile, RowCount};
+use super::holistic::{CountDistinct, Distinct, Holistic, Percentile, Summary};
 use super::key::{Key, RowKey};
 use super::moments::{Moments, Statistic};
 use super::moving::{Moving, MovingCount, MovingDistinctCount, MovingFold};
-use super::ordered::{Collect, End, Ordered, Packer, Wanted};
+use super::ordered::{Collect, End, MovingEnd, Ordered, Packer, Wanted};
 use super::sum::Sum;
 use crate::narrow;
 
@@ -55,6 +56,8 @@ pub struct Function {
     pub kind: Kind,
     /// A percentile with one more argument, which says how many rows each one stands for.
     takes_counts: bool,
+    /// It serves a window, and is asked for its result after every row.
+    is_in_frame: bool,
     signature: Signature,
     /// DataFusion's function of this name, for the cases in which it is exact already.
     builtin: Option<Arc<AggregateUDF>>,
@@ -75,6 +78,7 @@ impl Function {
             aliases,
             kind,
             takes_counts: false,
+            is_in_frame: false,
             signature,
             builtin,
             scratch,
@@ -94,6 +98,10 @@ impl Function {
     pub fn taking_counts(&self) -> Option<Self> {
         let is_plain = matches!(self.kind, Kind::Median | Kind::Percentile { descending: Some(_), .. });
         (is_plain && !self.takes_counts).then(|| Self { takes_counts: true, ..self.clone() })
+    }
+
+    pub fn in_frame(&self) -> Self {
+        Self { is_in_frame: true, ..self.clone() }
     }
 
     pub fn of(udf: &AggregateUDF) -> Option<&Self> {
@@ -176,6 +184,36 @@ impl Function {
         } else {
             self.once_if_distinct(self.holistic_of::<RowKey, _>(percentile, input), args)
         }
+    }
+
+    /// One that can remove rows, if there is one.
+    fn fold_of_frame(&self, args: &AccumulatorArgs) -> Result<Box<dyn Accumulators>> {
+        if narrow::fits(args.expr_fields[0].data_type()) {
+            self.fold_of_frame_by::<i64>(args)
+        } else {
+            self.fold_of_frame_by::<RowKey>(args)
+        }
+    }
+
+    fn fold_of_frame_by<K: Key>(&self, args: &AccumulatorArgs) -> Result<Box<dyn Accumulators>> {
+        let (input, output) = (args.expr_fields[0].data_type().clone(), args.return_type().clone());
+        let (column, key) = (args.name.to_owned(), PhantomData::<K>);
+        Ok(match self.kind {
+            Kind::Extreme { is_max } => Box::new(MovingExtreme(Extreme { is_max, output })),
+            Kind::Ordered(ref call) if !self.keeps_values(false) => Box::new(MovingEnd(End(Packer::new(call, args)?))),
+            Kind::Median | Kind::Percentile { .. } => {
+                let percentile = MovingPercentile { percentile: self.percentile(args)?, input, key };
+                if args.is_distinct { Box::new(MovingDistinct(percentile, key)) } else { Box::new(percentile) }
+            }
+            Kind::Count => Box::new(MovingDistinct(RowCount, key)),
+            Kind::Sum { is_mean } if args.is_distinct => {
+                Box::new(MovingDistinct(Sum { is_mean, input, output, column }, key))
+            }
+            Kind::Statistic(statistic) if args.is_distinct && args.exprs.len() == 1 => {
+                Box::new(MovingDistinct(Moments { statistic, column }, key))
+            }
+            _ => self.fold(args)?,
+        })
     }
 
     fn percentile(&self, args: &AccumulatorArgs) -> Result<Percentile> {
@@ -315,6 +353,7 @@ impl AggregateUDFImpl for Function {
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         match self.delegate(args.expr_fields, args.is_distinct) {
             Some(builtin) => builtin.accumulator(args),
+            None if self.is_in_frame => Ok(self.fold_of_frame(&args)?.sliding()),
             None => Ok(self.fold(&args)?.single()),
         }
     }
@@ -332,20 +371,9 @@ impl AggregateUDFImpl for Function {
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        match (self.delegate(args.expr_fields, args.is_distinct), &self.kind) {
-            (Some(builtin), _) => builtin.create_sliding_accumulator(args),
-            (None, &Kind::Extreme { is_max }) => {
-                Ok(Box::new(MovingExtreme(Extreme { is_max, output: args.return_type().clone() })).sliding())
-            }
-            (None, Kind::Median | Kind::Percentile { .. }) if !args.is_distinct => {
-                let (percentile, input) = (self.percentile(&args)?, args.expr_fields[0].data_type().clone());
-                Ok(if narrow::fits(&input) {
-                    Box::new(MovingPercentile::<i64> { percentile, input, key: PhantomData }).sliding()
-                } else {
-                    Box::new(MovingPercentile::<RowKey> { percentile, input, key: PhantomData }).sliding()
-                })
-            }
-            (None, _) => Ok(self.fold(&args)?.sliding()),
+        match self.delegate(args.expr_fields, args.is_distinct) {
+            Some(builtin) => builtin.create_sliding_accumulator(args),
+            None => Ok(self.fold_of_frame(&args)?.sliding()),
         }
     }
 
@@ -391,7 +419,7 @@ impl AggregateUDFImpl for Function {
 /// Where a function spills makes no difference to its result.
 impl PartialEq for Function {
     fn eq(&self, other: &Self) -> bool {
-        (&self.kind, self.takes_counts) == (&other.kind, other.takes_counts)
+        (&self.kind, self.takes_counts, self.is_in_frame) == (&other.kind, other.takes_counts, other.is_in_frame)
     }
 }
 

@@ -1,6 +1,5 @@
 //! The aggregates that need every value of a group: percentiles, and anything over DISTINCT.
 
-use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -8,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::Result;
 use itertools::Itertools;
 use xorcast_model::Scratch;
 
@@ -142,7 +141,7 @@ impl Percentile {
     }
 
     /// `select` gives the value that sorting would put at a rank of one group.
-    fn of_ranked<K: Key>(
+    pub fn of_ranked<K: Key>(
         &self,
         counts: &[u64],
         input: &DataType,
@@ -174,52 +173,6 @@ impl Summary for Percentile {
     fn summarize<K: Key>(&self, bags: &mut [Bag<K>], input: &DataType) -> Result<ArrayRef> {
         let counts = bags.iter().map(Bag::len).collect_vec();
         self.of_ranked(&counts, input, |group, rank| bags[group].select(rank))
-    }
-}
-
-/// A percentile over a moving window. Its state is the frame's values, in order.
-#[derive(Debug)]
-pub struct MovingPercentile<K> {
-    pub percentile: Percentile,
-    pub input: DataType,
-    pub key: PhantomData<K>,
-}
-
-impl<K: Key> Fold for MovingPercentile<K> {
-    type Values = K::Column;
-    type State = VecDeque<K>;
-
-    const CAN_REMOVE: bool = true;
-
-    fn read(&self, args: &[ArrayRef]) -> Result<K::Column> {
-        K::read(&args[0])
-    }
-
-    fn add(&self, sorted: &mut VecDeque<K>, column: &K::Column, rows: Range<usize>) {
-        let is_first = sorted.is_empty();
-        for key in K::of(column, rows) {
-            sorted.insert(if is_first { sorted.len() } else { sorted.partition_point(|other| *other <= key) }, key);
-        }
-        if is_first {
-            sorted.make_contiguous().sort_unstable();
-        }
-    }
-
-    fn remove(&self, sorted: &mut VecDeque<K>, column: &K::Column, rows: Range<usize>) {
-        K::of(column, rows).for_each(|key| drop(sorted.remove(sorted.partition_point(|other| *other < key))));
-    }
-
-    fn encode(&self, _: &mut VecDeque<K>) -> Result<Vec<u8>> {
-        internal_err!("a moving window has no partial state")
-    }
-
-    fn merge(&self, _: &mut VecDeque<K>, _: &[u8]) -> Result<()> {
-        internal_err!("a moving window has no partial state")
-    }
-
-    fn finish(&self, frames: &mut [VecDeque<K>]) -> Result<ArrayRef> {
-        let counts = frames.iter().map(|sorted| sorted.len() as u64).collect_vec();
-        self.percentile.of_ranked(&counts, &self.input, |frame, rank| Ok(frames[frame].get(rank as usize).cloned()))
     }
 }
 

@@ -4,6 +4,7 @@ mod bag;
 mod exact;
 mod extreme;
 mod fold;
+mod frames;
 mod function;
 mod holistic;
 mod key;
@@ -87,8 +88,14 @@ pub fn over_counts(call: &AggregateFunction, value: Expr, count: Expr) -> Option
         .then(|| AggregateUDF::new_from_impl(function).call(args.collect()))
 }
 
+/// The function to use for a frame that starts with its partition, if `function` would read all its values for each row.
+pub fn over_growing_frame(function: &AggregateUDF, is_distinct: bool) -> Option<Arc<AggregateUDF>> {
+    let function = Function::of(function).filter(|ours| ours.keeps_values(is_distinct))?;
+    Some(Arc::new(AggregateUDF::new_from_impl(function.in_frame())))
+}
+
 /// The same as `call`, with no need for sorted rows, if it is one of the ordered aggregates that we have. Its ORDER BY
-/// must tell apart any rows that have different values.
+/// must tell apart any rows that have different values, and with DISTINCT no others.
 pub fn without_sort(call: &AggregateFunction, input: &DFSchema) -> Option<Expr> {
     let (params, value) = (&call.params, call.params.args.first()?);
     let (name, wanted) = match call.func.name() {
@@ -107,7 +114,7 @@ pub fn without_sort(call: &AggregateFunction, input: &DFSchema) -> Option<Expr> 
         keys.len() - 1
     });
     let fields: Option<Vec<_>> = keys.iter().map(|key| key.expr.get_type(input).ok().map(SortField::new)).collect();
-    if !RowConverter::supports_fields(&fields?) || (params.distinct && keys.len() > 1) {
+    if !RowConverter::supports_fields(&fields?) {
         return None;
     }
     let skips_nulls =

@@ -3,6 +3,7 @@
 //! Each row becomes bytes that compare as the order does and hold its value too. So the input need not be sorted, the
 //! first of a group can be found in parts, and a whole group spills as a percentile's values do.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -82,9 +83,12 @@ impl Packer {
 pub struct End(pub Packer);
 
 impl End {
+    fn beats(&self, row: &[u8], other: &[u8]) -> bool {
+        if self.0.call.wanted == Wanted::Last { row > other } else { row < other }
+    }
+
     fn offer(&self, best: &mut Vec<u8>, row: &[u8]) {
-        let is_better = if self.0.call.wanted == Wanted::Last { row > &best[..] } else { row < &best[..] };
-        if !row.is_empty() && (is_better || best.is_empty()) {
+        if !row.is_empty() && (best.is_empty() || self.beats(row, best)) {
             row.clone_into(best);
         }
     }
@@ -122,6 +126,38 @@ impl Fold for End {
 
     fn heap_bytes(&self, best: &Vec<u8>) -> usize {
         best.capacity()
+    }
+}
+
+/// The same over a moving window. Its state holds, best first, the rows that no later one beats.
+#[derive(Debug)]
+pub struct MovingEnd(pub End);
+
+impl Fold for MovingEnd {
+    type Values = Rows;
+    type State = VecDeque<Vec<u8>>;
+
+    const CAN_REMOVE: bool = true;
+    const SKIPS_NULLS: bool = false;
+
+    fn read(&self, args: &[ArrayRef]) -> Result<Rows> {
+        self.0.read(args)
+    }
+
+    fn add(&self, candidates: &mut Self::State, packed: &Rows, rows: Range<usize>) {
+        for row in rows.map(|row| packed.row(row).data()) {
+            while candidates.pop_back_if(|last| self.0.beats(row, last)).is_some() {}
+            candidates.push_back(row.to_vec());
+        }
+    }
+
+    fn remove(&self, candidates: &mut Self::State, packed: &Rows, rows: Range<usize>) {
+        rows.for_each(|row| drop(candidates.pop_front_if(|best| best == packed.row(row).data())));
+    }
+
+    fn finish(&self, frames: &mut [Self::State]) -> Result<ArrayRef> {
+        self.0
+            .finish(&mut frames.iter().map(|candidates| candidates.front().cloned().unwrap_or_default()).collect_vec())
     }
 }
 

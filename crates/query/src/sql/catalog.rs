@@ -11,7 +11,7 @@ use datafusion::common::{DFSchema, Result, TableReference, plan_datafusion_err, 
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
@@ -23,12 +23,12 @@ use xorcast_table::Table;
 
 use super::kernel::Kernel;
 use super::planner::Planner;
-use super::{bounds, lists, names, time, unify, using};
+use super::{bounds, lists, names, stars, time, unify, using, using_joins};
 use crate::leaf::{Leaf, Origin};
 
 /// Functions that only the rewriting of the text calls.
-const RESPELLED: [Kernel; 6] =
-    [names::COLUMN, names::NAMED, using::OWN_OR_OUTER, unify::TYPED, lists::ANY, time::ROUND];
+const RESPELLED: [Kernel; 7] =
+    [names::COLUMN, names::NAMED, stars::REPLACES, using::OWN_OR_OUTER, unify::TYPED, lists::ANY, time::ROUND];
 
 /// It holds no tables and no data, so all jobs share it.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -51,7 +51,7 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     for function in xorcast_operators::aggregate_functions().into_iter().chain(super::picks::functions()) {
         state.register_udaf(function).expect("a session accepts any function");
     }
-    for function in super::functions::portable_maths().into_iter().chain(time::functions()) {
+    for function in super::functions::portable_maths().chain(time::functions()) {
         state.register_udf(Arc::new(function)).expect("a session accepts any function");
     }
     state
@@ -63,6 +63,7 @@ pub struct Catalog<'a> {
     all_nullable: bool,
     used: RefCell<BTreeMap<&'a str, &'a Table>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
+    joins: Arc<dyn RelationPlanner>,
 }
 
 impl<'a> Catalog<'a> {
@@ -78,6 +79,7 @@ impl<'a> Catalog<'a> {
             all_nullable,
             used: RefCell::default(),
             planners: [ours].into_iter().chain(SESSION.expr_planners().iter().cloned()).collect(),
+            joins: Arc::new(using_joins::Planner),
         }
     }
 }
@@ -103,6 +105,7 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        let name = &*name.to_lowercase();
         let function = SESSION.table_functions().get(name).filter(|_| matches!(name, "generate_series" | "range"));
         let function = function.ok_or_else(|| plan_datafusion_err!("there is no table function {name}"))?;
         let simplifier = ExprSimplifier::new(SimplifyContext::default());
@@ -117,6 +120,10 @@ impl ContextProvider for Catalog<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &self.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        std::slice::from_ref(&self.joins)
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

@@ -36,7 +36,7 @@ pub struct Clauses {
     subqueries: usize,
 }
 
-fn is_subquery(expr: &Expr) -> bool {
+pub fn is_subquery(expr: &Expr) -> bool {
     matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
 }
 
@@ -197,6 +197,10 @@ fn check_call(call: &Function) -> Verdict {
         || null_treatment.is_some()
         || over.is_some();
     let is_row = |arg: &FunctionArg| matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+    let has_star = list.args.iter().any(|arg| matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::Wildcard)));
+    let counts_rows = name.to_string().eq_ignore_ascii_case("count")
+        && list.duplicate_treatment != Some(DuplicateTreatment::Distinct);
+    refuse_if(has_star && !counts_rows, "* is an argument only in count(*): name the columns")?;
     let is_order = |clause: &FunctionArgumentClause| matches!(clause, FunctionArgumentClause::OrderBy(_));
     lacks([
         (is_scalar && is_for_groups, "DISTINCT, ORDER BY, FILTER or OVER with a function that is no aggregate"),
@@ -226,7 +230,11 @@ pub fn constraints(from: &TableWithJoins) -> Vec<&JoinConstraint> {
 }
 
 pub fn merges_columns(from: &TableWithJoins) -> bool {
-    constraints(from).into_iter().any(|on| matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural))
+    constraints(from).into_iter().any(merges)
+}
+
+pub fn merges(on: &JoinConstraint) -> bool {
+    matches!(on, JoinConstraint::Using(_) | JoinConstraint::Natural)
 }
 
 fn check_joins(from: &TableWithJoins) -> Verdict {

@@ -15,7 +15,7 @@ use datafusion::logical_expr::expr::{InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, SortExpr, WindowFunctionDefinition,
-    lit, when,
+    cast, lit, when,
 };
 use itertools::Itertools;
 
@@ -120,9 +120,13 @@ pub fn key(expr: Expr, schema: &DFSchema) -> Expr {
     }
 }
 
-/// Arrow cannot sort by one column of rows.
+/// Arrow cannot sort by one column of rows, or of NULLs that have no type.
 pub fn sortable(expr: Expr, schema: &DFSchema) -> Expr {
-    if matches!(type_of(&expr, schema), DataType::Struct(_)) { EXACT_KEY.call(vec![expr]) } else { expr }
+    match expr.get_type(schema) {
+        Ok(DataType::Struct(_)) => EXACT_KEY.call(vec![expr]),
+        Ok(DataType::Null) => cast(expr, DataType::Boolean),
+        _ => expr,
+    }
 }
 
 fn to_keys<'a>(exprs: impl IntoIterator<Item = &'a mut Expr>, schema: &DFSchema) {

@@ -15,8 +15,9 @@ use datafusion::logical_expr::builder::unnest_with_options;
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, BinaryExpr, Distinct, Expr, ExprFunctionExt, ExprSchemable, FetchType, Filter, Join, JoinType, Limit,
-    LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery, Union, Window, binary_expr, lit, when,
+    Aggregate, BinaryExpr, Distinct, Expr, ExprFunctionExt, ExprSchemable, FetchType, Filter, Join, JoinConstraint,
+    JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr, Subquery, Union, Window,
+    binary_expr, lit, when,
 };
 use itertools::Itertools;
 
@@ -165,8 +166,7 @@ fn deciding_values(test: &SetComparison) -> Result<Option<LogicalPlan>> {
         (Operator::Eq, true) | (Operator::NotEq, false) => &["min", "max"],
         _ => return Ok(None),
     };
-    let data_type = rows.schema().field(0).data_type();
-    if !references(rows).is_empty() || data_type.is_null() || comparisons::has_interval(data_type) {
+    if rows.schema().field(0).data_type().is_null() {
         return Ok(None);
     }
     let value = columns(rows.schema()).remove(0);
@@ -215,6 +215,11 @@ fn in_lateral_join(mut join: Join, names: &mut Names) -> Result<LogicalPlan> {
         LogicalPlan::SubqueryAlias(alias) => &*alias.input,
         right => right,
     };
+    // DataFusion would drop the keys that USING gave.
+    if matches!(right, LogicalPlan::Subquery(_)) {
+        let keys = join.on.drain(..).map(|(left, right)| left.eq(right));
+        (join.filter, join.join_constraint) = (conjunction(keys.chain(join.filter.take())), JoinConstraint::On);
+    }
     let subquery = match right {
         LogicalPlan::Subquery(subquery) if needs_domain(&subquery.subquery, &join.left, false) => subquery,
         _ => return Ok(LogicalPlan::Join(join)),
@@ -277,6 +282,7 @@ fn is_plain(plan: &LogicalPlan, is_grouped: bool) -> bool {
     };
     let is_step = match plan {
         _ if references(plan).is_empty() => return true,
+        LogicalPlan::Filter(filter) if filter.predicate.exists(seeks_outer_value).unwrap_or(true) => false,
         LogicalPlan::Filter(filter) => {
             !is_grouped
                 || split_conjunction(&filter.predicate)
@@ -289,6 +295,12 @@ fn is_plain(plan: &LogicalPlan, is_grouped: bool) -> bool {
         other => matches!(other, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)),
     };
     is_step && plan.inputs().into_iter().all(|input| is_plain(input, is_grouped))
+}
+
+/// The key of the join that it becomes cannot use the columns of an outer query.
+fn seeks_outer_value(test: &Expr) -> Result<bool> {
+    Ok(matches!(test, Expr::InSubquery(InSubquery { expr, .. }) | Expr::SetComparison(SetComparison { expr, .. })
+        if expr.contains_outer()))
 }
 
 /// One aggregate of a key's rows, and nothing more.
@@ -402,7 +414,9 @@ impl<'a> Domain<'a> {
                     Ok(call.alias(expr.schema_name().to_string()))
                 };
                 let calls = window.window_expr.iter().map(apart).collect::<Result<_>>()?;
-                Ok((LogicalPlan::Window(Window::try_new(calls, Arc::new(self.push(&window.input)?.0))?), Vec::new()))
+                let (input, order) = self.push(&window.input)?;
+                let input = Arc::new(super::sort(input, order.clone(), None));
+                Ok((LogicalPlan::Window(Window::try_new(calls, input)?), order))
             }
             LogicalPlan::Distinct(Distinct::All(input)) => {
                 let rows = project(self.push(input)?.0, [columns(input.schema()), keys].concat())?;
@@ -501,7 +515,8 @@ impl<'a> Domain<'a> {
 
     fn groups(&mut self, aggregate: &Aggregate) -> Result<LogicalPlan> {
         let group = [self.keys.clone(), self.all_bound(&aggregate.group_expr)?].concat();
-        let (calls, input) = (self.all_bound(&aggregate.aggr_expr)?, self.push(&aggregate.input)?.0);
+        let (calls, (input, order)) = (self.all_bound(&aggregate.aggr_expr)?, self.push(&aggregate.input)?);
+        let input = super::sort(input, order, None);
         let groups = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), group, calls)?);
         if !aggregate.group_expr.is_empty() {
             return Ok(groups);
@@ -526,9 +541,10 @@ impl<'a> Domain<'a> {
 fn is_sorted(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Sort(_) => true,
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {
-            is_sorted(plan.inputs()[0])
-        }
+        LogicalPlan::Projection(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::Window(_) => is_sorted(plan.inputs()[0]),
         _ => false,
     }
 }

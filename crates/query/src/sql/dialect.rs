@@ -1,15 +1,16 @@
 //! Rewrites DuckDB's spellings into DataFusion's.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName,
-    Select, SelectItem, SelectItemQualifiedWildcardKind, TableAlias, TableFactor, Value, VisitorMut,
-    WildcardAdditionalOptions,
+    CastKind, DataType, Distinct, ExactNumberInfo, Expr, GroupByExpr, Ident, ObjectName, Select, SelectItem,
+    TableAlias, TableFactor, Value, VisitorMut,
 };
 
-use super::clauses::{Verdict, constraint, merges_columns, refuse_if};
+use super::clauses::Verdict;
 use super::spellings::{call_of, respell, respell_series};
+use super::stars;
 use super::unify::TYPED;
 
 /// DataFusion gives these no sign, which would make `row_number() - 1` a decimal.
@@ -39,7 +40,9 @@ impl VisitorMut for Dialect {
             self.name(&mut from.relation);
             from.joins.iter_mut().for_each(|join| self.name(&mut join.relation));
         }
-        expand_star(select)
+        name_twins(&mut select.projection);
+        spell_out_places(select)?;
+        stars::respell(select)
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> Verdict {
@@ -82,31 +85,44 @@ pub fn text(text: &str) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_owned()))
 }
 
-/// Of two columns that USING joins, DataFusion's `*` keeps the one whose table comes first in the alphabet.
-fn expand_star(select: &mut Select) -> Verdict {
-    let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
-    if !has_star || !select.from.iter().any(merges_columns) {
-        return ControlFlow::Continue(());
+/// DataFusion refuses a select list that has one expression twice without an alias.
+fn name_twins(items: &mut [SelectItem]) {
+    let mut counts = HashMap::new();
+    for item in items {
+        let SelectItem::UnnamedExpr(expr) = item else { continue };
+        let name = expr.to_string().to_lowercase();
+        if let twins @ 1.. = *counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(0) {
+            let alias = Ident::with_quote('"', format!("{name}_{twins}"));
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
     }
-    let stars = select.from.iter().flat_map(|from| {
-        // A semi or anti join gives no columns of its right side.
-        let joins = from.joins.iter().filter(|join| {
-            use JoinOperator::{Anti, LeftAnti, LeftSemi, Semi};
-            !matches!(join.join_operator, Semi(_) | LeftSemi(_) | Anti(_) | LeftAnti(_))
-        });
-        let joined = joins.map(|join| star_of(&join.relation, constraint(&join.join_operator)));
-        [star_of(&from.relation, None)].into_iter().chain(joined)
-    });
-    let stars: Option<Vec<SelectItem>> = stars.collect();
-    for item in std::mem::take(&mut select.projection) {
-        match (item, &stars) {
-            (SelectItem::Wildcard(options), Some(stars)) if options.to_string().is_empty() => {
-                select.projection.extend(stars.clone())
+}
+
+/// In grouping sets and in DISTINCT ON, DataFusion takes the place of a column for a constant.
+fn spell_out_places(select: &mut Select) -> Verdict {
+    let columns = Vec::from_iter(select.projection.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }));
+    let mut keys = Vec::new();
+    if let Some(Distinct::On(on)) = &mut select.distinct {
+        keys.extend(on);
+    }
+    if let GroupByExpr::Expressions(groups, _) = &mut select.group_by {
+        for group in groups {
+            if let Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) = group {
+                keys.extend(sets.iter_mut().flatten());
             }
-            (SelectItem::Wildcard(_), _) => {
-                return refuse_if(true, "this join cannot be read with *: list its columns");
-            }
-            (item, _) => select.projection.push(item),
+        }
+    }
+    for key in keys {
+        while let Expr::Nested(inner) = key {
+            *key = *inner.clone();
+        }
+        let Ok(place) = key.to_string().parse::<usize>() else { continue };
+        match columns.get(place.wrapping_sub(1)) {
+            Some(column) => *key = (*column).clone(),
+            None => return ControlFlow::Break(format!("the select list names no column {place}: write the name here")),
         }
     }
     ControlFlow::Continue(())
@@ -120,16 +136,4 @@ pub fn name_of(table: &TableFactor) -> Option<ObjectName> {
         TableFactor::Table { name, .. } => Some(name.clone()),
         _ => None,
     }
-}
-
-/// `table.*`, without the columns that it shares with the tables before it.
-fn star_of(table: &TableFactor, on: Option<&JoinConstraint>) -> Option<SelectItem> {
-    let name = name_of(table)?;
-    let opt_exclude = match on {
-        Some(JoinConstraint::Using(shared)) => Some(ExcludeSelectItem::Multiple(shared.clone())),
-        Some(JoinConstraint::Natural) => return None,
-        _ => None,
-    };
-    let options = WildcardAdditionalOptions { opt_exclude, ..WildcardAdditionalOptions::default() };
-    Some(SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options))
 }

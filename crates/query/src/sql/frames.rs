@@ -11,6 +11,10 @@ use super::time::{TIMESTAMP, timestamp_in_utc};
 /// It runs before types are coerced, while the offsets are still text.
 pub fn fit_key(call: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
     let (frame, Some(key)) = (&mut call.window_frame, call.order_by.first_mut()) else { return Ok(()) };
+    // Arrow cannot sort by one column of that type.
+    if matches!(key.expr.get_type(schema), Ok(DataType::Null)) {
+        key.expr = cast(std::mem::take(&mut key.expr), DataType::Boolean);
+    }
     // Coercion would refuse a row before it is given its key.
     if matches!(key.expr.get_type(schema), Ok(DataType::Struct(_))) {
         key.expr = comparisons::key(std::mem::take(&mut key.expr), schema);

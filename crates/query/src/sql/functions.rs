@@ -1,127 +1,73 @@
 //! Scalar functions of our own.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
-use datafusion::common::{Result, internal_err};
+use datafusion::common::Result;
 use datafusion::functions::utils::make_scalar_function;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
-    Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use itertools::Itertools;
 
-use super::kernel::{IDENTITY, Kernel};
+use super::kernel::{Args, Kernel, Types};
 
-/// `coalesce`, with all its arguments worked out.
-pub const FIRST_KNOWN: Kernel = Kernel {
-    name: "first_known",
-    compute: |args| {
-        let nulls = args.arrays.iter().map(|array| array.logical_nulls()).collect_vec();
-        let pick = |row: usize| {
-            let places = args.arrays.iter().enumerate().map(|(arg, array)| (arg, row.min(array.len() - 1)));
-            places.find_or_last(|&(arg, row)| nulls[arg].as_ref().is_none_or(|nulls| nulls.is_valid(row)))
-        };
-        let arrays = args.arrays.iter().map(AsRef::as_ref).collect_vec();
-        Ok(arrow::compute::interleave(&arrays, &(0..args.rows).filter_map(pick).collect_vec())?)
+macro_rules! of_one_number {
+    ($($name:ident: $function:expr),* $(,)?) => {
+        [$(Kernel {
+            name: stringify!($name),
+            takes: "a number",
+            types: |args| doubles(args, 1),
+            compute: |args| unary(args, $function),
+        }),*]
+    };
+}
+
+const OF_ONE_NUMBER: [Kernel; 18] = of_one_number![
+    acos: libm::acos, acosh: libm::acosh, asin: libm::asin, asinh: libm::asinh, atan: libm::atan, atanh: libm::atanh,
+    cbrt: libm::cbrt, cos: libm::cos, cosh: libm::cosh, cot: |x| 1.0 / libm::tan(x), exp: libm::exp, ln: libm::log,
+    log2: libm::log2, log10: libm::log10, sin: libm::sin, sinh: libm::sinh, tan: libm::tan, tanh: libm::tanh,
+];
+const POWER: Kernel = Kernel {
+    name: "power",
+    takes: "two numbers",
+    types: |args| doubles(args, 2),
+    compute: |args| binary(args, libm::pow),
+};
+const ATAN2: Kernel = Kernel { name: "atan2", compute: |args| binary(args, libm::atan2), ..POWER };
+const LOG: Kernel = Kernel {
+    name: "log",
+    takes: "a number, or a base and a number",
+    types: |args| doubles(args, 1).or(doubles(args, 2)),
+    compute: |args| match args.arrays.len() {
+        1 => unary(args, libm::log10),
+        _ => binary(args, |base, x| libm::log10(x) / libm::log10(base)),
     },
-    ..IDENTITY
 };
 
-type Unary = fn(f64) -> f64;
+fn maths() -> impl Iterator<Item = Kernel> {
+    OF_ONE_NUMBER.into_iter().chain([POWER, ATAN2, LOG])
+}
 
 /// The system's maths library differs in the last digit from one processor to another. These do not.
-pub fn portable_maths() -> Vec<ScalarUDF> {
-    let unary: [(&str, Unary); 18] = [
-        ("acos", libm::acos),
-        ("acosh", libm::acosh),
-        ("asin", libm::asin),
-        ("asinh", libm::asinh),
-        ("atan", libm::atan),
-        ("atanh", libm::atanh),
-        ("cbrt", libm::cbrt),
-        ("cos", libm::cos),
-        ("cosh", libm::cosh),
-        ("cot", |x| 1.0 / libm::tan(x)),
-        ("exp", libm::exp),
-        ("ln", libm::log),
-        ("log2", libm::log2),
-        ("log10", libm::log10),
-        ("sin", libm::sin),
-        ("sinh", libm::sinh),
-        ("tan", libm::tan),
-        ("tanh", libm::tanh),
-    ];
-    let maths = |name, counts: &[usize], compute| {
-        let signatures = counts.iter().map(|&count| TypeSignature::Uniform(count, vec![DataType::Float64])).collect();
-        ScalarUDF::new_from_impl(Maths {
-            name,
-            compute,
-            signature: Signature::one_of(signatures, Volatility::Immutable),
-        })
-    };
-    let log = Compute { one: Some(libm::log10), two: Some(|base, x| libm::log10(x) / libm::log10(base)) };
-    let mut functions = unary.map(|(name, one)| maths(name, &[1], Compute { one: Some(one), two: None })).to_vec();
-    functions.push(maths("log", &[1, 2], log));
-    functions.push(maths("atan2", &[2], Compute { one: None, two: Some(libm::atan2) }));
-    functions.push(maths("power", &[2], Compute { one: None, two: Some(libm::pow) }).with_aliases(["pow"]));
-    functions
+pub fn portable_maths() -> impl Iterator<Item = ScalarUDF> {
+    maths().map(|kernel| if kernel.name == POWER.name { kernel.udf().with_aliases(["pow"]) } else { kernel.udf() })
 }
 
-#[derive(Debug)]
-struct Compute {
-    one: Option<Unary>,
-    two: Option<fn(f64, f64) -> f64>,
+fn doubles(args: &[DataType], count: usize) -> Types {
+    let are_numbers = args.len() == count && args.iter().all(|arg| arg.is_numeric() || arg.is_null());
+    are_numbers.then(|| (vec![DataType::Float64; count], DataType::Float64))
 }
 
-#[derive(Debug)]
-struct Maths {
-    name: &'static str,
-    compute: Compute,
-    signature: Signature,
+fn unary(args: &Args, function: impl Fn(f64) -> f64) -> Result<ArrayRef> {
+    Ok(Arc::new(args.arrays[0].as_primitive::<Float64Type>().unary::<_, Float64Type>(function)))
 }
 
-impl PartialEq for Maths {
-    fn eq(&self, other: &Self) -> bool {
-        self.name == other.name
-    }
-}
-
-impl Eq for Maths {}
-
-impl Hash for Maths {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.name.hash(hasher);
-    }
-}
-
-impl ScalarUDFImpl for Maths {
-    fn name(&self) -> &str {
-        self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(DataType::Float64)
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let compute = |args: &[ArrayRef]| {
-            let arg = |index: usize| args[index].as_primitive::<Float64Type>();
-            let result: Float64Array = match (args.len(), self.compute.one, self.compute.two) {
-                (1, Some(one), _) => arg(0).unary(one),
-                (2, _, Some(two)) => arrow::compute::binary(arg(0), arg(1), two)?,
-                _ => return internal_err!("{} was given {} arguments", self.name, args.len()),
-            };
-            Ok(Arc::new(result) as ArrayRef)
-        };
-        make_scalar_function(compute, Vec::new())(&call.args)
-    }
+fn binary(args: &Args, function: impl Fn(f64, f64) -> f64) -> Result<ArrayRef> {
+    let (left, right) = (args.for_each_row(&args.arrays[0])?, args.for_each_row(&args.arrays[1])?);
+    let results: Float64Array =
+        arrow::compute::binary(left.as_primitive::<Float64Type>(), right.as_primitive::<Float64Type>(), function)?;
+    Ok(Arc::new(results))
 }
 
 /// Leaves one zero and one NaN. Arrow compares floats by their bits, and the sign of a NaN depends on the processor.
@@ -141,7 +87,7 @@ pub fn canonical_floats(values: &ArrayRef) -> ArrayRef {
 
 /// Maths gives a NaN where it has no answer.
 pub fn is_total(function: &ScalarUDF) -> bool {
-    function.inner().is::<Maths>() || function.inner().is::<Canonical>()
+    maths().any(|kernel| kernel.name == function.name()) || function.inner().is::<Canonical>()
 }
 
 pub fn canonical(float: Expr) -> Expr {

@@ -23,7 +23,7 @@ const TOTAL_FUNCTIONS: [&str; 11] = [
     "ends_with",
     "contains",
     "coalesce",
-    "first_known",
+    super::coalesce::NAME,
     "key",
     "in_days",
 ];

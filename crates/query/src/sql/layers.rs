@@ -41,12 +41,8 @@ fn in_expr(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         && becomes_a_join(right)
         && !becomes_a_join(left)
     {
-        // A join's key cannot use the columns of an outer query.
-        let tests = if *op == Operator::Or { vec![&**left] } else { split_conjunction(left) };
-        if let Some(own) = conjunction(tests.into_iter().filter(|test| !test.contains_outer()).cloned()) {
-            let is_open = if *op == Operator::Or { own.is_not_true() } else { own.is_not_false() };
-            guard_sought_values(right, &is_open, schema)?;
-        }
+        let is_open = if *op == Operator::Or { left.clone().is_not_true() } else { left.clone().is_not_false() };
+        guard_sought_values(right, &is_open, schema)?;
     }
     match &mut expr {
         // The optimizer would write `(g AND b) OR (h AND b)` as `b AND (g OR h)`.

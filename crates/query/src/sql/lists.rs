@@ -55,7 +55,7 @@ fn compute(args: &Args) -> Result<ArrayRef> {
 }
 
 /// Where a row's items are, unless its list is NULL.
-fn items_of(lists: &ListArray, row: usize) -> Option<Range<usize>> {
+pub fn items_of(lists: &ListArray, row: usize) -> Option<Range<usize>> {
     let (row, ends) = (row.min(lists.len() - 1), lists.value_offsets());
     lists.is_valid(row).then(|| ends[row] as usize..ends[row + 1] as usize)
 }

@@ -6,6 +6,7 @@ mod bounds;
 mod catalog;
 mod chains;
 mod clauses;
+mod coalesce;
 mod comparisons;
 mod correlated;
 mod dialect;
@@ -15,6 +16,7 @@ mod guards;
 mod kernel;
 mod layers;
 mod lists;
+mod misparsed;
 mod names;
 mod numbers;
 mod optimizer;
@@ -30,12 +32,14 @@ mod shares;
 mod sliding;
 mod sorted_by_subquery;
 mod spellings;
+mod stars;
 mod strings;
 mod text;
 mod ties;
 mod time;
 mod unify;
 mod using;
+mod using_joins;
 mod wording;
 
 use datafusion::common::Result;
@@ -97,7 +101,7 @@ fn read<'a>(
     prepare: fn(&mut Statement),
 ) -> Result<(LogicalPlan, Vec<String>, Vec<&'a Table>)> {
     let attempt = |has_clash, makes_chains| {
-        let mut parsed = text::parse(sql, names::Names { has_clash })?;
+        let mut parsed = text::parse(sql, names::Names::new(has_clash))?;
         prepare(&mut parsed.statement);
         let catalog = catalog::Catalog::new(tables, parsed.is_recursive, planner::Planner { makes_chains });
         let plan = SqlToRel::new_with_options(&catalog, ParserOptions::from(&SESSION.config_options().sql_parser))

@@ -5,38 +5,35 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr as logical;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, JoinConstraint, OrderByKind, Query, Select, SelectItem,
-    SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    BinaryOperator, Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
+    JoinConstraint, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    visit_expressions,
 };
 use itertools::Itertools;
 
-use super::clauses::constraints;
+use super::SESSION;
+use super::clauses::{constraints, is_subquery};
 use super::dialect::text;
 use super::kernel::{IDENTITY, Kernel};
 use super::spellings::{call_of, has_column, parser};
 
-/// Takes a name, how many tables must and may share it, and what it means if they do not have it.
+/// Takes a name, how many tables may share it, and what it means if they do not have it.
 pub const COLUMN: Kernel = Kernel { name: "#column", ..IDENTITY };
 /// Its second argument tells its first from others of the same name. DataFusion leaves casts and brackets out of names.
 pub const NAMED: Kernel = Kernel { name: "#named", ..IDENTITY };
 
-pub fn first_column(name: &str, tables: RangeInclusive<usize>, otherwise: &Expr) -> Expr {
-    let number = |tables: &usize| Expr::value(Value::Number(tables.to_string(), false));
-    call_of(COLUMN.name, [text(name), number(tables.start()), number(tables.end()), otherwise.clone()])
-}
-
 pub fn settle(mut args: Vec<logical::Expr>, schema: &DFSchema) -> logical::Expr {
     let other = args.pop().unwrap_or_default();
     let constants = args.iter().filter_map(logical::Expr::as_literal).collect_vec();
-    let [name, ScalarValue::Int64(Some(fewest)), ScalarValue::Int64(Some(most))] = constants[..] else { return other };
+    let [name, ScalarValue::Int64(Some(most))] = constants[..] else { return other };
     let mut found = schema.qualified_fields_with_unqualified_name(&name.to_string());
     found.retain(|(table, _)| table.is_some());
-    if !(*fewest..=*most).contains(&(found.len() as i64)) {
+    if !(1..=*most).contains(&(found.len() as i64)) {
         return other;
     }
     logical::Expr::Column(Column::from(found[0]))
@@ -44,7 +41,66 @@ pub fn settle(mut args: Vec<logical::Expr>, schema: &DFSchema) -> logical::Expr 
 
 pub struct Names {
     /// Whether to go to the lengths that only a query with a clash of names needs.
-    pub has_clash: bool,
+    has_clash: bool,
+    /// The text of each aggregate or window function that holds a subquery.
+    calls: Vec<String>,
+}
+
+impl Names {
+    pub fn new(has_clash: bool) -> Self {
+        Self { has_clash, calls: Vec::new() }
+    }
+
+    /// DataFusion leaves most of a subquery out of a name.
+    fn mark_subqueries(&mut self, call: &mut Function) {
+        let written = call.to_string();
+        let place = self.calls.iter().position(|other| *other == written).unwrap_or(self.calls.len());
+        self.calls.extend((place == self.calls.len()).then_some(written));
+        let first = match &mut call.args {
+            FunctionArguments::List(list) => list.args.first_mut(),
+            _ => None,
+        };
+        let part = match first {
+            Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) => Some(first),
+            _ => call.filter.as_deref_mut(),
+        };
+        if let Some(part) = part {
+            *part = call_of(NAMED.name, [part.clone(), text(&place.to_string())]);
+        }
+    }
+}
+
+fn is_over_rows(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(call)
+        if call.over.is_some() || SESSION.aggregate_functions().contains_key(&call.name.to_string().to_lowercase()))
+}
+
+/// In HAVING, outside aggregates, a name means a group's column first and then an alias. DataFusion takes any column first.
+fn spell_out_aliases_in_having(select: &mut Select) {
+    let (mut keys, mut aliases) = (Vec::new(), BTreeMap::new());
+    for item in &select.projection {
+        match item {
+            SelectItem::ExprWithAlias { expr, alias } => {
+                keys.push(expr);
+                aliases.insert(alias.value.to_lowercase(), expr);
+            }
+            SelectItem::UnnamedExpr(expr) => keys.push(expr),
+            _ => return,
+        }
+    }
+    if let GroupByExpr::Expressions(groups, _) = &select.group_by {
+        keys.extend(groups);
+    }
+    while let Some(key) = keys.pop() {
+        match key {
+            Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => keys.extend(sets.iter().flatten()),
+            Expr::Nested(inner) => keys.push(inner),
+            Expr::Identifier(name) => _ = aliases.remove(&name.value.to_lowercase()),
+            Expr::CompoundIdentifier(path) => _ = path.last().map(|name| aliases.remove(&name.value.to_lowercase())),
+            _ => {}
+        }
+    }
+    replace_names_outside(&mut select.having, is_over_rows, |name, _| aliases.get(name).copied().cloned());
 }
 
 impl VisitorMut for Names {
@@ -106,6 +162,7 @@ impl VisitorMut for Names {
 
     /// DataFusion knows neither the type of a column of USING, nor in a WHERE which one is meant.
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        spell_out_aliases_in_having(select);
         let shared = Shared::of(select);
         let replace = |name: &str, written: &Expr| shared.replacement(name, written);
         let items = select.projection.iter_mut().filter_map(|item| match item {
@@ -122,8 +179,18 @@ impl VisitorMut for Names {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if !self.has_clash {
+            return ControlFlow::Continue(());
+        }
+        let stop_at_subquery =
+            |part: &Expr| if is_subquery(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        if is_over_rows(expr)
+            && visit_expressions(&*expr, stop_at_subquery).is_break()
+            && let Expr::Function(call) = expr
+        {
+            self.mark_subqueries(call);
+        }
         let mark = match &*expr {
-            _ if !self.has_clash => return ControlFlow::Continue(()),
             Expr::Cast { data_type, .. } => data_type.to_string(),
             Expr::Nested(inner) if matches!(**inner, Expr::BinaryOp { .. }) => "()".to_owned(),
             Expr::BinaryOp { op: BinaryOperator::DuckIntegerDivide, .. } => "//".to_owned(),
@@ -163,7 +230,8 @@ impl Shared {
     }
 
     fn column(&self, name: &str, otherwise: &Expr) -> Expr {
-        first_column(name, 1..=self.tables_with(name), otherwise)
+        let tables = Expr::value(Value::Number(self.tables_with(name).to_string(), false));
+        call_of(COLUMN.name, [text(name), tables, otherwise.clone()])
     }
 
     /// Whether it is a column that several joins merge, and that the select list may lack.
@@ -182,8 +250,17 @@ impl Shared {
 
 /// Replaces names that have no table before them, but not those in subqueries.
 pub fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> Option<Expr>) {
+    replace_names_outside(node, |_| false, replace);
+}
+
+fn replace_names_outside(
+    node: &mut impl VisitMut,
+    is_closed: fn(&Expr) -> bool,
+    replace: impl Fn(&str, &Expr) -> Option<Expr>,
+) {
     struct Replacer<F> {
         depth: usize,
+        is_closed: fn(&Expr) -> bool,
         replace: F,
     }
     impl<F: Fn(&str, &Expr) -> Option<Expr>> VisitorMut for Replacer<F> {
@@ -199,7 +276,13 @@ pub fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> 
             ControlFlow::Continue(())
         }
 
+        fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+            self.depth += usize::from((self.is_closed)(expr));
+            ControlFlow::Continue(())
+        }
+
         fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+            self.depth -= usize::from((self.is_closed)(expr));
             if let (0, Expr::Identifier(name)) = (self.depth, &*expr)
                 && let Some(new) = (self.replace)(&name.value.to_lowercase(), expr)
             {
@@ -208,5 +291,5 @@ pub fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> 
             ControlFlow::Continue(())
         }
     }
-    _ = node.visit(&mut Replacer { depth: 0, replace });
+    _ = node.visit(&mut Replacer { depth: 0, is_closed, replace });
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType, Sort, SortExpr, lit};
+use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window, lit};
 
 use super::{comparisons, ties};
 use crate::rewrite::{aliased, columns, project, renamed};
@@ -25,10 +25,14 @@ pub fn of_output(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
 }
 
 /// Breaks the ties of `keys` by `columns`, ascending with NULLs last.
-pub fn total_order(mut keys: Vec<SortExpr>, columns: impl IntoIterator<Item = Expr>) -> Vec<SortExpr> {
-    for column in columns {
-        if keys.iter().all(|key| key.expr != column) {
-            keys.push(column.sort(true, false));
+pub fn total_order(keys: Vec<SortExpr>, columns: impl IntoIterator<Item = Expr>) -> Vec<SortExpr> {
+    then_by(keys, columns.into_iter().map(|column| column.sort(true, false)))
+}
+
+pub fn then_by(mut keys: Vec<SortExpr>, more: impl IntoIterator<Item = SortExpr>) -> Vec<SortExpr> {
+    for next in more {
+        if keys.iter().all(|key| key.expr != next.expr) {
+            keys.push(next);
         }
     }
     keys
@@ -86,9 +90,26 @@ fn lift(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
             let input = Arc::new(sort(input, by, fetch.map(|fetch| fetch.saturating_add(skip))));
             Ok((LogicalPlan::Limit(Limit { input, ..node }), order))
         }
+        LogicalPlan::Aggregate(mut node) if node.aggr_expr.iter().any(ties::sees_order) => {
+            let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
+            node.input = Arc::new(input);
+            Ok((ties::in_aggregate(node, &keys)?, Vec::new()))
+        }
+        LogicalPlan::Window(node) => {
+            let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
+            if keys.is_empty() {
+                return Ok((ties::in_windows(Window { input: Arc::new(input), ..node }, &keys)?, keys));
+            }
+            let windows = ties::in_windows(Window::try_new(node.window_expr, Arc::new(input))?, &keys)?;
+            carry(windows, columns(&node.schema), keys)
+        }
         other => {
-            let node = other.map_children(|input| unordered(input).map(Transformed::yes))?.data;
-            Ok((ties::break_all(node)?, Vec::new()))
+            let node = match other.map_children(|input| unordered(input).map(Transformed::yes))?.data {
+                LogicalPlan::Aggregate(aggregate) => ties::in_aggregate(aggregate, &[])?,
+                LogicalPlan::AsOfJoin(join) => ties::in_as_of_join(join)?,
+                node => node,
+            };
+            Ok((node, Vec::new()))
         }
     }
 }

@@ -2,15 +2,30 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::functions_nested::expr_fn::{array_concat, array_element, array_length};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr};
+use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
-use super::{chains, lists, names, numbers, unify, using};
+use super::{chains, lists, names, numbers, stars, unify, using};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
+
+/// DataFusion would give them the text of a list.
+const SPELL_ANYTHING: [&str; 10] = [
+    "character_length",
+    "find_in_set",
+    "left",
+    "lpad",
+    "regexp_count",
+    "regexp_replace",
+    "reverse",
+    "right",
+    "rpad",
+    "translate",
+];
 
 #[derive(Debug)]
 pub struct Planner {
@@ -66,6 +81,20 @@ impl ExprPlanner for Planner {
         }))
     }
 
+    /// DataFusion would make `array_agg(x)[n]` another aggregate, which knows neither DISTINCT nor IGNORE NULLS.
+    fn plan_field_access(
+        &self,
+        raw: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        Ok(match raw.field_access {
+            GetFieldAccess::ListIndex { key } if matches!(raw.expr.get_type(schema), Ok(DataType::List(_))) => {
+                PlannerResult::Planned(array_element(raw.expr, *key))
+            }
+            _ => PlannerResult::Original(raw),
+        })
+    }
+
     fn plan_struct_literal(&self, mut args: Vec<Expr>, _: bool) -> Result<PlannerResult<Vec<Expr>>> {
         if args.first().and_then(quoted) == Some(super::spellings::ROW) {
             args.remove(0);
@@ -86,6 +115,8 @@ impl ExprPlanner for Planner {
 
     fn plan_scalar(&self, mut call: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
         let is_integer = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| it.is_integer());
+        let is_list = |arg: &Expr| matches!(arg.get_type(schema), Ok(DataType::List(_)));
+        let is_nested = |arg: &Expr| arg.get_type(schema).is_ok_and(|it| it.is_nested());
         let planned = |expr| Ok(PlannerResult::Planned(expr));
         match (call.func.name(), &mut call.args[..]) {
             ("now", _) => return planned(cast(call.func.call(call.args), time::timestamp_in_utc())),
@@ -93,6 +124,23 @@ impl ExprPlanner for Planner {
             (name, [Expr::Literal(column, _), own, outer]) if name == using::OWN_OR_OUTER.name => {
                 let is_own = schema.has_column_with_unqualified_name(&column.to_string());
                 return planned(std::mem::take(if is_own { own } else { outer }));
+            }
+            (name, [value, Expr::Literal(column, _)]) if name == stars::REPLACES.name => {
+                if !schema.has_column_with_unqualified_name(&column.to_string()) {
+                    return plan_err!("there is no column {column} to replace");
+                }
+                return planned(std::mem::take(value));
+            }
+            ("concat", args) if args.iter().all(is_list) => {
+                return planned(unify::operands(array_concat(call.args), schema)?);
+            }
+            ("character_length", [list]) if is_list(list) => {
+                return planned(cast(array_length(std::mem::take(list)), DataType::Int64));
+            }
+            (name, args) if SPELL_ANYTHING.contains(&name) && args.iter().any(is_nested) => {
+                return plan_err!(
+                    "{name} takes text, not a list or a row: cast that to VARCHAR, or use a list function"
+                );
             }
             (name, [case]) if name == unify::TYPED.name => {
                 return planned(unify::operands(std::mem::take(case), schema)?);

@@ -17,6 +17,7 @@ pub fn physical_rules() -> Vec<Rule> {
     let mut rules = PhysicalOptimizer::new().rules;
     // Filters are where they belong already. Moved again, one could lose what guards it.
     rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
+    rules.insert(0, Arc::new(crate::run::RowsInRule));
     rules.insert(rules.len() - 1, Arc::new(Resort));
     rules
 }

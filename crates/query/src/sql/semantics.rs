@@ -12,16 +12,14 @@ use datafusion::logical_expr::{
 };
 
 use super::arithmetic::checked;
-use super::functions::{FIRST_KNOWN, canonical};
-use super::guards::can_fail_for_some_row;
+use super::functions::canonical;
 use super::kernel::try_constants;
 use super::time::{self, intervals};
-use super::{SESSION, as_text, numbers, strings};
-use crate::rewrite::{aliased, columns, keeping_names, project, size};
+use super::{SESSION, as_text, coalesce, numbers, strings};
+use crate::rewrite::{aliased, columns, keeping_names, project};
 
 /// Of the expression that an error names.
 const PLACE_LETTERS_MAX: usize = 200;
-const REPEATED_NODES_MAX: usize = 30;
 
 /// What `trim` takes off, as in DuckDB: Unicode's spaces, such as a spreadsheet's no-break space, but not tabs.
 const SPACES: &str = " \u{a0}\u{1680}\u{2000}\u{2001}\u{2002}\u{2003}\u{2004}\u{2005}\u{2006}\u{2007}\u{2008}\u{2009}\
@@ -120,13 +118,13 @@ fn replacement(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>>
         ("coalesce" | "nvl", [Expr::ScalarFunction(inner), others @ ..])
             if matches!(inner.name(), "coalesce" | "nvl") =>
         {
-            return Ok(Some(SESSION.scalar_functions()["coalesce"].call([&inner.args[..], others].concat())));
+            let flat = ScalarFunction::new_udf(inner.func.clone(), [&inner.args[..], others].concat());
+            return Ok(replacement(&flat, schema)?.or(Some(Expr::ScalarFunction(flat))));
         }
-        // DataFusion writes each argument but the last twice, which doubles with each level of nesting.
-        ("coalesce" | "nvl", [first, others @ ..])
-            if size(first) > REPEATED_NODES_MAX && !others.iter().any(|other| can_fail_for_some_row(other, schema)) =>
-        {
-            return Ok(Some(FIRST_KNOWN.call(args)));
+        ("coalesce" | "nvl", args) if coalesce::is_long(args) => return Ok(Some(coalesce::of(args.to_vec()))),
+        ("array_to_string", args) => {
+            let result = Expr::ScalarFunction(call.clone()).get_type(schema)?;
+            return as_text::joined(args, schema)?.cast_to(&result, schema).map(Some);
         }
         (name, args) => {
             let of_times = || time::plain_truncation(call, schema).or_else(|| time::with_our_parser(call, schema));

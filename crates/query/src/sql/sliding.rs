@@ -31,7 +31,8 @@ pub fn replacement(call: &WindowFunction, schema: &DFSchema) -> Option<Arc<Aggre
     match function.name() {
         // All peers get their results in one step, and only the accumulator can stop that.
         "string_agg" | "array_agg" => Some(refolding()),
-        _ if call.params.window_frame.start_bound.is_unbounded() => None,
+        _ if is_running => xorcast_operators::over_growing_frame(function, call.params.distinct),
+        _ if frame.start_bound.is_unbounded() => None,
         "bool_and" => Some(SESSION.aggregate_functions()["min"].clone()),
         "bool_or" => Some(SESSION.aggregate_functions()["max"].clone()),
         "bit_and" | "bit_or" | "bit_xor" | "regr_count" => Some(refolding()),

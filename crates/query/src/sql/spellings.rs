@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArguments, Ident, Interval, Query, SelectItem, SetExpr, TableAlias, TableFactor, TimezoneInfo,
-    UnaryOperator, Value, ValueWithSpan, Visit, Visitor,
+    FunctionArguments, Ident, Interval, NullTreatment, Query, SelectItem, SetExpr, TableAlias, TableFactor,
+    TimezoneInfo, UnaryOperator, Value, ValueWithSpan, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use super::clauses::Verdict;
 use super::dialect::{cast, text};
 use super::lists::ANY;
-use super::time::{AT_ZONE, ROUND};
+use super::time::{AT_ZONE, ROUND, read_interval};
 
 /// Each `part(time)` is `date_part('part', time)`.
 const DATE_PARTS: [(&str, &str); 18] = [
@@ -76,6 +76,10 @@ pub fn respell(expr: &mut Expr) -> Verdict {
             if let Some(product) = counted_interval(interval)? {
                 *expr = product;
             }
+        }
+        // DataFusion would put the sign into the text, before its first part alone.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
+            **span = Expr::Nested(span.clone());
         }
         // Between brackets, DataFusion does not see the columns of an outer query.
         Expr::Array(list) if has_column(&list.elem) => {
@@ -160,6 +164,14 @@ fn respell_call(call: &mut Function) -> ControlFlow<String, bool> {
             *args = vec![argument(self::call("array_compact", std::mem::take(args)))];
             "array_distinct"
         }
+        "any_value" if call.over.is_none() && !list.clauses.is_empty() => {
+            call.null_treatment = Some(NullTreatment::IgnoreNulls);
+            "first_value"
+        }
+        "string_agg" if args.len() == 1 => {
+            args.push(argument(text(",")));
+            "string_agg"
+        }
         "timezone" if !starts_with_text => AT_ZONE.name,
         // A sum, so that it is NULL for no rows, as in DuckDB.
         "count_if" | "countif" => {
@@ -205,7 +217,18 @@ fn counted_interval(interval: &mut Interval) -> ControlFlow<String, Option<Expr>
     match &*interval.value {
         // A window frame takes `INTERVAL '30' SECOND`, but not `INTERVAL 30 SECOND`.
         Expr::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) => *interval.value = text(digits),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(written), .. })
+            if interval.leading_field.is_none() && (written.contains(':') || written.ends_with("ago")) =>
+        {
+            if let Ok(span) = read_interval(written) {
+                let units = format!("{} months {} days {} nanoseconds", span.months, span.days, span.nanoseconds);
+                *interval.value = text(&units);
+            }
+        }
         Expr::Value(_) => {}
+        Expr::UnaryOp { .. } if interval.leading_field.is_none() => {
+            return ControlFlow::Break("INTERVAL needs a unit here: if it is a column, write \"interval\"".into());
+        }
         Expr::UnaryOp { expr, .. } if matches!(**expr, Expr::Value(_)) => {}
         _ if interval.leading_field.is_none() => {
             return ControlFlow::Break("write a computed interval as n * INTERVAL '1 minute'".into());

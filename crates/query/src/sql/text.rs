@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast::SetQuantifier::{AllByName, ByName, DistinctByName};
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, ObjectName, Query, SelectItem, SetExpr, Statement, Visit, VisitMut, VisitorMut,
 };
@@ -16,6 +17,7 @@ use xorcast_table::Table;
 
 use super::clauses::Clauses;
 use super::dialect::Dialect;
+use super::misparsed;
 use super::names::Names;
 use super::using::Merged;
 
@@ -52,13 +54,27 @@ impl Spellings {
         self.aliases.get(name).cloned().or_else(declared).unwrap_or_else(|| name.to_owned())
     }
 
+    /// The sides of a union by name get one index for one name. A select list is `given` each index once.
+    fn make_up(&mut self, name: String, given: &mut BTreeSet<usize>) -> usize {
+        let known = (0..self.made_up.len()).find(|index| self.made_up[*index] == name && !given.contains(index));
+        let index = known.unwrap_or(self.made_up.len());
+        self.made_up.extend(known.is_none().then_some(name));
+        given.insert(index);
+        index
+    }
+
     /// Names each column that has no name, or the same name as one before it.
     fn name_columns(&mut self, body: &mut SetExpr) {
         match body {
             SetExpr::Query(query) => self.name_columns(&mut query.body),
-            SetExpr::SetOperation { left, .. } => self.name_columns(left),
+            SetExpr::SetOperation { left, right, set_quantifier, .. } => {
+                self.name_columns(left);
+                if matches!(set_quantifier, ByName | AllByName | DistinctByName) {
+                    self.name_columns(right);
+                }
+            }
             SetExpr::Select(select) => {
-                let mut taken = BTreeSet::new();
+                let (mut taken, mut given) = (BTreeSet::new(), BTreeSet::new());
                 for item in &mut select.projection {
                     let (expr, name) = match &*item {
                         SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias)),
@@ -69,8 +85,8 @@ impl Spellings {
                     };
                     let name = name.map(|name| name.value.to_lowercase());
                     if name.clone().is_none_or(|name| !taken.insert(name)) {
-                        let alias = Ident::with_quote('"', format!("{MADE_UP}{}", self.made_up.len()));
-                        self.made_up.push(name.unwrap_or_else(|| default_name(expr)));
+                        let index = self.make_up(name.unwrap_or_else(|| default_name(expr)), &mut given);
+                        let alias = Ident::with_quote('"', format!("{MADE_UP}{index}"));
                         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias };
                     }
                 }
@@ -150,6 +166,7 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
         }
     }
     drop_hints(&mut tokens);
+    let mut tokens = misparsed::before_parsing(tokens);
     let is_recursive = tokens.iter().any(|token| is(token, Keyword::RECURSIVE));
     let mut spellings = Spellings::default();
     lower_quoted_names(&mut tokens, &mut spellings);
@@ -162,6 +179,7 @@ pub fn parse(sql: &str, mut names: Names) -> Result<Parsed> {
     let Ok([Statement::Query(mut query)]) = <[_; 1]>::try_from(statements) else {
         return plan_err!("a job is one SELECT statement; `xorcast explain` and `xorcast table` take others");
     };
+    misparsed::after_parsing(&mut query);
     spellings.name_columns(&mut query.body);
     let mut respell = || {
         Visit::visit(&query, &mut Clauses::default())?;
@@ -234,7 +252,7 @@ fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-fn is(token: &TokenWithSpan, keyword: Keyword) -> bool {
+pub fn is(token: &TokenWithSpan, keyword: Keyword) -> bool {
     matches!(&token.token, Token::Word(word) if word.keyword == keyword)
 }
 

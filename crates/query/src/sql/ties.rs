@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions_window::row_number::row_number_udwf;
-use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunction};
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, AsOfJoin, Expr, Filter, LogicalPlan, SortExpr, Window, WindowFrame, WindowFrameBound,
     WindowFrameUnits, WindowFunctionDefinition, lit,
@@ -14,8 +14,8 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 use xorcast_operators::{first_rows_of, without_sort};
 
-use super::order::total_order;
-use super::{comparisons, picks, shares, sliding};
+use super::order::{then_by, total_order};
+use super::{as_text, comparisons, picks, shares, sliding};
 use crate::rewrite::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
@@ -25,16 +25,10 @@ const COUNT_ROWS: [&str; 4] = ["row_number", "lag", "lead", "ntile"];
 /// These treat tied rows alike, whatever the frame.
 const RANK_PEERS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
 
-pub fn break_all(node: LogicalPlan) -> Result<LogicalPlan> {
-    match node {
-        LogicalPlan::Aggregate(aggregate) => in_aggregate(aggregate),
-        LogicalPlan::Window(window) => {
-            let breakers = tie_breakers(window.input.schema());
-            shares::apart(window, |window| in_window(window, &breakers))
-        }
-        LogicalPlan::AsOfJoin(join) => in_as_of_join(join),
-        other => Ok(other),
-    }
+/// `inherited` is the ORDER BY of the subquery that gives the rows.
+pub fn in_windows(window: Window, inherited: &[SortExpr]) -> Result<LogicalPlan> {
+    let breakers = tie_breakers(window.input.schema(), inherited);
+    shares::apart(window, |window| in_window(window, &breakers))
 }
 
 /// Whether ties between rows can decide the result of this aggregate or window function.
@@ -53,9 +47,10 @@ pub fn sees_order(call: &Expr) -> bool {
 }
 
 /// The optimizer puts shared subexpressions first. They follow from the other columns, so they go last.
-fn tie_breakers(input: &DFSchema) -> Vec<Expr> {
+fn tie_breakers(input: &DFSchema, inherited: &[SortExpr]) -> Vec<SortExpr> {
     let is_shared = |column: &Expr| column.try_as_col().is_some_and(|column| column.name.starts_with("__common_expr"));
-    columns(input).into_iter().sorted_by_key(is_shared).map(|column| comparisons::sortable(column, input)).collect()
+    let order = total_order(inherited.to_vec(), columns(input).into_iter().sorted_by_key(is_shared));
+    order.iter().map(|key| key.with_expr(comparisons::sortable(key.expr.clone(), input))).collect()
 }
 
 /// Stands in for `any_value`.
@@ -64,34 +59,41 @@ fn least() -> Arc<AggregateUDF> {
 }
 
 /// DataFusion matches any one of the right rows that tie, so only the first of them is left.
-fn in_as_of_join(join: AsOfJoin) -> Result<LogicalPlan> {
+pub fn in_as_of_join(join: AsOfJoin) -> Result<LogicalPlan> {
     let keys =
         join.on.iter().map(|(_, right)| right).chain([&join.match_condition.right]).cloned().unique().collect_vec();
-    let mut breakers = tie_breakers(join.right.schema());
-    breakers.retain(|column| !keys.contains(column));
+    let mut breakers = tie_breakers(join.right.schema(), &[]);
+    breakers.retain(|breaker| !keys.contains(&breaker.expr));
     if breakers.is_empty() {
         return Ok(LogicalPlan::AsOfJoin(join));
     }
-    let place = Expr::WindowFunction(row_number(keys, total_order(Vec::new(), breakers))).alias("#tie");
+    let place = Expr::WindowFunction(row_number(keys, breakers)).alias("#tie");
     let numbered = LogicalPlan::Window(Window::try_new(vec![place], join.right.clone())?);
     let firsts = LogicalPlan::Filter(Filter::try_new(named("#tie").eq(lit(1_u64)), Arc::new(numbered))?);
     let right = Arc::new(project(firsts, columns(join.right.schema()))?);
     Ok(LogicalPlan::AsOfJoin(AsOfJoin { right, ..join }))
 }
 
-fn in_aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
-    let mut breakers = tie_breakers(aggregate.input.schema());
-    breakers.retain(|column| !aggregate.group_expr.contains(column));
+pub fn in_aggregate(mut aggregate: Aggregate, inherited: &[SortExpr]) -> Result<LogicalPlan> {
+    let mut breakers = tie_breakers(aggregate.input.schema(), inherited);
+    breakers.retain(|breaker| !aggregate.group_expr.contains(&breaker.expr));
     for expr in &mut aggregate.aggr_expr {
         let Expr::AggregateFunction(mut call) = expr.clone().unalias_nested().data else { continue };
-        call = picks::as_first_value(&call.func, &call.params.args, call.params.filter.as_deref()).unwrap_or(call);
+        if let Some(mut first) = picks::as_first_value(&call.func, &call.params.args, call.params.filter.as_deref()) {
+            first.params.order_by = then_by(first.params.order_by, call.params.order_by);
+            call = first;
+        }
         let params = &mut call.params;
         if call.func.name() == "any_value" {
             call.func = least();
             params.order_by.clear();
         } else if SEE_ORDER.contains(&call.func.name()) {
-            let breakers = if params.distinct { &params.args[..1] } else { &breakers };
-            params.order_by = total_order(std::mem::take(&mut params.order_by), breakers.iter().cloned());
+            let own = std::mem::take(&mut params.order_by);
+            params.order_by = if params.distinct {
+                total_order(own, [params.args[0].clone()])
+            } else {
+                then_by(own, breakers.clone())
+            };
         } else {
             continue;
         }
@@ -102,6 +104,7 @@ fn in_aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
     if first_rows_of(&aggregate).is_none() {
         for expr in &mut aggregate.aggr_expr {
             if let Expr::AggregateFunction(call) = expr.clone().unalias_nested().data
+                && (!call.params.distinct || is_sorted_by_value(&call.params))
                 && let Some(unsorted) = without_sort(&call, aggregate.input.schema())
             {
                 let name = expr.schema_name().to_string();
@@ -112,12 +115,18 @@ fn in_aggregate(mut aggregate: Aggregate) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Aggregate(aggregate))
 }
 
+/// By the value itself, or by what it is the text of.
+fn is_sorted_by_value(call: &AggregateFunctionParams) -> bool {
+    let forms = || std::iter::successors(call.args.first(), |value| as_text::source(value));
+    call.order_by.iter().all(|key| forms().contains(&key.expr))
+}
+
 /// Functions that count rows get a total order. Those for which tied rows are peers keep theirs, in a window above.
-fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
+fn in_window(window: Window, breakers: &[SortExpr]) -> Result<LogicalPlan> {
     let make_total = |mut call: Box<WindowFunction>, name: String| {
         let params = &mut call.params;
-        let breakers = breakers.iter().filter(|column| !params.partition_by.contains(column)).cloned();
-        params.order_by = total_order(std::mem::take(&mut params.order_by), breakers);
+        let breakers = breakers.iter().filter(|breaker| !params.partition_by.contains(&breaker.expr)).cloned();
+        params.order_by = then_by(std::mem::take(&mut params.order_by), breakers);
         Expr::WindowFunction(call).alias(name)
     };
     let (mut total, mut by_peers, mut sorter) = (Vec::new(), Vec::new(), None);
@@ -125,6 +134,7 @@ fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
         let Expr::WindowFunction(mut call) = expr.clone().unalias_nested().data else {
             return plan_err!("{expr} is not a window function");
         };
+        check_count(&call)?;
         let mut expr = expr.clone();
         let any_value = (call.fun.name() == "any_value").then(least);
         if let Some(function) = any_value.or_else(|| sliding::replacement(&call, window.input.schema())) {
@@ -135,7 +145,7 @@ fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
         if let WindowFunctionDefinition::AggregateUDF(function) = &call.fun
             && let Some(mut first) = picks::as_first_value(function, &call.params.args, call.params.filter.as_deref())
         {
-            first.params.order_by = total_order(first.params.order_by, breakers.iter().cloned());
+            first.params.order_by = then_by(first.params.order_by, breakers.iter().cloned());
             if let Some(Expr::AggregateFunction(unsorted)) = without_sort(&first, window.input.schema()) {
                 (call.fun, call.params.distinct) = (unsorted.func.into(), false);
                 (call.params.args, call.params.filter) = (unsorted.params.args, unsorted.params.filter);
@@ -183,6 +193,15 @@ fn in_window(window: Window, breakers: &[Expr]) -> Result<LogicalPlan> {
         plan = LogicalPlan::Window(Window::try_new(exprs, Arc::new(plan))?);
     }
     if plan.schema().columns() == window.schema.columns() { Ok(plan) } else { project(plan, columns(&window.schema)) }
+}
+
+/// DataFusion would take a NULL for 0, and count back from the end.
+fn check_count(call: &WindowFunction) -> Result<()> {
+    match (call.fun.name(), call.params.args.get(1).and_then(Expr::as_literal)) {
+        (name @ ("lag" | "lead"), Some(count)) if count.is_null() => plan_err!("the offset of {name} must not be NULL"),
+        ("nth_value", Some(place)) if place.to_string().starts_with('-') => plan_err!("nth_value counts from 1"),
+        _ => Ok(()),
+    }
 }
 
 /// Whether a window of `plan` needs its rows in the order that the window below it left them in.

@@ -1,20 +1,19 @@
-//! Spells out a column that USING has merged, where DataFusion would not find it: in a third join by that column, and
-//! in the WHERE of a subquery.
+//! Spells out a column that USING has merged, where DataFusion would not find it: in the WHERE of a subquery.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Select, TableFactor, TableWithJoins,
-    VisitorMut,
+    Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Select, TableFactor, TableWithJoins, VisitorMut,
 };
 
 use super::clauses::constraint;
 use super::dialect::{name_of, text};
 use super::kernel::{IDENTITY, Kernel};
-use super::names::{first_column, replace_names};
+use super::names::replace_names;
 use super::spellings::call_of;
+use super::using_joins::bracket;
 
 /// Takes a name, what it means if the subquery's tables have it, and what it means if they do not.
 pub const OWN_OR_OUTER: Kernel = Kernel { name: "#own_or_outer", ..IDENTITY };
@@ -42,7 +41,7 @@ impl VisitorMut for Merged {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         self.around.pop();
-        select.from.iter_mut().for_each(spell_out);
+        select.from.iter_mut().for_each(bracket);
         ControlFlow::Continue(())
     }
 
@@ -54,7 +53,7 @@ impl VisitorMut for Merged {
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
         self.around.last_mut().into_iter().for_each(|(_, open_tables)| *open_tables -= 1);
         if let TableFactor::NestedJoin { table_with_joins, .. } = table {
-            spell_out(table_with_joins);
+            bracket(table_with_joins);
         }
         ControlFlow::Continue(())
     }
@@ -82,34 +81,4 @@ fn merged_columns(from: &TableWithJoins) -> Vec<(String, Expr)> {
         columns.extend(shared_by(&join.join_operator).iter().filter_map(of_table));
     }
     columns
-}
-
-fn spell_out(from: &mut TableWithJoins) {
-    use JoinOperator::{Anti, AsOf, Inner, Join, Left, LeftAnti, LeftOuter, LeftSemi, Semi};
-    let mut merged = Vec::new();
-    for join in &mut from.joins {
-        let names = shared_by(&join.join_operator);
-        let (on, adds_columns) = match &mut join.join_operator {
-            Join(on) | Inner(on) | Left(on) | LeftOuter(on) | AsOf { constraint: on, .. } => (on, true),
-            Semi(on) | LeftSemi(on) | Anti(on) | LeftAnti(on) => (on, false),
-            _ => continue,
-        };
-        let merges = |name: &Ident| merged.iter().filter(|&other| *other == name.value.to_lowercase()).count();
-        if let Some(table) = name_of(&join.relation).filter(|_| names.iter().any(|name| merges(name) > 1)) {
-            let binary = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
-            let equality = |name: &Ident| {
-                // If only the joined table has it, it must not be compared with itself.
-                let first =
-                    first_column(&name.value.to_lowercase(), 2..=merges(name) + 2, &Expr::Identifier(missing(name)));
-                binary(first, BinaryOperator::Eq, column_of(&table, name))
-            };
-            let all = names.iter().map(equality).reduce(|left, right| binary(left, BinaryOperator::And, right));
-            *on = all.map_or(JoinConstraint::None, JoinConstraint::On);
-        }
-        merged.extend(names.iter().filter(|_| adds_columns).map(|name| name.value.to_lowercase()));
-    }
-}
-
-fn missing(name: &Ident) -> Ident {
-    Ident::with_quote('"', format!("{} that is in just one table on the left of USING", name.value))
 }

@@ -202,6 +202,35 @@ fn rows_are_sought_among_many_without_pairing_them() {
 }
 
 #[test]
+fn many_rows_with_nulls_are_sought_without_pairing_them() {
+    // Only an ID that is 1 more than a multiple of 100 may equal none of these rows.
+    let rows = "SELECT CASE WHEN id % 100 > 0 THEN k END, id FROM t WHERE id % 100 <> 1";
+    let row = "(CASE WHEN id % 200 > 2 THEN k END, id)";
+    assert_eq!(run(&format!("SELECT count(*) AS n FROM t WHERE {row} NOT IN ({rows})")), "n\n30000\n");
+}
+
+#[test]
+fn a_row_is_compared_with_all_of_its_key_at_once() {
+    let count = |test: &str| run(&format!("SELECT count(*) AS n FROM t WHERE {test}"));
+    assert_eq!(count("v >= ALL (SELECT v FROM t o WHERE o.k = t.k)"), "n\n3\n");
+    assert_eq!(count("id * INTERVAL '1 second' >= ALL (SELECT id * INTERVAL '1 second' FROM t)"), "n\n1\n");
+}
+
+#[test]
+fn a_frame_grows_or_shrinks_without_being_read_again() {
+    let to_the_end = "ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING";
+    for (call, frame, right) in [
+        ("median(id)", "", "id / 2"),
+        ("sum(DISTINCT id)", "", "id * (id + 1) // 2"),
+        ("count(DISTINCT id) FILTER (WHERE id > 0)", "", "id"),
+        ("arg_min(id, id + 1)", to_the_end, "id"),
+    ] {
+        let rows = format!("SELECT id, {call} OVER (ORDER BY id {frame}) AS m FROM t WHERE id < 200000");
+        assert_eq!(run(&format!("SELECT count(*) AS n FROM ({rows}) WHERE m = {right}")), "n\n200000\n", "{call}");
+    }
+}
+
+#[test]
 fn a_median_moves_without_reading_its_frame_again() {
     let frame = "ORDER BY id ROWS BETWEEN 50000 PRECEDING AND 50000 FOLLOWING";
     let sql = format!(

@@ -79,6 +79,15 @@ fn what_would_be_passed_over_or_misread() {
         ("SELECT abs(kw) FILTER (WHERE rev = 1) FROM readings", "no aggregate"),
         ("SELECT 1 FROM meters POSITIONAL JOIN feeders", "needs ON"),
         ("SELECT * FROM (meters z LEFT JOIN feeders f USING (feeder_id))", "list its columns"),
+        ("SELECT 1 FROM samples NATURAL JOIN feeders", "no column in common"),
+        ("SELECT 1 FROM meters m JOIN feeders f ON true JOIN readings USING (feeder_id)", "several tables"),
+        ("SELECT lag(kw, NULL) OVER () FROM readings", "must not be NULL"),
+        ("SELECT nth_value(kw, -1) OVER () FROM readings", "counts from 1"),
+        ("SELECT * REPLACE (kw * 40 AS kwh) FROM readings", "no column kwh"),
+        ("SELECT * ILIKE 'k%' FROM readings", "ILIKE after *"),
+        ("SELECT count(DISTINCT *) FROM readings", "only in count(*)"),
+        ("SELECT reverse(list(rev)) FROM readings", "takes text"),
+        (r#"SELECT interval - 1 FROM (SELECT rev AS "interval" FROM readings)"#, "if it is a column"),
         ("SELECT rev | 1 & 2 FROM readings", "add brackets"),
         (r"SELECT meter_id LIKE 'C:\%' FROM readings", "ESCAPE"),
         ("SELECT rev::TIMESTAMP FROM readings", "to_timestamp"),
@@ -195,6 +204,19 @@ fn sql_near_the_limits_runs() {
                 format!("SELECT max({}grp{}) AS n FROM samples", "coalesce(".repeat(40), ", id * 0 + 7)".repeat(40)),
                 "n\n7\n",
             ),
+            (
+                format!("SELECT max({}grp{}) AS n FROM samples", "coalesce(".repeat(30), " + 1, id * 2)".repeat(30)),
+                "n\n249\n",
+            ),
+            (
+                // It would divide by zero in the rows that do not get so far.
+                format!(
+                    "SELECT min({}grp{}) AS n FROM samples",
+                    "coalesce(grp, ".repeat(30),
+                    " + 1, 9 // (CASE WHEN grp IS NULL THEN -1 ELSE 0 END))".repeat(30)
+                ),
+                "n\n1\n",
+            ),
             (format!("SELECT {}1{} AS n", "(".repeat(80), ")".repeat(80)), "n\n1\n"),
             (format!("SELECT 1 AS n{}", " UNION SELECT max(rev) FROM readings".repeat(100)), "n\n1\n"),
         ] {
@@ -218,11 +240,4 @@ fn months_do_not_become_days() {
         let error = cluster::run(&corpus::tables(0), &sql, 0).unwrap_err().to_string();
         assert!(error.contains("an interval has months"), "{call}: {error}");
     }
-}
-
-/// It should be answered.
-#[test]
-fn known_issue_a_third_natural_join_is_refused() {
-    let joins = "meters a NATURAL JOIN meters b NATURAL JOIN meters c NATURAL JOIN meters d";
-    assert_refused(&[(&format!("SELECT count(*) FROM {joins}"), "several tables have the column")]);
 }

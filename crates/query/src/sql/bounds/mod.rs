@@ -73,6 +73,7 @@ fn has_fixed_size(data_type: &DataType) -> bool {
 pub fn may_swell(plan: &LogicalPlan) -> bool {
     let mut doublings = 0;
     let mut swells = |part: &Expr| match part {
+        Expr::ScalarFunction(call) if super::coalesce::is_sealed(call) => true,
         Expr::ScalarFunction(call) => call.func.inner().downcast_ref::<Bounded>().is_some_and(|function| {
             doublings += usize::from(function.cost.may_grow());
             doublings > DOUBLINGS_MAX || function.cost.may_multiply(&call.args)

@@ -18,6 +18,7 @@ use super::costs::{Cost, JOINS, MATCHES, PAIRS};
 use crate::error::external;
 use crate::rewrite::keeping_names;
 use crate::sizes::longest_bytes;
+use crate::sql::coalesce;
 use crate::sql::kernel::{Args, IDENTITY, Kernel};
 use crate::sql::planner::quoted;
 
@@ -47,7 +48,9 @@ const COPIED: Kernel = Kernel {
 pub fn on_operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewritten = plan.transform_up_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        keeping_names(node, |expr| expr.transform_up(|part| Ok(Transformed::yes(as_call(part, &schema)))))
+        keeping_names(node, |expr| {
+            expr.transform_up(|part| coalesce::seal(as_call(part, &schema), &schema).map(Transformed::yes))
+        })
     })?;
     Ok(rewritten.data)
 }

@@ -24,7 +24,7 @@ use super::kernel::{Args, Kernel, Values};
 use clock::DAY_US;
 pub use grid::{ROUND, plain_truncation};
 pub use patterns::with_our_parser;
-pub use text::{is_time, read_all};
+pub use text::{is_time, read_all, read_interval};
 
 pub use zones::{AT_ZONE, TIMEZONE};
 

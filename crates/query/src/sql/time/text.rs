@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
-use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray};
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, IntervalMonthDayNanoArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
+use arrow::error::ArrowError;
 use chrono::{NaiveDate, NaiveTime};
 use datafusion::common::{Result, exec_err};
 
@@ -39,10 +40,34 @@ pub fn read_all(texts: &ArrayRef, to: &DataType, or_null: bool) -> Option<Result
     Some(all())
 }
 
-/// A number with no unit counts seconds. Arrow's cast would count months.
+/// Counts of units, then perhaps a clock such as `26:30:00`, then perhaps `ago`.
+pub fn read_interval(text: &str) -> Result<IntervalMonthDayNano, ArrowError> {
+    let (length, is_ago) = text.trim().strip_suffix(" ago").map_or((text.trim(), false), |length| (length, true));
+    let (counts, last) = length.rsplit_once(' ').unwrap_or(("", length));
+    let in_seconds = clock_seconds(last).map(|seconds| format!("{} {seconds} seconds", counts.trim_end_matches(',')));
+    // A number with no unit counts seconds. Arrow's cast would count months.
+    let config = IntervalParseConfig::new(IntervalUnit::Second);
+    let span = parse_interval_month_day_nano_config(in_seconds.as_deref().unwrap_or(length).trim_start(), config)?;
+    if is_ago { span.neg_checked() } else { Ok(span) }
+}
+
+/// From `-01:30:00.5` to `-5400.5`.
+fn clock_seconds(clock: &str) -> Option<String> {
+    let (sign, clock) = clock.strip_prefix('-').map_or(("", clock), |clock| ("-", clock));
+    let (whole, fraction) = clock.split_once('.').unwrap_or((clock, "0"));
+    let parts: Vec<u32> = whole.split(':').map(|part| part.parse().ok()).collect::<Option<_>>()?;
+    let (hours, minutes, seconds) = match parts[..] {
+        [hours, minutes @ ..60] if whole == clock => (hours, minutes, 0),
+        [hours, minutes @ ..60, seconds @ ..60] => (hours, minutes, seconds),
+        _ => return None,
+    };
+    Some(format!("{sign}{}.{fraction}", u64::from(hours) * 3600 + u64::from(minutes * 60 + seconds)))
+}
+
 fn intervals(texts: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
-    let read = |text| parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second));
-    let one = |text: Option<_>| text.map(read).transpose().or_else(|error| if or_null { Ok(None) } else { Err(error) });
+    let one = |text: Option<_>| {
+        text.map(read_interval).transpose().or_else(|error| if or_null { Ok(None) } else { Err(error) })
+    };
     let texts = cast(texts, &DataType::Utf8)?;
     Ok(Arc::new(texts.as_string::<i32>().iter().map(one).collect::<Result<IntervalMonthDayNanoArray, _>>()?))
 }

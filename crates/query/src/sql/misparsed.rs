@@ -1,0 +1,67 @@
+//! Mends what the parser would group otherwise than DuckDB and PostgreSQL do.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, NullTreatment, Query,
+    visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::text::is;
+
+pub fn before_parsing(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut mended: Vec<TokenWithSpan> = Vec::new();
+    for TokenWithSpan { token, span } in tokens {
+        let is_name = mended.last().is_some_and(|last| last.token == Token::Period || is(last, Keyword::AS));
+        let words = |words: &str| words.split(' ').map(Token::make_keyword).collect();
+        let is_word = |word: &str| {
+            !is_name
+                && matches!(&token, Token::Word(own) if own.quote_style.is_none() && own.value.eq_ignore_ascii_case(word))
+        };
+        let new = match token {
+            // It would bind as tightly as `*`. An operator that the parser does not know binds less tightly than `+`.
+            Token::StringConcat => vec![Token::CustomBinaryOperator(token.to_string())],
+            // They would be taken for aliases.
+            _ if is_word("isnull") => words("IS NULL"),
+            _ if is_word("notnull") => words("IS NOT NULL"),
+            _ => vec![token],
+        };
+        mended.extend(new.into_iter().map(|token| TokenWithSpan { token, span }));
+    }
+    mended
+}
+
+pub fn after_parsing(query: &mut Query) {
+    _ = visit_expressions_mut(query, |expr| {
+        match expr {
+            Expr::BinaryOp { op, .. } if matches!(&*op, BinaryOperator::Custom(sign) if sign == "||") => {
+                *op = BinaryOperator::StringConcat;
+            }
+            Expr::Function(Function { over: Some(_), args: FunctionArguments::List(list), null_treatment, .. }) => {
+                if let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(last))) = list.args.last_mut() {
+                    *null_treatment = null_treatment.or(take_null_treatment(last));
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// In `lag(max(kw) IGNORE NULLS) OVER w`, the parser gives the words to `max`.
+fn take_null_treatment(argument: &mut Expr) -> Option<NullTreatment> {
+    match argument {
+        Expr::Function(call) => call.null_treatment.take(),
+        Expr::BinaryOp { right: last, .. }
+        | Expr::UnaryOp { expr: last, .. }
+        | Expr::AtTimeZone { time_zone: last, .. }
+        | Expr::Between { high: last, .. }
+        | Expr::Like { pattern: last, .. }
+        | Expr::ILike { pattern: last, .. }
+        | Expr::IsDistinctFrom(_, last)
+        | Expr::IsNotDistinctFrom(_, last) => take_null_treatment(last),
+        _ => None,
+    }
+}
