@@ -41,7 +41,7 @@ impl Headway {
 /// What suspensions have cost one stage. It owns no clock and no socket.
 #[derive(Default)]
 pub struct Setbacks {
-    adopted_max: usize,
+    kept_max: usize,
     fruitless_in_a_row: u32,
     maps_cut_short: u32,
 }
@@ -53,9 +53,9 @@ impl Setbacks {
             self.maps_cut_short += 1;
             return;
         }
-        let has_gained = headway.finished > 0 || headway.adopted > self.adopted_max;
+        let has_gained = headway.finished > 0 || headway.adopted > self.kept_max;
         self.fruitless_in_a_row = if has_gained { 0 } else { self.fruitless_in_a_row + 1 };
-        self.adopted_max = self.adopted_max.max(headway.adopted);
+        self.kept_max = self.kept_max.max(headway.adopted + headway.finished);
     }
 
     /// Its side inputs may take longer to send than the time between two suspensions.
@@ -113,5 +113,21 @@ impl Yielding {
             }
         }
         future::pending().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tasks_that_an_earlier_try_finished_are_no_gain() {
+        let mut setbacks = Setbacks::default();
+        setbacks.note(Some(Phase::Shuffle), Headway { adopted: 0, finished: 3, running: 1 });
+        for _ in 0..FRUITLESS_TRIES_MAX {
+            assert!(!setbacks.must_stay_on());
+            setbacks.note(Some(Phase::Shuffle), Headway { adopted: 3, finished: 0, running: 1 });
+        }
+        assert!(setbacks.must_stay_on());
     }
 }
