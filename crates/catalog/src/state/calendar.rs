@@ -76,10 +76,7 @@ impl State {
             let Some(data) = self.tables.get(name) else { continue };
             let mut windows = data.awaited(overdue, &is_away);
             let readers = schedules.iter().filter(|it| it.schedule.tables.contains(name));
-            let ranges = readers.flat_map(|of| {
-                let own = windows.iter().map(|it| Window::containing(it.start_unix_s, of.schedule.window_s));
-                BTreeSet::from_iter(own).into_iter().filter_map(|window| of.range(window))
-            });
+            let ranges = readers.flat_map(|of| windows.iter().filter_map(|&window| of.read_together_with(window)));
             let beside =
                 BTreeSet::from_iter(ranges.flat_map(|range| data.windows.range(range)).map(|(&window, _)| window));
             windows.extend(beside);

@@ -72,6 +72,12 @@ impl RankedSchedule {
         let (back_s, on_s) = (i64::from(self.reach.lookback_s), i64::from(self.schedule.window_s));
         (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
     }
+
+    /// All that the jobs read whose range has this window of a table: its own, and those that look back over it.
+    pub(super) fn read_together_with(&self, window: Window) -> Option<Range<Window>> {
+        let job_after = |s| Window::containing(window_after(window, s).start_unix_s, self.schedule.window_s);
+        Some(self.range(job_after(0))?.start..self.range(job_after(self.reach.lookback_s.into()))?.end)
+    }
 }
 
 /// What schedules have gained since [`Schedule`] was first stored. An older snapshot has the default.

@@ -4,7 +4,7 @@ use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::roll_ups::{load, ranked, run};
+use crate::roll_ups::{load, ranked, run, set};
 
 fn declare_lost(window: Option<Window>) -> Command {
     intake(Intake::DeclareLost { node: NodeId(0), source: None, window, before: nth(9), by: Stamp::default() })
@@ -50,6 +50,14 @@ fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
     assert_eq!(listed(awaited(&state, &[3], false)), [nth(3)]);
     state.apply(declare_lost(None)).unwrap();
     assert_eq!(listed(awaited(&state, &[3], true)), []);
+}
+
+#[test]
+fn all_that_is_read_together_with_an_owed_window_outlasts_its_retention() {
+    let whole = (1..=9).filter(|&it| it != 5).flat_map(|it| vouched(nth(it), it as u64));
+    let state = after(whole.chain([push(nth(5), file(0, 5)), set("back", &[TABLE], nth(1), 900, 1_800), expire(0)]));
+    let overdue = [(TABLE.to_owned(), (1..=9).map(nth).collect())].into();
+    assert_eq!(state.windows_awaited(&overdue, |_| true)[TABLE], (3..=7).map(nth).collect());
 }
 
 #[test]
