@@ -1,11 +1,12 @@
 //! A table's windows by its calendar. One without a record is not empty: it is owed, given up, or gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{NodeId, Window};
 
-use super::ranges::starts;
+use super::ranges::{starts, window_after};
 use super::results::LATEST;
 use super::tables::TableData;
 use super::{PAGE_ITEMS_MAX, Spared, State, Table};
@@ -57,10 +58,9 @@ impl TableData {
                     .max(last_expired.min(source.receipts.map(|(_, last)| last)))
                     .filter(|_| !is_away(node));
                 awaited.extend(windows.iter().copied().filter(|&window| {
-                    source.shortfall(window).is_some_and(|it| {
-                        (it.lacks_receipt && Some(window) > moved_on)
-                            || it.awaited_files as usize > ledger.rejections_in(window).count()
-                    })
+                    source
+                        .shortfall(window)
+                        .is_some_and(|it| (it.lacks_receipt && Some(window) > moved_on) || it.awaited_files > 0)
                 }));
             }
         }
@@ -71,19 +71,31 @@ impl TableData {
 impl State {
     /// Those of the `overdue` windows whose input must wait for a source, or that a schedule reads together with such a one.
     pub fn windows_awaited(&self, overdue: &Spared, is_away: impl Fn(NodeId) -> bool) -> Spared {
-        let (mut awaited, schedules) = (Spared::new(), self.ranked_schedules());
-        for (name, overdue) in overdue {
-            let Some(data) = self.tables.get(name) else { continue };
-            let mut windows = data.awaited(overdue, &is_away);
-            let readers = schedules.iter().filter(|it| it.schedule.tables.contains(name));
-            let ranges = readers.flat_map(|of| windows.iter().filter_map(|&window| of.read_together_with(window)));
-            let beside =
-                BTreeSet::from_iter(ranges.flat_map(|range| data.windows.range(range)).map(|(&window, _)| window));
-            windows.extend(beside);
-            windows.retain(|window| overdue.contains(window));
-            awaited.extend((!windows.is_empty()).then(|| (name.clone(), windows)));
+        if overdue.is_empty() {
+            return Spared::new();
         }
-        awaited
+        // By table, the spans that a source may yet change. A schedule's results follow its input.
+        let mut unsettled = BTreeMap::<String, Vec<Range<Window>>>::new();
+        for (name, data) in &self.tables {
+            let windows = data.awaited(overdue.get(name).unwrap_or(&BTreeSet::new()), &is_away);
+            unsettled.insert(name.clone(), windows.into_iter().map(|it| it..window_after(it, 1)).collect());
+        }
+        let (mut needed, mut schedules) = (unsettled.clone(), self.ranked_schedules());
+        schedules.sort_by_key(|it| it.rank.made_at);
+        for of in schedules {
+            let input = of.schedule.tables.iter().filter_map(|name| unsettled.get(name)).flatten();
+            let jobs = Vec::from_iter(input.map(|span| of.jobs_that_read(span)));
+            let read = |jobs: &Range<Window>| window_after(jobs.start, -i64::from(of.reach.lookback_s))..jobs.end;
+            for name in &of.schedule.tables {
+                needed.entry(name.clone()).or_default().extend(jobs.iter().map(read));
+            }
+            unsettled.insert(format!("{RESULTS_PREFIX}{}", of.name), jobs);
+        }
+        let spare = |(name, overdue): (&String, &BTreeSet<Window>)| {
+            let is_needed = |window: &Window| needed.get(name).into_iter().flatten().any(|it| it.contains(window));
+            (name.clone(), BTreeSet::from_iter(overdue.iter().copied().filter(is_needed)))
+        };
+        overdue.iter().map(spare).filter(|(_, windows)| !windows.is_empty()).collect()
     }
 
     /// The tables of release 0.3.0 that have had no file since, so that the log does not know their calendar.

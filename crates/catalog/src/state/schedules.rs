@@ -73,10 +73,11 @@ impl RankedSchedule {
         (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
     }
 
-    /// All that the jobs read whose range has this window of a table: its own, and those that look back over it.
-    pub(super) fn read_together_with(&self, window: Window) -> Option<Range<Window>> {
-        let job_after = |s| Window::containing(window_after(window, s).start_unix_s, self.schedule.window_s);
-        Some(self.range(job_after(0))?.start..self.range(job_after(self.reach.lookback_s.into()))?.end)
+    /// The windows whose jobs read any of this span: its own, and those that look back over it.
+    pub(super) fn jobs_that_read(&self, span: &Range<Window>) -> Range<Window> {
+        let job_of = |window: Window| Window::containing(window.start_unix_s, self.schedule.window_s);
+        let last = job_of(window_after(span.end, i64::from(self.reach.lookback_s) - 1));
+        job_of(span.start)..window_after(last, self.schedule.window_s.into())
     }
 }
 

@@ -52,12 +52,44 @@ fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
     assert_eq!(listed(awaited(&state, &[3], true)), []);
 }
 
+/// Windows 1 to 9 of [`TABLE`] and of a table `other` are past their time, and only window 5 of the first is owed.
+fn spared_beside_an_owed_window(schedules: impl IntoIterator<Item = Command>) -> [Vec<i64>; 2] {
+    let whole = || (1..=9).flat_map(|it| vouched(nth(it), it as u64));
+    let to_other = |command| match command {
+        Command::Intake { intake, .. } => Command::Intake { table: "other".into(), intake },
+        other => other,
+    };
+    let mut state = after([create("other", false)].into_iter().chain(whole().map(to_other)));
+    apply(&mut state, whole().enumerate().filter(|&(at, _)| at != 9).map(|(_, it)| it).chain(schedules));
+    let overdue = [TABLE, "other"].map(|name| (name.to_owned(), (1..=9).map(nth).collect())).into();
+    let spared = state.windows_awaited(&overdue, |_| true);
+    [TABLE, "other"].map(|name| spared.get(name).into_iter().flatten().map(|it| it.start_unix_s / 900).collect())
+}
+
 #[test]
 fn all_that_is_read_together_with_an_owed_window_outlasts_its_retention() {
-    let whole = (1..=9).filter(|&it| it != 5).flat_map(|it| vouched(nth(it), it as u64));
-    let state = after(whole.chain([push(nth(5), file(0, 5)), set("back", &[TABLE], nth(1), 900, 1_800), expire(0)]));
-    let overdue = [(TABLE.to_owned(), (1..=9).map(nth).collect())].into();
-    assert_eq!(state.windows_awaited(&overdue, |_| true)[TABLE], (3..=7).map(nth).collect());
+    assert_eq!(spared_beside_an_owed_window([]), [vec![5], vec![]]);
+    let looks_back = set("back", &[TABLE], nth(1), 900, 1_800);
+    assert_eq!(spared_beside_an_owed_window([looks_back]), [vec![3, 4, 5, 6, 7], vec![]]);
+    let joins = set("join", &[TABLE, "other"], nth(1), 900, 0);
+    assert_eq!(spared_beside_an_owed_window([joins]), [vec![5], vec![5]]);
+    let joins_results = set("hourly", &["results.load", "other"], nth(4), 3_600, 0);
+    assert_eq!(spared_beside_an_owed_window([load(nth(1)), joins_results]), [vec![5], vec![4, 5, 6, 7]]);
+}
+
+#[test]
+fn a_window_outlasts_its_retention_while_a_file_that_its_receipt_names_is_refused() {
+    let ([_, receipt], sha256) = (vouched(nth(1), 1), Digest::of(&file(0, 1).content.0));
+    let rejection = Rejection { name: "1.csv".into(), reason: "line 3".into(), windows: [nth(1)].into() };
+    let reject = intake(Intake::Reject { source: Source::new(NodeId(0), Source::INGEST), sha256, rejection });
+    let mut state = after([push(nth(1), file(1, 2)), reject, receipt]);
+    let by = Stamp::default;
+    let stop = Intake::DeclareLost { node: NodeId(1), source: None, window: None, before: nth(9), by: by() };
+    state.apply(intake(stop)).unwrap();
+    let overdue = Spared::from([(TABLE.to_owned(), [nth(1)].into())]);
+    assert_eq!(state.windows_awaited(&overdue, |_| false), overdue);
+    state.apply(intake(Intake::Dismiss { window: nth(1), by: by() })).unwrap();
+    assert_eq!(state.windows_awaited(&overdue, |_| false), Spared::new());
 }
 
 #[test]

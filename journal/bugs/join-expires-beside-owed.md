@@ -1,0 +1,16 @@
+# A schedule over two tables never got its final result after a long outage
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A box that fed one of two joined tables was down for longer than the retention. Its windows waited, but those of the other table
+expired, so its rows reached no result.
+
+**Cause.** Windows were spared table by table.
+
+**Fix.** One rule for all tables: a schedule's results are unsettled where its input is, and all that the jobs of those windows read is spared. That
+also covers a table that is joined to results.
+
+**Test.** `crates/catalog/tests/state/calendar.rs`: `all_that_is_read_together_with_an_owed_window_outlasts_its_retention`. Without the fix, nothing
+of the other table was spared.
+
+**Cost.** A dead source that nobody gives up now keeps the input of the tables that are joined to its own, within the same limits.
