@@ -18,7 +18,7 @@ use std::cell::RefCell;
 use std::fmt::Display;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -99,6 +99,10 @@ impl Service<'_> {
             sleep(plot.window_length() * world.pick(&[0, 1])).await;
             self.meddle().await;
         };
+        let remove_schedule = async {
+            self.some_time().await;
+            self.remove_and_set_again().await;
+        };
         let the_rest = async {
             self.set_up().await;
             let blows = if world.scenario.regime == Regime::Amnesia { 1 } else { world.pick(&[0, 1, 2, 3, 5]) };
@@ -108,6 +112,7 @@ impl Service<'_> {
                 self.strike_every_round(),
                 join_all(times(1.0).map(lose_a_spool)),
                 join_all(times(8.0).map(meddle)),
+                OptionFuture::from(plot.removes_schedule.then_some(remove_schedule)),
             );
         };
         tokio::join!(biased; self.keep_a_box_off_at_first(), clocks, collectors, the_rest);

@@ -97,6 +97,15 @@ impl Service<'_> {
         self.request(None, &format!("schedule {name}: {}", request.sql), set).await.is_some()
     }
 
+    /// Its old windows must keep their queries, and still get their corrections.
+    pub(super) async fn remove_and_set_again(&self) {
+        let remove = async |node: &Node| node.remove_schedule(WHO, SCHEDULE.into()).await;
+        self.request(None, "remove the schedule", remove).await;
+        self.world.history.count("operators: schedules removed and set again");
+        self.some_time().await;
+        self.must("set the schedule again", async || self.set_schedule(SCHEDULE).await).await;
+    }
+
     pub(super) async fn set_retention(&self, retention_s: u64) -> bool {
         let request = api::SetRetention { table: TABLE.into(), retention_s };
         let set = async |node: &Node| node.set_retention(WHO, request.clone()).await;

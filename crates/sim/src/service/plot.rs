@@ -10,6 +10,7 @@ use xorcast_catalog::Source;
 use xorcast_model::{NodeId, Window};
 
 use super::spool::ROOT;
+use crate::Regime;
 use crate::world::World;
 
 pub const TABLE: &str = "meters";
@@ -29,6 +30,8 @@ pub struct Plot {
     /// How often collectors and operators do anything unusual, as a factor on each chance.
     pub mischief: f64,
     pub keys: u32,
+    /// An operator removes the schedule at some time, and sets it again.
+    pub removes_schedule: bool,
     /// Few enough to be outvoted.
     pub wild_clocks: Vec<NodeId>,
     origin: (Instant, i64),
@@ -89,7 +92,9 @@ impl Plot {
         let collectors = sources.into_iter().take(COLLECTORS_MAX).map(collector).collect();
         let retention_s = world.chance(0.3).then(|| u64::from(window_s) * world.pick(&[2, 3]));
         let (keys, origin) = (world.pick(&[3, 100, 5_000]), (Instant::now(), world.unix_ms()));
-        Self { window_s, windows, collectors, retention_s, mischief, keys, wild_clocks, origin }
+        // Not drawn, so that the other seeds keep their runs.
+        let removes_schedule = world.scenario.seed % 4 == 3 && world.scenario.regime == Regime::Within;
+        Self { window_s, windows, collectors, retention_s, mischief, keys, removes_schedule, wild_clocks, origin }
     }
 
     pub fn window_length(&self) -> Duration {
