@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership, Spared};
-use xorcast_model::wire;
+use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
 
@@ -51,8 +51,10 @@ pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) 
 
 async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
     let (mut agreement, mut held_since) = (None::<(Instant, i64)>, None);
-    let mut disks_seen_at = None::<Instant>;
+    let (mut disks_seen_at, mut up_since) = (None::<Instant>, BTreeMap::new());
     loop {
+        let up = Vec::from_iter(node.link.grid().nodes().filter(|&it| node.link.is_up(it)));
+        up_since = up.into_iter().map(|it| (it, up_since.get(&it).copied().unwrap_or_else(Instant::now))).collect();
         state_calendars(node, &lead).await;
         if lead.state(|state| !state.tables().is_empty())
             && agreement.is_none_or(|it| it.0.elapsed() > AGREEMENT_AGE_MAX)
@@ -62,7 +64,7 @@ async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
         }
         if let Some((at, unix_ms)) = agreement {
             let agreed_unix_ms = unix_ms.saturating_add(at.elapsed().as_millis() as i64);
-            let mut spared = awaited_past_their_time(node, &lead, agreed_unix_ms);
+            let mut spared = awaited_past_their_time(&lead, agreed_unix_ms, &up_since);
             if !spared.is_empty() && disks_seen_at.is_none_or(|at| at.elapsed() > AGREEMENT_AGE_MAX) {
                 disks_seen_at = Some(Instant::now());
                 if are_disks_short(node).await {
@@ -88,13 +90,13 @@ async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
 }
 
 /// The windows that would expire now, but for a source that still owes them.
-fn awaited_past_their_time(node: &Node, lead: &Leadership, now_unix_ms: i64) -> Spared {
+fn awaited_past_their_time(lead: &Leadership, now_unix_ms: i64, up_since: &BTreeMap<NodeId, Instant>) -> Spared {
     lead.state(|state| {
         let mut overdue = Spared::new();
         for (table, window) in state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S) {
             overdue.entry(table).or_default().insert(window);
         }
-        state.windows_awaited(&overdue, |it| !node.link.is_up(it))
+        state.windows_awaited(&overdue, |it| up_since.get(&it).map(Instant::elapsed))
     })
 }
 

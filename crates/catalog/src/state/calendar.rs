@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{NodeId, Window};
@@ -10,6 +11,7 @@ use super::ranges::{starts, window_after};
 use super::results::LATEST;
 use super::tables::TableData;
 use super::{PAGE_ITEMS_MAX, Spared, State, Table};
+use crate::DEFAULT_RETENTION_S;
 
 impl TableData {
     /// The first and the last window that it has or has had.
@@ -44,19 +46,21 @@ impl TableData {
     /// The newest windows that a source may yet complete. No schedule looks further back.
     ///
     /// A collector writes no receipt for a window that it missed in part. So a source that is up is not waited for once its
-    /// receipt for a later window is `overdue` too, nor in a table that has had no receipt.
-    fn awaited(&self, overdue: &BTreeSet<Window>, is_away: impl Fn(NodeId) -> bool) -> BTreeSet<Window> {
+    /// receipt for a later window is `overdue` too, nor in a table that has had no receipt. A box that returns sends its
+    /// newest receipts first, so it has a whole retention for the older ones.
+    fn awaited(&self, overdue: &BTreeSet<Window>, up_for: impl Fn(NodeId) -> Option<Duration>) -> BTreeSet<Window> {
+        let retention = Duration::from_secs(self.table.retention_s.unwrap_or(DEFAULT_RETENTION_S));
         let (mut awaited, has_receipts) = (BTreeSet::new(), self.ledger.first_receipt().is_some());
         let newest = self.windows.iter().rev().take(PAGE_ITEMS_MAX).filter(|_| self.ledger.expects_receipts());
         let has_input = newest.filter(|(window, files)| files.changed_at > 0 || self.ledger.has_receipt(**window));
         let windows = Vec::from_iter(has_input.map(|(&window, _)| window).filter(|&it| !self.tombstones.has(it)));
         let last_expired = self.tombstones.runs().next_back().map(|(_, last)| last);
-        for (node, ledger) in self.ledger.boxes().filter(|&(node, _)| has_receipts || is_away(node)) {
+        for (node, ledger) in self.ledger.boxes().filter(|&(node, _)| has_receipts || up_for(node).is_none()) {
             for source in ledger.sources() {
                 let last_overdue = overdue.iter().rev().copied().find(|&window| source.has_sent_receipt(window));
                 let moved_on = last_overdue
                     .max(last_expired.min(source.receipts.map(|(_, last)| last)))
-                    .filter(|_| !is_away(node));
+                    .filter(|_| up_for(node) >= Some(retention));
                 awaited.extend(windows.iter().copied().filter(|&window| {
                     source
                         .shortfall(window)
@@ -70,14 +74,15 @@ impl TableData {
 
 impl State {
     /// Those of the `overdue` windows whose input must wait for a source, or that a schedule reads together with such a one.
-    pub fn windows_awaited(&self, overdue: &Spared, is_away: impl Fn(NodeId) -> bool) -> Spared {
+    /// `up_for` says how long a box has been up without a break.
+    pub fn windows_awaited(&self, overdue: &Spared, up_for: impl Fn(NodeId) -> Option<Duration>) -> Spared {
         if overdue.is_empty() {
             return Spared::new();
         }
         // By table, the spans that a source may yet change. A schedule's results follow its input.
         let mut unsettled = BTreeMap::<String, Vec<Range<Window>>>::new();
         for (name, data) in &self.tables {
-            let windows = data.awaited(overdue.get(name).unwrap_or(&BTreeSet::new()), &is_away);
+            let windows = data.awaited(overdue.get(name).unwrap_or(&BTreeSet::new()), &up_for);
             unsettled.insert(name.clone(), windows.into_iter().map(|it| it..window_after(it, 1)).collect());
         }
         let (mut needed, mut schedules) = (unsettled.clone(), self.ranked_schedules());
