@@ -371,7 +371,7 @@ impl BoxLedger {
         }
     }
 
-    pub fn add_receipt(&mut self, name: &str, window: Window, files: Vec<(Digest, String)>) {
+    pub fn add_receipt(&mut self, name: &str, window: Window, files: Vec<(Digest, String)>, rules: Rules) {
         let index = self.hear_from(name);
         let source = &mut self.sources[usize::from(index)];
         source.receipts = Some(source.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
@@ -388,8 +388,12 @@ impl BoxLedger {
             self.contents.open(Some(bucket_of(sha256)));
             names.truncate(if is_spool { 1 } else { names.len() });
             self.update(sha256, index, |content| content.name(window, names.len()));
-            let is_awaited = self.content(sha256).is_some_and(|content| !content.settles(window, is_spool));
+            let content = self.content(sha256).expect("it was just named");
+            let is_awaited = !content.settles(window, is_spool);
             let account = self.sources[usize::from(index)].accounts.entry(window).or_default();
+            if rules >= Rules::Third && content.progress == Progress::Withdrawn {
+                account.struck_off.insert(sha256);
+            }
             if is_awaited && !account.struck_off.contains(&sha256) {
                 account.awaited.insert(sha256, names);
             }
@@ -514,8 +518,9 @@ impl BoxLedger {
     }
 
     /// Forgets the windows that are not `kept`, and the files that only they concern. A file without rows does not
-    /// show which window's receipt will name it, so the newest of those stay. Gives the files that have lost their first listing.
-    pub fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) -> Vec<Digest> {
+    /// show which window's receipt will name it, so the newest of those stay. Gives the files that have lost their first listing, or a
+    /// pushed one, as they were.
+    pub fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) -> Vec<(Digest, Content)> {
         let is_kept = |window| kept.contains(&window);
         self.sources.iter_mut().for_each(|source| source.accounts.retain(|&window, _| is_kept(window)));
         self.rejections.retain(|(.., rejection)| rejection.windows.iter().any(|&window| is_kept(window)));
@@ -524,9 +529,9 @@ impl BoxLedger {
         let (mut without_rows, mut expiring) = (Vec::new(), Vec::new());
         self.contents.retain(|sha256, content| {
             let is_remembered = rules >= Rules::Second && content.matters_to(kept);
-            expiring.extend(
-                (content.expired.is_empty() && !content.windows.iter().all(|&it| is_kept(it))).then_some(*sha256),
-            );
+            let is_news = content.expired.is_empty() || !content.is_split;
+            let loses_listing = !content.windows.iter().all(|&it| is_kept(it));
+            expiring.extend((is_news && loses_listing).then(|| (*sha256, content.clone())));
             content.retain_windows(is_kept, is_remembered);
             let stays = is_remembered
                 || !content.windows.is_empty()

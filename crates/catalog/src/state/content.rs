@@ -48,7 +48,12 @@ impl Content {
     }
 
     pub fn set_blake3(&mut self, blake3: Digest) {
-        self.blake3_start = std::array::from_fn(|index| blake3.0[index]);
+        self.blake3_start = start_of(blake3);
+    }
+
+    /// What its listings' digests start with.
+    pub fn blake3_start(&self) -> [u8; 8] {
+        self.blake3_start
     }
 
     pub fn is_listed_as(&self, file: &File) -> bool {
@@ -57,6 +62,10 @@ impl Content {
 
     pub fn has_blake3(&self, blake3: Digest) -> bool {
         blake3.0.starts_with(&self.blake3_start)
+    }
+
+    pub fn unlist(&mut self, window: Window) {
+        self.windows.iter().position(|&it| it == window).into_iter().for_each(|index| _ = self.windows.remove(index));
     }
 
     fn listings_in(&self, window: Window) -> usize {
@@ -127,6 +136,10 @@ impl Content {
             (self.progress, self.is_split, self.expired) = (Progress::Awaited, false, Vec::new());
         }
     }
+}
+
+pub(super) fn start_of(blake3: Digest) -> [u8; 8] {
+    std::array::from_fn(|index| blake3.0[index])
 }
 
 fn count(windows: &[Window], window: Window) -> usize {

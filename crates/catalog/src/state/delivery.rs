@@ -50,6 +50,7 @@ impl State {
             return Err(Refusal::Copy { original });
         }
         self.inherit_copy(table, &mut delivery);
+        self.note_repeat(table, &delivery);
         let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
         let (node, is_pushed, position) = (source.node, source.name == Source::INGEST, self.position);
         let is_split_anew = !is_pushed && self.follows(Rules::Second) && self.was_split_otherwise(table, &delivery);
@@ -233,7 +234,10 @@ impl State {
         let listings = self.listings(table, node, &content, &content.windows.iter().copied().collect()).into_iter();
         let (gone, kept): (Vec<_>, Vec<_>) =
             listings.partition(|(at, file)| content.is_split || (*at == window && file.name == name));
-        self.mark_holders_of_former_copy(table, sha256, &gone);
+        match self.follows(Rules::Third) {
+            true => self.mark_holders_of_gone_copies(table, (sha256, &content), window, &gone),
+            false => self.mark_holders_of_former_copy(table, sha256, &gone),
+        }
         self.take_back(table, &gone, if content.is_split { &content.expired } else { &[] })?;
         let ledger = self.windowed_mut(table)?.ledger.of_mut(node);
         gone.iter().for_each(|&(window, _)| ledger.strike_off(window, sha256));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use xorcast_model::{Digest, NodeId, Window};
+use xorcast_model::{Digest, NodeId, ObjectId, Window};
 
 use super::content::{Content, Progress};
 use super::{Delivery, File, Label, Rules, Source, State};
@@ -15,7 +15,7 @@ use super::{Delivery, File, Label, Rules, Source, State};
 pub(super) struct DepartedCopy {
     pub node: NodeId,
     /// Release 0.3.0 knew a file only by its BLAKE3.
-    key: Digest,
+    pub key: Digest,
     pub content: Content,
 }
 
@@ -41,7 +41,7 @@ impl State {
         self.departed_copies(table, node, &digests).iter().any(|it| it.content.progress == Progress::Withdrawn)
     }
 
-    /// Before a delivery is listed, makes a departed box's listings of its file the heir's, unless that has its own.
+    /// Before a delivery is listed.
     pub(super) fn inherit_copy(&mut self, table: &str, delivery: &mut Delivery) {
         let (heir, digests) = (&delivery.source, [delivery.sha256, delivery.blake3]);
         let is_pushed = heir.name == Source::INGEST;
@@ -49,7 +49,20 @@ impl State {
             |it: &DepartedCopy| it.content.is_split == is_pushed || (!is_pushed && it.key != digests[0]);
         let mut copies = self.departed_copies(table, heir.node, &digests).into_iter();
         let copy = copies.find(|it| self.follows(Rules::Third) && !it.content.windows.is_empty() && came_otherwise(it));
-        let Some(DepartedCopy { node, key, content: old }) = copy else { return };
+        let inherited = copy.map(|copy| self.inherit(table, heir, &digests, copy)).unwrap_or_default();
+        // A spool has read the file by the table's present definition.
+        delivery.replaces.extend(inherited.into_iter().filter(|_| !is_pushed));
+    }
+
+    /// Makes a departed box's listings of a file the heir's, unless that has its own. Gives their objects.
+    pub(super) fn inherit(
+        &mut self,
+        table: &str,
+        heir: &Source,
+        digests: &[Digest],
+        copy: DepartedCopy,
+    ) -> Vec<ObjectId> {
+        let DepartedCopy { node, key, content: old } = copy;
         let (data, now) = (self.tables.get_mut(table).expect("it has the copy"), self.position);
         let listings = data.of_box_in(&old.windows.iter().copied().collect(), node, |file| old.is_listed_as(file));
         // The heir may have a pushed file of the same name.
@@ -59,7 +72,7 @@ impl State {
             || !listings.iter().map(|(window, file)| (window, name_of(file))).all_unique()
             || listings.iter().any(|(window, file)| data.file(*window, heir.node, &name_of(file)).is_some())
         {
-            return;
+            return Vec::new();
         }
         let set_aside = |(at, file): &(Window, File)| data.windows[at].set_aside_rows.get(&(node, file.name.clone()));
         let set_aside_rows = listings.iter().find_map(set_aside).copied();
@@ -77,10 +90,7 @@ impl State {
         ledger.update(key, index, |content| content.inherit(old));
         rejection.into_iter().for_each(|it| ledger.reject(&heir.name, key, it));
         self.pass_on_guards(table, (node, key), (heir.node, key));
-        if !is_pushed {
-            // The spool has read the file by the table's present definition.
-            delivery.replaces.extend(listings.iter().flat_map(|(_, file)| &file.objects).map(|object| object.id));
-        }
+        listings.iter().flat_map(|(_, file)| &file.objects).map(|object| object.id).collect()
     }
 
     /// A file has just been listed. In its windows, it takes the place of the same bytes from a box that has left. A pushed

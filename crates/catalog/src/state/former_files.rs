@@ -1,5 +1,4 @@
-//! Files whose listings have expired or gone with their table. To withdraw one, an operator sends it again, and the
-//! results that read its first copy must then be marked too.
+//! What is known of files that went under earlier rules, or too long ago for [`super::gone_files`]: at most when they went.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -42,7 +41,36 @@ impl FormerFiles {
 }
 
 impl State {
-    /// For the listings of a file that is about to be withdrawn.
+    /// Every job from before the file's present listings, if it may have had a copy then.
+    pub(super) fn possible_holdings(
+        &self,
+        table: &str,
+        sha256: Digest,
+        window: Window,
+        listings: &[(Window, File)],
+    ) -> Holdings {
+        let (data, former) = (&self.tables[table], &self.additions.former_files);
+        let windows = BTreeSet::from_iter(listings.iter().map(|&(window, _)| window).chain([window]));
+        let was_dropped = self
+            .scheduled_over(&windows)
+            .iter()
+            .any(|job| job.pin.tables.contains_key(table) && job.pin.position < data.table.created_at);
+        // The ledger would still know a file that has rows of a window that never expired.
+        let may_be_forgotten = was_dropped || windows.iter().all(|&it| data.tombstones.has_had(it));
+        let holding = |window: Window| {
+            let listing = listings.iter().find(|(at, _)| *at == window);
+            let added_at =
+                || listing.and_then(|(_, it)| data.added_at(window, it.node, &it.name)).unwrap_or(self.position);
+            let since = if data.tombstones.has_had(window) { added_at() } else { data.table.created_at };
+            let forgotten = may_be_forgotten.then_some(former.known_from.min(since));
+            // Its other windows may have gone at any time after its first.
+            let end = former.last_went(sha256, since).map(|_| since).or(forgotten).filter(|&end| end > 0)?;
+            Some((window, vec![Holding { pins: 0..end, segment: None }]))
+        };
+        windows.iter().copied().filter_map(holding).collect()
+    }
+
+    /// Under the second rules, for the listings of a file that is about to be withdrawn.
     pub(super) fn mark_holders_of_former_copy(&mut self, table: &str, sha256: Digest, listings: &[(Window, File)]) {
         let (data, former) = (&self.tables[table], &self.additions.former_files);
         let windows = BTreeSet::from_iter(listings.iter().map(|&(window, _)| window));

@@ -185,7 +185,7 @@ impl State {
     }
 
     fn change_intake(&mut self, table: &str, intake: Intake) -> Verdict {
-        let follows_second = self.follows(Rules::Second);
+        let (rules, follows_second) = (self.rules(), self.follows(Rules::Second));
         let data = self.windowed_mut(table)?;
         let not_feeding = |node| Refusal::NotFeeding { table: table.to_owned(), node };
         // A box that is only presumed to feed stands for all its folders, which a word about one must not give up.
@@ -232,7 +232,7 @@ impl State {
             | Intake::SpooledReceipt { source, window, window_s, files, .. } => {
                 data.check_sources(source.node, [&source.name])?;
                 data.touch(window, window_s, true);
-                data.ledger.of_mut(source.node).add_receipt(&source.name, window, files);
+                data.ledger.of_mut(source.node).add_receipt(&source.name, window, files, rules);
             }
             Intake::Withdraw { node, window, file, .. } => return self.withdraw(table, node, window, &file),
             Intake::Supersede { mending, .. } => return self.supersede(table, mending),

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{Digest, NodeId, Window};
 
 use super::box_ledger::{AWAITED_NAMES_MAX, BoxLedger, SourceRecord};
-use super::content::SourceIndex;
+use super::content::{Content, SourceIndex};
 use super::refused_rows::RefusedRows;
 use super::{Label, RefusedFile, Rules, Shortfall, State};
 
@@ -97,6 +97,18 @@ impl Ledger {
 
     pub(super) fn boxes(&self) -> impl Iterator<Item = (NodeId, &BoxLedger)> + Clone {
         self.boxes.iter().map(|(&node, ledger)| (node, &**ledger))
+    }
+
+    /// The files that have listings.
+    pub(super) fn listed(&self) -> impl Iterator<Item = (NodeId, Digest, Content)> {
+        let all = self.boxes().flat_map(|(node, it)| it.contents().map(move |(key, content)| (node, key, content)));
+        all.filter(|(.., content)| !content.windows.is_empty())
+    }
+
+    /// Gives what [`BoxLedger::retain_windows`] does, for all boxes.
+    pub(super) fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) -> Vec<(NodeId, Digest, Content)> {
+        let boxes = self.boxes.iter_mut().map(|(&node, it)| (node, Arc::make_mut(it).retain_windows(kept, rules)));
+        boxes.flat_map(|(node, going)| going.into_iter().map(move |(key, content)| (node, key, content))).collect()
     }
 
     pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut BoxLedger> {

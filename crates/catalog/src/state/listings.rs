@@ -1,12 +1,13 @@
 //! A window's listings, wherever its table keeps them: with the window, or among the late files.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use itertools::Itertools;
 use xorcast_model::{NodeId, Window};
 
+use super::content::{Content, start_of};
 use super::files::{FileMap, Listed, WindowFiles};
 use super::late_files::LateFiles;
 use super::tables::TableData;
@@ -144,7 +145,34 @@ impl TableData {
         self.windows.get(&window)?.get(node, name).or_else(late)
     }
 
-    pub fn rows_since(&self, window: Window, position: Position) -> u64 {
+    /// When a box's file first came to this window. A listing that no longer counts may be the same file's, on any box.
+    pub fn first_added(&self, window: Window) -> impl Fn(NodeId, &Content) -> Position {
+        let mut firsts = BTreeMap::new();
+        if let Some(files) = self.windows.get(&window) {
+            for (key, listed) in files.files().iter() {
+                let holder = (!files.withdrawn_at.contains_key(key)).then_some(key.0);
+                let first = firsts.entry((holder, start_of(listed.file.content))).or_insert(listed.added_at);
+                *first = listed.added_at.min(*first);
+            }
+        }
+        move |node, content| {
+            let [own, former] = [Some(node), None].map(|it| firsts.get(&(it, content.blake3_start())).copied());
+            let late = || self.late.listings(window, Some(node), 0).find(|it| content.is_listed_as(&it.file));
+            own.or_else(|| Some(late()?.added_at)).into_iter().chain(former).min().unwrap_or(self.table.created_at)
+        }
+    }
+
+    /// A box's listings that count now.
+    pub fn listed_by(&self, node: NodeId, windows: &BTreeSet<Window>, mut visit: impl FnMut(&Listed)) {
+        self.late.listings_in(windows, node, |_| true).for_each(|(_, listed)| visit(&listed));
+        for files in windows.iter().filter_map(|window| self.windows.get(window)) {
+            let listings = files.files();
+            let own = listings.range((node, String::new())..).take_while(|(key, _)| key.0 == node);
+            own.filter(|(key, _)| !files.withdrawn_at.contains_key(key)).for_each(|(_, listed)| visit(listed));
+        }
+    }
+
+    pub fn rows_since(&self, window: Window, position: Position, is_known: impl Fn(&File) -> bool) -> u64 {
         let has_changed = self.windows.get(&window).is_some_and(|files| files.changed_at >= position);
         let Some((files, listings)) = has_changed.then(|| self.listings(window, None, position)).flatten() else {
             return 0;
@@ -160,6 +188,6 @@ impl TableData {
         let later = listings
             .iter()
             .filter(|(key, it)| it.added_at >= position && !files.withdrawn_at.contains_key(key) && !was_pinned(it));
-        later.fold(0, |rows, (_, listed)| rows.saturating_add(listed.file.rows))
+        later.filter(|(_, it)| !is_known(&it.file)).fold(0, |rows, (_, listed)| rows.saturating_add(listed.file.rows))
     }
 }

@@ -10,9 +10,11 @@ mod delivered_parts;
 mod delivery;
 mod departed;
 mod digest_map;
+mod failover;
 mod files;
 mod former_files;
 mod gaps;
+mod gone_files;
 mod guessed_copies;
 mod intake;
 mod job;
@@ -200,13 +202,7 @@ impl State {
             Command::ChangeTable { name, created_at, change, by } => self.change_table(name, created_at, change, by),
             Command::ForgetQueries { ids } => self.forget_queries(&ids),
             Command::AsOf { seen, change } => self.execute_as_of(seen, *change),
-            Command::Departed(nodes) => {
-                let before = std::mem::replace(&mut self.additions.departed, nodes.clone());
-                for table in Vec::from_iter(self.tables.keys().cloned()) {
-                    nodes.difference(&before).for_each(|&node| self.review_after_move(&table, node));
-                }
-                changed(before != nodes)
-            }
+            Command::Departed(nodes) => self.note_departed(nodes),
             Command::Recovery(change) => self.change_recovery(change),
             old @ (Command::AddFile { .. }
             | Command::SubmitV1(_)

@@ -128,13 +128,16 @@ impl State {
             }
         }
         for (table, windows) in &windows {
-            self.drop_windows(table, windows);
             let (rules, data) = (self.rules(), self.tables.get_mut(table).expect("it had the part"));
-            let kept = data.windows.keys().copied().collect();
-            let expired = Vec::from_iter(data.ledger.all_mut().flat_map(|it| it.retain_windows(&kept, rules)));
-            if rules >= Rules::Second {
-                self.additions.former_files.add(expired, self.position);
+            let kept = data.windows.keys().copied().filter(|it| !windows.contains(it)).collect();
+            let going = data.ledger.retain_windows(&kept, rules).into_iter();
+            if rules >= Rules::Third {
+                self.note_going(table, windows, going);
+            } else if rules == Rules::Second {
+                let first_expired = going.filter(|(.., it)| it.expired.is_empty()).map(|(_, sha256, _)| sha256);
+                self.additions.former_files.add(first_expired, self.position);
             }
+            self.drop_windows(table, windows);
             self.forget_names_of_expired(table);
         }
         first_read_by_roll_ups.into_iter().for_each(|version| self.note_stranded(version));

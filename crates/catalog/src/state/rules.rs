@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
 use super::former_files::FormerFiles;
+use super::gone_files::GoneFiles;
 use super::ledger::Ledger;
 use super::other_names::FileNames;
 use super::refused_rows::RefusedRows;
@@ -63,6 +64,7 @@ pub(super) struct Additions {
     pub withdrawn_if_named: FileNames,
     /// The scheduled roll-ups that cannot run again, and those above them.
     pub stranded: BTreeSet<Position>,
+    pub gone_files: GoneFiles,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -86,6 +88,7 @@ pub(crate) enum Addition {
     Stranded(BTreeSet<Position>),
     /// By table. Each table's ledger holds its own.
     RefusedRows(BTreeMap<String, RefusedRows>),
+    GoneFiles(GoneFiles),
 }
 
 impl State {
@@ -125,6 +128,7 @@ impl State {
         self.adopt_unseen_withdrawals();
         self.adopt_stops();
         self.note_stranded(0);
+        self.adopt_half_gone_files();
     }
 
     pub(crate) fn additions(&self) -> Vec<Addition> {
@@ -144,6 +148,7 @@ impl State {
             other_names,
             withdrawn_if_named,
             stranded,
+            gone_files,
         } = self.additions.clone();
         vec![
             Addition::Rules(rules),
@@ -162,6 +167,7 @@ impl State {
             Addition::WithdrawnIfNamed(withdrawn_if_named),
             Addition::Stranded(stranded),
             Addition::RefusedRows(self.refused_rows()),
+            Addition::GoneFiles(gone_files),
         ]
     }
 
@@ -184,6 +190,7 @@ impl State {
             Addition::WithdrawnIfNamed(it) => additions.withdrawn_if_named = it,
             Addition::Stranded(it) => additions.stranded = it,
             Addition::RefusedRows(it) => self.restore_refused_rows(it),
+            Addition::GoneFiles(it) => additions.gone_files = it,
         }
     }
 }

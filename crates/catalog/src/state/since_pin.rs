@@ -89,7 +89,11 @@ impl State {
             let rows = windows.iter().filter_map(|window| data.windows.get(window)).map(|files| files.totals.rows);
             return rows.fold(0, u64::saturating_add).saturating_sub(pin.tables[table].rows);
         }
-        windows.into_iter().fold(0, |rows, window| rows.saturating_add(data.rows_since(window, pin.position)))
+        windows.into_iter().fold(0, |rows, window| rows.saturating_add(self.window_rows_since_pin(job, table, window)))
+    }
+
+    fn window_rows_since_pin(&self, job: &Job, table: &str, window: Window) -> u64 {
+        self.tables[table].rows_since(window, job.pin.position, |file| self.knows_former_copy(job, table, window, file))
     }
 
     /// What the results that it read lack, and all of those that have come for its other windows.
@@ -135,14 +139,13 @@ impl State {
 
     /// Rows that reached no result must not vanish from its `later_rows` when they expire.
     pub(super) fn note_expiring_rows(&mut self, table: &str, windows: &BTreeSet<Window>) {
-        let data = &self.tables[table];
         let readers = self
             .scheduled_over(windows)
             .into_iter()
             .filter(|it| it.output().is_some() && it.pin.tables.contains_key(table));
         let expiring = readers.map(|job| {
             let rows = windows.range(job.span()).map(|&window| match job.pin.range {
-                Some(_) => data.rows_since(window, job.pin.position),
+                Some(_) => self.window_rows_since_pin(&job, table, window),
                 None => self.rows_since_pin(&job, table),
             });
             (job.pin.position, rows.fold(0, u64::saturating_add))

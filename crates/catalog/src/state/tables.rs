@@ -187,6 +187,12 @@ impl State {
         let data = self.table_mut(&name)?;
         let (windows, versions) =
             (data.windows.keys().copied().collect(), Vec::from_iter(data.versions.keys().copied()));
+        let ledger = data.ledger.clone();
+        if self.follows(Rules::Third) {
+            self.note_going(&name, &windows, ledger.listed());
+        } else if self.follows(Rules::Second) {
+            self.additions.former_files.add(ledger.listed().map(|(_, sha256, _)| sha256), self.position);
+        }
         self.drop_windows(&name, &windows);
         versions.into_iter().for_each(|version| self.drop_part(&name, Part::Version(version)));
         self.additions.refilled.remove(&name);
@@ -203,8 +209,6 @@ impl State {
 
     /// A table of the same name may follow.
     fn remember_dropped(&mut self, TableData { table, ledger, .. }: TableData) {
-        let listed = ledger.boxes().flat_map(|(_, it)| it.contents()).filter(|(_, it)| !it.windows.is_empty());
-        self.additions.former_files.add(listed.map(|(sha256, _)| sha256), self.position);
         let sources = ledger.successor(&self.additions.departed, self.rules());
         let dropped = &mut self.additions.dropped_sources;
         if sources.has_sources() {

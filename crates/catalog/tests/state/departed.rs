@@ -113,3 +113,25 @@ fn a_compressed_copy_of_a_departed_boxs_file_is_refused() {
     let mut state = after([spool(1, &[WINDOW]), departure()]);
     assert_eq!(state.apply(intake(Intake::Deliver(copy))), Err(Refusal::Copy { original: "1.csv".into() }));
 }
+
+#[test]
+fn a_copy_that_came_before_the_box_had_left_counts_once_from_then_on() {
+    let (split, pushed) = (spooled(Source::SPOOL, 1, &[WINDOW, NEXT]), pushed_whole(1));
+    for (first, copy) in itertools::iproduct!([&split, &pushed], [&split, &pushed]) {
+        let submit = |id| Command::Submit(Submission { provisional: true, ..submission(id) });
+        let first_copy = intake(Intake::Deliver(first.clone()));
+        let mut state = after([first_copy, submit("once"), resent(copy.clone()), submit("twice"), departure()]);
+        let expected = if [first, copy] == [&pushed; 2] { &[10][..] } else { &[5, 5] };
+        assert_eq!(rows(&state), expected);
+        assert!(state.job("twice").unwrap().since_pin.has_withdrawn_input);
+        assert!(first != copy || !state.job("once").unwrap().since_pin.has_withdrawn_input);
+        apply(&mut state, [resent(copy.clone()), Command::Departed([BOX, NodeId(9)].into())]);
+        assert_eq!(rows(&state), expected);
+    }
+}
+
+#[test]
+fn the_same_bytes_of_two_boxes_that_fed_side_by_side_both_count_when_one_leaves() {
+    let copy = resent(spooled(Source::SPOOL, 1, &[WINDOW]));
+    assert_eq!(rows(&after([spool(1, &[WINDOW]), copy, spool(2, &[NEXT]), departure()])), [10, 5]);
+}

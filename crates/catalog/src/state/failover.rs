@@ -1,0 +1,106 @@
+//! A collector may turn to another box before its own has left the grid, or before the log has heard of that.
+//!
+//! Two boxes that feed side by side may have the same bytes, and both count. What tells a copy is that the first box has
+//! delivered nothing since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use xorcast_model::{NodeId, Window};
+
+use super::content::{Content, start_of};
+use super::departed::DepartedCopy;
+use super::tables::TableData;
+use super::withdrawn_input::{Holding, Holdings};
+use super::{File, Position, Rules, Source, State, Verdict, changed};
+
+/// The same bytes as a departed box's, on a box that is still there.
+struct LaterCopy {
+    heir: NodeId,
+    content: Content,
+    added_at: Position,
+    first: DepartedCopy,
+}
+
+impl State {
+    pub(super) fn note_departed(&mut self, nodes: BTreeSet<NodeId>) -> Verdict {
+        let before = std::mem::replace(&mut self.additions.departed, nodes.clone());
+        let tables = Vec::from_iter(self.tables.keys().filter(|_| self.follows(Rules::Third)).cloned());
+        for (table, &node) in itertools::iproduct!(&tables, nodes.difference(&before)) {
+            for copy in self.tables[table].later_copies(node, &nodes) {
+                self.count_once(table, copy);
+            }
+            self.review_after_move(table, node);
+        }
+        self.pack_idle_windows();
+        changed(before != nodes)
+    }
+
+    /// As if the copy had come after the departure. The jobs in between have its rows twice.
+    fn count_once(&mut self, table: &str, LaterCopy { heir, content, added_at, first }: LaterCopy) {
+        let (data, now, key) = (self.tables.get_mut(table).expect("it has the copy"), self.position, first.key);
+        let listings = |node, it: &Content| {
+            data.of_box_in(&it.windows.iter().copied().collect(), node, |file| it.is_listed_as(file))
+        };
+        let (own, old) = (listings(heir, &content), listings(first.node, &first.content));
+        let is_twin = !content.is_split && !first.content.is_split;
+        let doubled = if is_twin { matching(&old, &own) } else { [&own[..], &old].concat() };
+        let holding = |&(window, _): &(Window, File)| (window, vec![Holding { pins: added_at..now, segment: None }]);
+        let holdings = Holdings::from_iter(doubled.iter().map(holding));
+        // A spool's copy has the rows in their own windows.
+        let (node, source, gone) = match (content.is_split, first.content.is_split) {
+            (false, true) => (heir, content.source, own),
+            (true, false) => (first.node, first.content.source, old),
+            _ => (first.node, first.content.source, matching(&old, &own)),
+        };
+        data.retire(&gone, now);
+        data.ledger.of_mut(node).update(key, source, |it| gone.iter().for_each(|&(window, _)| it.unlist(window)));
+        if node == heir {
+            self.inherit(table, &Source::new(heir, Source::INGEST), &[key], first);
+        } else {
+            self.pass_on_guards(table, (node, key), (heir, key));
+        }
+        self.mark_holders(table, &holdings);
+    }
+}
+
+impl TableData {
+    fn later_copies(&self, node: NodeId, departed: &BTreeSet<NodeId>) -> Vec<LaterCopy> {
+        let listed = self.ledger.of(node).into_iter().flat_map(|it| it.contents());
+        let mut firsts = BTreeMap::from_iter(listed.filter(|(_, it)| !it.windows.is_empty()));
+        let (mut copies, mut last_added_at) = (Vec::new(), None);
+        for (heir, ledger) in self.ledger.boxes().filter(|(it, _)| !departed.contains(it)) {
+            if firsts.is_empty() {
+                break;
+            }
+            let same = Vec::from_iter(
+                ledger.contents().filter(|(key, it)| firsts.contains_key(key) && !it.windows.is_empty()),
+            );
+            let mut dates = BTreeMap::new();
+            self.listed_by(heir, &same.iter().flat_map(|(_, it)| it.windows.clone()).collect(), |it| {
+                let date = dates.entry(start_of(it.file.content)).or_insert(it.added_at);
+                *date = it.added_at.min(*date);
+            });
+            for (key, content) in same {
+                let silent_since = *last_added_at.get_or_insert_with(|| self.last_added_at(node));
+                if let Some(&added_at) = dates.get(&content.blake3_start()).filter(|&&it| it > silent_since) {
+                    let first = DepartedCopy { node, key, content: firsts.remove(&key).expect("it was there") };
+                    copies.push(LaterCopy { heir, content, added_at, first });
+                }
+            }
+        }
+        copies
+    }
+
+    fn last_added_at(&self, node: NodeId) -> Position {
+        let mut last = 0;
+        self.listed_by(node, &self.windows.keys().copied().collect(), |it| last = it.added_at.max(last));
+        last
+    }
+}
+
+/// In each window, as many of the `old` listings as there are `new` ones.
+fn matching(old: &[(Window, File)], new: &[(Window, File)]) -> Vec<(Window, File)> {
+    let mut left = itertools::Itertools::counts(new.iter().map(|&(window, _)| window));
+    let mut has_match = |window| left.get_mut(&window).filter(|it| **it > 0).map(|it| *it -= 1).is_some();
+    old.iter().filter(|&&(window, _)| has_match(window)).cloned().collect()
+}
