@@ -85,11 +85,10 @@ fn a_file_with_many_wild_times_keeps_its_good_rows_and_its_mended_copy_counts_on
 fn a_mended_copy_is_known_by_its_rows_and_by_nothing_else() {
     let spools = Spools::new(&["n000"]);
     let refused = |key| spools.file("data.csv", key, 0..9).followed_by(&format!(",{key},1\n"));
-    for file in
-        [spools.file("unrelated.csv", "a", 0..10), refused("a"), refused("b"), spools.file("data.csv", "c", 0..10)]
-    {
-        spools.deliver_whole("n000", 0, &file);
-    }
+    let files =
+        [spools.file("unrelated.csv", "a", 0..10), refused("a"), refused("b"), spools.file("data.csv", "c", 0..10)];
+    spools.vouch("n000", 0, &files.each_ref());
+    files.iter().for_each(|file| spools.deliver("n000", file));
     let dismiss = format!("dismiss --window {}", spools.window(0));
     spools.site.fails(&format!("table {dismiss} --table t --cluster c"), 2, "9 of \"data.csv\" of n000");
     spools.operate(&format!("{dismiss} --keep-rows"));
