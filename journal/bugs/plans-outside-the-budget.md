@@ -1,19 +1,23 @@
-# A plan is not charged to its box's memory (open)
+# A plan could take a box past its memory
 
 **Found by.** Reading.
 
-**How it showed.** With a budget of 512 MiB and four threads, one statement with a constant of 32 MiB took the leader to 380 MiB, and nine of them to
-468. One with four constants of 4 MiB took it to 391. No run has passed 512, but with a budget of 128 MiB a box reached 206.
+**How it showed.** With a budget of 512 MiB, nine statements with a constant of 32 MiB took the leader to 468 MiB. With a budget of 128 MiB, one took
+a box to 206.
 
-**Cause.** A trial allows 256 MiB whatever the budget. Two queries run at once, and the leader holds each plan as coordinator and as worker. The watch
-on resident memory then empties the caches, but cannot shrink a plan.
+**Cause.** A trial allowed 256 MiB whatever the budget. Two queries run at once, and the leader holds each plan as coordinator and as worker. Each
+submission was planned in the box once more.
 
-**Fix.** None.
+**Fix.** The trial counts the most that planning holds at once, and a statement is refused if that is over a tenth of `memory_mib`. A submission is
+planned only in its trial, whose finding has 4 MiB at most. Caches give way to a plan as to any other memory.
 
-**Test.** `known_issue_a_plan_that_passes_its_trial_can_take_a_box_past_its_memory` in `crates/xorcast/tests/processes/planning.rs`.
+**Test.** `no_plan_takes_a_box_past_its_memory` in `crates/xorcast/tests/processes/planning.rs`. Before the fix the large statement was not refused.
 
-**Cost.** None.
+**Cost.** A comparison at each allocation. Of 512 MiB a plan may take 51. An `IN` list of 44,000 numbers, which fills the SQL's limit, takes 32, and
+10,000 rows of `VALUES` 21. A schedule that was set before is not tried again.
 
-**Tried.** Only measured. Running one costly plan at a time was weighed: it would save the 88 MiB between the first two figures. A trial limit that
-follows the budget would make boxes differ in the SQL that they accept. The trial would have to report its peak, and each box reserve that before it
-plans.
+With a budget of 128 MiB, nine statements near the limit took a box to 83 MiB of its own memory. The program's clean pages, which the kernel can drop,
+were resident on top of that for a moment, to 153 MiB in all.
+
+**Tried.** Reserving each plan's peak on every box was weighed. It needs a new message, and a suspended job could keep a waiting one out. The whole
+grid has one `memory_mib`, so boxes do not differ in what they accept.

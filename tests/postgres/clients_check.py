@@ -1,4 +1,4 @@
-"""Talks to a local cluster with psql and psycopg. Usage: clients_check.py PATH_TO_XORCAST"""
+"""Talks to a local cluster with psql, psycopg and asyncpg. Usage: clients_check.py PATH_TO_XORCAST"""
 
 import datetime as dt
 import hashlib
@@ -19,8 +19,10 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import asyncpg
 import psycopg
 from psycopg import errors
+from psycopg.types import TypeInfo
 
 PROGRAM = str(Path(sys.argv.pop(1)).resolve())
 FOLDER = tempfile.TemporaryDirectory()
@@ -32,35 +34,66 @@ TEN = dt.datetime(2027, 1, 5, 10, tzinfo=dt.UTC)
 
 def xorcast(words: str) -> str:
     command = [PROGRAM, *words.split(), "--cluster", "c"]
-    return subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(
+        command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
 
 
 def setUpModule() -> None:
     rows = "meter,ts,kwh\na,2027-01-05 10:00:10,1.5\na,2027-01-05 10:00:50,2.5\nit's,2027-01-05 10:06:00,\n"
     (ROOT / "r.csv").write_text(rows)
-    (ROOT / "r.sql").write_text("CREATE TABLE r (meter VARCHAR, ts TIMESTAMP, kwh DECIMAL(9, 3))")
-    (ROOT / "receipt").write_text(f"{hashlib.sha256(rows.encode()).hexdigest()}  r.csv\n")
+    (ROOT / "r.sql").write_text(
+        "CREATE TABLE r (meter VARCHAR, ts TIMESTAMP, kwh DECIMAL(9, 3))"
+    )
+    (ROOT / "receipt").write_text(
+        f"{hashlib.sha256(rows.encode()).hexdigest()}  r.csv\n"
+    )
     unittest.addModuleCleanup(xorcast, "cluster down")
     xorcast("cluster up --segments 1 --nodes-per-segment 5")
     xorcast("table create --schema r.sql")
     (ROOT / "s.sql").write_text('SELECT meter, count(*) AS "It\'s" FROM r GROUP BY 1')
     xorcast("schedule set --name my-load --sql s.sql")
-    xorcast("ingest --node n001 --table r --window 2027-01-05T10:00Z --receipt receipt r.csv")
+    xorcast(
+        "ingest --node n001 --table r --window 2027-01-05T10:00Z --receipt receipt r.csv"
+    )
 
 
 def address(role: str = "analyst") -> dict[str, str]:
-    host, port = json.loads((ROOT / "c/cluster.json").read_text())["nodes"][2]["postgres"].split(":")
-    return {"host": host, "port": port, "user": "me", "password": (ROOT / f"c/{role}.token").read_text().strip()}
+    host, port = json.loads((ROOT / "c/cluster.json").read_text())["nodes"][2][
+        "postgres"
+    ].split(":")
+    return {
+        "host": host,
+        "port": port,
+        "user": "me",
+        "password": (ROOT / f"c/{role}.token").read_text().strip(),
+    }
 
 
 def connect(role: str = "analyst", **more: str) -> psycopg.Connection[Any]:
-    return psycopg.connect(psycopg.conninfo.make_conninfo("", **(address(role) | more)), autocommit=True)
+    return psycopg.connect(
+        psycopg.conninfo.make_conninfo("", **(address(role) | more)), autocommit=True
+    )
 
 
 def start_psql(*statements: str, **more: str) -> subprocess.Popen[str]:
-    environment = os.environ | {f"PG{name.upper()}": value for name, value in (address() | more).items()}
-    command = ["psql", "-XAtw", "-P", "null=NULL", *(f"--command={it}" for it in statements)]
-    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    environment = os.environ | {
+        f"PG{name.upper()}": value for name, value in (address() | more).items()
+    }
+    command = [
+        "psql",
+        "-XAtw",
+        "-P",
+        "null=NULL",
+        *(f"--command={it}" for it in statements),
+    ]
+    return subprocess.Popen(
+        command,
+        env=environment,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
 
 
 def psql(*statements: str, **more: str) -> str:
@@ -75,24 +108,48 @@ def wait_until(holds: Callable[[], bool]) -> None:
 
 
 def is_running() -> bool:
-    return any(job["state"] == "running" for job in json.loads(xorcast("job list --json")))
+    return any(
+        job["state"] == "running" for job in json.loads(xorcast("job list --json"))
+    )
 
 
 class Psql(unittest.TestCase):
     def test_queries(self) -> None:
-        self.assertEqual(psql(f"SELECT meter, sum(kwh) FROM r WHERE {WINDOW} GROUP BY 1"), "a|4.000\nit's|NULL\n")
-        self.assertEqual(psql("SELECT '', NULL, 'é;'; /* ; */ SELECT 1 AS a, 2 AS a"), "|NULL|é;\n1|2\n")
+        self.assertEqual(
+            psql(f"SELECT meter, sum(kwh) FROM r WHERE {WINDOW} GROUP BY 1"),
+            "a|4.000\nit's|NULL\n",
+        )
+        self.assertEqual(
+            psql("SELECT '', NULL, 'é;'; /* ; */ SELECT 1 AS a, 2 AS a"),
+            "|NULL|é;\n1|2\n",
+        )
         self.assertEqual(psql("SHOW TABLES"), "r\nresults.my-load\n")
         self.assertIn("kwh|DECIMAL(9, 3)|YES\n", psql("DESCRIBE r"))
-        self.assertEqual(psql("SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM public.r"), "SET\n3\n")
+        self.assertEqual(
+            psql(
+                "SET xorcast.to TO '2027-01-05T10:15Z'", "SELECT count(*) FROM public.r"
+            ),
+            "SET\n3\n",
+        )
 
     def test_listing_tables_and_columns(self) -> None:
         for command in [r"\d", r"\dt"]:
-            self.assertEqual(psql(command), "public|r|table|xorcast\nresults|my-load|table|xorcast\n")
-        self.assertRegex(psql(r"\dt+ results.*"), r"^results\|my-load\|table\|xorcast\|permanent\|[^\n]*\n$")
+            self.assertEqual(
+                psql(command), "public|r|table|xorcast\nresults|my-load|table|xorcast\n"
+            )
+        self.assertRegex(
+            psql(r"\dt+ results.*"),
+            r"^results\|my-load\|table\|xorcast\|permanent\|[^\n]*\n$",
+        )
         self.assertEqual(psql(r"\dn"), "public|xorcast\nresults|xorcast\n")
-        self.assertEqual(psql(r"\d r"), "meter|text|||\nts|timestamp without time zone|||\nkwh|numeric(9,3)|||\n")
-        self.assertRegex(psql(r'\d+ results."my-load"'), r"(?s)^meter\|text.*It's\|bigint.*boolean\|\|not null")
+        self.assertEqual(
+            psql(r"\d r"),
+            "meter|text|||\nts|timestamp without time zone|||\nkwh|numeric(9,3)|||\n",
+        )
+        self.assertRegex(
+            psql(r'\d+ results."my-load"'),
+            r"(?s)^meter\|text.*It's\|bigint.*boolean\|\|not null",
+        )
         self.assertIn("Did not find", psql(r"\d nothing"))
         self.assertIn("ERROR", psql("SELECT count(*) FROM pg_index"))
         self.assertRegex(psql("SELECT * FROM pg_catalog.pg_locks"), "^ERROR.*pg_locks")
@@ -110,22 +167,35 @@ class Psql(unittest.TestCase):
         ]:
             self.assertRegex(psql(sql, "SELECT 7"), f"(?s)^ERROR: .*{words}.*\n7\n$")
         self.assertIn("not a valid token", psql("SELECT 1", password="wrong"))
-        self.assertIn("analyst token", psql("SELECT 1", password=address("read")["password"]))
+        self.assertIn(
+            "analyst token", psql("SELECT 1", password=address("read")["password"])
+        )
 
     def test_a_timeout_cancels_the_job(self) -> None:
-        self.assertRegex(psql("SET statement_timeout = '1 s'", ENDLESS), "^SET\nERROR: .*statement_timeout")
+        self.assertRegex(
+            psql("SET statement_timeout = '1 s'", ENDLESS),
+            "^SET\nERROR: .*statement_timeout",
+        )
         wait_until(lambda: not is_running())
 
     def test_a_provisional_answer_needs_the_setting_and_has_a_notice(self) -> None:
         sql = "SELECT count(*) FROM r WHERE ts BETWEEN '2027-01-05 10:00' AND '2027-01-05 10:20'"
-        self.assertRegex(psql(sql), "^ERROR: .*not complete: for 2027-01-05T10:15Z.*xorcast.provisional")
+        self.assertRegex(
+            psql(sql),
+            "^ERROR: .*not complete: for 2027-01-05T10:15Z.*xorcast.provisional",
+        )
         for said in [
             psql(f"SET xorcast.provisional = on; {sql}"),
             psql(sql, options="-c xorcast.provisional=on"),
             psql(sql, database="provisional"),
         ]:
-            self.assertRegex(said, "(?s)NOTICE: +the answer is provisional: for 2027-01-05T10:15Z.*\n3\n$")
-        self.assertIn("ERROR", psql("BEGIN", "SET xorcast.provisional = on", "ROLLBACK", sql))
+            self.assertRegex(
+                said,
+                "(?s)NOTICE: +the answer is provisional: for 2027-01-05T10:15Z.*\n3\n$",
+            )
+        self.assertIn(
+            "ERROR", psql("BEGIN", "SET xorcast.provisional = on", "ROLLBACK", sql)
+        )
 
     def test_an_interrupt_or_a_lost_client_cancels_the_job(self) -> None:
         for sent, words in [(signal.SIGINT, "cancel"), (signal.SIGKILL, "")]:
@@ -151,47 +221,118 @@ class Psycopg(unittest.TestCase):
                 Decimal("12345678901234567890123456789012.3456"),
             ),
             *("", "'", "''x'''", "\\'; SELECT 1 --", "é\n$1"),
-            *(TEN, TEN.replace(tzinfo=None, microsecond=5), TEN.date(), dt.time(1, 2, 3, 400)),
+            *(
+                TEN,
+                TEN.replace(tzinfo=None, microsecond=5),
+                TEN.date(),
+                dt.time(1, 2, 3, 400),
+            ),
         )
         with connect() as connection:
             for mark in ["%s", "%t"]:
                 for binary in [False, True]:
                     sql = "SELECT " + ", ".join([mark] * len(values))
-                    self.assertEqual(connection.execute(sql, values, binary=binary).fetchall(), [values])
-            self.assertRaisesRegex(errors.NotSupportedError, "array", connection.execute, "SELECT 'a' = any(%s)", [["a"]])
-            self.assertEqual(connection.execute("SELECT 1-%s, '$1'", [-1]).fetchall(), [(2, "$1")])
+                    self.assertEqual(
+                        connection.execute(sql, values, binary=binary).fetchall(),
+                        [values],
+                    )
+            self.assertRaisesRegex(
+                errors.NotSupportedError,
+                "array",
+                connection.execute,
+                "SELECT 'a' = any(%s)",
+                [["a"]],
+            )
+            self.assertEqual(
+                connection.execute("SELECT 1-%s, '$1'", [-1]).fetchall(), [(2, "$1")]
+            )
+
+    def test_the_end_of_the_day_is_a_time(self) -> None:
+        end = (86_400_000_000).to_bytes(8)
+        with connect() as connection:
+            for form, wanted in enumerate([b"24:00:00.000000", end]):
+                result = connection.pgconn.exec_params(
+                    b"SELECT $1", [end], [1083], [1], form
+                )
+                self.assertEqual(result.get_value(0, 0), wanted)
+
+    def test_what_sqlalchemy_asks_when_it_connects(self) -> None:
+        by_name = "SELECT t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = %s"
+        with connect() as connection:
+            connection.autocommit = False
+            self.assertEqual(
+                connection.execute("select current_schema()").fetchall(), [("public",)]
+            )
+            self.assertEqual(
+                [
+                    connection.execute(by_name, [it]).fetchall()
+                    for it in ["hstore", "int8"]
+                ],
+                [[], [(20, 0)]],
+            )
+            found = [TypeInfo.fetch(connection, it) for it in ["hstore", "bigint"]]
+            self.assertEqual([it and it.oid for it in found], [None, 20])
 
     def test_parameters_choose_the_windows_in_a_transaction(self) -> None:
         sql = "SELECT kwh FROM r WHERE ts >= %s AND ts < %s + %s AND meter = %s ORDER BY ts DESC LIMIT %s"
         with connect() as connection:
             connection.autocommit = False
-            for meter, limit, rows in [("a", 1, [(Decimal("2.5"),)]), ("it's", 5, [(None,)]), ("' OR ''='", 5, [])]:
+            for meter, limit, rows in [
+                ("a", 1, [(Decimal("2.5"),)]),
+                ("it's", 5, [(None,)]),
+                ("' OR ''='", 5, []),
+            ]:
                 parameters = [TEN, TEN, dt.timedelta(minutes=15), meter, limit]
-                self.assertEqual(connection.execute(sql, parameters, prepare=True).fetchall(), rows)
-            self.assertRaises(errors.ProgrammingError, connection.execute, "SELECT nothing(%s)", [1])
+                self.assertEqual(
+                    connection.execute(sql, parameters, prepare=True).fetchall(), rows
+                )
+            self.assertRaises(
+                errors.ProgrammingError, connection.execute, "SELECT nothing(%s)", [1]
+            )
             connection.rollback()
             self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
 
     def test_a_statement_is_described_before_it_has_values(self) -> None:
         with connect() as connection:
             link = connection.pgconn
-            link.prepare(b"s", b"SELECT count(*), max(ts) FROM r WHERE ts >= $1 AND ts < $2")
+            link.prepare(
+                b"s", b"SELECT count(*), max(ts) FROM r WHERE ts >= $1 AND ts < $2"
+            )
             described = link.describe_prepared(b"s")
-            self.assertEqual((described.nparams, described.ftype(0), described.ftype(1)), (2, 20, 1114))
-            self.assertEqual(link.exec_prepared(b"s", [b"2027-01-05 10:00", b"2027-01-05 10:05"]).get_value(0, 0), b"2")
+            self.assertEqual(
+                (described.nparams, described.ftype(0), described.ftype(1)),
+                (2, 20, 1114),
+            )
+            self.assertEqual(
+                link.exec_prepared(
+                    b"s", [b"2027-01-05 10:00", b"2027-01-05 10:05"]
+                ).get_value(0, 0),
+                b"2",
+            )
 
     def test_a_long_answer_is_whole_and_long_sql_is_refused(self) -> None:
         with connect() as connection:
-            rows = connection.execute("SELECT value FROM range(%s) ORDER BY 1", [300_000]).fetchall()
+            rows = connection.execute(
+                "SELECT value FROM range(%s) ORDER BY 1", [300_000]
+            ).fetchall()
             self.assertTrue(rows == [(it,) for it in range(300_000)])
-            self.assertRaisesRegex(errors.Error, "limit", connection.execute, "SELECT %s", ["x" * 300_000])
-            self.assertRaises(errors.OperationalError, connection.execute, "SELECT %s", ["x" * 3_000_000])
+            self.assertRaisesRegex(
+                errors.Error, "limit", connection.execute, "SELECT %s", ["x" * 300_000]
+            )
+            self.assertRaises(
+                errors.OperationalError,
+                connection.execute,
+                "SELECT %s",
+                ["x" * 3_000_000],
+            )
 
     def test_prepared_statements_are_bounded(self) -> None:
         with connect() as connection:
 
             def prepare(name: bytes) -> bytes:
-                return connection.pgconn.prepare(name, b"SELECT '" + b"x" * 200_000 + b"'").error_message
+                return connection.pgconn.prepare(
+                    name, b"SELECT '" + b"x" * 200_000 + b"'"
+                ).error_message
 
             self.assertEqual([prepare(b"s%d" % it) for it in range(5)], [b""] * 5)
             self.assertIn(b"too many", prepare(b"more"))
@@ -199,7 +340,10 @@ class Psycopg(unittest.TestCase):
             self.assertEqual(prepare(b"more"), b"")
 
     def test_silent_connections_keep_nobody_out(self) -> None:
-        silent = [socket.create_connection((address()["host"], int(address()["port"]))) for _ in range(600)]
+        silent = [
+            socket.create_connection((address()["host"], int(address()["port"])))
+            for _ in range(600)
+        ]
         with connect() as connection:
             self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
         self.assertEqual(silent[0].recv(1), b"")
@@ -216,7 +360,9 @@ class Psycopg(unittest.TestCase):
                 connection.cancel()
 
             threading.Thread(target=cancel).start()
-            self.assertRaises(errors.QueryCanceled, connection.execute, ENDLESS, binary=True)
+            self.assertRaises(
+                errors.QueryCanceled, connection.execute, ENDLESS, binary=True
+            )
             wait_until(lambda: not is_running())
             self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
 
@@ -229,7 +375,10 @@ class Psycopg(unittest.TestCase):
             connection.execute(";")
             for binary in [False, True]:
                 for sql, rows in [
-                    ("SELECT current_setting('server_version_num')::int/100 as version", [(1600,)]),
+                    (
+                        "SELECT current_setting('server_version_num')::int/100 as version",
+                        [(1600,)],
+                    ),
                     (
                         f'SELECT floor(extract(epoch from ts)/300)*300 AS "time", meter AS metric, avg(kwh) FROM r WHERE {between} GROUP BY 1, 2 ORDER BY 1',
                         [(start, "a", 2), (start + 300, "it's", None)],
@@ -243,7 +392,9 @@ class Psycopg(unittest.TestCase):
                         [(TEN.replace(tzinfo=None, second=10),)],
                     ),
                 ]:
-                    self.assertEqual(connection.execute(sql, binary=binary).fetchall(), rows)
+                    self.assertEqual(
+                        connection.execute(sql, binary=binary).fetchall(), rows
+                    )
 
     def test_grafanas_query_builder(self) -> None:
         """The constructs with which it lists tables and columns."""
@@ -260,17 +411,35 @@ class Psycopg(unittest.TestCase):
                     AND quote_ident(table_name) = (parse_ident(%(table)s))[2]
                 ELSE quote_ident(table_name) = %(table)s AND {is_on_path} END"""
         with connect() as connection:
-            self.assertEqual(connection.execute("SELECT extversion FROM pg_extension WHERE extname = 'x'").fetchall(), [])
-            self.assertEqual(connection.execute(tables).fetchall(), [("r",), ('results."my-load"',)])
+            self.assertEqual(
+                connection.execute(
+                    "SELECT extversion FROM pg_extension WHERE extname = 'x'"
+                ).fetchall(),
+                [],
+            )
+            self.assertEqual(
+                connection.execute(tables).fetchall(), [("r",), ('results."my-load"',)]
+            )
             self.assertCountEqual(
                 connection.execute(columns, {"table": "r"}).fetchall(),
-                [("meter", "text"), ("ts", "timestamp without time zone"), ("kwh", "numeric")],
+                [
+                    ("meter", "text"),
+                    ("ts", "timestamp without time zone"),
+                    ("kwh", "numeric"),
+                ],
             )
-            of_results = connection.execute(columns, {"table": 'results."my-load"'}).fetchall()
-            self.assertCountEqual([it[0] for it in of_results], ["meter", '"It\'s"', "window_start", "provisional"])
+            of_results = connection.execute(
+                columns, {"table": 'results."my-load"'}
+            ).fetchall()
+            self.assertCountEqual(
+                [it[0] for it in of_results],
+                ["meter", '"It\'s"', "window_start", "provisional"],
+            )
 
 
-def text_rows(connection: psycopg.Connection[Any], sql: str, *values: str) -> list[tuple[Any, ...]]:
+def text_rows(
+    connection: psycopg.Connection[Any], sql: str, *values: str
+) -> list[tuple[Any, ...]]:
     """psycopg sends text without a type, as node-postgres and pg8000 send every value."""
     return psycopg.RawCursor(connection).execute(sql, values).fetchall()
 
@@ -279,7 +448,12 @@ def exchange(descriptor: int, *messages: tuple[bytes, bytes]) -> bytes:
     """Sends what libpq has no call for, and then Sync. Returns all that was said, if there was an error."""
     with socket.socket(fileno=os.dup(descriptor)) as wire:
         wire.settimeout(120)
-        wire.sendall(b"".join(kind + (len(body) + 4).to_bytes(4) + body for kind, body in [*messages, (b"S", b"")]))
+        wire.sendall(
+            b"".join(
+                kind + (len(body) + 4).to_bytes(4) + body
+                for kind, body in [*messages, (b"S", b"")]
+            )
+        )
         said = b""
         while not said.endswith(b"Z\0\0\0\5I"):
             said += wire.recv(4096)
@@ -305,40 +479,92 @@ class Parameters(unittest.TestCase):
         with connect() as connection:
             for sql, values in [
                 ("SELECT count(*) FROM t WHERE kw > $1", ["8.5"]),
-                ("SELECT count(*) FROM t WHERE kw IN ($1, $2) OR kwh BETWEEN $3 AND $3", ["8.5", "99", "0.125"]),
-                ("SELECT max(CASE WHEN kw > 100 THEN $1 ELSE kw END) / 4 FROM t", ["150"]),
-                ("SELECT count(*) FROM t WHERE CASE WHEN kw > 100 THEN $1 ELSE kw END > $2", ["150", "20"]),
+                (
+                    "SELECT count(*) FROM t WHERE kw IN ($1, $2) OR kwh BETWEEN $3 AND $3",
+                    ["8.5", "99", "0.125"],
+                ),
+                (
+                    "SELECT max(CASE WHEN kw > 100 THEN $1 ELSE kw END) / 4 FROM t",
+                    ["150"],
+                ),
+                (
+                    "SELECT count(*) FROM t WHERE CASE WHEN kw > 100 THEN $1 ELSE kw END > $2",
+                    ["150", "20"],
+                ),
                 ("SELECT sum(greatest(kw, $1) * $2) FROM t", ["10", "0.5"]),
-                ("SELECT max(kw) FROM (SELECT kw FROM t UNION ALL SELECT $1)", ["1000"]),
+                (
+                    "SELECT max(kw) FROM (SELECT kw FROM t UNION ALL SELECT $1)",
+                    ["1000"],
+                ),
                 ("SELECT $1 IN (SELECT kw FROM t)", ["8.5"]),
                 ("SELECT max(kw * $1), max(kw // $2) FROM t", ["0.5", "7"]),
-                ("SELECT count(*) FROM t, (VALUES (1), ($1)) v (low) WHERE kw > low", ["8.5"]),
+                (
+                    "SELECT count(*) FROM t, (VALUES (1), ($1)) v (low) WHERE kw > low",
+                    ["8.5"],
+                ),
                 ("SELECT count(*) FROM t, (SELECT $1 AS low) WHERE kw > low", ["8.5"]),
-                ("SELECT count(*) FROM t JOIN (VALUES ($1), ($2)) v (kw) USING (kw)", ["8.5", "99"]),
-                ("SELECT (SELECT count(*) FROM t WHERE kw > low) FROM (SELECT $1 AS low)", ["8.5"]),
+                (
+                    "SELECT count(*) FROM t JOIN (VALUES ($1), ($2)) v (kw) USING (kw)",
+                    ["8.5", "99"],
+                ),
+                (
+                    "SELECT (SELECT count(*) FROM t WHERE kw > low) FROM (SELECT $1 AS low)",
+                    ["8.5"],
+                ),
                 ("SELECT count(*) FROM t WHERE (kw, kwh) = (9, $1)", ["0.125"]),
-                ("SELECT count(*) FROM t WHERE kw IN (SELECT unnest([$1, $2]))", ["8.5", "300"]),
-                ("SELECT max(CASE WHEN kw > 10 THEN $1 ELSE $2 END) > 50 FROM t", ["100", "9"]),
-                ("SELECT t.kw FROM (SELECT $1 AS low) p ASOF JOIN t MATCH_CONDITION (low >= t.kw)", ["8.5"]),
+                (
+                    "SELECT count(*) FROM t WHERE kw IN (SELECT unnest([$1, $2]))",
+                    ["8.5", "300"],
+                ),
+                (
+                    "SELECT max(CASE WHEN kw > 10 THEN $1 ELSE $2 END) > 50 FROM t",
+                    ["100", "9"],
+                ),
+                (
+                    "SELECT t.kw FROM (SELECT $1 AS low) p ASOF JOIN t MATCH_CONDITION (low >= t.kw)",
+                    ["8.5"],
+                ),
                 ("SELECT kw FROM t EXCEPT SELECT $1", ["8.5"]),
                 ("SELECT round(max(power(kw, $1)), $2) FROM t", ["0.5", "1"]),
-                ("SELECT DATE '2027-01-05' + INTERVAL $1 DAY, count(*) FROM t WHERE kw > $2", ["2", "8.5"]),
+                (
+                    "SELECT DATE '2027-01-05' + INTERVAL $1 DAY, count(*) FROM t WHERE kw > $2",
+                    ["2", "8.5"],
+                ),
                 ("SELECT kw FROM t ORDER BY 1 LIMIT $1", ["2"]),
-                ("SELECT count(*) FROM t, (SELECT $1 AS low FROM t GROUP BY 1) WHERE kw > low", ["8.5"]),
-                ("SELECT count(*) FROM t, (SELECT DISTINCT ON (kw) $1 AS low FROM t) WHERE kw > low", ["8.5"]),
-                ("SELECT count(*) FROM t WHERE kw > list_max([$1, $2]) OR kw > [$1, $2][1]", ["8.5", "10"]),
+                (
+                    "SELECT count(*) FROM t, (SELECT $1 AS low FROM t GROUP BY 1) WHERE kw > low",
+                    ["8.5"],
+                ),
+                (
+                    "SELECT count(*) FROM t, (SELECT DISTINCT ON (kw) $1 AS low FROM t) WHERE kw > low",
+                    ["8.5"],
+                ),
+                (
+                    "SELECT count(*) FROM t WHERE kw > list_max([$1, $2]) OR kw > [$1, $2][1]",
+                    ["8.5", "10"],
+                ),
                 ("SELECT kw > $1, count(*) FROM t GROUP BY kw > $1", ["8.5"]),
             ]:
                 sql = written = f"WITH t AS (SELECT * FROM {rows}) {sql}"
                 for number, value in enumerate(values, 1):
                     written = written.replace(f"${number}", value)
-                self.assertEqual(text_rows(connection, sql, *values), text_rows(connection, written), sql)
+                self.assertEqual(
+                    text_rows(connection, sql, *values),
+                    text_rows(connection, written),
+                    sql,
+                )
             both = f"SELECT count(*) FROM {rows} WHERE name = $1 OR kw = $1"
-            self.assertEqual(text_rows(connection, both, "007"), text_rows(connection, "SELECT 1"))
+            self.assertEqual(
+                text_rows(connection, both, "007"), text_rows(connection, "SELECT 1")
+            )
             sql = f"SELECT count(*) FROM {rows} WHERE kw IN ({', '.join(f'${it}' for it in range(1, 3001))})"
-            self.assertEqual(text_rows(connection, sql, *map(str, range(9, 3009))), [(3,)])
+            self.assertEqual(
+                text_rows(connection, sql, *map(str, range(9, 3009))), [(3,)]
+            )
             sql = f"SELECT kw, $1, $1 || kw FROM {rows} WHERE name = $1 AND kw < $2"
-            self.assertEqual(text_rows(connection, sql, "007", "8.2"), [(8, "007", "0078")])
+            self.assertEqual(
+                text_rows(connection, sql, "007", "8.2"), [(8, "007", "0078")]
+            )
 
     def test_a_parameter_stays_a_value_in_a_query_of_the_catalog(self) -> None:
         with connect() as connection:
@@ -348,11 +574,156 @@ class Parameters(unittest.TestCase):
 
     def test_deep_sql_that_names_the_catalog_is_refused(self) -> None:
         with connect() as connection:
-            self.assertRaises(errors.ProgrammingError, connection.execute, "SELECT 1" + "+1" * 130_000 + " AS jpg_count")
+            self.assertRaises(
+                errors.ProgrammingError,
+                connection.execute,
+                "SELECT 1" + "+1" * 130_000 + " AS jpg_count",
+            )
             self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
 
 
+class Asyncpg(unittest.IsolatedAsyncioTestCase):
+    """It asks for the parameters' types, and sends every value in binary."""
+
+    async def test_a_parameter_has_the_type_that_its_place_calls_for(self) -> None:
+        rows = "(VALUES (8, 0.12, 0.1::double, 0.1::real, '007', true), (9, 0.13, 2.5, 2.5, '7', false)) t (kw, kwh, f, g, name, b)"
+        ten, quarter = TEN.replace(tzinfo=None), dt.timedelta(minutes=15)
+        cases: list[tuple[str, list[Any], Any]] = [
+            ("SELECT count(*) FROM t WHERE kw >= $1", [8], 2),
+            ("SELECT count(*) FROM t WHERE kw >= $1", [8.1], 1),
+            ("SELECT count(*) FROM t WHERE kw >= $1", ["8.5"], 1),
+            ("SELECT count(*) FROM t WHERE kw >= $1", [None], 0),
+            (
+                "SELECT count(*) FROM t WHERE kw IN ($1, $2) OR kwh = $3",
+                [9, 2**70, Decimal("0.125")],
+                1,
+            ),
+            ("SELECT count(*) FROM t WHERE f = $1 AND g = $2", [0.1, 0.1], 1),
+            (
+                "SELECT count(*) FROM t WHERE f < $1 AND kw < $2",
+                [math.inf, math.inf],
+                2,
+            ),
+            ("SELECT count(*) FROM t WHERE name = $1 OR kw = $1", ["007"], 1),
+            (
+                "SELECT count(*) FROM t WHERE name LIKE $1 AND b = $2 AND $3",
+                ["%7", True, True],
+                1,
+            ),
+            ("SELECT count(*) FROM t WHERE $1 IS NULL OR kw = $1", [9], 1),
+            ("SELECT kw FROM t ORDER BY 1 LIMIT $1 OFFSET $2", [1, 1], 9),
+            ("SELECT max(kw::int) + $1 FROM t", [1], 10),
+            ("SELECT round(max(f * $1), $2) FROM t", [0.5, 2], 1.25),
+            ("SELECT $1::int + $2::bigint", [-2, 2**40], 2**40 - 2),
+            ("SELECT $1::timestamptz", [TEN], TEN),
+            ("SELECT $1", ["it's"], "it's"),
+            (
+                "SELECT count(*) FROM r WHERE ts >= $1 AND ts < $2",
+                [ten, ten + quarter],
+                3,
+            ),
+            (
+                "SELECT count(*) FROM r WHERE ts >= $1 AND ts < $1 + $2",
+                [ten, quarter / 3],
+                2,
+            ),
+            (
+                "SELECT count(*) FROM r WHERE ts >= $1 AND ts < $2 + INTERVAL 1 MINUTE",
+                [ten, ten],
+                2,
+            ),
+            (
+                "SELECT count(*) FROM r WHERE ts >= $1::text AND ts < $2::timestamptz",
+                ["2027-01-05 10:00", TEN + quarter],
+                3,
+            ),
+            (
+                f"SELECT count(*) FROM r WHERE {WINDOW} AND ts::date = $1 AND ts::time > $2",
+                [TEN.date(), dt.time(10, 1)],
+                1,
+            ),
+            (
+                f"SELECT max(time_bucket($1, ts)) FROM r WHERE {WINDOW}",
+                [quarter / 3],
+                ten + quarter / 3,
+            ),
+            ("SELECT now() - $1 < now()", [quarter], True),
+            ("SELECT count(*) FROM pg_tables WHERE tablename = $1", ["r"], 1),
+        ]
+        for number in [
+            "0",
+            "-0.050",
+            "10000",
+            "0.00001",
+            "12345678901234567890.123456789012345678",
+        ]:
+            cases.append((f"SELECT {number} = $1", [Decimal(number)], True))
+        connection = await asyncpg.connect(**address())
+        self.addAsyncCleanup(connection.close)
+        for sql, values, wanted in cases:
+            with self.subTest(sql=sql, values=values):
+                self.assertEqual(
+                    await connection.fetchval(
+                        f"WITH t AS (SELECT * FROM {rows}) {sql}", *values
+                    ),
+                    wanted,
+                )
+
+    async def test_a_pool_takes_its_connection_back(self) -> None:
+        async with asyncpg.create_pool(**address(), min_size=1, max_size=1) as pool:
+            await pool.execute("SET xorcast.provisional = on")
+            self.assertEqual(await pool.fetchval("SHOW xorcast.provisional"), "off")
+
+    async def test_a_cursor_gives_no_more_rows_once_its_transaction_has_failed(
+        self,
+    ) -> None:
+        connection = await asyncpg.connect(**address())
+        self.addAsyncCleanup(connection.close)
+        async with connection.transaction():
+            cursor = await connection.cursor("SELECT value FROM range(9) ORDER BY 1")
+            self.assertEqual(len(await cursor.fetch(2)), 2)
+            with self.assertRaises(asyncpg.SyntaxOrAccessError):
+                await connection.execute("SELECT nothing")
+            with self.assertRaises(asyncpg.InFailedSQLTransactionError):
+                await cursor.fetch(2)
+
+
 class Transactions(unittest.TestCase):
+    def test_nothing_runs_in_a_transaction_that_has_failed(self) -> None:
+        with connect() as connection:
+            for end in ["ROLLBACK", "COMMIT"]:
+                self.assertRaises(
+                    errors.ProgrammingError, connection.execute, "BEGIN; SELECT nothing"
+                )
+                for sql in [
+                    "SELECT 1",
+                    "SHOW timezone",
+                    "SET xorcast.provisional = on",
+                    "BEGIN",
+                ]:
+                    for binary in [False, True]:
+                        self.assertRaises(
+                            errors.InFailedSqlTransaction,
+                            connection.execute,
+                            sql,
+                            binary=binary,
+                        )
+                self.assertEqual(connection.execute(end).statusmessage, "ROLLBACK")
+                self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
+
+    def test_a_transaction_goes_on_from_a_savepoint(self) -> None:
+        with connect() as connection, connection.transaction():
+            connection.execute("SET statement_timeout = 50000")
+            with self.assertRaises(errors.ProgrammingError), connection.transaction():
+                connection.execute("SET statement_timeout = 60000")
+                connection.execute("SELECT nothing")
+            self.assertEqual(
+                connection.info.transaction_status, psycopg.pq.TransactionStatus.INTRANS
+            )
+            self.assertEqual(
+                connection.execute("SHOW statement_timeout").fetchall(), [("50000ms",)]
+            )
+
     def test_a_setting_goes_with_a_batch_or_transaction_that_fails(self) -> None:
         change, show = "SET xorcast.provisional = on", "SHOW xorcast.provisional"
         for statements, value in [
@@ -362,28 +733,46 @@ class Transactions(unittest.TestCase):
             ([change, "SELECT nothing"], "on"),
             ([f"BEGIN; {change}; COMMIT; SELECT nothing"], "on"),
         ]:
-            self.assertEqual(psql(*statements, show).splitlines()[-1], value, statements)
+            self.assertEqual(
+                psql(*statements, show).splitlines()[-1], value, statements
+            )
         with connect() as connection:
             with self.assertRaises(errors.ProgrammingError), connection.pipeline():
                 connection.execute(change)
                 connection.execute("SELECT nothing")
             self.assertEqual(connection.execute(show).fetchall(), [("off",)])
-            self.assertRaises(errors.ProgrammingError, connection.execute, "BEGIN; SELECT nothing")
-            self.assertEqual(connection.info.transaction_status, psycopg.pq.TransactionStatus.INERROR)
+            self.assertRaises(
+                errors.ProgrammingError, connection.execute, "BEGIN; SELECT nothing"
+            )
+            self.assertEqual(
+                connection.info.transaction_status, psycopg.pq.TransactionStatus.INERROR
+            )
 
     def test_what_failed_or_has_ended_is_not_held(self) -> None:
         with connect() as connection:
             link = connection.pgconn
             for name in range(6):
-                self.assertIn(b"only reads", link.prepare(b"s%d" % name, b"DROP '" + b"x" * 200_000 + b"'").error_message)
+                self.assertIn(
+                    b"only reads",
+                    link.prepare(
+                        b"s%d" % name, b"DROP '" + b"x" * 200_000 + b"'"
+                    ).error_message,
+                )
             self.assertEqual(link.prepare(b"s", b"SHOW timezone").error_message, b"")
             for name in range(20):
-                self.assertEqual(exchange(link.socket, (b"B", b"p%d\0s\0" % name + bytes(6))), b"")
+                self.assertEqual(
+                    exchange(link.socket, (b"B", b"p%d\0s\0" % name + bytes(6))), b""
+                )
 
 
 class ChangingTables(unittest.TestCase):
-    def test_a_prepared_statement_never_gives_other_columns_than_it_was_described_with(self) -> None:
-        for columns, refusal in [("b INTEGER, a INTEGER", b"columns are not"), ("a DOUBLE, b INTEGER", b"types are not")]:
+    def test_a_prepared_statement_never_gives_other_columns_than_it_was_described_with(
+        self,
+    ) -> None:
+        for columns, refusal in [
+            ("b INTEGER, a INTEGER", b"columns are not"),
+            ("a DOUBLE, b INTEGER", b"types are not"),
+        ]:
             with connect() as connection:
                 create_lookup("limits", "a INTEGER, b INTEGER", "a,b\n1,2\n")
                 link = connection.pgconn
@@ -407,14 +796,26 @@ class ChangingTables(unittest.TestCase):
         def read() -> None:
             with connect() as connection:
                 while not is_over.is_set():
-                    lasts.append(connection.execute("SELECT *, 7 AS last FROM growing", prepare=False).fetchall()[0][-1])
+                    lasts.append(
+                        connection.execute(
+                            "SELECT *, 7 AS last FROM growing", prepare=False
+                        ).fetchall()[0][-1]
+                    )
 
         with ThreadPoolExecutor() as threads:
             readers = [threads.submit(read) for _ in range(6)]
             try:
                 for number in range(40):
-                    alter = [PROGRAM, "table", "alter", "--cluster=c", f"--sql=ALTER TABLE growing ADD COLUMN c{number} INT"]
-                    subprocess.run(alter, cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
+                    alter = [
+                        PROGRAM,
+                        "table",
+                        "alter",
+                        "--cluster=c",
+                        f"--sql=ALTER TABLE growing ADD COLUMN c{number} INT",
+                    ]
+                    subprocess.run(
+                        alter, cwd=ROOT, check=True, stdout=subprocess.DEVNULL
+                    )
             finally:
                 is_over.set()
         self.assertEqual([it.exception() for it in readers], [None] * 6)

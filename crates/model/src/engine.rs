@@ -11,7 +11,7 @@
 //! answer. Every method blocks, and is called through [`crate::Cpu`].
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
@@ -233,6 +233,11 @@ pub trait Engine: Send + Sync {
     /// The parameters, such as `$1`, that stand where the statement calls for a number.
     fn numeric_parameters(&self, _query: &Query) -> Result<BTreeSet<String>> {
         Ok(BTreeSet::new())
+    }
+
+    /// The type that a parameter's place calls for, as `CREATE TABLE` spells it, where the statement shows one.
+    fn parameter_types(&self, _query: &Query) -> Result<BTreeMap<String, String>> {
+        Ok(BTreeMap::new())
     }
 
     /// The name of the table that an `ALTER TABLE` statement is about.

@@ -15,6 +15,8 @@ thread_local! {
     /// These may wrap.
     static TAKEN: Cell<usize> = const { Cell::new(0) };
     static GIVEN_UP: Cell<usize> = const { Cell::new(0) };
+    /// The most that it has held, since [`peak_of`] began.
+    static PEAK: Cell<usize> = const { Cell::new(0) };
     /// What the thread held when its call began, and how much more the call may take.
     static CALL: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
 }
@@ -50,6 +52,9 @@ unsafe impl GlobalAlloc for Metered {
 #[inline]
 fn note_taken(bytes: usize) {
     TAKEN.set(TAKEN.get().wrapping_add(bytes));
+    if held_bytes().wrapping_sub(PEAK.get()).cast_signed() > 0 {
+        PEAK.set(held_bytes());
+    }
 }
 
 /// Also for bytes that a budget has taken over.
@@ -71,6 +76,13 @@ pub fn counting_what_stays<T>(work: impl FnOnce() -> T) -> T {
     TAKEN.set(TAKEN.get().wrapping_sub(passing));
     GIVEN_UP.set(GIVEN_UP.get().wrapping_sub(passing));
     result
+}
+
+/// The most that `work` holds at once. Calls must not nest.
+pub fn peak_of<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    let before = held_bytes();
+    PEAK.set(before);
+    (work(), PEAK.get().wrapping_sub(before))
 }
 
 fn held_bytes() -> usize {

@@ -11,7 +11,7 @@ use xorcast_model::{JobError, JobStats, Window};
 use xorcast_schedule::ResultColumns;
 
 use crate::queries::parse_range;
-use crate::trial::Planning;
+use crate::trial::Planned;
 use crate::{Error, ErrorKind, Node, Result, api, runner};
 
 /// A third of a slot, which leaves time to mend something and submit again.
@@ -52,7 +52,7 @@ impl Node {
             Some(job) => (job.pin.tables.into_keys().collect(), ResultColumns::new()),
             None => {
                 let (plan, results) = self.plan_sql(&sql, format).await?;
-                (plan.tables().into_iter().collect(), results)
+                (plan.tables.into_iter().collect(), results)
             }
         };
         let options = JobOptions { s, shuffle, deadline_ms: deadline_ms.min(u32::MAX.into()) as u64 };
@@ -111,12 +111,11 @@ impl Node {
     }
 
     /// Also returns the columns of the tables of results that it reads.
-    pub(crate) async fn plan_sql(&self, sql: &str, format: OutputFormat) -> Result<(Arc<dyn Plan>, ResultColumns)> {
+    pub(crate) async fn plan_sql(&self, sql: &str, format: OutputFormat) -> Result<(Planned, ResultColumns)> {
         let mut query = self.query(sql, format).await?;
         let mut results = self.add_result_tables(&mut query).await?;
-        self.try_out(Planning(query.clone())).await?;
-        let plan = self.plan(query).await?;
-        results.retain(|table, _| plan.tables().contains(table));
+        let plan = self.try_plan(query).await?;
+        results.retain(|table, _| plan.tables.contains(table));
         Ok((plan, results))
     }
 
@@ -126,7 +125,7 @@ impl Node {
         if job.schedule.is_some() || self.sandbox.is_none() {
             return Ok(());
         }
-        self.try_out(Planning(query.clone())).await.map_err(|error| match error.kind {
+        self.try_plan(query.clone()).await.map(drop).map_err(|error| match error.kind {
             ErrorKind::Unavailable => JobError::Unavailable { reason: error.message, nodes: Vec::new() },
             _ => JobError::Query(error.message),
         })

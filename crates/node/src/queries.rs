@@ -12,12 +12,12 @@ use xorcast_catalog::{
     window_after,
 };
 use xorcast_ingest::check_start;
-use xorcast_model::engine::{Column, Outline, OutputFormat, QueryTable, RESULTS_PREFIX, Scan};
-use xorcast_model::{Digest, JobError, Window, wire};
+use xorcast_model::engine::{Column, Outline, OutputFormat, Query, QueryTable, RESULTS_PREFIX, Scan};
+use xorcast_model::{Digest, JobError, NodeId, Window, wire};
 use xorcast_schedule::ResultColumns;
 
 use crate::jobs::{DEFAULT_DEADLINE, parse_windows};
-use crate::trial::{Outlining, Typing};
+use crate::trial::{Numbering, Outlining, Typing};
 use crate::{Error, ErrorKind, Node, OutputFile, Result, api};
 
 const WAIT_STEP: Duration = Duration::from_secs(30);
@@ -54,6 +54,7 @@ struct Started {
     job: Job,
     columns: Vec<Column>,
     notices: Vec<String>,
+    is_provisional: bool,
 }
 
 /// What is known of a statement before its windows are chosen.
@@ -82,14 +83,16 @@ struct Choice {
     passed_over: BTreeSet<Window>,
     /// By table, the newest window of the range from before its first receipt.
     unvouched: BTreeMap<String, Window>,
+    /// Boxes that are down, and could have rows of such a time, which the query takes in only because it has no start.
+    in_doubt: BTreeSet<NodeId>,
 }
 
 impl Node {
     /// Returns as soon as the input is pinned.
     pub async fn start_query(&self, who: &str, request: api::Sql) -> Result<api::StartedQuery> {
-        let Started { job, notices, .. } =
+        let Started { job, notices, is_provisional, .. } =
             self.pin_query(who, self.study(&request.sql, request.format).await?, request, Following::Detached).await?;
-        Ok(api::StartedQuery { job: self.view(job), notices })
+        Ok(api::StartedQuery { job: api::Job { provisional: is_provisional, ..self.view(job) }, notices })
     }
 
     /// Waits for the output. The query is cancelled if this future is dropped first.
@@ -100,10 +103,11 @@ impl Node {
             let tables = study.tables.clone();
             let outcome = match node.pin_query(&who, study, request, Following::Attached).await {
                 Err(error) => Err(error),
-                Ok(Started { job, columns, notices }) => {
+                Ok(Started { job, columns, notices, is_provisional }) => {
                     let answer = async {
                         let columns = node.pinned_columns(&job, &tables).await?.unwrap_or(columns);
-                        Ok(Answer { columns, notices, file: node.output_when_done(&job.id).await? })
+                        let file = OutputFile { is_provisional, ..node.output_when_done(&job.id).await? };
+Ok(Answer { columns, notices, file })
                     };
                     tokio::select! {
                         outcome = answer => outcome,
@@ -123,9 +127,18 @@ impl Node {
 
     /// See [`xorcast_model::engine::Engine::numeric_parameters`].
     pub async fn numeric_parameters(&self, sql: &str) -> Result<BTreeSet<String>> {
+        self.try_out(Numbering(self.query_with_results(sql).await?)).await
+    }
+
+    /// See [`xorcast_model::engine::Engine::parameter_types`].
+    pub async fn parameter_types(&self, sql: &str) -> Result<BTreeMap<String, String>> {
+        self.try_out(Typing(self.query_with_results(sql).await?)).await
+    }
+
+    async fn query_with_results(&self, sql: &str) -> Result<Query> {
         let mut query = self.query(sql, OutputFormat::Parquet).await?;
         self.add_result_tables(&mut query).await?;
-        self.try_out(Typing(query)).await
+        Ok(query)
     }
 
     /// The job's own columns, if a table may have changed between the study and the pin.
@@ -176,7 +189,8 @@ impl Node {
     }
 
     async fn pin_query(&self, who: &str, study: Study, request: api::Sql, following: Following) -> Result<Started> {
-        let Choice { windows, of_results, passed_over, unvouched } = self.choose_windows(&request, &study).await?;
+        let Choice { windows, of_results, passed_over, unvouched, in_doubt } =
+            self.choose_windows(&request, &study).await?;
         let open: BTreeMap<_, _> =
             study.outline.scans.iter().map(|it| (it.table.clone(), study.open_window(it.window_s))).collect();
         let Study { outline: Outline { sql, columns, tables, .. }, now_unix_ms, results, .. } = study;
@@ -211,6 +225,13 @@ impl Node {
         let mut notices = Vec::from_iter(
             job.is_provisional().then(|| format!("the answer is provisional: {}", describe(job.pin.gaps.clone()))),
         );
+        if !in_doubt.is_empty() {
+            notices.push(format!(
+                "the answer is provisional: boxes that are down ({}) may have rows from before the first receipt; give the \
+                 range a start to leave that time out",
+                self.names(&in_doubt).join(", ")
+            ));
+        }
         notices.extend(unvouched.into_iter().map(|(table, window)| {
             format!("table {table:?} has no receipts for window {window} and earlier, which are taken as they are")
         }));
@@ -223,7 +244,7 @@ impl Node {
                 named.join(", ")
             ));
         }
-        Ok(Started { job, columns, notices })
+        Ok(Started { is_provisional: job.is_provisional() || !in_doubt.is_empty(), job, columns, notices })
     }
 
     async fn choose_windows(&self, request: &api::Sql, study: &Study) -> Result<Choice> {
@@ -294,13 +315,19 @@ impl Node {
     ) -> Result<BTreeSet<Window>> {
         let (has_start, open) = (!xorcast_catalog::has_no_start(&range), study.open_window(window_s));
         let needed = self.catalog.windows_needed(table.to_owned(), range, open, window_s, self.deadline()).await??;
-        choice.windows.extend(needed.within);
         // A source that is away may have rows from before the table's first receipt.
-        match needed.unvouched {
-            Some((window, boxes)) if boxes.iter().any(|&it| !self.link.is_up(it)) => _ = choice.windows.insert(window),
-            Some((window, _)) if has_start => _ = choice.unvouched.insert(table.to_owned(), window),
-            _ => {}
+        if let Some((window, mut away)) = needed.unvouched {
+            away.retain(|&it| !self.link.is_up(it));
+            if away.is_empty() {
+                choice.unvouched.extend(has_start.then(|| (table.to_owned(), window)));
+            } else if !has_start && needed.within.last().is_some_and(|&last| last > window) {
+                // Nobody asked for that time, and the query is refused unless those boxes have vouched for what followed.
+                choice.in_doubt.append(&mut away);
+            } else {
+                choice.windows.insert(window);
+            }
         }
+        choice.windows.extend(needed.within);
         Ok(needed.spilling)
     }
 

@@ -17,8 +17,10 @@ use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::extendedquery::Execute;
 use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
+use tokio::sync::OnceCell;
 
-use crate::parameters::Value;
+use crate::inference::Inferred;
+use crate::parameters::{Types, Value};
 use crate::promise::Promise;
 use crate::session::Session;
 use crate::settings::SERVER_VERSION;
@@ -32,6 +34,8 @@ const STATEMENTS_AT_ONCE_MAX: usize = 32;
 pub struct Prepared {
     statement: Statement,
     promised: Arc<Mutex<Option<Promise>>>,
+    /// Found once, since the client may write every later value by what it was told.
+    inferred: Arc<OnceCell<Inferred>>,
 }
 
 impl Prepared {
@@ -78,6 +82,18 @@ impl StartupHandler for Session {
 }
 
 impl Session {
+    async fn inferred<'a>(&self, stored: &'a StoredStatement<Prepared>) -> PgWireResult<&'a Inferred> {
+        let Prepared { statement, inferred, .. } = &stored.statement;
+        inferred.get_or_try_init(|| self.infer(statement, &stored.parameter_types)).await
+    }
+
+    async fn values(&self, portal: &Portal<Prepared>) -> PgWireResult<Vec<Value>> {
+        if portal.statement.statement.inferred.initialized() || parameters::needs_inference(portal) {
+            return parameters::values(portal, self.inferred(&portal.statement).await?);
+        }
+        parameters::values(portal, &Inferred::new())
+    }
+
     async fn respond<C>(
         &self,
         client: &mut C,
@@ -140,7 +156,7 @@ impl QueryParser for Parser {
         if statements.len() > 1 {
             return Err(error(code::BAD_SQL, "only one statement can be prepared at a time"));
         }
-        Ok(statements.pop().map(|statement| Prepared { statement, promised: Arc::default() }))
+        Ok(statements.pop().map(|statement| Prepared { statement, promised: Arc::default(), inferred: Arc::default() }))
     }
 
     fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
@@ -173,14 +189,10 @@ impl ExtendedQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let mut types = Parser.get_parameter_types(&stored.statement)?;
-        types.resize(types.len().max(stored.parameter_types.len()), Type::TEXT);
-        types
-            .iter_mut()
-            .zip(&stored.parameter_types)
-            .for_each(|(kind, given)| *kind = given.clone().unwrap_or(Type::TEXT));
-        let nulls: Vec<_> = types.iter().map(parameters::null_of).collect();
-        let fields = self.describe(&stored.statement.statement, &nulls, &Format::UnifiedText).await?;
+        let all = 0..Parser.get_parameter_types(&stored.statement)?.len().max(stored.parameter_types.len());
+        let types = Types { given: &stored.parameter_types, inferred: self.inferred(stored).await? };
+        let (types, stand_ins): (Vec<_>, Vec<_>) = all.map(|at| (types.on_wire(at), types.stand_in(at))).unzip();
+        let fields = self.describe(&stored.statement.statement, &stand_ins, &Format::UnifiedText).await?;
         stored.statement.promise(&fields);
         Ok(DescribeStatementResponse::new(types, fields))
     }
@@ -192,7 +204,7 @@ impl ExtendedQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let (prepared, values) = (&portal.statement.statement, parameters::values(portal)?);
+        let (prepared, values) = (&portal.statement.statement, self.values(portal).await?);
         let fields = self.describe(&prepared.statement, &values, &portal.result_column_format).await?;
         prepared.promise(&fields);
         Ok(DescribePortalResponse::new(fields))
@@ -205,7 +217,7 @@ impl ExtendedQueryHandler for Session {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let (prepared, values) = (&portal.statement.statement, parameters::values(portal)?);
+        let (prepared, values) = (&portal.statement.statement, self.values(portal).await?);
         let response = self.respond(client, &prepared.statement, &values, &portal.result_column_format).await?;
         if let (Response::Query(rows), Some(promised)) = (&response, *prepared.promised.lock()) {
             promised.check(prepared.promise_of(&rows.row_schema))?;
@@ -225,6 +237,7 @@ impl ExtendedQueryHandler for Session {
             Some(Entry::Value(portal)) if matches!(portal.statement.statement.statement, Statement::Query(_)) => portal,
             _ => return self._on_execute(client, Execute::new(message.name, 0)).await,
         };
+        self.admit(&portal.statement.statement.statement)?;
         let mut state = portal.state.lock().await;
         let mut rows = match std::mem::replace(&mut *state, PortalExecutionState::Finished) {
             PortalExecutionState::Suspended(rows) => rows,

@@ -3,12 +3,16 @@
 use std::error::Error;
 
 use bytes::Buf;
-use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, Utc};
+use chrono::{DateTime, NaiveDate, NaiveDateTime, Utc};
 use pgwire::api::portal::{Format, Portal};
 use pgwire::error::PgWireResult;
 use postgres_types::{FromSql, Kind, Type};
 
-use crate::{code, error};
+use crate::inference::Inferred;
+use crate::{code, error, rows};
+
+/// Enough to spell any `DOUBLE` exactly. Eight bytes could otherwise stand for 131,072 digits.
+const NUMERIC_DIGITS_MAX: usize = 1_100;
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -22,14 +26,73 @@ pub struct Value {
     pub as_number: Option<String>,
 }
 
-pub fn values<S>(portal: &Portal<S>) -> PgWireResult<Vec<Value>> {
+pub fn name(index: usize) -> String {
+    format!("${}", index + 1)
+}
+
+/// Of a statement's parameters.
+pub struct Types<'a> {
+    pub given: &'a [Option<Type>],
+    pub inferred: &'a Inferred,
+}
+
+impl Types<'_> {
+    fn given(&self, index: usize) -> Option<&Type> {
+        self.given.get(index)?.as_ref().filter(|kind| **kind != Type::UNKNOWN)
+    }
+
+    pub fn is_open(&self, index: usize) -> bool {
+        self.given(index).or(self.inferred.get(&index)).is_none()
+    }
+
+    /// How its bytes are read.
+    pub fn on_wire(&self, index: usize) -> Type {
+        self.given(index).or(self.inferred.get(&index)).cloned().unwrap_or(Type::TEXT)
+    }
+
+    /// A text or a number that was given no type keeps none, whichever way it came: see [`crate::untyped`].
+    fn in_sql(&self, index: usize) -> Type {
+        let is_plain = |kind: &Type| {
+            matches!(*kind, Type::TEXT | Type::INT2 | Type::INT4 | Type::INT8 | Type::NUMERIC | Type::FLOAT8)
+        };
+        let inferred = self.inferred.get(&index).filter(|kind| !is_plain(kind));
+        self.given(index).or(inferred).cloned().unwrap_or(Type::UNKNOWN)
+    }
+
+    /// Stands for a value that is not known yet. NULL would leave a sum the type of its other part, which no number does.
+    pub fn stand_in(&self, index: usize) -> Value {
+        match self.inferred.get(&index) {
+            Some(&Type::NUMERIC | &Type::FLOAT8) => Value { literal: quoted("1"), as_number: Some("(1)".into()) },
+            _ => Value { literal: self.null(index), as_number: None },
+        }
+    }
+
+    pub fn null(&self, index: usize) -> String {
+        literal(&self.in_sql(index), None).unwrap_or_else(|_| "NULL".into())
+    }
+}
+
+/// Whether some value is in binary, and its type was not given.
+pub fn needs_inference<S>(portal: &Portal<S>) -> bool {
+    let types = Types { given: &portal.statement.parameter_types, inferred: &Inferred::new() };
+    check_formats(portal).is_ok()
+        && (0..portal.parameters.len()).any(|at| portal.parameter_format.is_binary(at) && types.is_open(at))
+}
+
+fn check_formats<S>(portal: &Portal<S>) -> PgWireResult<()> {
     if matches!(&portal.parameter_format, Format::Individual(formats) if formats.len() != portal.parameters.len()) {
         return Err(error(code::PROTOCOL_VIOLATION, "the parameters and their formats differ in number"));
     }
+    Ok(())
+}
+
+pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Value>> {
+    check_formats(portal)?;
+    let types = Types { given: &portal.statement.parameter_types, inferred };
     let value = |(index, value): (usize, &Option<bytes::Bytes>)| {
-        let kind = portal.statement.parameter_types.get(index).cloned().flatten().unwrap_or(Type::UNKNOWN);
+        let kind = types.in_sql(index);
         let text = value.as_deref().map(|bytes| match portal.parameter_format.is_binary(index) {
-            true => text_of(&kind, bytes),
+            true => text_of(&types.on_wire(index), bytes),
             false => Ok(str::from_utf8(bytes)?.to_owned()),
         });
         let value = text.transpose().and_then(|text| {
@@ -40,11 +103,6 @@ pub fn values<S>(portal: &Portal<S>) -> PgWireResult<Vec<Value>> {
         value.map_err(|problem| error(code::INVALID_VALUE, format!("parameter ${}: {problem}", index + 1)))
     };
     portal.parameters.iter().enumerate().map(value).collect()
-}
-
-/// Stands for a parameter whose value is not known yet.
-pub fn null_of(kind: &Type) -> Value {
-    Value { literal: literal(kind, None).unwrap_or_else(|_| "NULL".into()), as_number: None }
 }
 
 fn literal(kind: &Type, text: Option<&str>) -> Outcome<String> {
@@ -91,14 +149,41 @@ fn text_of(kind: &Type, mut bytes: &[u8]) -> Outcome<String> {
         Type::FLOAT4 => f32::from_sql(kind, bytes)?.to_string(),
         Type::FLOAT8 => f64::from_sql(kind, bytes)?.to_string(),
         Type::DATE => NaiveDate::from_sql(kind, bytes)?.to_string(),
-        Type::TIME => NaiveTime::from_sql(kind, bytes)?.to_string(),
+        Type::TIME => rows::time_text(i64::from_sql(kind, bytes)?).ok_or("this is not a time of day")?,
         Type::TIMESTAMP => NaiveDateTime::from_sql(kind, bytes)?.to_string(),
         Type::TIMESTAMPTZ => DateTime::<Utc>::from_sql(kind, bytes)?.to_rfc3339(),
         Type::INTERVAL => {
             let (microseconds, days, months) = (bytes.try_get_i64()?, bytes.try_get_i32()?, bytes.try_get_i32()?);
             format!("{months} months {days} days {microseconds} microseconds")
         }
-        Type::NUMERIC => return Err("send a NUMERIC as text".into()),
+        Type::NUMERIC => numeric_text(bytes)?,
         _ => return Err(unsupported(kind)),
     })
+}
+
+/// Its digits come in groups of four, and `weight` is the power of 10,000 of the first.
+fn numeric_text(mut bytes: &[u8]) -> Outcome<String> {
+    let (groups, weight) = (usize::from(bytes.try_get_u16()?), isize::from(bytes.try_get_i16()?));
+    let (sign, scale) = (bytes.try_get_u16()?, usize::from(bytes.try_get_u16()?));
+    let sign = match sign {
+        0 => "",
+        0x4000 => "-",
+        0xc000 => return Ok("NaN".into()),
+        0xd000 => return Ok("Infinity".into()),
+        0xf000 => return Ok("-Infinity".into()),
+        _ => return Err("this is not a NUMERIC".into()),
+    };
+    let groups = (0..groups).map(|_| bytes.try_get_u16()).collect::<Result<Vec<_>, _>>()?;
+    if groups.iter().any(|&group| group > 9_999) || !bytes.is_empty() {
+        return Err("this is not a NUMERIC".into());
+    } else if (4 * weight.unsigned_abs()).max(scale) > NUMERIC_DIGITS_MAX {
+        return Err(format!("a NUMERIC may have {NUMERIC_DIGITS_MAX} digits on each side of its point").into());
+    }
+    let group = |power: isize| {
+        format!("{:04}", usize::try_from(weight - power).ok().and_then(|at| groups.get(at)).unwrap_or(&0))
+    };
+    let whole: String = (0..=weight).rev().map(group).collect();
+    let fraction: String = (1..=scale.div_ceil(4).cast_signed()).map(|place| group(-place)).collect();
+    let point = if scale > 0 { "." } else { "" };
+    Ok(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale]))
 }

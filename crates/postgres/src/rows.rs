@@ -97,9 +97,10 @@ fn writer<'a>(array: &'a ArrayRef, field: &'a FieldInfo) -> Outcome<Writer<'a>> 
         Type::FLOAT4 => primitive::<Float32Type, _>(array, field, Some),
         Type::FLOAT8 => primitive::<Float64Type, _>(array, field, Some),
         Type::DATE => primitive::<Date32Type, _>(array, field, NaiveDate::from_epoch_days),
-        Type::TIME => {
-            primitive::<Time64MicrosecondType, _>(array, field, arrow::temporal_conversions::time64us_to_time)
+        Type::TIME if field.format() == FieldFormat::Text => {
+            primitive::<Time64MicrosecondType, _>(array, field, time_text)
         }
+        Type::TIME => primitive::<Time64MicrosecondType, _>(array, field, Some),
         Type::TIMESTAMP => primitive::<TimestampMicrosecondType, _>(array, field, |it| {
             Some(DateTime::from_timestamp_micros(it)?.naive_utc())
         }),
@@ -114,6 +115,13 @@ fn writer<'a>(array: &'a ArrayRef, field: &'a FieldInfo) -> Outcome<Writer<'a>> 
             }))
         }
     }
+}
+
+/// A day ends at 24:00, which the libraries' times lack.
+pub fn time_text(microseconds: i64) -> Option<String> {
+    let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
+    let text = format!("{:02}:{:02}:{:02}.{fraction:06}", seconds / 3_600, seconds / 60 % 60, seconds % 60);
+    (0..=86_400_000_000).contains(&microseconds).then_some(text)
 }
 
 fn primitive<'a, A: ArrowPrimitiveType, T: ToSql + ToSqlText>(

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{FieldInfo, Response, Tag};
-use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator};
+use pgwire::api::{ClientInfo, ConnectionGuard, ConnectionHandle, PidSecretKeyGenerator, Type};
 use pgwire::error::{PgWireError, PgWireResult};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{OwnedSemaphorePermit, SetOnce};
@@ -17,6 +17,7 @@ use xorcast_node::http::Role;
 use xorcast_node::{Answer, api};
 
 use crate::held::Held;
+use crate::inference::{self, Inferred};
 use crate::parameters::Value;
 use crate::scopes::Scopes;
 use crate::settings::Settings;
@@ -75,9 +76,23 @@ impl Session {
         refusal(self.server.tokens.clone().withdrawn(login.token.clone(), Role::Analyst).await)
     }
 
-    fn caller(&self) -> PgWireResult<String> {
+    /// Gives the caller's name, if the statement may run now.
+    pub fn admit(&self, statement: &Statement) -> PgWireResult<String> {
         let token = self.login.get().map_or("", |login| &login.token);
-        Ok(self.server.tokens.admit(token, Role::Analyst).map_err(refusal)?.name)
+        let caller = self.server.tokens.admit(token, Role::Analyst).map_err(refusal)?;
+        if self.scopes.lock().has_failed()
+            && !matches!(statement, Statement::Commit | Statement::Rollback | Statement::RollbackTo(_))
+        {
+            return Err(error(code::FAILED_TRANSACTION, "the transaction has failed: ROLLBACK first"));
+        }
+        Ok(caller.name)
+    }
+
+    pub async fn infer(&self, statement: &Statement, given: &[Option<Type>]) -> PgWireResult<Inferred> {
+        self.admit(statement)?;
+        let Statement::Query(text) = statement else { return Ok(Inferred::new()) };
+        let settings = self.scopes.lock().now.clone();
+        inference::infer(text, given, &settings, &self.server.node).await
     }
 
     async fn sql(&self, text: &Text, values: &[Value]) -> PgWireResult<String> {
@@ -91,7 +106,7 @@ impl Session {
         values: &[Value],
         format: &Format,
     ) -> PgWireResult<Vec<FieldInfo>> {
-        self.caller()?;
+        self.admit(statement)?;
         match statement {
             Statement::Query(text) => rows::fields(
                 &self.server.node.columns_of(&self.sql(text, values).await?).await.map_err(refusal)?,
@@ -109,7 +124,7 @@ impl Session {
         values: &[Value],
         format: &Format,
     ) -> PgWireResult<(Response, Vec<String>)> {
-        let who = self.caller()?;
+        let who = self.admit(statement)?;
         match statement {
             Statement::Query(text) => self.query(&who, self.sql(text, values).await?, format).await,
             Statement::Show(name) => {
@@ -124,11 +139,11 @@ impl Session {
                     Some(value) => scopes.now.set(name, value)?,
                     None => scopes.now.set(name, &scopes.at_login.get(name)?)?,
                 }
-                Ok(Response::Execution(Tag::new("SET")))
+                Ok(done("SET"))
             }),
             Statement::ResetAll => self.change(|scopes| {
                 scopes.now = scopes.at_login.clone();
-                Ok(Response::Execution(Tag::new("RESET")))
+                Ok(done("RESET"))
             }),
             Statement::Begin => self.change(|scopes| {
                 scopes.begin();
@@ -141,7 +156,18 @@ impl Session {
                 scopes.roll_back();
                 Ok(Response::TransactionEnd(Tag::new("ROLLBACK")))
             }),
-            Statement::Deallocate(_) => Ok((Response::Execution(Tag::new("DEALLOCATE")), Vec::new())),
+            Statement::Savepoint(name) => self.change(|scopes| scopes.save(name).map(|()| done("SAVEPOINT"))),
+            Statement::Release(name) => self.change(|scopes| scopes.release(name).map(|()| done("RELEASE"))),
+            Statement::RollbackTo(name) => self.change(|scopes| {
+                scopes.roll_back_to(name)?;
+                Ok(Response::TransactionStart(Tag::new("ROLLBACK")))
+            }),
+            Statement::CloseAll => self.change(|scopes| {
+                scopes.close_portals();
+                Ok(done("CLOSE CURSOR ALL"))
+            }),
+            Statement::Unlisten => Ok((done("UNLISTEN"), Vec::new())),
+            Statement::Deallocate(_) => Ok((done("DEALLOCATE"), Vec::new())),
         }
     }
 
@@ -169,4 +195,8 @@ impl Session {
         let rows = self.server.answers.of_parquet(rows::fields(&columns, format)?, parquet.into_std().await);
         Ok((Response::Query(rows), notices))
     }
+}
+
+fn done(command: &str) -> Response {
+    Response::Execution(Tag::new(command))
 }

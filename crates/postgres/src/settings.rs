@@ -89,12 +89,17 @@ impl Settings {
                 let problem = || invalid(format!("{name} is a whole number of ms, s, min or h"));
                 self.statement_timeout = duration(value).ok_or_else(problem)?;
             }
-            _ if IDLE.contains(&name) => _ = self.idle.insert(name.into(), value.into()),
+            _ if IDLE.contains(&name) => _ = self.idle.insert(name.into(), shortened(value)),
             _ if fixed(name)?.iter().any(|spelling| spelling.eq_ignore_ascii_case(value)) => {}
             _ => return Err(error(code::NOT_SUPPORTED, format!("{name} is always {}", self.get(name)?))),
         }
         Ok(())
     }
+}
+
+/// As PostgreSQL cuts a name.
+pub fn shortened(name: &str) -> String {
+    name.chars().take(63).collect()
 }
 
 fn duration(text: &str) -> Option<Duration> {

@@ -5,8 +5,9 @@ use pgwire::error::PgWireResult;
 use sqlparser::dialect::GenericDialect;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
+use crate::catalog::DEFAULT_SCHEMA;
 use crate::parameters::quoted;
-use crate::settings::{SERVER_VERSION, Settings};
+use crate::settings::{SERVER_VERSION, Settings, shortened};
 use crate::{code, error};
 
 const WRITES: [&str; 11] =
@@ -22,6 +23,12 @@ pub enum Statement {
     Begin,
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    CloseAll,
+    /// A pool sends it with each connection that comes back. Nothing listens.
+    Unlisten,
     /// Without a name, all prepared statements.
     Deallocate(Option<String>),
 }
@@ -139,8 +146,15 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
         ["begin", ..] | ["start", "transaction", ..] => Statement::Begin,
         ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Statement::Commit,
         ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Statement::Rollback,
+        ["savepoint", point] => Statement::Savepoint(shortened(point)),
+        ["release", point] | ["release", "savepoint", point] => Statement::Release(shortened(point)),
+        ["rollback", .., "to", point] | ["rollback", .., "to", "savepoint", point] => {
+            Statement::RollbackTo(shortened(point))
+        }
         ["reset" | "discard", "all"] => Statement::ResetAll,
         ["reset", ref setting @ ..] => Statement::Set(name(setting), None),
+        ["close", "all"] => Statement::CloseAll,
+        ["unlisten", _] => Statement::Unlisten,
         ["deallocate", .., "all"] => Statement::Deallocate(None),
         ["deallocate", .., statement] => Statement::Deallocate(Some(statement.to_owned())),
         ["show", ref setting @ ..] if setting != ["tables"] => Statement::Show(name(setting)),
@@ -168,13 +182,25 @@ fn plain(token: &Token) -> String {
     }
 }
 
+/// What a function without arguments gives, which clients call by themselves.
+fn constant(function: &str) -> Option<String> {
+    match function {
+        "version" => Some(format!("PostgreSQL {SERVER_VERSION}")),
+        "current_schema" => Some(DEFAULT_SCHEMA.into()),
+        "pg_advisory_unlock_all" => Some(String::new()),
+        _ => None,
+    }
+}
+
 fn text(tokens: &[Spelled], words: &[&str]) -> PgWireResult<Text> {
     let (mut pieces, mut at) = (Vec::new(), 0);
     while at < tokens.len() {
         let call = at + if words[at..].starts_with(&["pg_catalog", "."]) { 2 } else { 0 };
         let (piece, end) = match (&tokens[call..], &words[call..]) {
-            ([(Token::Word(_), _), (Token::LParen, _), (Token::RParen, _), ..], ["version", ..]) => {
-                (Piece::Sql(quoted(&format!("PostgreSQL {SERVER_VERSION}")) + " "), call + 3)
+            ([(Token::Word(_), _), (Token::LParen, _), (Token::RParen, _), ..], [name, ..])
+                if let Some(value) = constant(name) =>
+            {
+                (Piece::Sql(quoted(&value) + " "), call + 3)
             }
             (
                 [(Token::Word(_), _), (Token::LParen, _), (Token::SingleQuotedString(_), _), (Token::RParen, _), ..],

@@ -6,12 +6,12 @@ use std::collections::BTreeSet;
 use pgwire::error::PgWireResult;
 use xorcast_node::{ErrorKind, Node};
 
-use crate::parameters::Value;
+use crate::parameters::{Value, name};
 use crate::settings::Settings;
 use crate::statement::Text;
 use crate::{catalog, code, error, refusal};
 
-const ASKED_SINGLY_MAX: usize = 32;
+pub const ASKED_SINGLY_MAX: usize = 32;
 
 pub async fn statement(text: &Text, values: &[Value], settings: &Settings, node: &Node) -> PgWireResult<String> {
     // One parameter may be a number in one place and text in another.
@@ -76,8 +76,4 @@ async fn with_numbers(
         numbers.into_iter().for_each(|(at, number)| literals[at] = number.clone());
     }
     catalog::resolve(fill(&literals)?, node).await
-}
-
-fn name(index: usize) -> String {
-    format!("${}", index + 1)
 }

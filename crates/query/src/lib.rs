@@ -19,7 +19,7 @@ mod run;
 mod sizes;
 mod sql;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -118,9 +118,15 @@ impl Engine for SqlEngine {
     }
 
     fn numeric_parameters(&self, query: &Query) -> Result<BTreeSet<String>> {
-        let tables = query.tables.iter().map(|table| Table::parse(&table.definition)).collect::<Result<Vec<_>>>()?;
-        error::without_panic(EngineError::Invalid, || {
-            sql::numeric_parameters(&query.sql, &tables).map_err(error::invalid)
-        })
+        inspect(query, sql::numeric_parameters)
     }
+
+    fn parameter_types(&self, query: &Query) -> Result<BTreeMap<String, String>> {
+        inspect(query, sql::parameter_types)
+    }
+}
+
+fn inspect<T>(query: &Query, look: fn(&str, &[Table]) -> datafusion::common::Result<T>) -> Result<T> {
+    let tables = query.tables.iter().map(|table| Table::parse(&table.definition)).collect::<Result<Vec<_>>>()?;
+    error::without_panic(EngineError::Invalid, || look(&query.sql, &tables).map_err(error::invalid))
 }

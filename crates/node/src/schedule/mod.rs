@@ -55,19 +55,19 @@ impl Node {
         let grace_ms =
             (grace_s.ok_or_else(|| Error::invalid("the grace must be from 0 to 86,400 s"))? * 1e3).round() as u32;
         let (plan, results) = self.plan_sql(&sql, format).await?;
-        let tables: BTreeSet<_> = plan.tables().into_iter().collect();
+        let tables: BTreeSet<_> = plan.tables.into_iter().collect();
         let lookback_s = lookback_s.or(earlier.as_ref().map(|it| it.reach.lookback_s)).unwrap_or(0);
         let (window_s, step_s) = self.window_lengths(&tables, every_s, lookback_s).await?;
         let reach = Reach { lookback_s, step_s: Some(step_s).filter(|&it| it != window_s), results };
         let coverage = match (key_column, count_column, format) {
             (None, None, OutputFormat::Csv) => {
-                kept.and_then(|it| it.coverage.clone()).filter(|it| missing::tally(&plan.output_header(), it).is_ok())
+                kept.and_then(|it| it.coverage.clone()).filter(|it| missing::tally(&plan.output_header, it).is_ok())
             }
             (None, None, _) => None,
             (Some(key), Some(count), OutputFormat::Csv) => Some(Coverage { key, count }),
             _ => return Err(Error::invalid("missing shares need a key column, a count column and CSV output")),
         };
-        coverage.iter().try_for_each(|coverage| missing::tally(&plan.output_header(), coverage).map(drop))?;
+        coverage.iter().try_for_each(|coverage| missing::tally(&plan.output_header, coverage).map(drop))?;
         let from = match (from, &earlier) {
             (Some(from), _) => from.parse().map_err(Error::invalid)?,
             (None, Some(earlier)) => earlier.schedule.from,
@@ -83,7 +83,7 @@ impl Node {
         let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms, coverage };
         let rank = Rank { priority: priority.or(earlier.map(|it| it.rank.priority)).unwrap_or(0), made_at: 0 };
         let set = RankedSchedule { name: name.clone(), schedule: schedule.clone(), rank, reach: reach.clone() };
-        let (columns, by) = (plan.result_columns(), self.stamp(who));
+        let (columns, by) = (plan.result_columns, self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
         self.propose(Command::Schedules(change).as_of(seen)).await?;
         Ok(view(set))

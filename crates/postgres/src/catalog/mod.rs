@@ -19,7 +19,7 @@ use xorcast_node::{ErrorKind, Node};
 
 use crate::{code, error, refusal};
 
-const DEFAULT_SCHEMA: &str = "public";
+pub const DEFAULT_SCHEMA: &str = "public";
 const TABLES_AT_ONCE_MAX: usize = 8;
 
 #[derive(Serialize, Deserialize)]

@@ -26,6 +26,22 @@ const EMPTY: [&str; 12] = [
     "pg_statistic_ext",
     "pg_trigger",
 ];
+const OWN_SCHEMA: &str = "pg_catalog";
+/// Those that a column can have.
+const TYPES: [Type; 12] = [
+    Type::BOOL,
+    Type::INT2,
+    Type::INT4,
+    Type::INT8,
+    Type::FLOAT4,
+    Type::FLOAT8,
+    Type::NUMERIC,
+    Type::DATE,
+    Type::TIME,
+    Type::TIMESTAMP,
+    Type::TIMESTAMPTZ,
+    Type::TEXT,
+];
 /// PostgreSQL adds this to each type's modifier.
 const MODIFIER_OFFSET: i32 = 4;
 
@@ -61,8 +77,14 @@ pub(super) fn select(relation: &str, tables: &[Table]) -> Option<String> {
         "pg_namespace" => list(
             "oid, nspname",
             "0, ''",
-            schemas.map(|schema| format!("{}, {}", oid(schema, ""), quoted(schema))),
+            schemas.chain([OWN_SCHEMA]).map(|schema| format!("{}, {}", oid(schema, ""), quoted(schema))),
             "0 AS nspowner",
+        ),
+        "pg_type" => list(
+            "oid, typname, typnamespace",
+            "0, '', 0",
+            TYPES.iter().map(|it| format!("{}, '{}', {}", it.oid(), it.name(), oid(OWN_SCHEMA, ""))),
+            "'b' AS typtype, 0 AS typarray, ',' AS typdelim",
         ),
         "pg_class" => list(
             "oid, relnamespace, relname",
@@ -121,6 +143,13 @@ pub(super) fn format_type(tables: &[Table], oid: &str, type_modifier: &str) -> S
     };
     let branches: BTreeSet<_> = tables.iter().flat_map(|table| &table.columns).map(branch).collect();
     format!("CASE WHEN false THEN ''{} END", branches.iter().join(""))
+}
+
+/// The function `to_regtype`.
+pub(super) fn type_oid(name: &str) -> String {
+    let branch =
+        |kind: &Type| format!(" WHEN {name} IN ('{}', '{}') THEN {}", kind.name(), type_name(kind), kind.oid());
+    format!("CASE{} END", TYPES.iter().map(branch).join(""))
 }
 
 fn digits(column: &Column) -> Option<(i32, i32)> {

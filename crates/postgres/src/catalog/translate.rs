@@ -110,7 +110,7 @@ impl Translator<'_> {
 
     fn call(&self, function: &str, arguments: &[String]) -> Option<String> {
         Some(match (function, arguments) {
-            ("current_schema", []) => quoted(DEFAULT_SCHEMA),
+            ("to_regtype", [name]) => relations::type_oid(name),
             // So `\dt` lists the tables of results too.
             ("pg_table_is_visible", [_]) => "true".into(),
             ("pg_get_userbyid", [_]) => "'xorcast'".into(),

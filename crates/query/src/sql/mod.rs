@@ -54,7 +54,7 @@ pub use catalog::SESSION;
 pub use functions::canonical_floats;
 pub use guards::can_fail;
 pub use order::{sort, total_order};
-pub use parameters::numeric_parameters;
+pub use parameters::{numeric_parameters, parameter_types};
 pub use ties::relies_on_row_order;
 pub use wording::message;
 

@@ -1,19 +1,24 @@
-//! Tells which parameters stand in a number's place. Some clients give theirs no types.
+//! Tells what the place of each parameter calls for. Some clients give theirs no types.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
+use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
-use datafusion::logical_expr::{Aggregate, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Window, lit};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Window, lit,
+};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Value};
 use xorcast_table::Table;
 
 use super::planner::UNIFY_ARGUMENTS;
 use super::{dialect, read};
 
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 /// Each try copies the call.
 const ARGUMENTS_TRIED_MAX: usize = 8;
 /// They give one of the values of their first argument.
@@ -37,17 +42,66 @@ const PICK_ITEMS: &str = "array_any_value array_append array_compact array_conca
                           array_intersect array_max array_min array_pop_back array_pop_front array_prepend array_remove \
                           array_remove_all array_repeat array_reverse array_slice array_sort array_union flatten";
 
+type Family = fn(&DataType) -> bool;
+
+/// A parameter with several uses takes the first that fits one, so the wider come first. A number that meets an integer
+/// may still have a fraction: only a cast asks for an integer.
+const TYPES: [(&str, Family, Clues); 13] = [
+    ("VARCHAR", DataType::is_string, Clues::All),
+    ("DOUBLE", DataType::is_floating, Clues::All),
+    ("DECIMAL", DataType::is_decimal, Clues::Casts),
+    ("DECIMAL", DataType::is_numeric, Clues::Neighbours),
+    ("SMALLINT", |it| *it == DataType::Int16, Clues::Casts),
+    ("INTEGER", |it| *it == DataType::Int32, Clues::Casts),
+    ("BIGINT", DataType::is_integer, Clues::Casts),
+    ("TIMESTAMP", |it| matches!(it, DataType::Timestamp(_, None)), Clues::All),
+    ("TIMESTAMPTZ", |it| matches!(it, DataType::Timestamp(_, Some(_))), Clues::All),
+    ("DATE", |it| *it == DataType::Date32, Clues::All),
+    ("TIME", |it| matches!(it, DataType::Time64(_)), Clues::All),
+    ("INTERVAL", |it| matches!(it, DataType::Interval(_) | DataType::Duration(_)), Clues::All),
+    ("BOOLEAN", |it| *it == DataType::Boolean, Clues::All),
+];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Clues {
+    Casts,
+    Neighbours,
+    All,
+    /// Neighbours, for values that are known to spell numbers. So a sum with one is no sum of times.
+    OfNumbers,
+}
+
 pub fn numeric_parameters(sql: &str, tables: &[Table]) -> Result<BTreeSet<String>> {
     let (plan, ..) = read(sql, tables, without_joined_parameters)?;
-    let mut found = Found::default();
+    search(&plan, DataType::is_numeric, Clues::OfNumbers)
+}
+
+pub fn parameter_types(sql: &str, tables: &[Table]) -> Result<BTreeMap<String, String>> {
+    let read = read(sql, tables, without_joined_parameters).or_else(|_| read(sql, tables, with_sums_of_times));
+    let ((plan, ..), mut types) = (read?, BTreeMap::new());
+    for (sql_type, family, clues) in TYPES.into_iter().rev() {
+        types.extend(search(&plan, family, clues)?.into_iter().map(|name| (name, sql_type.to_owned())));
+    }
+    Ok(types)
+}
+
+fn search(plan: &LogicalPlan, family: Family, clues: Clues) -> Result<BTreeSet<String>> {
+    let mut found = Found { family, clues, names: BTreeSet::new(), followed: BTreeSet::new(), outer: Vec::new() };
     plan.apply_with_subqueries(|node| {
         let mut schema = merge_schema(&node.inputs());
         schema.merge(node.schema());
         let place = Place { node, schema };
-        found.in_node(&place);
+        if clues != Clues::Casts {
+            found.in_node(&place);
+        }
         node.apply_expressions(|expr| {
             expr.apply(|expr| {
-                found.in_expr(expr, &place);
+                if clues != Clues::Casts {
+                    found.in_expr(expr, &place);
+                }
+                if matches!(clues, Clues::Casts | Clues::All) {
+                    found.in_cast(expr, node);
+                }
                 Ok(TreeNodeRecursion::Continue)
             })
         })
@@ -72,6 +126,21 @@ fn without_joined_parameters(statement: &mut ast::Statement) {
     });
 }
 
+/// DataFusion gives a parameter the type of the other side, which makes nonsense of `ts + $1`.
+fn with_sums_of_times(statement: &mut ast::Statement) {
+    without_joined_parameters(statement);
+    _ = ast::visit_expressions_mut(statement, |expr| {
+        if let ast::Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, right } = expr {
+            let time = ast::DataType::Timestamp(None, ast::TimezoneInfo::None);
+            let interval = ast::DataType::Interval { fields: None, precision: None };
+            for (side, to) in [(left, time), (right, interval)].into_iter().filter(|(side, _)| is_parameter(side)) {
+                **side = dialect::cast((**side).clone(), to);
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
 fn is_parameter(expr: &ast::Expr) -> bool {
     matches!(expr, ast::Expr::Value(it) if matches!(it.value, Value::Placeholder(_)))
 }
@@ -82,13 +151,15 @@ struct Place<'a> {
 }
 
 impl Place<'_> {
-    fn has_number(&self, expr: &Expr) -> bool {
-        expr.get_type(&self.schema).is_ok_and(|it| it.is_numeric())
+    fn has(&self, expr: &Expr, family: Family) -> bool {
+        expr.get_type(&self.schema).is_ok_and(|it| family(&it))
     }
 }
 
-#[derive(Default)]
+/// The parameters whose place calls for a type of one family.
 struct Found {
+    family: Family,
+    clues: Clues,
     names: BTreeSet<String>,
     /// There can be very many ways to one column.
     followed: BTreeSet<(*const LogicalPlan, usize)>,
@@ -99,7 +170,10 @@ struct Found {
 impl Found {
     fn in_node(&mut self, place @ Place { node, .. }: &Place) {
         match node {
-            LogicalPlan::Limit(limit) => limit.skip.iter().chain(&limit.fetch).for_each(|it| self.add(it, node)),
+            LogicalPlan::Limit(limit) => {
+                limit.skip.iter().chain(&limit.fetch).for_each(|it| self.expect(it, &DataType::Int64, node))
+            }
+            LogicalPlan::Filter(filter) => self.expect(&filter.predicate, &DataType::Boolean, node),
             LogicalPlan::Values(values) => (0..values.schema.fields().len())
                 .for_each(|column| self.among(values.values.iter().map(|row| uncast(&row[column])).collect(), place)),
             LogicalPlan::Join(join) => join.on.iter().for_each(|(left, right)| self.in_key([left, right], node)),
@@ -109,7 +183,7 @@ impl Found {
             }
             LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
                 for column in 0..node.schema().fields().len() {
-                    if node.inputs().iter().any(|side| side.schema().field(column).data_type().is_numeric()) {
+                    if node.inputs().iter().any(|side| (self.family)(side.schema().field(column).data_type())) {
                         self.add_column(node, column);
                     }
                 }
@@ -120,17 +194,23 @@ impl Found {
 
     fn in_key(&mut self, key: [&Expr; 2], join: &LogicalPlan) {
         let sides = Vec::from_iter(key.into_iter().zip(join.inputs()));
-        if sides.iter().any(|(key, side)| key.get_type(side.schema()).is_ok_and(|it| it.is_numeric())) {
+        if sides.iter().any(|(key, side)| key.get_type(side.schema()).is_ok_and(|it| (self.family)(&it))) {
             sides.into_iter().for_each(|(key, side)| self.add_over(key, &[side]));
         }
     }
 
     fn in_expr(&mut self, expr: &Expr, place: &Place) {
         match expr {
+            Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => self.in_arithmetic(binary, place),
             Expr::BinaryExpr(binary) if binary.op != Operator::StringConcat => {
                 self.among(vec![&binary.left, &binary.right], place)
             }
-            Expr::Negative(value) => self.add(value, place.node),
+            Expr::Negative(value) => self.expect(value, &DataType::Int64, place.node),
+            Expr::Not(value) => self.expect(value, &DataType::Boolean, place.node),
+            Expr::Like(like) => self.expect(&like.pattern, &DataType::Utf8, place.node),
+            Expr::ScalarFunction(call) if call.name() == "time_bucket" || call.name() == "date_bin" => {
+                call.args.iter().take(1).for_each(|width| self.expect(width, &INTERVAL, place.node))
+            }
             Expr::Between(between) => self.among(vec![&between.expr, &between.low, &between.high], place),
             Expr::InList(test) => self.among(test.list.iter().chain([&*test.expr]).collect(), place),
             Expr::InSubquery(InSubquery { expr, subquery, .. })
@@ -138,9 +218,9 @@ impl Found {
                 let fields = subquery.subquery.schema().fields();
                 let values = parts_of_row(expr).filter(|_| fields.len() > 1).unwrap_or(std::slice::from_ref(expr));
                 for (column, (value, field)) in values.iter().zip(fields).enumerate() {
-                    if field.data_type().is_numeric() {
+                    if (self.family)(field.data_type()) {
                         self.add(value, place.node);
-                    } else if place.has_number(value) {
+                    } else if place.has(value, self.family) {
                         self.add_column(&subquery.subquery, column);
                     }
                 }
@@ -155,7 +235,42 @@ impl Found {
             _ => {}
         }
         self.among(outcomes(expr), place);
-        self.in_call(expr, &place.schema);
+        if (self.family)(&DataType::Int64) {
+            self.in_call(expr, &place.schema);
+        }
+    }
+
+    fn in_cast(&mut self, expr: &Expr, node: &LogicalPlan) {
+        // The casts of `VALUES` are the planner's own.
+        if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = expr
+            && matches!(**expr, Expr::Placeholder(_))
+            && !matches!(node, LogicalPlan::Values(_))
+        {
+            self.expect(expr, field.data_type(), node);
+        }
+    }
+
+    /// A number meets a number, and a time an interval.
+    fn in_arithmetic(&mut self, BinaryExpr { left, op, right }: &BinaryExpr, place: &Place) {
+        let is_sum = matches!(op, Operator::Plus | Operator::Minus);
+        for (one, other) in [(left, right), (right, left)] {
+            match other.get_type(&place.schema) {
+                Ok(number) if number.is_numeric() => self.expect(one, &number, place.node),
+                // The planner has given it the type of the first.
+                _ if matches!(**other, Expr::Placeholder(_)) => {}
+                Ok(DataType::Timestamp(..) | DataType::Time64(_)) if is_sum => self.expect(one, &INTERVAL, place.node),
+                Ok(DataType::Interval(_) | DataType::Duration(_)) if is_sum && one == left => {
+                    self.expect(one, &TIMESTAMP, place.node)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn expect(&mut self, expr: &Expr, called_for: &DataType, node: &LogicalPlan) {
+        if (self.family)(called_for) {
+            self.add(expr, node);
+        }
     }
 
     /// An argument is a number if the call takes no text there.
@@ -164,7 +279,7 @@ impl Found {
             Expr::ScalarFunction(call) if call.args.len() <= ARGUMENTS_TRIED_MAX => call.args.iter().collect(),
             Expr::AggregateFunction(call) => call.params.args.iter().collect(),
             Expr::WindowFunction(call) => call.params.args.iter().collect(),
-            Expr::BinaryExpr(binary) => vec![&*binary.left, &*binary.right],
+            Expr::BinaryExpr(binary) if self.clues == Clues::OfNumbers => vec![&*binary.left, &*binary.right],
             _ => Vec::new(),
         };
         for argument in arguments {
@@ -185,7 +300,7 @@ impl Found {
         for part in 0..rows.first().map_or(0, |row| row.len()) {
             self.among(rows.iter().filter_map(|row| row.get(part)).collect(), place);
         }
-        if exprs.iter().any(|expr| place.has_number(expr)) {
+        if exprs.iter().any(|expr| place.has(expr, self.family)) {
             exprs.into_iter().for_each(|expr| self.add(expr, place.node));
         }
     }

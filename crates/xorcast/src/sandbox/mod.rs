@@ -20,8 +20,8 @@ use self::turns::Turns;
 use crate::cluster::process::PARENT_VARIABLE;
 
 /// One trial runs in each lane at a time. All start in the quick one, so a plain statement never waits long for a costly one.
-#[derive(Default)]
 pub struct Children {
+    box_memory_bytes: usize,
     /// Kept between statements, until it ends for lack of them.
     quick: Turns<Option<Running>>,
     long: Turns<()>,
@@ -40,9 +40,17 @@ impl Sandbox for Children {
             None => Err(cause_of(running.process.wait().await?)),
         }
     }
+
+    fn box_memory_bytes(&self) -> usize {
+        self.box_memory_bytes
+    }
 }
 
 impl Children {
+    pub fn new(box_memory_bytes: usize) -> Self {
+        Self { box_memory_bytes, quick: Turns::default(), long: Turns::default() }
+    }
+
     async fn try_quickly(&self, kind: &'static str, request: Bytes) -> Result<Option<Bytes>> {
         let (mut kept, _turn) = self.quick.take(kind).await;
         let alive = kept.take().and_then(|mut it| matches!(it.process.try_wait(), Ok(None)).then_some(it));

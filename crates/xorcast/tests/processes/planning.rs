@@ -38,18 +38,30 @@ fn sql_that_is_too_deep_too_large_or_too_slow_harms_no_box() {
 }
 
 #[test]
-fn known_issue_a_plan_that_passes_its_trial_can_take_a_box_past_its_memory() {
+fn no_plan_takes_a_box_past_its_memory() {
     let site = Site::new();
     site.write("t.sql", "CREATE TABLE t (k VARCHAR)");
     site.write("a.csv", "k\nx\n");
-    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --memory-mib 128");
+    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --memory-mib 256 --threads 4");
     site.ok("table create --cluster c --schema t.sql");
     site.ok(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} a.csv"));
-    // The planner works out these 32 MiB and copies them, before the job can be failed for its size.
+    let submit =
+        |id: &str| format!("submit --cluster c --window {WINDOW} --job-id {id} --sql job.sql --output {id}.csv");
+
+    // The planner works out these 32 MiB and copies them.
     let text = nested(12, "'xx'", |inner| format!("replace({inner}, 'x', 'xxxx')"));
-    site.write("job.sql", &format!("SELECT count(*) FROM t WHERE k <> {text}"));
-    site.command(&format!("submit --cluster c --window {WINDOW} --job-id j --sql job.sql --output out.csv"))
-        .output()
-        .unwrap();
-    assert!((0..3).any(|index| site.peak_mib(index) > 160));
+    let sql = format!("SELECT count(*) FROM t WHERE k <> {text}");
+    site.write("job.sql", &sql);
+    site.fails(&submit("large"), 2, "a tenth of a box's memory");
+    let query = site.command(&format!("sql --cluster c --window {WINDOW}")).arg(&sql).output().unwrap();
+    assert!(String::from_utf8_lossy(&query.stderr).contains("a tenth of a box's memory"));
+
+    site.write("job.sql", "SELECT count(*) FROM t WHERE k <> repeat('x', 6000000)");
+    std::thread::scope(|scope| {
+        for command in (0..6).map(|number| submit(&format!("near{number}"))) {
+            let mut command = site.command(&command);
+            scope.spawn(move || assert!(command.output().unwrap().status.success()));
+        }
+    });
+    (0..3).for_each(|index| assert!(site.peak_mib(index) <= 256, "{} MiB", site.peak_mib(index)));
 }

@@ -113,3 +113,29 @@ fn stopping_a_source_does_not_excuse_a_half_written_file_that_its_receipt_left_o
     spools.operate(&format!("withdraw --node n001 --window {} --file half.csv", spools.window(0)));
     spools.ends_final(0, "a,10,10\nb,10,10\n");
 }
+
+#[test]
+fn a_query_without_a_start_is_provisional_while_a_box_that_has_vouched_is_down() {
+    let spools = Spools::new(&["n000", "n002"]);
+    ["n000", "n002"].iter().for_each(|node| spools.deliver_whole(node, 0, &spools.file("a.csv", node, 0..10)));
+    spools.deliver_whole("n000", 1, &spools.file("b.csv", "n000", 10..20));
+    spools.ends_final(0, "n000,10,10\nn002,10,10\n");
+    let ask = |range: String| {
+        let mut command = spools.site.command(&format!("sql --cluster c {range}"));
+        let output = command.arg("SELECT count(*) AS n FROM t").output().unwrap();
+        [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap())
+    };
+    let to = |window| format!("--to {}", spools.window(window));
+    assert_eq!(ask(to(1)), ["n\n20\n", ""]);
+
+    spools.fault("kill n002");
+    eventually("it is seen to be down", || {
+        let [rows, said] = ask(to(1));
+        rows == "n\n20\n" && said.contains("provisional: boxes that are down (n002)")
+    });
+    assert_eq!(ask(format!("--from {} {}", spools.window(0), to(1))), ["n\n20\n", ""]);
+    // These ask for a time that it has not vouched for.
+    for range in [to(2), to(0), format!("--from {} {}", spools.window(-1), to(1))] {
+        eventually("it is refused", || ask(range.clone())[1].contains("the input is not complete"));
+    }
+}
