@@ -4,7 +4,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +22,7 @@ use xorcast_node::{LogConfig, Node, Parts};
 use xorcast_store::{RealDisk, make_empty_folder, slow_down_syncs};
 
 use crate::config::Config;
-use crate::deploy::{BoxFile, Member, serve_http};
+use crate::deploy::{BoxFile, Member, StartAgain, serve_http};
 use crate::exit::{bad_file, bad_input};
 use crate::heap;
 use crate::host::{self, now_unix_ms};
@@ -70,7 +72,13 @@ pub struct EmulatorArgs {
 pub async fn node(args: NodeArgs) -> Result<()> {
     start_logging(args.json_logs);
     tokio::select! {
-        stopped = run_node(args) => stopped,
+        stopped = run_node(args) => match stopped {
+            Err(error) if error.is::<StartAgain>() => {
+                tracing::info!("{error}");
+                Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+            }
+            stopped => stopped,
+        },
         () = vital::died() => bail!("a task that this box needs has met a bug: see the panic above"),
     }
 }
@@ -122,7 +130,7 @@ async fn run_node(args: NodeArgs) -> Result<()> {
         clock: Arc::new(now_unix_ms),
         log: LogConfig { identity, ..LogConfig::new(config.policy.faults_max.into(), rand::random()) },
     };
-    let node = Node::start_with(parts, Some(Arc::new(Children::default()))).await?;
+    let node = Node::start_with(parts, Some(Arc::new(Children::new(config.node.memory_mib << 20)))).await?;
     node.watch_spool(spool_dir.clone()).map_err(unusable(&spool_dir))?;
     tracing::info!(name, api = %listener.local_addr()?, "started");
     let tokens = Tokens::new(&config.api.tokens);

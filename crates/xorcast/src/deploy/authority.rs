@@ -25,8 +25,9 @@ use crate::files::{WholeFile, list, sha256_of};
 use crate::tls::Issuer;
 
 const AUTHORITY_FILE: &str = "authority.toml";
-/// Version 1 has no `unwritten` or `unseen`, and its rosters name no departed boxes.
-const VERSION: u32 = 2;
+/// Version 1 has no `unwritten` or `unseen`, and its rosters name no departed boxes. Version 2 has no `named`, and its
+/// issuer no `drained`.
+const VERSION: u32 = 3;
 const EDITED_CONFIG_FILE: &str = "grid.edited.toml";
 pub(super) const BOXES_AT_ONCE_MAX: usize = 32;
 pub(super) const NAMED_MAX: usize = 20;
@@ -41,6 +42,8 @@ struct Saved {
     issuer: Issuer,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     unseen: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    named: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unwritten: Option<Unwritten>,
 }
@@ -73,7 +76,7 @@ pub struct Authority {
     pub(super) peers: Peers,
     /// Boxes that were added and have answered no command since. They may well be running.
     pub(super) unseen: BTreeSet<String>,
-    /// The boxes that this command adds or revokes. Those that are unseen do not count against a majority, or a wrong
+    /// The boxes that an unfinished change adds or revokes. Those that are unseen do not count against a majority, or a wrong
     /// address could not be taken back.
     pub(super) named: BTreeSet<String>,
     unwritten: Option<Unwritten>,
@@ -120,21 +123,11 @@ impl Authority {
         // The parser's own message would quote the secrets.
         let saved = toml::from_str(&fs::read_to_string(&path).map_err(bad_file(&path))?).ok();
         let saved = saved.filter(|saved: &Saved| (1..=VERSION).contains(&saved.version));
-        let Saved { secret, roster, issuer, unseen, unwritten, .. } =
+        let Saved { secret, roster, issuer, unseen, named, unwritten, .. } =
             saved.ok_or_else(|| bad_file(&path)("damaged, or of a newer version"))?;
         let roster = Roster::verify(roster.into(), &secret.public_key()).map_err(bad_file(&path))?;
         let (contents, peers) = (open(&roster, &secret, dir)?, Peers::new(secret.public_key())?);
-        Ok(Self {
-            dir: dir.to_owned(),
-            secret,
-            issuer,
-            roster,
-            contents,
-            peers,
-            unseen,
-            named: BTreeSet::new(),
-            unwritten,
-        })
+        Ok(Self { dir: dir.to_owned(), secret, issuer, roster, contents, peers, unseen, named, unwritten })
     }
 
     /// Writes the files that a command which was cut short did not get to. If `grid.toml` has been edited since, that
@@ -165,7 +158,9 @@ impl Authority {
             2 * answered > all,
             "only {answered} of {all} boxes answer, so nothing was changed: try `xorcast doctor`"
         );
-        let is_unfinished = answers.iter().flatten().any(Option::is_none) || self.contents.keys.keys.len() > 1;
+        let is_unfinished = answers.iter().flatten().any(Option::is_none)
+            || self.contents.keys.keys.len() > 1
+            || !self.named.is_empty();
         let others = answers.into_iter().flatten().flatten().filter(|it| it.bytes() != self.roster.bytes());
         let Some(newest) = others.max_by_key(Roster::serial) else {
             return Ok(if is_unfinished { Standing::Ahead } else { Standing::Level });
@@ -235,6 +230,8 @@ impl Authority {
         let outcome = self.take_steps().await;
         self.write_box_files()?;
         let missed = outcome?;
+        self.named.clear();
+        self.write_authority()?;
         let all = self.contents.config.network.boxes.len();
         print(format_args!("{} of {all} boxes have roster {}.", all - missed.len(), self.roster.serial()))?;
         if !missed.is_empty() {
@@ -290,7 +287,7 @@ impl Authority {
     fn write_authority(&self) -> Result<()> {
         let (secret, issuer, unwritten) = (self.secret.clone(), self.issuer.clone(), self.unwritten.clone());
         let (roster, unseen) = (self.roster.bytes().to_vec(), self.unseen.clone());
-        let saved = Saved { version: VERSION, secret, roster, issuer, unseen, unwritten };
+        let saved = Saved { version: VERSION, secret, roster, issuer, unseen, named: self.named.clone(), unwritten };
         WholeFile::create_secret(&self.dir.join(AUTHORITY_FILE))?.finish_with(toml::to_string(&saved)?.as_bytes())
     }
 

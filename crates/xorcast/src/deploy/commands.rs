@@ -27,6 +27,9 @@ pub enum Command {
         cluster: ClusterArg,
         #[arg(long, value_name = "FILE")]
         inventory: Option<PathBuf>,
+        /// No client still has an api.crt of 0.4.0 or earlier, so a drained box's address may be used again
+        #[arg(long)]
+        clients_updated: bool,
     },
     /// Take a real box out of the grid, and wait until others have made up for its copies and its vote
     Drain {
@@ -84,7 +87,7 @@ pub async fn execute(command: Command) -> Result<()> {
         eprintln!("{notice}");
     }
     match command {
-        Command::Apply { inventory, .. } => apply(authority, &dir, inventory).await,
+        Command::Apply { inventory, clients_updated, .. } => apply(authority, &dir, inventory, clients_updated).await,
         Command::Drain { node, .. } => {
             drain::take_out(authority, &dir, &node).await?;
             // Repair can take hours, and a revocation must not wait for it.
@@ -106,7 +109,7 @@ pub async fn execute(command: Command) -> Result<()> {
     }
 }
 
-async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>) -> Result<()> {
+async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>, clients_updated: bool) -> Result<()> {
     let Contents { config: old, next_id, departed, .. } = &authority.contents;
     let mut new = Config::load(&dir.join(CONFIG_FILE))?;
     if let Some(path) = inventory {
@@ -131,7 +134,20 @@ async fn apply(mut authority: Authority, dir: &Path, inventory: Option<PathBuf>)
         return Err(bad_input("the API's port and a segment's group cannot change, and faults_max cannot rise"));
     }
     new.validate()?;
+    if let Some(address) = authority.issuer.address_in_the_way(&new)
+        && authority.issuer.address_in_the_way(old).is_none()
+        && !clients_updated
+    {
+        return Err(bad_input(format!(
+            "a drained box had {address}. Using it again stops Go and GnuTLS clients whose api.crt was made by 0.4.0 or \
+             earlier: give them the present one and add --clients-updated, or choose another address"
+        )));
+    }
+    let is_repeat = !authority.named.is_empty() && toml::to_string(&new)? == toml::to_string(old)?;
     authority.check_is_current().await?;
+    if is_repeat {
+        return print(format_args!("Start each new box with its file in {}/boxes.", dir.display()));
+    }
     authority.contents.next_id =
         new.network.boxes.iter().map(|it| it.id.0 + 1).fold(authority.contents.next_id, u16::max);
     authority.contents.config = new;
@@ -162,7 +178,7 @@ fn renumber(mut listed: NetworkConfig, known: &NetworkConfig, next_id: u16) -> N
 
 /// It goes ahead even if the boxes that are left cannot keep the policy, and lowers that.
 async fn revoke(mut authority: Authority, names: &[String]) -> Result<()> {
-    authority.named = names.iter().cloned().collect();
+    authority.named.extend(names.iter().cloned());
     authority.catch_up().await?;
     for name in names {
         if !authority.contents.has_left(name) {

@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use xorcast_node::Policy;
@@ -28,7 +28,7 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     if authority.contents.has_left(name) {
         return print(format_args!("{name} has left the grid already."));
     }
-    authority.contents.remove_box(name)?;
+    let address = authority.contents.remove_box(name)?.address.context("a real box has an address")?;
     let config = &authority.contents.config;
     config.validate()?;
     if config.policy.faults_max == 0 {
@@ -55,7 +55,7 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     check_running_s(&client, dir, config, margin.try_into()?).await?;
     // Its disk may outlive it.
     authority.add_link_key();
-    authority.issuer = authority.issuer.successor()?;
+    authority.issuer = authority.issuer.successor(*address.ip())?;
     authority.publish(format!("drained {name}")).await?;
     print(format_args!("Give every client the new api.crt and cluster.json. Until then it also trusts {name}'s key."))
 }

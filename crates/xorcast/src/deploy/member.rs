@@ -113,7 +113,14 @@ pub struct Member {
     obeyed: watch::Sender<Arc<Roster>>,
     /// Since it started, another box has answered it.
     is_in_touch: AtomicBool,
+    /// It has got a newer roster before that.
+    has_started_behind: AtomicBool,
 }
+
+/// Settings are read only at the start.
+#[derive(Debug, thiserror::Error)]
+#[error("starting again, since this box started out of reach, and the grid's settings have changed")]
+pub struct StartAgain;
 
 #[derive(Deserialize)]
 struct After {
@@ -126,13 +133,15 @@ impl Member {
         let (saved, roster) = (RosterFile::in_folder(data_dir), Arc::new(file.roster()?));
         let peers = Peers::new(file.operator.clone())?;
         let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
-        let member = Self { file, saved, peers, roster, obeyed, is_in_touch: false.into() };
+        let member =
+            Self { file, saved, peers, roster, obeyed, is_in_touch: false.into(), has_started_behind: false.into() };
         if let Some(bytes) = member.saved.read()
             && let Err(error) = member.offer(bytes.into()).await
         {
             tracing::warn!(%error, "ignoring the saved roster");
         }
         _ = timeout(START_WAIT_MAX, member.ask_around(&member.contents()?.config, PEERS_AT_START)).await;
+        member.has_started_behind.store(false, Ordering::Relaxed);
         Ok(Arc::new(member))
     }
 
@@ -156,10 +165,17 @@ impl Member {
         let routes = Router::new().route(ROSTER_PATH, get(give).put(take)).with_state(self.clone());
         let api = api.layer(from_fn_with_state((self.clone(), node.clone()), refuse_until_in_touch));
         let (changes, to_note) = watch::channel(Vec::new());
+        let started_with = settings_of(&self.contents()?.config)?;
         let follow = async {
             loop {
                 let roster = rosters.borrow_and_update().clone();
                 let contents = self.file.open(&roster)?;
+                if self.has_started_behind.swap(false, Ordering::Relaxed)
+                    && settings_of(&contents.config)? != started_with
+                    && !self.saved.lacks(&roster)
+                {
+                    return Err(StartAgain.into());
+                }
                 // First, so that no request with an old token gets to use the new keys.
                 tokens.replace(&contents.config.api.tokens);
                 node.link.reconfigure(&contents.config.network, &contents.keys)?;
@@ -226,10 +242,15 @@ impl Member {
             tracing::warn!(%error, "cannot save the roster yet");
         }
         if roster.serial() > self.roster.borrow().serial() {
+            self.has_started_behind.fetch_or(!self.is_in_touch.load(Ordering::Relaxed), Ordering::Relaxed);
             self.roster.send_replace(roster);
         }
         Ok(())
     }
+}
+
+fn settings_of(config: &Config) -> Result<String> {
+    Ok(serde_json::to_string(&(&config.policy, &config.node))?)
 }
 
 /// A box that starts from an old image may have left the grid since, or hold tokens that have been withdrawn.

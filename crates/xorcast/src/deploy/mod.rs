@@ -18,5 +18,5 @@ mod roster_file;
 
 pub use self::authority::Authority;
 pub use self::connections::{IDLE_MAX, serve_http};
-pub use self::member::{BoxFile, Member};
+pub use self::member::{BoxFile, Member, StartAgain};
 pub use self::roster::Secret;

@@ -19,7 +19,8 @@ use crate::config::Config;
 use crate::exit::bad_input;
 use crate::tls::Identity;
 
-const FORMAT: u8 = 1;
+/// Format 1 is read alike. But a program that knows no other could drop `departed`, and so let a revoked box in again.
+const FORMAT: u8 = 2;
 /// The audit log misses a change only if there is no leader for so many more.
 const EARLIER_CHANGES_MAX: usize = 64;
 const SIGNATURE_BYTES: usize = 64;
@@ -56,15 +57,15 @@ impl Contents {
         self.departed.contains_key(name) && self.config.network.boxes.iter().all(|it| it.name != name)
     }
 
-    pub fn remove_box(&mut self, name: &str) -> Result<()> {
+    pub fn remove_box(&mut self, name: &str) -> Result<BoxConfig> {
         let NetworkConfig { boxes, segments } = &mut self.config.network;
         let position = boxes.iter().position(|it| it.name == name);
-        let BoxConfig { id, name, .. } = boxes.remove(position.ok_or_else(|| {
+        let gone = boxes.remove(position.ok_or_else(|| {
             bad_input(format!("the grid has no box {name:?}. To shut out one that has left, run `cluster rotate`"))
         })?);
         segments.retain(|segment| boxes.iter().any(|it| it.segment == segment.id));
-        self.departed.entry(name).or_insert(Departed { id, departures: 0 }).departures += 1;
-        Ok(())
+        self.departed.entry(gone.name.clone()).or_insert(Departed { id: gone.id, departures: 0 }).departures += 1;
+        Ok(gone)
     }
 
     pub fn note(&mut self, change: Change) {
@@ -171,7 +172,10 @@ impl Roster {
         let (signature, signed) = bytes.split_at_checked(SIGNATURE_BYTES).context("this is not a roster")?;
         let is_genuine = UnparsedPublicKey::new(&ED25519, public_key).verify(signed, signature).is_ok();
         ensure!(is_genuine, "the roster is not signed by this grid's operator");
-        ensure!(signed.first() == Some(&FORMAT), "the roster's format is newer than this program");
+        ensure!(
+            signed.first().is_some_and(|format| (1..=FORMAT).contains(format)),
+            "the roster's format is newer than this program"
+        );
         Ok(Self { body: wire::decode(signed)?, bytes })
     }
 

@@ -42,7 +42,8 @@ struct Survey {
     silent: BTreeMap<String, Vec<String>>,
     /// Boxes of the grid that the folder does not list, and that could not be asked.
     unlisted: BTreeSet<String>,
-    on_old_roster: Vec<String>,
+    /// Boxes, by how their roster differs from the folder's.
+    on_other_roster: BTreeMap<&'static str, Vec<String>>,
     readings: Vec<String>,
     copies: Vec<String>,
     schedules: Vec<String>,
@@ -51,11 +52,13 @@ struct Survey {
 pub async fn doctor(cluster: ClusterArg) -> Result<()> {
     let (client, nodes) = (cluster.client()?, State::load(&cluster.dir)?.nodes);
     let authority = Authority::exists(&cluster.dir).then(|| Authority::load(&cluster.dir)).transpose()?;
-    let examine = async |node: &NodeState| (ask(&client, node).await, is_behind(authority.as_ref(), node).await);
+    let examine = async |node: &NodeState| (ask(&client, node).await, roster_fault(authority.as_ref(), node).await);
     let outcomes: Vec<_> = stream::iter(&nodes).map(examine).buffered(BOXES_AT_ONCE_MAX).collect().await;
     let mut survey = Survey::default();
-    for (node, (answer, is_behind)) in nodes.iter().zip(outcomes) {
-        survey.on_old_roster.extend(is_behind.then(|| node.name.clone()));
+    for (node, (answer, roster_fault)) in nodes.iter().zip(outcomes) {
+        if let Some(fault) = roster_fault {
+            survey.on_other_roster.entry(fault).or_default().push(node.name.clone());
+        }
         match answer {
             Ok(answer) => survey.answers.push(answer),
             Err(reason) => survey.silent.entry(reason).or_default().push(node.name.clone()),
@@ -108,9 +111,16 @@ fn unknown(error: anyhow::Error) -> Vec<String> {
     vec![format!("not known: {error:#}")]
 }
 
-async fn is_behind(authority: Option<&Authority>, node: &NodeState) -> bool {
-    let Some(Authority { peers, contents, roster, .. }) = authority else { return false };
-    matches!(peers.fetch(contents.config.api_address(&node.name), roster.serial() - 1).await, Ok(None))
+async fn roster_fault(authority: Option<&Authority>, node: &NodeState) -> Option<&'static str> {
+    let Authority { peers, contents, roster, .. } = authority?;
+    match peers.fetch(contents.config.api_address(&node.name), roster.serial() - 1).await.ok()? {
+        None => Some("an old roster. Run `xorcast cluster apply`"),
+        Some(its) if its.bytes() == roster.bytes() => None,
+        Some(_) => Some(
+            "a roster from another copy of this folder. Use that copy, or run `xorcast cluster rotate` and then make sure \
+             that the last change of each copy is in force",
+        ),
+    }
 }
 
 /// Nothing, if there is no one to name.
@@ -129,7 +139,7 @@ impl Survey {
             ("clocks", self.clocks()),
             ("disks", self.disks()),
             ("leader", self.leader()),
-            ("credentials", Vec::from_iter(about(&self.on_old_roster, "an old roster. Run `xorcast cluster apply`"))),
+            ("credentials", self.on_other_roster.iter().filter_map(|(fault, names)| about(names, fault)).collect()),
             ("versions", self.versions()),
             ("spools", self.spools()),
             ("copies", self.copies.clone()),

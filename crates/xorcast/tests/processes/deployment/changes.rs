@@ -2,10 +2,16 @@
 
 use std::fs;
 
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, KeyPair, KeyUsagePurpose};
 use serde_json::Value;
+use tokio_rustls::rustls::RootCertStore;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
 
 use super::Grid;
-use crate::harness::{WINDOW, eventually};
+use crate::harness::{Site, WINDOW, eventually};
 
 impl Grid {
     /// Runs a command, which stops when it comes to write `file`.
@@ -169,4 +175,121 @@ fn a_roster_that_could_not_be_saved_is_saved_once_it_can_be() {
     fs::remove_dir(&path).unwrap();
     let newest = hex::decode(grid.field("c/authority.toml", "roster")).unwrap();
     eventually("b3 has saved the newest", || fs::read(&path).is_ok_and(|saved| saved == newest));
+}
+
+#[test]
+fn doctor_tells_two_rosters_of_one_number_apart() {
+    let grid = Grid::start_empty(3);
+    grid.copy("other", &["authority.toml", "grid.toml"]);
+    for folder in ["other", "c"] {
+        let command = format!("cluster token --cluster {folder} rival --role read");
+        grid.cut_short(&command, &format!("{folder}/grid.toml"));
+    }
+    let roster = |folder| hex::decode(grid.field(&format!("{folder}/authority.toml"), "roster")).unwrap();
+    [(3, "other"), (1, "c"), (2, "c")].into_iter().for_each(|(to, folder)| _ = grid.push(to, roster(folder)));
+    let report = grid.site.doctor();
+    assert!(report.contains("MEND  credentials: b3: a roster from another copy"), "{report}");
+}
+
+impl Grid {
+    /// Gives the grid the authority that 0.4.0 would have made.
+    fn allow_no_links(&self) {
+        let mut saved: toml::Table = self.site.read("c/authority.toml").parse().unwrap();
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "xorcast grid");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::from_pem(saved["issuer"]["key"].as_str().unwrap()).unwrap();
+        saved["issuer"]["certificate"] = params.self_signed(&key).unwrap().pem().into();
+        self.site.write("c/authority.toml", &saved.to_string());
+        self.site.ok("cluster apply --cluster c");
+    }
+
+    /// As GnuTLS and Go judge it, which count every link against a path length.
+    fn is_signed_directly(&self, index: usize, authority: &str) -> bool {
+        let builder = reqwest::Client::builder().no_proxy().danger_accept_invalid_certs(true).tls_info(true);
+        let ask = builder.build().unwrap().get(format!("https://{}.{index}:7300/health", self.network));
+        let response = tokio::runtime::Runtime::new().unwrap().block_on(async { ask.send().await }).unwrap();
+        let shown = response.extensions().get::<reqwest::tls::TlsInfo>().unwrap().peer_certificate().unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(self.site.path(authority)).unwrap()).unwrap();
+        let name = format!("{}.{index}", self.network).try_into().unwrap();
+        #[allow(deprecated, reason = "the program has only one provider")]
+        let verifier = WebPkiServerVerifier::builder(roots.into()).build().unwrap();
+        verifier.verify_server_cert(&shown.into(), &[], &name, &[], UnixTime::now()).is_ok()
+    }
+}
+
+#[test]
+fn drains_put_no_link_below_an_authority_that_allows_none() {
+    let mut grid = Grid::start_empty(5);
+    grid.allow_no_links();
+    grid.copy("first", &["cluster.json", "api.crt", "admin.token"]);
+    for (node, client) in [("b4", "second"), ("b5", "third")] {
+        grid.site.write("b5/last.toml", &grid.site.read("c/boxes/b5.toml"));
+        grid.site.ok(&format!("cluster drain --cluster c {node}"));
+        grid.copy(client, &["cluster.json", "api.crt", "admin.token"]);
+        assert!(grid.is_signed_directly(1, "first/api.crt"));
+    }
+    let clients = ["first", "second", "third"];
+    clients.iter().for_each(|client| _ = grid.site.ok(&format!("table list --cluster {client}")));
+
+    // b5 starts where no box can tell it that it has left.
+    (1..=5).for_each(|index| grid.stop(index));
+    fs::remove_dir_all(grid.site.path("b5/data")).unwrap();
+    fs::rename(grid.site.path("b5/last.toml"), grid.site.path("b5/box.toml")).unwrap();
+    grid.run(5);
+    let report =
+        |site: &Site| String::from_utf8(site.command("doctor --cluster second").output().unwrap().stdout).unwrap();
+    eventually("b5 answers", || report(&grid.site).contains("reached no other box"));
+    grid.copy("second", &["api.crt"]);
+    assert!(report(&grid.site).contains("b5: invalid peer certificate"), "{}", report(&grid.site));
+
+    grid.stop(5);
+    (1..=3).for_each(|index| grid.run(index));
+    grid.wait_until_well();
+    grid.write_inventory(1..=4);
+    grid.site.fails("cluster apply --cluster c --inventory inventory.csv", 2, "--clients-updated");
+    grid.site.ok("cluster apply --cluster c --inventory inventory.csv --clients-updated");
+    assert!(grid.is_signed_directly(1, "c/api.crt"));
+}
+
+/// 0.4.0 reads only format 1, and would sign the next roster without the departed boxes.
+#[test]
+fn a_roster_is_not_in_the_format_of_programs_that_know_of_no_departed_box() {
+    let site = Site::new();
+    site.write("inventory.csv", "name,address,segment,mbps\na,127.0.0.1,0,200\nb,127.0.0.2,0,200\n");
+    site.ok("cluster init --cluster c --inventory inventory.csv");
+    let saved: toml::Table = site.read("c/authority.toml").parse().unwrap();
+    let after_signature = hex::decode(saved["roster"].as_str().unwrap()).unwrap()[64];
+    assert!(after_signature > 1);
+}
+
+#[test]
+fn an_apply_that_doubles_the_grid_is_finished_before_the_new_boxes_run() {
+    let grid = Grid::start_empty(3);
+    grid.write_inventory(1..=6);
+    grid.cut_short("cluster apply --cluster c --inventory inventory.csv", "c/cluster.json");
+    grid.site.ok("cluster apply --cluster c --inventory inventory.csv");
+    assert!(grid.site.path("c/boxes/b6.toml").exists());
+}
+
+#[test]
+fn a_box_that_started_out_of_reach_on_its_old_file_takes_the_present_s() {
+    let mut grid = Grid::surviving(2, 5);
+    grid.site.write("c/grid.toml", &grid.site.read("c/grid.toml").replace("faults_max = 2", "faults_max = 1"));
+    grid.site.ok("cluster apply --cluster c");
+    (1..=5).for_each(|index| grid.stop(index));
+    fs::remove_dir_all(grid.site.path("b5/data")).unwrap();
+    grid.run(5);
+    eventually("b5 has started alone", || grid.site.doctor().contains("reached no other box"));
+    (1..=4).for_each(|index| grid.run(index));
+    let mut nodes: Value = serde_json::from_str(&grid.site.read("c/cluster.json")).unwrap();
+    nodes["nodes"].as_array_mut().unwrap().drain(..4);
+    grid.copy("only", &["api.crt", "admin.token"]);
+    grid.site.write("only/cluster.json", &nodes.to_string());
+    eventually("b5 runs with s = 1", || {
+        let status = grid.site.command("status --cluster only --json").output().unwrap().stdout;
+        serde_json::from_slice::<Value>(&status).is_ok_and(|status| status["faults_max"] == 1)
+    });
 }
