@@ -155,8 +155,13 @@ impl Catalog {
             leader,
             voters,
             obstacle: found.or_else(|| context.obstacle_heard.lock().clone()).filter(|_| leader.is_none()),
-            disk_is_failing: voter.is_some_and(|voter| voter.log.is_stuck()),
+            disk_is_failing: context.disk.is_stuck() || voter.is_some_and(|voter| voter.log.is_stuck()),
         }
+    }
+
+    /// Of the last leader that this box has heard of. Each forced recovery raises it.
+    pub fn epoch(&self) -> u64 {
+        self.context.last_leader.borrow().as_ref().map_or(0, |info| crate::term::epoch_of(info.applied.leader_id.term))
     }
 
     /// Starts the log of a new cluster, once three quarters of its boxes answer, and returns when it serves. It is refused

@@ -1,7 +1,7 @@
 //! A witness gives a leader the jobs that a forced recovery may have given up. Queries are left out: the log forgets those
 //! by itself, and nothing must bring them back.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use xorcast_model::wire;
 use xorcast_net::Class;
@@ -9,7 +9,7 @@ use xorcast_net::Class;
 use crate::context::Context;
 use crate::message::{NoAnswer, Request};
 use crate::raft::LeaderId;
-use crate::{Job, held_results, is_query_id};
+use crate::{Job, held_results, is_query_id, old_job_ids};
 
 const RESULTS_PER_CALL_MAX: usize = 256;
 const BATCHES_PER_CALL: usize = 8;
@@ -22,26 +22,30 @@ pub struct HandIn {
     after: String,
     has_given_results: bool,
     has_given_ids: bool,
+    /// The files of old IDs that the leader has taken.
+    given_files: BTreeSet<String>,
 }
 
 impl HandIn {
-    pub async fn resume(
-        &mut self,
-        context: &Context,
-        leader: LeaderId,
-        job_ids: &VecDeque<String>,
-    ) -> Result<(), NoAnswer> {
+    pub async fn resume(&mut self, context: &Context, leader: LeaderId, job_ids: &[String]) -> Result<(), NoAnswer> {
         if self.leader != Some(leader) {
             *self = Self { leader: Some(leader), ..Self::default() };
         }
         // The IDs go even if the disk fails, so that none is used twice.
         let results = self.give_results(context, leader).await;
-        if matches!(results, Ok(()) | Err(NoAnswer::Disk)) && !self.has_given_ids {
-            let started = Vec::from_iter(job_ids.iter().filter(|id| !is_query_id(id)).cloned());
-            if !started.is_empty() {
-                restore(context, leader, Vec::new(), started).await?;
-            }
+        if !matches!(results, Ok(()) | Err(NoAnswer::Disk)) {
+            return results;
+        }
+        if !self.has_given_ids {
+            give_ids(context, leader, job_ids).await?;
             self.has_given_ids = true;
+        }
+        for file in &old_job_ids::files(&*context.disk).await? - &self.given_files {
+            match old_job_ids::read(&*context.disk, &file).await {
+                Ok(ids) => give_ids(context, leader, &ids).await?,
+                Err(error) => tracing::warn!(file, %error, "cannot hand in these IDs"),
+            }
+            self.given_files.insert(file);
         }
         results
     }
@@ -72,6 +76,11 @@ impl HandIn {
         self.has_given_results = true;
         Ok(())
     }
+}
+
+async fn give_ids(context: &Context, leader: LeaderId, ids: &[String]) -> Result<(), NoAnswer> {
+    let started = Vec::from_iter(ids.iter().filter(|id| !is_query_id(id)).cloned());
+    if started.is_empty() { Ok(()) } else { restore(context, leader, Vec::new(), started).await }
 }
 
 /// It may queue behind a call from every other box. The link gives up if the leader goes.

@@ -1,9 +1,9 @@
-//! What every box remembers of the log: its identity, a recent committed entry, the voters, and the IDs of recent jobs.
+//! What every box remembers of the log: its identity, a recent committed entry, the voters, and the IDs of jobs.
 //!
 //! A witness moves on only to a history that contains its entry, or after it has handed in the results that a forced
 //! recovery gave up. So its one entry stands for all that it has ever seen.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -18,20 +18,20 @@ use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
 
-use crate::LogIdentity;
 use crate::context::Context;
 use crate::hand_in::HandIn;
 use crate::message::{Finding, NoAnswer, Request};
 use crate::raft::record_file::RecordFile;
 use crate::raft::{LeaderId, LogId, record};
+use crate::{LogIdentity, old_job_ids};
 
 /// Records are appended, so a note costs one sync of one page.
 const FILE: &str = "catalog/witness";
 /// 0.3.0 and earlier kept the last change of the voters here, which is a committed entry too.
 const EARLIER_FILE: &str = "catalog/joined";
 const RECORDS_MAX: usize = 4_000;
-/// They cover the moment between a job's commit and its holders' hearing of it.
-const JOB_IDS_MAX: usize = 1_000;
+/// A rewrite moves IDs to [`old_job_ids`], so many to a file.
+const IDS_PER_FILE: usize = 1_000;
 const NOTES_WAITING_MAX: usize = 256;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const OPTIONAL_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -52,7 +52,7 @@ struct Notes {
     identity: Option<LogIdentity>,
     entry: Option<LogId>,
     voters: Option<(LogId, BTreeSet<NodeId>)>,
-    job_ids: VecDeque<String>,
+    job_ids: Vec<String>,
     /// About how many records the file has. `None` if it should be rewritten.
     records: Option<usize>,
     /// The file was missing or damaged, so the box may hold results from after `entry`.
@@ -73,7 +73,7 @@ impl Notes {
             identity: None,
             entry: None,
             voters: None,
-            job_ids: VecDeque::new(),
+            job_ids: Vec::new(),
             records,
             is_incomplete: records.is_none(),
             hand_in: HandIn::default(),
@@ -92,18 +92,20 @@ impl Notes {
             Record::Identity(identity) => self.identity = Some(identity),
             Record::Entry(entry) => self.entry = self.entry.max(Some(entry)),
             Record::Voters(entry, voters) => self.voters = Some((entry, voters)),
-            Record::JobStarted(id) => {
-                self.job_ids.push_back(id);
-                if self.job_ids.len() > JOB_IDS_MAX {
-                    self.job_ids.pop_front();
-                }
-            }
+            Record::JobStarted(id) => self.job_ids.push(id),
         }
     }
 
     async fn add(&mut self, context: &Context, mut new: Vec<Record>) -> io::Result<()> {
         let identity = Record::Identity(context.config.identity);
         let records = self.records.take().filter(|&records| records < RECORDS_MAX);
+        // IDs that find no room there stay here.
+        while records.is_none()
+            && let Some(oldest) = self.job_ids.get(..IDS_PER_FILE)
+            && old_job_ids::keep(&*context.disk, oldest).await.is_ok()
+        {
+            self.job_ids.drain(..IDS_PER_FILE);
+        }
         let whole = records.is_none().then(|| {
             let voters = self.voters.clone().map(|(entry, voters)| Record::Voters(entry, voters));
             let head = self.entry.map(Record::Entry).into_iter().chain(voters);

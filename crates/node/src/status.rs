@@ -14,7 +14,7 @@ impl Node {
             return Err(Error::unavailable("this box is catching up with the log"));
         }
         if log.disk_is_failing {
-            return Err(Error::unavailable("this box cannot write the log to its disk"));
+            return Err(Error::unavailable("this box cannot write to its disk"));
         }
         Ok(())
     }

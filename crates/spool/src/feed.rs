@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, OptionFuture, join};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Intake, Position, Refusal};
+use xorcast_catalog::{Intake, Position, Refusal, was_recovered_between};
 use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Moment, NodeId, Window};
@@ -38,6 +38,9 @@ const REST_PER_FILE: Duration = Duration::from_micros(50);
 /// The leader's time-zone rules change a few times a year.
 const ZONE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The log may have given up the table's definition, or this box's sources.
+const RECOVERED: &str = "the log has had a forced recovery, so this starts again";
+
 /// Never returns.
 pub(crate) async fn run(spool: Spool, folder: Folder, name: String) {
     loop {
@@ -62,6 +65,7 @@ struct Feed {
     name: String,
     table: TableInfo,
     position: Position,
+    epoch: u64,
     zone_check_due: Instant,
     /// The source folders that the log was last told of, and whether the table's own folder held files.
     told: Option<(Vec<String>, bool)>,
@@ -83,6 +87,7 @@ struct Feed {
 impl Feed {
     async fn start(spool: &Spool, folder: &Folder, name: &str) -> Result<Self> {
         let Spool { ingester, status, history_turn, .. } = spool.clone();
+        let epoch = ingester.catalog.epoch();
         let (position, table) = ingester.position_and_table(name).await?;
         let table = ingester.table_info(table.definition).await?;
         let (told, link, mistaken, readiness, unnamed, queue, takes, failed) = Default::default();
@@ -94,6 +99,7 @@ impl Feed {
             name,
             table,
             position,
+            epoch,
             zone_check_due: Instant::now(),
             told,
             link,
@@ -111,6 +117,9 @@ impl Feed {
 
     async fn run(&mut self) -> Result<Infallible> {
         loop {
+            if self.ingester.catalog.epoch() > self.epoch {
+                return Err(Error::unavailable(RECOVERED));
+            }
             let arrival = self.folder.disk.arrival();
             if self.status.was_asked_about(&self.name) {
                 self.catch_up().await?;
@@ -288,7 +297,9 @@ impl Feed {
 
     async fn catch_up(&mut self) -> Result<()> {
         let (position, table) = self.ingester.position_and_table(&self.name).await?;
-        if table.created_at > std::mem::replace(&mut self.position, position) {
+        if was_recovered_between(self.position, position) {
+            return Err(Error::unavailable(RECOVERED));
+        } else if table.created_at > std::mem::replace(&mut self.position, position) {
             return Err(Error::unavailable("the table has been made anew"));
         }
         if table.definition != self.table.definition {

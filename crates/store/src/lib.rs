@@ -1,6 +1,7 @@
 //! Durable files, on a real disk or a simulated one.
 
 mod memory;
+mod overdue;
 mod real;
 
 use std::io;
@@ -64,6 +65,11 @@ pub trait Disk: Send + Sync + 'static {
     async fn remove(&self, name: &str) -> io::Result<()>;
 
     async fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Whether a change is long overdue.
+    fn is_stuck(&self) -> bool {
+        false
+    }
 }
 
 /// Whether a read met a bad sector, or a checksum of the file system that is wrong.

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{RwLock, Semaphore};
 
+use crate::overdue::Deadlines;
 use crate::{Disk, FileInfo, Reader, folder_of, is_lack_of_room, reader_by_name};
 
 /// Bounds threads and open files. Each folder has its own share, so that packs never hold up the log.
@@ -43,6 +44,7 @@ struct Files {
     /// The files synced last in each folder. Their directory entries are known to be durable.
     entered: Mutex<BTreeMap<String, VecDeque<String>>>,
     staged: AtomicU64,
+    deadlines: Deadlines,
     _lock: File,
 }
 
@@ -64,6 +66,7 @@ impl RealDisk {
             folders: Mutex::default(),
             entered: Mutex::default(),
             staged: AtomicU64::new(0),
+            deadlines: Deadlines::default(),
             _lock: lock,
         };
         let readers = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4).min(OPEN_READERS_MAX);
@@ -104,12 +107,15 @@ impl RealDisk {
     async fn change(
         &self,
         name: &str,
+        bytes: u64,
         work: impl FnOnce(&Files, &str) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let (owned, alone) = (name.to_owned(), self.lock_of(name).write_owned().await);
         let work = move |files: &Files| {
-            let _alone = alone;
-            work(files, &owned)
+            let (_alone, due) = (alone, files.deadlines.set(bytes));
+            let outcome = work(files, &owned);
+            files.deadlines.meet(due);
+            outcome
         };
         self.in_folder(folder_of(name)?, work).await
     }
@@ -248,19 +254,19 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 #[async_trait]
 impl Disk for RealDisk {
     async fn put(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.change(name, move |files, name| files.put(name, &content)).await
+        self.change(name, content.len() as u64, move |files, name| files.put(name, &content)).await
     }
 
     async fn append(&self, name: &str, content: Bytes) -> io::Result<()> {
-        self.change(name, move |files, name| files.append(name, &content)).await
+        self.change(name, content.len() as u64, move |files, name| files.append(name, &content)).await
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
-        self.change(name, Files::sync).await
+        self.change(name, 0, Files::sync).await
     }
 
     async fn keep_prefix(&self, name: &str, bytes: u64) -> io::Result<()> {
-        self.change(name, move |files, name| files.keep_prefix(name, bytes)).await
+        self.change(name, bytes, move |files, name| files.keep_prefix(name, bytes)).await
     }
 
     async fn read_at(&self, name: &str, offset: u64, bytes: usize) -> io::Result<Bytes> {
@@ -290,7 +296,7 @@ impl Disk for RealDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.change(name, |files, name| {
+        self.change(name, 0, |files, name| {
             files.forget_entry(name);
             unless_missing(fs::remove_file(files.root.join(name))).map(drop)
         })
@@ -300,5 +306,9 @@ impl Disk for RealDisk {
     async fn free_bytes(&self) -> io::Result<u64> {
         let space = self.in_folder(STAGING, |files| Ok(rustix::fs::statvfs(&files.root)?)).await?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.files.deadlines.is_one_missed()
     }
 }

@@ -131,3 +131,24 @@ async fn the_memory_disk_fills_rots_and_goes_back_in_time() {
     disk.roll_back(&image);
     assert_eq!(disk.mount().read("log/a").await.unwrap(), "old");
 }
+
+#[tokio::test]
+async fn a_change_that_hangs_makes_the_disk_stuck_until_it_ends() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, pipe) = (RealDisk::open(dir.path()).unwrap(), dir.path().join("log/pipe"));
+    disk.put("log/a", "one".into()).await.unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let watch = async {
+        let was_stuck_at_once = disk.is_stuck();
+        let becomes_stuck = async {
+            while !disk.is_stuck() {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        };
+        let became_stuck = tokio::time::timeout(std::time::Duration::from_secs(60), becomes_stuck).await.is_ok();
+        std::fs::read(&pipe).unwrap();
+        [was_stuck_at_once, became_stuck]
+    };
+    let (appended, seen) = tokio::join!(disk.append("log/pipe", "two".into()), watch);
+    assert_eq!((appended.is_ok(), seen, disk.is_stuck()), (true, [false, true], false));
+}

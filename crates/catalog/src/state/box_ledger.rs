@@ -401,6 +401,15 @@ impl BoxLedger {
         self.contents.open(None);
     }
 
+    /// The files whose last receipt is for one of these windows are as if it had left them out.
+    pub fn forget_names(&mut self, windows: &BTreeSet<Window>) {
+        let is_meant = |content: &Content| content.named_through.is_some_and(|it| windows.contains(&it));
+        for (sha256, content) in Vec::from_iter(self.contents().filter(|(_, content)| is_meant(content))) {
+            let before = content.named_through.map(|it| Window { start_unix_s: it.start_unix_s - 1 });
+            self.update(sha256, content.source, |content| content.named_through = before);
+        }
+    }
+
     /// The window waits until the spool has listed all of the file.
     pub fn await_rest(&mut self, source: SourceIndex, window: Window, sha256: Digest, name: &str) {
         let account = self.sources[usize::from(source)].accounts.entry(window).or_default();

@@ -161,6 +161,7 @@ impl State {
 
     pub(super) fn check_delivery(&mut self, table: &str, delivery: &Delivery) -> Result<(), Refusal> {
         let Delivery { source, parts, stored_after, .. } = delivery;
+        self.check_is_of_this_history(*stored_after)?;
         self.condemned.check(parts.iter().flat_map(|(_, file)| &file.objects))?;
         let was_withdrawn = self.was_withdrawn_from_departed(table, source.node, [delivery.sha256, delivery.blake3])
             || self.was_withdrawn_by_name(table, delivery);

@@ -158,6 +158,9 @@ impl Intake {
 
 impl State {
     pub(super) fn take_in(&mut self, table: &str, intake: Intake) -> Verdict {
+        if let Intake::SpooledReceipt { seen, .. } = intake {
+            self.check_is_of_this_history(seen)?;
+        }
         let is_repeatable = matches!(intake, Intake::Withdraw { .. } | Intake::StopFeeding { .. });
         let deed = intake.describe(table).filter(|_| is_repeatable && self.follows(Rules::Second));
         let created_at = self.tables.get(table).map_or(Position::MAX, |data| data.table.created_at);

@@ -73,7 +73,8 @@ impl State {
                 }
             });
             // Files from before the pin can go, but none can come, so equal totals mean the same files.
-            if self.follows(Rules::Second) {
+            let may_be_others = self.follows(Rules::Third) && windows.iter().any(|&it| self.has_lost_input(name, it));
+            if self.follows(Rules::Second) && !may_be_others {
                 // A lost file that is stored again may take other bytes.
                 now.bytes = totals.bytes;
             }

@@ -2,7 +2,10 @@
 //! other changes, which the first copy must not undo when it lands.
 
 use super::schedules::{was_removed, was_set};
-use super::{Applied, Command, Position, Refusal, Rules, ScheduleChange, State, Verdict, describe, was_cancelled};
+use super::{
+    Applied, Command, Position, Refusal, Rules, ScheduleChange, State, Verdict, describe, was_cancelled,
+    was_recovered_between,
+};
 
 impl State {
     /// A change that the audit trail has since `seen` was made while this one was under way. Only a client that still waits
@@ -10,7 +13,9 @@ impl State {
     pub(super) fn execute_as_of(&mut self, seen: Position, change: Command) -> Verdict {
         let rivals = match &change {
             Command::AsOf { .. } => return Err(Refusal::Invalid("a change can have only one condition".into())),
-            Command::LoadLookup { table, .. } if self.table_mut(table)?.defined_at() > seen => {
+            Command::LoadLookup { table, .. }
+                if self.table_mut(table)?.defined_at() > seen || was_recovered_between(seen, self.position) =>
+            {
                 return Err(Refusal::Swept);
             }
             Command::Cancel { job, .. } => vec![was_cancelled(job)],

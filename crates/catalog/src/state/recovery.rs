@@ -11,11 +11,21 @@ use xorcast_model::{JobError, NodeId, Window};
 use super::files::WindowFiles;
 use super::job_book::revision;
 use super::ranges::window_after;
-use super::{Applied, Failed, Gaps, Job, JobState, Position, Refusal, Schedule, Stamp, State, Submission, Verdict};
+use super::{
+    Applied, Failed, Gaps, Job, JobState, Position, Refusal, Rules, Schedule, Stamp, State, Submission, Verdict,
+};
 
 /// A witness that has missed more elections than this is believed.
 const TERMS_MAX: usize = 4_096;
 const LOST: &str = "a forced recovery lost this job. It may have given an output, so its ID is not used again";
+
+/// Those above count forced recoveries, so that a position of a history that was given up is before all of this one's.
+const POSITION_BITS: u32 = 40;
+
+/// Whether a forced recovery lies between two positions. What was read at the first may then be gone.
+pub fn was_recovered_between(earlier: Position, later: Position) -> bool {
+    earlier >> POSITION_BITS < later >> POSITION_BITS
+}
 
 /// Tells one cluster's log from every other's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,12 +63,16 @@ pub enum RecoveryChange {
     /// Committed jobs that a forced recovery gave up, and the IDs of jobs that may have committed.
     Restore { committed: Vec<Job>, started: Vec<String> },
     /// Later entries follow these rules.
-    Rules(super::Rules),
+    Rules(Rules),
 }
 
 impl State {
     pub(crate) fn identity(&self) -> Option<LogIdentity> {
         self.recovery.identity
+    }
+
+    pub(super) fn check_is_of_this_history(&self, seen: Position) -> Result<(), Refusal> {
+        if was_recovered_between(seen, self.position) { Err(Refusal::Swept) } else { Ok(()) }
     }
 
     pub(crate) fn opened_epoch(&self) -> u64 {
@@ -114,15 +128,42 @@ impl State {
 
     /// Of a scheduled job that this log has not pinned. Its tables may have to be made again.
     fn note_lost_input(&mut self, job: &Job) {
+        let is_unexplained = self.follows(Rules::Third) && self.has_lookalike(job);
         for (name, pinned) in job.pin.readings() {
             let windows = self.windows_read(name, &job.windows, job.pin.range.as_ref());
             let listed = windows.iter().filter_map(|window| self.tables.get(name)?.windows.get(window));
             let totals = listed.fold([0u64; 3], |[files, rows, bytes], WindowFiles { totals, .. }| {
                 [files + totals.files, rows.saturating_add(totals.rows), bytes.saturating_add(totals.bytes)]
             });
-            if totals != [pinned.files, pinned.rows, pinned.bytes] {
-                self.recovery.lost_input.entry(name.clone()).or_default().extend(windows.iter().chain(&job.windows));
+            if totals != [pinned.files, pinned.rows, pinned.bytes] || is_unexplained {
+                self.lose_input(name, windows.into_iter().chain(job.windows.iter().copied()));
             }
+        }
+    }
+
+    /// Whether a final result of its window read as much with the same SQL. Then some file has taken another's place.
+    fn has_lookalike(&self, job: &Job) -> bool {
+        let (Some(schedule), Some(&window)) = (&job.schedule, job.windows.last()) else { return false };
+        self.revisions(schedule, window).any(|it| {
+            let read_as_much =
+                (&it.sql, &it.pin.tables, &it.pin.versions) == (&job.sql, &job.pin.tables, &job.pin.versions);
+            read_as_much
+                && it.id != job.id
+                && it.output().is_some()
+                && !it.is_provisional()
+                && job.pin.results.is_empty()
+        })
+    }
+
+    /// A withdrawal may be among what was lost, so the files that the log has count only once a receipt names them again.
+    fn lose_input(&mut self, table: &str, windows: impl Iterator<Item = Window>) {
+        let lost = self.recovery.lost_input.entry(table.to_owned()).or_default();
+        let new = BTreeSet::from_iter(windows.filter(|&window| lost.insert(window)));
+        if self.follows(Rules::Third)
+            && !new.is_empty()
+            && let Some(data) = self.tables.get_mut(table)
+        {
+            data.ledger.all_mut().for_each(|ledger| ledger.forget_names(&new));
         }
     }
 
@@ -135,6 +176,9 @@ impl State {
                 }
                 if epoch > recovery.epoch {
                     (recovery.epoch, recovery.halted_by) = (epoch, None);
+                    if self.follows(Rules::Third) {
+                        self.position = self.position.max(epoch.min(u16::MAX.into()) << POSITION_BITS);
+                    }
                 }
                 Ok(Applied::Changed)
             }
@@ -207,7 +251,7 @@ impl State {
                 let readings =
                     schedule.tables.iter().filter(|&name| self.tables.get(name).is_some_and(|it| !it.table.is_lookup));
                 for (name, windows) in Vec::from_iter(readings.map(|name| (name.clone(), windows(name)))) {
-                    self.recovery.lost_input.entry(name).or_default().extend(windows);
+                    self.lose_input(&name, windows.into_iter());
                 }
             }
             let failed = JobState::Failed(Failed { error: JobError::Query(LOST.into()), unix_ms: 0 });

@@ -311,13 +311,15 @@ async fn the_id_of_a_job_whose_holders_are_lost_too_is_not_used_again() {
     assert_eq!(cluster.run("job", "second").await, Err(Refusal::JobIdTaken("job".into()).into()));
 }
 
-/// "job" and then a thousand more commit. All voters and all holders are wiped, and recovery is forced.
-async fn after_losing_a_thousand_and_one(prefix: &str) -> Cluster {
+/// "job" and then so many more commit. All voters and all holders are wiped, and recovery is forced.
+async fn after_losing_all(more: usize, prefix: &str) -> Cluster {
     let mut cluster = Cluster::of_eight().await;
     cluster.commit("job", "first").await;
-    for number in 0..1_000 {
+    for number in 0..more {
         cluster.run(&format!("{prefix}{number:032x}"), "other").await.unwrap();
     }
+    cluster.crash(&cluster.nodes());
+    cluster.start(&cluster.nodes());
     cluster.reimage(&[&VOTERS[..], &HOLDERS].concat(), None);
     wait(1).await;
     cluster.force().await;
@@ -326,14 +328,16 @@ async fn after_losing_a_thousand_and_one(prefix: &str) -> Cluster {
 
 #[tokio::test(start_paused = true)]
 async fn queries_do_not_make_the_witnesses_forget_a_job() {
-    let cluster = after_losing_a_thousand_and_one(QUERY_ID_PREFIX).await;
+    let cluster = after_losing_all(1_000, QUERY_ID_PREFIX).await;
     assert_eq!(cluster.run("job", "second").await, Err(Refusal::JobIdTaken("job".into()).into()));
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_issue_an_old_id_is_used_again_once_the_voters_and_its_holders_are_all_wiped() {
-    let cluster = after_losing_a_thousand_and_one("job ").await;
-    assert_eq!(cluster.run("job", "second").await, Ok(output("second")));
+async fn an_old_id_is_not_used_again_although_the_voters_and_its_holders_are_all_wiped() {
+    let cluster = after_losing_all(2_500, "job ").await;
+    for id in ["job".to_owned(), format!("job {:032x}", 1_200), format!("job {:032x}", 2_499)] {
+        assert_eq!(cluster.run(&id, "second").await, Err(Refusal::JobIdTaken(id).into()));
+    }
 }
 
 #[tokio::test(start_paused = true)]

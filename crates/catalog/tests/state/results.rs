@@ -162,8 +162,28 @@ fn a_window_is_not_final_again_on_less_input_than_a_recovered_result_read() {
     assert!(is_whole(&state), "it read just what the log has");
     apply(&mut state, [restore("s@w.2")]);
     assert_eq!(run(&mut state, scheduled("s@w.3")), ["s@w.2", "s@w.2"]);
-    apply(&mut state, [add(file(0, 2)), receipt(2), intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })]);
+    let dismiss = intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() });
+    apply(&mut state, [add(file(0, 2)), receipt(1), receipt(2), dismiss]);
     assert_eq!(run(&mut state, scheduled("s@w.4")), ["s@w.4", "s@w.4"]);
+}
+
+#[test]
+fn a_file_whose_withdrawal_went_in_a_forced_recovery_is_in_no_final_result() {
+    let mended = [file(0, 2), File { objects: vec![Object { bytes: 7, ..object(2) }], ..file(0, 2) }];
+    for mended in mended {
+        let mut state = after([add(file(0, 1)), receipt(1)]);
+        run(&mut state, scheduled("s@w"));
+        let mut lost = state.clone();
+        apply(&mut lost, [withdraw(1), add(mended.clone()), receipt(2)]);
+        run(&mut lost, scheduled("s@w.2"));
+        let restore = RecoveryChange::Restore { committed: vec![lost.job("s@w.2").unwrap()], started: Vec::new() };
+        let dismiss = intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() });
+        apply(&mut state, [Command::Recovery(restore), add(mended), receipt(2), dismiss]);
+        let is_whole = |state: &State| state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).is_empty();
+        assert!(!is_whole(&state));
+        apply(&mut state, [withdraw(1)]);
+        assert!(is_whole(&state));
+    }
 }
 
 #[test]
@@ -184,4 +204,16 @@ fn a_scheduled_job_that_another_has_followed_is_not_tried_again() {
     assert!(job(&mut state.clone(), Command::Submit(scheduled("j"))).is_running());
     run(&mut state, Submission { sql: "mended".into(), ..scheduled("j.2") });
     assert!(state.apply(Command::Submit(scheduled("j"))).unwrap_err().to_string().contains("a later job"));
+}
+
+#[test]
+fn a_file_that_was_stored_by_a_history_that_was_given_up_is_not_listed() {
+    let mut state = after([]);
+    let of_lost_history = state.position() + 100;
+    apply(&mut state, [Command::Recovery(RecoveryChange::Open { identity: LogIdentity::default(), epoch: 1 })]);
+    let deliver = |stored_after| {
+        intake(Intake::Deliver(Delivery { stored_after, ..delivery(Source::SPOOL, vec![(WINDOW, file(0, 1))]) }))
+    };
+    assert_eq!(state.apply(deliver(of_lost_history)), Err(Refusal::Swept));
+    assert!(state.apply(deliver(state.position())).is_ok());
 }

@@ -13,8 +13,12 @@ pub const TAG_BYTES: usize = 16;
 /// It is kept as bytes, because the library's own type has room for AES, and a box has one for every peer.
 pub struct FrameKey([u8; 32]);
 
+/// Raise its number when any message between boxes changes, since the header's own versions are used up. Boxes that differ
+/// in it cannot read each other's frames.
+const LINK_VERSION: &[u8] = b"xorcast link 2";
+
 pub fn extract(key: &ClusterKey) -> Prk {
-    Salt::new(HKDF_SHA256, b"xorcast link 1").extract(&key.secret)
+    Salt::new(HKDF_SHA256, LINK_VERSION).extract(&key.secret)
 }
 
 impl FrameKey {

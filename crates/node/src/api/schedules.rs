@@ -52,6 +52,7 @@ pub struct Backfilled {
 
 /// Asks for a schedule's newest result, or a window's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ResultQuery {
     pub schedule: String,
     pub window: Option<String>,

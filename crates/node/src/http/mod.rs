@@ -159,6 +159,7 @@ struct WaitParams {
 }
 
 #[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 struct OutputParams {
     id: String,
     /// The first byte to send.
@@ -170,6 +171,7 @@ struct OutputParams {
 }
 
 #[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 struct PageParams {
     /// The position of the last item on the page before.
     before: Option<u64>,
@@ -177,6 +179,7 @@ struct PageParams {
 }
 
 #[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
 struct WindowsParams {
     table: String,
     limit: Option<usize>,

@@ -28,6 +28,16 @@ impl Caller {
 }
 
 #[tokio::test]
+async fn a_misspelt_parameter_that_would_choose_the_answer_is_refused() {
+    let site = Site::with_small_table();
+    let reader = Caller::new(&site, &site.read("c/read.token"));
+    for path in ["result?schedule=s&", "result/output?schedule=s&", "job/output?id=j&", "jobs?", "windows?table=t&"] {
+        let (status, said) = reader.call(Method::GET, &format!("/v1/{path}windw=1"), "").await;
+        assert!(status == StatusCode::BAD_REQUEST && said.contains("windw"), "{path}: {said}");
+    }
+}
+
+#[tokio::test]
 async fn tokens_decide_who_may_read_and_who_may_change() {
     let site = Site::with_small_table();
     let tokens = ["c/admin.token", "c/read.token"].map(|name| site.read(name));

@@ -202,3 +202,34 @@ fn the_holders_of_a_stored_cluster_learn_its_jobs_and_give_them_back() {
         assert_eq!(site.read("out.csv"), site.read(&format!("expected/{job}.csv")));
     }
 }
+
+#[test]
+fn a_spool_that_runs_through_a_forced_recovery_goes_by_what_the_log_then_has() {
+    let grid = Grid::start(1);
+    let (site, node) = (&grid.site, &grid.others[0]);
+    let create = |columns: &str| {
+        site.write("r.sql", &format!("CREATE TABLE r (ts TIMESTAMP, {columns})"));
+        site.ok("table create --cluster c --schema r.sql");
+    };
+    let lists_north = || site.ok("table feeds --cluster c --table r").contains(&format!("{node}/north"));
+    create("kw BIGINT, volts BIGINT");
+    std::fs::create_dir(site.path("images")).unwrap();
+    grid.fault("pause", &grid.voters);
+    grid.voters.iter().for_each(|name| grid.copy(&format!("c/data/{name}"), "images"));
+    grid.fault("resume", &grid.voters);
+    site.ok("table drop --cluster c --table r");
+    create("volts BIGINT, kw BIGINT");
+    std::fs::create_dir_all(site.path(&format!("c/spool/{node}/r/north"))).unwrap();
+    eventually("the log has the source", lists_north);
+
+    grid.fault("wipe", &grid.voters);
+    grid.voters.iter().for_each(|name| grid.copy(&format!("images/{name}"), "c/data"));
+    site.command(&format!("cluster fault --cluster c restart {}", grid.voters.join(" "))).output().unwrap();
+    eventually("it is recovered", || site.command(RECOVER).output().unwrap().status.success());
+    eventually("the log has the source again", lists_north);
+    site.write("new.csv", &format!("ts,kw,volts\n{},900,230\n", chrono::Utc::now().format("%F %T")));
+    std::fs::rename(site.path("new.csv"), site.path(&format!("c/spool/{node}/r/north/new.csv"))).unwrap();
+    let rows = || site.sql("--provisional", "SELECT kw, volts FROM r WHERE ts > now() - INTERVAL 1 HOUR");
+    eventually("the file is taken", || rows().lines().count() > 1);
+    assert_eq!(rows(), "kw,volts\n900,230\n");
+}

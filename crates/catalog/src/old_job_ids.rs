@@ -1,0 +1,26 @@
+//! The IDs that have left a witness's notes. They stay on its disk for ever, and are read only after a forced recovery.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use xorcast_model::{Digest, wire};
+use xorcast_store::Disk;
+
+use crate::raft::record;
+
+const FOLDER: &str = "job-ids";
+
+/// The file is named by its content, so a repeat after a crash adds nothing.
+pub async fn keep(disk: &dyn Disk, ids: &[String]) -> io::Result<()> {
+    let content = wire::encode(&ids);
+    disk.put(&format!("{FOLDER}/{}", Digest::of(&content)), record::frame(content)).await
+}
+
+pub async fn files(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
+    Ok(disk.list(FOLDER).await?.into_iter().map(|file| file.name).collect())
+}
+
+pub async fn read(disk: &dyn Disk, file: &str) -> io::Result<Vec<String>> {
+    let content = record::take(&mut record::read_or_empty(disk, file).await?)?;
+    record::decode(&content.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is damaged"))?)
+}
