@@ -62,7 +62,11 @@ def newest_load(url: str, token: str, certificate: str | None = None, after: str
         print(f"{after} holds a withdrawn file. Waiting for the next result.", file=sys.stderr)
     while len(output := get("/v1/job/output", id=result["job_id"])) != result["output_bytes"]:
         time.sleep(RETRY_DELAY_S)
-    load = pd.read_csv(io.BytesIO(output), converters={"feeder_id": str}, parse_dates=["minute"])
+    # A feeder may be called N/A, which pandas would take for a missing value.
+    load = pd.read_csv(
+        io.BytesIO(output), dtype={"feeder_id": str}, parse_dates=["minute"], keep_default_na=False, na_values=[""]
+    )
+    load = load.fillna({"feeder_id": ""})
     shares = pd.DataFrame(result["keys"], columns=["key", "missing_share"]).astype({"missing_share": float})
     # An outer join, so that a feeder with no readings at all still has a row.
     load = load.merge(shares.rename(columns={"key": "feeder_id"}), on="feeder_id", how="outer")

@@ -11,10 +11,10 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-OUTPUT = b"feeder_id,minute,feeder_peak_kw\nF1,2027-01-05T10:00:00Z,1\nF2,2027-01-05T10:00:00Z,2\n"
+OUTPUT = b"feeder_id,minute,feeder_peak_kw\nF1,2027-01-05T10:00:00Z,1\nN/A,2027-01-05T10:00:00Z,2\n"
 RESULT = {"job_id": "load@1", "provisional": False, "withdrawn_input": False, "output_bytes": len(OUTPUT), "keys": []}
 ANSWERS = [b'{"job', json.dumps({**RESULT, "job_id": "wrong", "withdrawn_input": True}).encode()]
-DOWNLOADS = [OUTPUT[: OUTPUT.index(b"F2")], OUTPUT]
+DOWNLOADS = [OUTPUT[: OUTPUT.index(b"N/A")], OUTPUT]
 
 
 class Box(BaseHTTPRequestHandler):
@@ -33,7 +33,7 @@ def main() -> None:
     threading.Thread(target=server.serve_forever, daemon=True).start()
     forecaster = runpy.run_path(str(Path(__file__).parents[2] / "examples/forecaster.py"))
     load = forecaster["newest_load"](f"http://127.0.0.1:{server.server_port}", "token")
-    assert list(load["feeder_id"]) == ["F1", "F2"], load
+    assert list(load["feeder_id"]) == ["F1", "N/A"], load
     assert load.attrs == {"job_id": "load@1", "provisional": False}, load.attrs
     assert load["missing_share"].isna().all(), load
 
