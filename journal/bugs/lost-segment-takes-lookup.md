@@ -10,6 +10,6 @@
 
 **Test.** `a_lookup_table_outlasts_the_segment_that_loaded_it` in `crates/vault/tests/vault/survival.rs`.
 
-**Cost.** A lookup table crosses the backhaul once more, and a little over. No repair makes up for far shards that are lost or were never given.
+**Cost.** A lookup table crosses the backhaul once more, and a little over. [Repair](lookup-loaded-again-stays-local.md) makes up for far shards that it lacks.
 
 **Tried.** Weighed, not built: whole copies as for an output would take s + 1 times its size, and the versions that are stored have shards.

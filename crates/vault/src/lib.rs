@@ -6,6 +6,7 @@
 mod asker;
 mod confirm;
 mod damage;
+mod far;
 mod fetch;
 mod fresh;
 #[doc(hidden)]

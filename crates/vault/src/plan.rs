@@ -12,7 +12,7 @@ use crate::{Purpose, VaultConfig};
 /// The cell of a segment that is too large to be one.
 const ROTATING_CELL_MEMBERS: usize = 25;
 /// A rebuild asks `k` boxes, and the shards of a chunk shrink towards the size of their framing.
-const K_MAX: usize = 16;
+pub const K_MAX: usize = 16;
 /// Shards may store this many hundredths of the object. With 3 copies and the packs' headers, that is within 6 times.
 const SHARDS_PERCENT_MAX: usize = 285;
 /// Where further boxes can stand in for late ones, a third spare would save a rare 0.1 s and cost 3% of all flash.
@@ -118,8 +118,8 @@ pub fn spares_wanted(keepers: usize) -> usize {
 }
 
 /// The code that costs least airtime within the bound on storage. `None` if there are no s + 1 boxes.
-pub fn choose_code(supply: Supply, s: usize, r: usize) -> Option<Code> {
-    let codes = (1..=K_MAX).cartesian_product(0..=3).map(|(k, spares)| (k, supply.members.max(k + s + spares)));
+pub fn choose_code(supply: Supply, s: usize, r: usize, k_max: usize) -> Option<Code> {
+    let codes = (1..=k_max).cartesian_product(0..=3).map(|(k, spares)| (k, supply.members.max(k + s + spares)));
     let cost = |&(k, keepers): &(usize, usize)| {
         let shards_percent = (keepers + supply.doubtful_members).saturating_sub(r) * 100 / k;
         let spares = keepers - k - s;
@@ -139,7 +139,7 @@ mod tests {
 
     fn code(near: usize, all: usize, s: usize) -> Option<(u8, usize)> {
         let supply = Supply { members: near, doubtful_members: 0, near, all };
-        choose_code(supply, s, 3).map(|code| (code.k, code.keepers))
+        choose_code(supply, s, 3, K_MAX).map(|code| (code.k, code.keepers))
     }
 
     #[test]

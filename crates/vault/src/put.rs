@@ -12,15 +12,12 @@ use xorcast_net::{Class, Lateness};
 use crate::keeper::Refusal;
 use crate::lean::Copies;
 use crate::pack::Manifest;
-use crate::plan::{Code, Supply, choose_code, spares_wanted};
+use crate::plan::{Code, K_MAX, Supply, choose_code, spares_wanted};
 use crate::spread::Spread;
 use crate::{Freshness, OBJECT_CHUNKS_MAX, Protection, Purpose, Vault, VaultError, bytes_max};
 
 /// An output this small goes to a spare box on another segment at once: that costs less than waiting to see.
 const SMALL_OUTPUT_BYTES_MAX: u64 = 256 << 10;
-
-/// Beyond the `k` shards of a lookup table that other segments need to read it.
-const FAR_SPARES: usize = 2;
 
 /// What is to be placed, and how.
 pub struct Content {
@@ -33,7 +30,18 @@ pub struct Content {
     pub protection: Protection,
     /// At least [`Vault::boxes_needed`].
     pub boxes_needed: usize,
+    pub k_max: usize,
     pub class: Class,
+}
+
+/// What the caller of a put decides.
+struct Terms {
+    purpose: Purpose,
+    design: Option<Design>,
+    topic: Option<Digest>,
+    copies: Copies,
+    is_urgent: bool,
+    k_max: usize,
 }
 
 /// Boxes that have failed this object, and are not asked again.
@@ -55,7 +63,10 @@ impl Vault {
         topic: Option<Digest>,
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
-        self.put_with(chunks, purpose, design, topic, Copies::OnFlash, is_urgent).await.map(|(object, _)| object)
+        Ok(self
+            .put_with(chunks, Terms { purpose, design, topic, copies: Copies::OnFlash, is_urgent, k_max: K_MAX })
+            .await?
+            .0)
     }
 
     /// `put_by` for a window's input, whose copies may stay off the flash. Without `fresh`, no job is waiting for them.
@@ -68,38 +79,27 @@ impl Vault {
         is_urgent: bool,
     ) -> Result<Object, VaultError> {
         let (topic, copies) = (fresh.map(|it| it.topic), fresh.map_or(Copies::Unwanted, Copies::Fresh));
-        self.put_with(chunks, Purpose::Input { window }, design, topic, copies, is_urgent)
-            .await
-            .map(|(object, _)| object)
+        let purpose = Purpose::Input { window };
+        Ok(self.put_with(chunks, Terms { purpose, design, topic, copies, is_urgent, k_max: K_MAX }).await?.0)
     }
 
-    /// `put_by` for a lookup table, which every segment needs. So other segments get enough shards to read it by themselves.
-    /// It is read for as long as it lasts, so its copies belong on flash.
+    /// `put_by` for a lookup table, with shards on other segments. It is read for as long as it lasts, so its copies belong on flash.
     pub async fn put_lookup(
         &self,
         chunks: Vec<Bytes>,
         window: Window,
         design: Option<Design>,
     ) -> Result<Object, VaultError> {
-        let purpose = Purpose::Input { window };
-        let (object, content) = self.put_with(chunks, purpose, design, None, Copies::OnFlash, false).await?;
-        let (placement, is_near) = (&object.placement, self.is_near());
-        let is_keeper = |node| placement.keepers.iter().any(|keeper| keeper.node == node);
-        let mut far = self.candidates(&placement.cell, |node| is_near(node) || is_keeper(node));
-        let kept_far = placement.keepers.iter().filter(|keeper| !is_near(keeper.node)).count();
-        let wanted = (usize::from(placement.k) + FAR_SPARES).saturating_sub(kept_far);
-        far.truncate(wanted.min((u8::MAX - placement.shards).into()));
-        Ok(Spread::new(self, &content, object, Failures::new()).add(&far).await)
+        let (purpose, k_max) = (Purpose::Input { window }, self.lookup_k_max());
+        let terms = Terms { purpose, design, topic: None, copies: Copies::OnFlash, is_urgent: false, k_max };
+        let (object, content) = self.put_with(chunks, terms).await?;
+        Ok(self.add_far_shards(&content, object).await)
     }
 
     async fn put_with(
         &self,
         chunks: Vec<Bytes>,
-        purpose: Purpose,
-        design: Option<Design>,
-        topic: Option<Digest>,
-        copies: Copies,
-        is_urgent: bool,
+        Terms { purpose, design, topic, copies, is_urgent, k_max }: Terms,
     ) -> Result<(Object, Arc<Content>), VaultError> {
         let (bytes, count) = (chunks.iter().map(Bytes::len).sum::<usize>(), chunks.len());
         if bytes > bytes_max(count) || count > OBJECT_CHUNKS_MAX {
@@ -123,8 +123,18 @@ impl Vault {
         let ((first_slot, cell), (manifest, chunks)) = futures::join!(slot, hashed);
         self.0.listener.tell(topic, manifest.digest(), &chunks);
         let boxes_needed = self.boxes_needed(protection);
-        let content =
-            Arc::new(Content { chunks, manifest, job, topic, copies, is_urgent, protection, boxes_needed, class });
+        let content = Arc::new(Content {
+            chunks,
+            manifest,
+            job,
+            topic,
+            copies,
+            is_urgent,
+            protection,
+            boxes_needed,
+            k_max,
+            class,
+        });
         let began = tokio::time::Instant::now();
         let object = self.place(&content, &cell, first_slot, Failures::new()).await?;
         if purpose == Purpose::Output {
@@ -144,7 +154,7 @@ impl Vault {
         loop {
             let candidates = self.candidates(cell, |node| failures.contains_key(&node));
             let chosen = match content.protection {
-                Protection::Shards => self.choose_for_shards(cell, &candidates, content.boxes_needed - 1),
+                Protection::Shards => self.choose_for_shards(content, cell, &candidates),
                 Protection::Copies => self.choose_for_copies(content, &candidates).map(|targets| (1, targets)),
             };
             let Some((k, targets)) = chosen else { return Err(self.too_few_boxes(content.boxes_needed, failures)) };
@@ -195,7 +205,7 @@ impl Vault {
         usable.sorted_by_cached_key(rank).collect()
     }
 
-    fn choose_for_shards(&self, cell: &Cell, candidates: &[NodeId], s: usize) -> Option<(u8, Vec<NodeId>)> {
+    fn choose_for_shards(&self, content: &Content, cell: &Cell, candidates: &[NodeId]) -> Option<(u8, Vec<NodeId>)> {
         let (is_member, is_near) = (|node: &&NodeId| cell.members.contains(node), self.is_near());
         let trusted = candidates.iter().take_while(|&&node| !self.0.link.has_been_late(node, Lateness::Costly)).count();
         [trusted, candidates.len()].into_iter().find_map(|counted| {
@@ -206,7 +216,8 @@ impl Vault {
                 near: counted.iter().filter(|&&node| is_near(node)).count(),
                 all: counted.len(),
             };
-            let Code { k, keepers } = choose_code(supply, s, Layout::of(cell)?.r().into())?;
+            let Code { k, keepers } =
+                choose_code(supply, content.boxes_needed - 1, Layout::of(cell)?.r().into(), content.k_max)?;
             Some((k, counted[..keepers].iter().chain(candidates.iter().filter(is_member)).copied().unique().collect()))
         })
     }

@@ -13,6 +13,7 @@ use xorcast_net::{Class, Lateness};
 use crate::keeper::{Refusal, reply, serve_typed};
 use crate::lean::Copies;
 use crate::pack::Manifest;
+use crate::plan::K_MAX;
 use crate::put::{Content, Failures};
 use crate::spread::Spread;
 use crate::{PackInfo, RESTORE, Vault, VaultError, margin};
@@ -106,11 +107,27 @@ impl Vault {
         if members.is_empty() && self.is_protected_on(&left, protection, boxes_needed, |_| false) {
             return Ok(left);
         }
+        let content = Arc::new(self.content_to_restore(object, protection, boxes_needed).await?);
+        match Spread::new(self, &content, left, Failures::new()).run(&members).await {
+            Ok(restored) => Ok(restored),
+            Err(mut failures) => {
+                failures.retain(|_, refusal| *refusal != Refusal::Missing);
+                self.place(&content, cell, object.placement.first_slot, failures).await
+            }
+        }
+    }
+
+    pub(crate) async fn content_to_restore(
+        &self,
+        object: &Object,
+        protection: Protection,
+        boxes_needed: usize,
+    ) -> Result<Content, VaultError> {
         let chunks = self.fetch_all(Class::Repair, object).await?;
         let (manifest, chunks) = self.0.cpu.heavy(move || (Manifest::of(&chunks), chunks)).await;
         // A lookup table keeps its copies on flash, and so does input that was stored with all of them.
         let has_full_pack = self.0.shelf.with_entry(object.id, |entry| !entry.info.is_lean) == Some(true);
-        let content = Arc::new(Content {
+        Ok(Content {
             chunks,
             manifest,
             job: None,
@@ -119,15 +136,9 @@ impl Vault {
             is_urgent: false,
             protection,
             boxes_needed,
+            k_max: K_MAX,
             class: Class::Repair,
-        });
-        match Spread::new(self, &content, left, Failures::new()).run(&members).await {
-            Ok(restored) => Ok(restored),
-            Err(mut failures) => {
-                failures.retain(|_, refusal| *refusal != Refusal::Missing);
-                self.place(&content, cell, object.placement.first_slot, failures).await
-            }
-        }
+        })
     }
 
     /// `restore`, done by one of the object's keepers, so that its bytes stay on their segment.

@@ -7,7 +7,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
-use xorcast_catalog::{Command, Leadership};
+use xorcast_catalog::{Command, Leadership, Owner};
+use xorcast_model::Object;
 
 use super::queue::{Queue, Task};
 use crate::{Node, Result};
@@ -51,10 +52,18 @@ async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, .. 
     if !lead.state(|state| state.unlisted(&[object.id]).is_empty()) {
         return Ok(());
     }
-    let new = node.vault.restore_by_keeper(object, super::protection_of(owner), lost).await?;
-    tracing::debug!(?owner, has_moved = new != *object, "restored");
-    if new != *object {
-        lead.propose(Command::ReplaceObject { owner: owner.clone(), old: object.clone(), new }).await?;
+    let restored = node.vault.restore_by_keeper(object, super::protection_of(owner), lost).await?;
+    relist(lead, owner, object, &restored).await?;
+    if matches!(owner, Owner::Lookup { .. }) {
+        relist(lead, owner, &restored, &node.vault.restore_far_shards(restored.clone()).await?).await?;
+    }
+    Ok(())
+}
+
+async fn relist(lead: &Leadership, owner: &Owner, old: &Object, new: &Object) -> Result<()> {
+    tracing::debug!(?owner, has_moved = new != old, "restored");
+    if new != old {
+        lead.propose(Command::ReplaceObject { owner: owner.clone(), old: old.clone(), new: new.clone() }).await?;
     }
     Ok(())
 }

@@ -48,7 +48,7 @@ pub(super) struct Survey<'a> {
     has_box_fallen_silent: bool,
 }
 
-/// An object that lacks a pack.
+/// An object that lacks a pack, or a lookup's that lacks shards on other segments.
 pub(super) struct Shortfall {
     pub owner: Owner,
     pub object: Object,
@@ -152,7 +152,9 @@ impl<'a> Survey<'a> {
         let is_lost = |node, patience| is_absent(node, patience) || lacking.contains(&node);
         let is_unconfirmed = |node| is_lost(node, Duration::ZERO);
         let is_exposed = !self.vault.is_protected(&object, protection, is_unconfirmed);
-        if !is_exposed && lacking.is_empty() {
+        let is_too_near = matches!(owner, Owner::Lookup { .. })
+            && self.vault.lacks_far_shards(&object, |node| is_lost(node, Urgency::Idle.patience()));
+        if !is_exposed && lacking.is_empty() && !is_too_near {
             return None;
         }
         let left = margin(&object, is_unconfirmed);
@@ -160,7 +162,7 @@ impl<'a> Survey<'a> {
         let is_given_up = |node| is_lost(node, urgency.patience());
         // A damaged pack counts as lost, but most of its pieces may still be of use.
         let may_be_readable = margin(&object, |node| is_absent(node, Duration::ZERO)) >= 0;
-        let is_due = !lacking.is_empty() || !self.vault.is_protected(&object, protection, is_given_up);
+        let is_due = is_too_near || !lacking.is_empty() || !self.vault.is_protected(&object, protection, is_given_up);
         let keepers = object.placement.keepers.iter().map(|keeper| keeper.node);
         let repair = (may_be_readable && is_due).then(|| (urgency, keepers.filter(|&it| is_given_up(it)).collect()));
         let is_lost = margin(&object, |node| is_lost(node, Duration::MAX)) < 0;

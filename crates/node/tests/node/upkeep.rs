@@ -1,5 +1,6 @@
 //! Boxes look after their data by themselves.
 
+mod lookups;
 mod slow_files;
 
 use std::collections::BTreeSet;
