@@ -55,6 +55,10 @@ impl Ingester {
                      If they came through the box's spool, put the file there again",
                 ));
             }
+            // They may be from an earlier listing, and swept since. What is listed now may only be short.
+            if !self.vault.is_still_stored(delivery.parts.iter().flat_map(|(_, file)| &file.objects)).await {
+                return Err(Error::unavailable("the file's keepers do not confirm it: send it again"));
+            }
             delivery.replaces.extend(delivered.earlier.iter().map(|object| object.id));
         }
     }

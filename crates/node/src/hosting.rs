@@ -26,7 +26,7 @@ impl Node {
         self.spawn(Spool::new(self.ingester(), disk, root, self.spool_status.clone()).run());
     }
 
-    pub(crate) fn ingester(&self) -> Ingester {
+    pub fn ingester(&self) -> Ingester {
         let Self { link, vault, catalog, cpu, engine, scratch, ingest_turns: turns, .. } = self.clone();
         Ingester { link, vault, catalog, cpu, engine, scratch, turns, host: Arc::new(self.clone()) }
     }

@@ -1,10 +1,11 @@
 //! Files whose first objects wait long for the log to list them.
 
 use tokio::time::sleep;
+use xorcast_catalog::{Delivery, Source};
 use xorcast_model::{Grid, ObjectId};
 use xorcast_net::sim::Network;
 use xorcast_node::api::{Acknowledged, SetRetention};
-use xorcast_node::{ErrorKind, Result};
+use xorcast_node::{Digests, ErrorKind, Result};
 
 use super::{Cluster, MINUTE, SECOND, WINDOW};
 
@@ -58,4 +59,36 @@ async fn a_file_that_has_lost_an_object_is_not_acknowledged_and_can_be_sent_agai
     assert_eq!(outcome.unwrap_err().kind, ErrorKind::Unavailable);
     assert!(ingest_large_file(&cluster).await.unwrap().is_new);
     assert_eq!(cluster.redundancy().await.exposed, 0);
+}
+
+/// A second push may reuse the objects that it found listed, and be paused until those have moved and been swept.
+#[tokio::test(start_paused = true)]
+async fn objects_that_were_swept_do_not_take_the_place_of_a_file_that_is_only_short() {
+    let cluster = Cluster::start().await;
+    crate::ingest(&cluster.nodes[0], WINDOW, "a", &[(1, 1)]).await.unwrap();
+    let node = cluster.nodes[0].clone();
+    let listed =
+        async || node.catalog.file("t".into(), WINDOW, node.link.id(), "a".into(), node.catalog.deadline()).await;
+    let mut file = listed().await.unwrap().unwrap();
+    let kept = file.objects[0].id;
+    file.objects[0].id.0 += 1;
+    let delivery = Delivery {
+        source: Source::new(node.link.id(), Source::INGEST),
+        sha256: Digests::of(&b"1,1\n"[..]).unwrap().sha256,
+        blake3: file.content,
+        window_s: 900,
+        arrived_in: WINDOW,
+        parts: vec![(WINDOW, file)],
+        is_complete: true,
+        set_aside_rows: 0,
+        stored_after: node.catalog.position(node.catalog.deadline()).await.unwrap(),
+        replaces: Default::default(),
+    };
+    for keeper in [1, 2] {
+        let pack = cluster.disks[keeper].files().into_iter().find(|it| it.name.contains(&format!("{:016x}", kept.0)));
+        cluster.disks[keeper].mount().remove(&pack.unwrap().name).await.unwrap();
+    }
+    let error = node.ingester().list("t", delivery).await.unwrap_err();
+    assert_eq!(listed().await.unwrap().unwrap().objects[0].id, kept, "{error}");
+    assert!(error.to_string().contains("send it again"), "{error}");
 }
