@@ -12,8 +12,8 @@ of that box. Whichever comes second is set aside, with the other's name. The fol
 
 **Test.** `a_compressed_copy_in_an_archive_folder_does_not_count` in `crates/xorcast/tests/processes/spool/duplicates.rs`.
 
-**Cost.** On a box with several sources, one look at its files of the newest window for each new file. A copy that joins or reorders files still
-counts.
+**Cost.** On a box with several sources, one look at its files of the newest window for each new file. A copy that joins or reorders files is
+[kept from being final](archive-copy-after-change-counts.md).
 
 **Tried.** Weighed, not built: taking nothing from a new folder until it has a receipt would leave a second collector's rows out of provisional
 results. Hashing the decompressed bytes needs a second digest of every file in the log, made before any archive exists.

@@ -8,7 +8,7 @@
 
 **Fix.** All parts that were packed alike must have the same digests.
 
-**Test.** `a_file_with_another_value_in_an_earlier_window_is_no_copy` in `crates/xorcast/tests/processes/spool/duplicates.rs`. It was not run without
-the fix.
+**Test.** `a_file_with_another_value_in_an_earlier_window_is_no_copy` in `crates/xorcast/tests/processes/spool/duplicates.rs`. Without the fix
+the second file is refused.
 
 **Cost.** Late rows that were packed otherwise are compared only by their number and bytes.

@@ -45,7 +45,7 @@ enum Standing {
     Presumed,
     Feeding,
     Stopped,
-    /// A pusher that counts on an operator's word, even before its first file.
+    /// On an operator's word: a pusher counts even before its first file, and a folder is no archive.
     Announced,
     /// An operator has stopped it, and so given up what it still owed of the windows before this one.
     Retired {
@@ -142,7 +142,9 @@ impl BoxLedger {
     }
 
     pub fn has_spool(&self) -> bool {
-        self.sources.iter().any(|source| source.is_spool() && source.standing == Standing::Feeding)
+        self.sources
+            .iter()
+            .any(|source| source.is_spool() && matches!(source.standing, Standing::Feeding | Standing::Announced))
     }
 
     pub fn expects_receipts(&self) -> bool {
@@ -232,9 +234,9 @@ impl BoxLedger {
     }
 
     /// The source owes receipts from now on, whatever has come from it.
-    pub fn announce(&mut self, name: &str) {
+    pub fn announce(&mut self, name: &str, rules: Rules) {
         let index = self.hear_from(name);
-        if name == Source::INGEST {
+        if name == Source::INGEST || (name != Source::SPOOL && rules >= Rules::Third) {
             self.sources[usize::from(index)].standing = Standing::Announced;
         }
     }
@@ -286,6 +288,36 @@ impl BoxLedger {
     fn chosen(&self, name: Option<&str>) -> Vec<usize> {
         let is_meant = |source: &SourceRecord| source.counts() && name.is_none_or(|name| name == source.name);
         (0..self.sources.len()).filter(|&index| is_meant(&self.sources[index])).collect()
+    }
+
+    /// A file for which an operator's word would vouch, though its folder may be an archive: nobody has announced that
+    /// folder, no receipt of its has named a file of its own, and a collector has delivered files beside it.
+    pub fn doubtful_file(
+        &self,
+        name: Option<&str>,
+        is_meant: impl Fn(Window) -> bool,
+    ) -> Option<(&str, Window, Content)> {
+        self.chosen(name).into_iter().find_map(|index| {
+            let source = &self.sources[index];
+            if source.name.starts_with('.') || source.standing == Standing::Announced {
+                return None;
+            }
+            let is_spooled = |it: &Content| self.sources[usize::from(it.source)].is_spool();
+            let spooled = self.contents().map(|(_, content)| content).filter(is_spooled);
+            let (own, others): (Vec<_>, Vec<_>) = spooled.partition(|it| usize::from(it.source) == index);
+            let is_named = |content: &Content| content.named_through.is_some() && !content.windows.is_empty();
+            let is_collected = |it: &Content| {
+                it.progress != Progress::Awaited
+                    && (it.named_through.is_some() || self.sources[usize::from(it.source)].name == Source::SPOOL)
+            };
+            if !others.iter().any(is_collected) || (source.receipts.is_some() && own.iter().any(is_named)) {
+                return None;
+            }
+            own.into_iter().find_map(|content| {
+                let window = content.unnamed().find(|&it| is_meant(it) && !source.has_sent_receipt(it))?;
+                Some((source.name.as_str(), window, content))
+            })
+        })
     }
 
     /// False if there is no such source.

@@ -201,6 +201,16 @@ impl State {
                 "{node} has not yet said which sources it has. Leave out the source, to give up all of them"
             )));
         }
+        match &intake {
+            _ if rules < Rules::Third => {}
+            Intake::DeclareLost { node, source, window, before, .. } => {
+                data.check_is_no_archive(*node, source.as_deref(), |it| {
+                    window.map_or(it < *before, |only| it == only)
+                })?;
+            }
+            Intake::StopFeeding { node, source, .. } => data.check_is_no_archive(*node, source.as_deref(), |_| true)?,
+            _ => {}
+        }
         match intake {
             Intake::OpenSpool { node, folders, holds_files, grid } => {
                 data.check_sources(node, &folders)?;
@@ -256,7 +266,7 @@ impl State {
             }
             Intake::StartFeeding { source, .. } => {
                 data.check_sources(source.node, [&source.name])?;
-                data.ledger.of_mut(source.node).announce(&source.name);
+                data.ledger.of_mut(source.node).announce(&source.name, rules);
             }
             Intake::Calendar { window_s } => data.window_s = window_s,
             Intake::StopFeeding { node, source, by } => {

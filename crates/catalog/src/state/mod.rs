@@ -1,5 +1,6 @@
 //! The state machine. It is a pure function of the commands applied to it, and knows nothing of Raft.
 
+mod archives;
 mod baselines;
 mod box_ledger;
 mod calendar;

@@ -96,13 +96,51 @@ fn a_compressed_copy_in_an_archive_folder_does_not_count() {
 }
 
 #[test]
-fn known_issue_files_that_an_archive_folder_holds_joined_into_one_count_again() {
+fn known_issue_joined_copies_in_an_archive_folder_count_in_provisional_results() {
     let spools = Spools::new(&["n000"]);
     let [first, last] = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
     [&first, &last].iter().for_each(|file| spools.deliver("n000", file));
     std::fs::create_dir(spools.folder("n000/sent")).unwrap();
     spools.deliver("n000/sent", &spools.file("all.csv", "a", 0..10));
     spools.result(0, "--provisional", |rows, _| rows == "a,20,20\n");
+}
+
+#[test]
+fn no_operator_vouches_unawares_for_the_copies_in_an_archive_folder() {
+    let spools = Spools::new(&["n000"]);
+    let files = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
+    files.iter().for_each(|file| spools.deliver("n000", file));
+    spools.vouch("n000", 0, &[&files[0], &files[1]]);
+    spools.ends_final(0, "a,10,10\n");
+    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
+    spools.deliver("n000/sent", &spools.file("all.csv", "a", (0..10).rev()));
+    // An archive may have the collector's receipts too.
+    spools.vouch("n000/sent", 1, &[]);
+    let window = spools.window(0);
+    for words in
+        ["stop-feeding --source sent", "declare-lost", &format!("declare-lost --source sent --window {window}")]
+    {
+        spools.site.fails(&format!("table {words} --node n000 --table t --cluster c"), 2, "may be an archive");
+    }
+    spools.operate(&format!("withdraw --node n000 --window {window} --file all.csv"));
+    std::fs::remove_dir_all(spools.folder("n000/sent")).unwrap();
+    spools.operate("stop-feeding --node n000 --source sent");
+    spools.ends_final(0, "a,10,10\n");
+}
+
+#[test]
+fn an_operator_vouches_for_a_second_collector_that_is_known_to_be_one() {
+    let spools = Spools::new(&["n000"]);
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..10));
+    spools.ends_final(0, "a,10,10\n");
+    for source in ["n000/b", "n000/c"] {
+        std::fs::create_dir(spools.folder(source)).unwrap();
+        spools.deliver(source, &spools.file("first.csv", &source[5..], 5..10));
+    }
+    spools.operate("start-feeding --node n000 --source b");
+    spools.deliver_whole("n000/c", 1, &spools.file("second.csv", "c", 10..20));
+    spools.operate(&format!("declare-lost --node n000 --window {}", spools.window(0)));
+    spools.ends_final(0, "a,10,10\nb,5,5\nc,5,5\n");
 }
 
 #[test]
