@@ -14,4 +14,4 @@ still marks a block of titles, and a phrase with gaps above IDs is still a headi
 **Cost.** A title of one word directly above a table of one column is refused until `comment` names it.
 
 **Tried.** Refusing every line that fits. `Sheet1,,` is how a spreadsheet saves any title, and such files are ordinary. What is left cannot be told
-apart: a row with just one cell filled, unlike any of the first hundred, at the top of an unsorted file, has that title's bytes.
+apart: a row with just one cell filled, unlike any of the first hundred, at the top of an unsorted file, has that title's bytes. The sender is [told](title-dropped-unseen.md).

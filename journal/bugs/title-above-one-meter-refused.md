@@ -8,6 +8,6 @@
 
 **Fix.** Only a file whose first cells all differ counts as sorted.
 
-**Test.** `a_title_is_told_from_the_rows_below_it` in `crates/table/tests/lost_rows.rs`. The new case was not run without the fix.
+**Test.** `a_title_is_told_from_the_rows_below_it` in `crates/table/tests/lost_rows.rs`. Without the fix it refuses `Sheet1,,`.
 
 **Cost.** Nothing measurable.

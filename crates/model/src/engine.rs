@@ -149,6 +149,8 @@ pub struct FileNotes {
     pub has_optional_column: bool,
     /// Its last line, if that has no end, and a cut there would have changed a value.
     pub open_last_line: Option<String>,
+    /// A warning, if lines above its header were skipped that have the cells of a row.
+    pub doubtful_titles: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -213,6 +215,15 @@ pub struct ResultFile {
     pub is_provisional: bool,
     /// The table's other columns may be left NULL. `None` asks for all.
     pub wanted_columns: Option<Vec<usize>>,
+    pub lone_empty_cell: EmptyCell,
+}
+
+/// What an empty cell means in a CSV output of one column, where NULL and empty text have the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EmptyCell {
+    Null,
+    Text,
+    Either,
 }
 
 pub trait Engine: Send + Sync {
@@ -283,6 +294,11 @@ pub trait Engine: Send + Sync {
         _sink: TimedSink<'_>,
     ) -> Result<()> {
         Err(EngineError::Invalid(format!("{name}: this engine's rows have no time")))
+    }
+
+    /// Whether [`ResultFile::lone_empty_cell`] matters to this result.
+    fn has_lone_empty_cell(&self, _file: &ResultFile) -> Result<bool> {
+        Ok(false)
     }
 
     /// Turns a result into chunks of a table that has some plan's [`Plan::result_columns`].
@@ -410,6 +426,11 @@ pub trait Plan: Send + Sync {
     /// Like [`Engine::read_result`], but it may leave out rows on which the output does not depend.
     fn read_result(&self, _table: &QueryTable, _file: &ResultFile, _chunks: Sink<'_>) -> Result<()> {
         Err(EngineError::Invalid("this engine cannot read results".into()))
+    }
+
+    /// What an empty cell of its first column can be.
+    fn empty_cell(&self) -> EmptyCell {
+        EmptyCell::Either
     }
 
     /// The columns of the table that this query's results would make, each as in a `CREATE TABLE` statement.

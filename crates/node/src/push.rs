@@ -112,7 +112,8 @@ impl Node {
             async { Ok(self.catalog.file(table.name.clone(), window, node, name.clone(), self.deadline()).await?) };
         let ((stored_after, ref table), listed) = tokio::try_join!(self.table_now(table), listed)?;
         let check_is_unchanged = delivery.watch();
-        let FileNotes { unread_columns, has_optional_column, .. } = self.examine(table, Some(window), &pushed).await?;
+        let FileNotes { unread_columns, has_optional_column, doubtful_titles, .. } =
+            self.examine(table, Some(window), &pushed).await?;
         let _hold = self.vault.hold_puts();
         let (file, digests) = match listed {
             None => ingest.store(table, window, delivery).await?,
@@ -148,6 +149,7 @@ impl Node {
             is_new: delivered.is_new || has_gained_column,
             same_as: delivered.twin,
             unread_columns,
+            doubtful_titles,
         })
     }
 
@@ -160,12 +162,12 @@ impl Node {
             let ingest = self.ingester();
             let _turn = ingest.admit().await;
             let check_is_unchanged = pushed.delivery.watch();
-            let unread_columns = self.examine(table, None, &pushed).await?.unread_columns;
+            let notes = self.examine(table, None, &pushed).await?;
             let (file, _) = ingest.store(table, LOOKUP_WINDOW, pushed.delivery).await?;
             check_is_unchanged()?;
-            Result::Ok((file, unread_columns))
+            Result::Ok((file, notes))
         };
-        let (mut files, unread): (Vec<File>, Vec<_>) =
+        let (mut files, notes): (Vec<File>, Vec<FileNotes>) =
             stream::iter(deliveries).map(store).buffered(FILES_AT_ONCE_MAX).try_collect().await?;
         self.restore_lookup(&table.name, &mut files).await?;
         let (seen, now) = self.table_now(table).await?;
@@ -180,7 +182,8 @@ impl Node {
                 rows: file.rows,
                 is_new,
                 same_as,
-                unread_columns: unread[index].clone(),
+                unread_columns: notes[index].unread_columns.clone(),
+                doubtful_titles: notes[index].doubtful_titles.clone(),
             }
         };
         Ok(files.iter().enumerate().map(acknowledge).collect())

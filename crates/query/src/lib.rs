@@ -5,6 +5,7 @@
 //! ```
 
 mod cut;
+mod empty_cell;
 mod error;
 mod explain;
 mod files;
@@ -95,6 +96,10 @@ impl Engine for SqlEngine {
         sink: TimedSink<'_>,
     ) -> Result<()> {
         files::read_by_window(&Table::parse(definition)?, path, name, plausible, wanted, sink)
+    }
+
+    fn has_lone_empty_cell(&self, file: &ResultFile) -> Result<bool> {
+        xorcast_table::has_lone_empty_cell(file)
     }
 
     fn read_result(&self, definition: &str, file: &ResultFile, chunks: Sink<'_>) -> Result<()> {

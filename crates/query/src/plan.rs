@@ -144,6 +144,10 @@ impl Plan for SqlPlan {
         })
     }
 
+    fn empty_cell(&self) -> xorcast_model::engine::EmptyCell {
+        crate::empty_cell::of(&self.query.plan)
+    }
+
     fn output_header(&self) -> Bytes {
         csv_header(&self.output).into()
     }

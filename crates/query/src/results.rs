@@ -128,7 +128,14 @@ mod tests {
         let count = |window| {
             let pieces = vec![Scratch::unlimited().keep("unread,n\na,1\nb,2\nc,\nd,0\n").unwrap()];
             let wanted_columns = plan.columns_read(&table.name);
-            let file = ResultFile { pieces, format: Default::default(), window, is_provisional: false, wanted_columns };
+            let file = ResultFile {
+                pieces,
+                format: Default::default(),
+                window,
+                is_provisional: false,
+                wanted_columns,
+                lone_empty_cell: xorcast_model::engine::EmptyCell::Null,
+            };
             let mut rows = 0;
             let mut count =
                 |chunk: bytes::Bytes| xorcast_codec::read_chunk(&schema, &chunk, &[]).map(|it| rows += it.num_rows());

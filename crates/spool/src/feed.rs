@@ -285,7 +285,9 @@ impl Feed {
         self.failed.remove(&path);
         match outcome {
             Ok(Taken::Done) => {}
-            Ok(Taken::Listed(unread_columns)) => self.status.note_unread(&self.name, unread_columns),
+            Ok(Taken::Listed(notes)) => {
+                self.status.note_file(&self.name, &path.file_name().unwrap_or_default().to_string_lossy(), notes);
+            }
             Ok(Taken::IsHistory) => self.queue.move_to_history(path),
             Err(error @ Error::Refused(Refusal::NoTable(_))) => return Err(error),
             // Something has been dropped since `position`. The file is stored anew at the next look.

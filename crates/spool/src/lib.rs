@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use xorcast_ingest::{Error, Ingester, unread_columns_advice};
+use xorcast_model::engine::FileNotes;
 
 pub use crate::disk::{FileKind, FileStatus, RealDisk, SpoolDisk};
 use crate::folder::Folder;
@@ -43,6 +44,8 @@ pub struct Status {
     asked_about: Mutex<BTreeSet<String>>,
     /// The columns of its files that their table does not have, since the box started or the table last changed.
     unread_columns: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    /// The warning of its last file with a title that may be a row, since the box started.
+    doubtful_titles: Mutex<BTreeMap<String, String>>,
 }
 
 impl Status {
@@ -62,6 +65,18 @@ impl Status {
 
     pub fn unread_columns(&self) -> BTreeMap<String, BTreeSet<String>> {
         self.unread_columns.lock().clone()
+    }
+
+    pub fn doubtful_titles(&self) -> BTreeMap<String, String> {
+        self.doubtful_titles.lock().clone()
+    }
+
+    fn note_file(&self, folder: &str, name: &str, notes: FileNotes) {
+        self.note_unread(folder, notes.unread_columns);
+        if let Some(warning) = notes.doubtful_titles {
+            tracing::warn!(table = folder, file = name, "{warning}");
+            self.doubtful_titles.lock().insert(folder.to_owned(), format!("{name}: {warning}"));
+        }
     }
 
     fn note_unread(&self, folder: &str, mut columns: Vec<String>) {

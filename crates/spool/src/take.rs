@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use xorcast_catalog::{Delivery, File, Intake, Label, Position, Refusal, Rejection, Source};
 use xorcast_ingest::{Digests, Error, Filled, Ingester, PUTS_AT_ONCE_MAX, Packer, Result, plausible_windows};
-use xorcast_model::engine::{EngineError, TableInfo, Timed};
+use xorcast_model::engine::{EngineError, FileNotes, TableInfo, Timed};
 use xorcast_model::{Blob, Digest, Moment, Object, Window};
 
 use crate::disk::{FileKind, is_passing};
@@ -53,8 +53,7 @@ struct Pass {
 
 pub(crate) enum Taken {
     Done,
-    /// With the file's columns that the table does not have.
-    Listed(Vec<String>),
+    Listed(FileNotes),
     /// It is still there, and must be taken in the other lane.
     IsHistory,
 }
@@ -264,7 +263,7 @@ impl Taker {
         if let Some((reason, windows)) = rejection {
             self.reject(sha256, &label.of_strays(), reason, windows).await?;
         }
-        self.remove().map(|()| Taken::Listed(notes.unread_columns))
+        self.remove().map(|()| Taken::Listed(notes))
     }
 
     /// A fresh position for the next pass. The log refuses objects that were stored before its last expiry, and a long file

@@ -7,6 +7,7 @@ mod definition;
 pub mod limits;
 mod options;
 mod read;
+mod spelled_offset;
 mod write;
 
 use arrow::compute::CastOptions;
@@ -15,7 +16,7 @@ use arrow::util::display::FormatOptions;
 pub use alteration::Alteration;
 pub use definition::{Table, type_name};
 pub use read::Reader;
-pub use write::{ParquetWriter, csv_header, read_result, result_columns, write_csv_rows};
+pub use write::{ParquetWriter, csv_header, has_lone_empty_cell, read_result, result_columns, write_csv_rows};
 
 const SECOND_US: i64 = 1_000_000;
 const DAY_US: i64 = 86_400 * SECOND_US;

@@ -122,6 +122,8 @@ impl Choice for Headless {
 pub(crate) struct TimeFormat {
     pub text: String,
     pub items: Vec<Item<'static>>,
+    /// The offset that it spells out.
+    pub offset_s: Option<i32>,
 }
 
 impl TimeFormat {
@@ -135,7 +137,7 @@ impl TimeFormat {
         if items.contains(&Item::Fixed(Fixed::TimezoneName)) {
             return Err("%Z is ambiguous; use %z, or spell out the letters and declare time_zone".into());
         }
-        Ok(Self { text: text.into(), items })
+        Ok(Self { text: text.into(), offset_s: crate::spelled_offset::of(&items), items })
     }
 }
 

@@ -292,3 +292,18 @@ fn a_file_is_examined_for_unread_columns_and_an_open_last_line() {
         assert_eq!(examine("", whole).open_last_line, None);
     }
 }
+
+#[test]
+fn row_names_without_a_heading_do_not_shift_the_columns() {
+    let table = "(meter VARCHAR, kw DOUBLE, note VARCHAR)";
+    for text in [
+        "\"meter\",\"kw\",\"note\"\n\"1\",1001,5,\n\"2\",1002,6,\n",
+        "\"meter\"\t\"kw\"\t\"note\"\n\"north\"\t1001\t5\t\n",
+        "meter,kw,note\n3,1001,5,\n7,1002,6,\n",
+    ] {
+        assert_refused(table, text, "line 2: the rows have one cell more than the header");
+    }
+    for (text, rows) in [("3,5,ok,\n7,6,,\n", "3,5.0,ok\n7,6.0,\n"), ("3,5,,\n3,6,,\n", "3,5.0,\n3,6.0,\n")] {
+        assert_eq!(read(table, format!("meter,kw,note\n{text}")).as_deref(), Ok(rows));
+    }
+}

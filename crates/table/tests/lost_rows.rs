@@ -191,8 +191,3 @@ fn a_later_part_with_another_header_or_encoding_is_refused() {
         assert_refused(&table, "M1,F1\n\u{feff}Mühle,F2\n", "a later part of it has the byte-order mark of UTF-8");
     }
 }
-
-#[test]
-fn known_issue_a_first_row_that_has_the_bytes_of_a_padded_title_is_dropped() {
-    assert_eq!(read(REGISTER, "spare,\nmeter,feeder\nM1,F1\n").as_deref(), Ok("M1,F1\n"));
-}

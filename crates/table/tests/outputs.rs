@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, BinaryArray, Int64Array, ListArray, RecordBatch, St
 use arrow::datatypes::{DataType, DurationSecondType, Int64Type, TimestampMicrosecondType};
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use xorcast_model::engine::{OutputFormat, ResultFile};
+use xorcast_model::engine::{EmptyCell, OutputFormat, ResultFile};
 use xorcast_model::{Scratch, Window};
 use xorcast_table::{ParquetWriter, Table, csv_header, read_result, result_columns, write_csv_rows};
 
@@ -24,7 +24,14 @@ fn read_back(rows: &RecordBatch, format: OutputFormat, columns: &str) -> Result<
     let table = Table::parse(&format!("CREATE TABLE t ({columns})")).unwrap();
     let (window, pieces) =
         (Window { start_unix_s: 0 }, vec![Scratch::unlimited().keep(written(rows, format)).unwrap()]);
-    let file = ResultFile { window, is_provisional: false, format, pieces, wanted_columns: None };
+    let file = ResultFile {
+        window,
+        is_provisional: false,
+        format,
+        pieces,
+        wanted_columns: None,
+        lone_empty_cell: EmptyCell::Either,
+    };
     let mut batches = Vec::new();
     let mut keep = |batch| {
         batches.push(batch);
@@ -104,4 +111,12 @@ fn a_number_is_not_read_back_as_a_time_a_date_or_a_truth_value() {
             assert!(read_back(&rows, format, column).is_err(), "{column}");
         }
     }
+}
+
+#[test]
+fn the_end_of_the_day_is_written_in_a_list_too() {
+    let times =
+        ListArray::from_iter_primitive::<arrow::datatypes::Time64MicrosecondType, _, _>([Some([Some(86_400_000_000)])]);
+    let rows = RecordBatch::try_from_iter([("v", Arc::new(times) as ArrayRef)]).unwrap();
+    assert_eq!(written(&rows, OutputFormat::Csv), "v\n[24:00:00]\n");
 }

@@ -2,9 +2,12 @@
 
 mod common;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Float32Array, Float64Array, Int64Array, IntervalDayTimeArray, StringArray};
+use arrow::array::{
+    Array, ArrayRef, Float32Array, Float64Array, Int64Array, IntervalDayTimeArray, RecordBatch, StringArray,
+};
 use common::{assert_refused, parquet, read};
 use xorcast_table::Table;
 use xorcast_table::limits::PARQUET_ROW_BYTES_MAX;
@@ -111,4 +114,26 @@ fn files_that_were_joined_are_refused() {
         assert_refused("(v BIGINT)", parts.map(Vec::as_slice).concat(), "several Parquet files joined");
     }
     assert_eq!(read("(v VARCHAR)", of(StringArray::from(vec!["PAR1PAR1"]))).as_deref(), Ok("PAR1PAR1\n"));
+}
+
+#[test]
+fn a_count_that_the_writer_gave_a_unit_is_no_number() {
+    let months = arrow::datatypes::Field::new("v", arrow::datatypes::DataType::Int64, true)
+        .with_metadata(HashMap::from([("ARROW:extension:name".to_owned(), "pandas.period".to_owned())]));
+    let schema = Arc::new(arrow::datatypes::Schema::new(vec![months]));
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), schema.clone(), None).unwrap();
+    writer.write(&RecordBatch::try_new(schema, vec![Arc::new(Int64Array::from(vec![684]))]).unwrap()).unwrap();
+    let periods = writer.into_inner().unwrap();
+    for table in ["(v BIGINT)", "(v VARCHAR)", "(v TIMESTAMP) WITH (timestamp_format = '%s')"] {
+        assert_refused(table, &periods, "it holds periods");
+        assert_refused(table, of(arrow::array::DurationNanosecondArray::from(vec![900])), "it holds durations");
+    }
+    for (file, kind, value) in [
+        (of(arrow::array::TimestampSecondArray::from(vec![900])), "TIMESTAMP", "1970-01-01T00:15:00Z\n"),
+        (of(arrow::array::Time32SecondArray::from(vec![900])), "TIME", "00:15:00\n"),
+        (of(arrow::array::Date64Array::from(vec![86_400_000])), "DATE", "1970-01-02\n"),
+    ] {
+        assert_eq!(read(&format!("(v {kind})"), &file).as_deref(), Ok(value));
+        assert_refused("(v BIGINT)", file, "is not a valid BIGINT");
+    }
 }

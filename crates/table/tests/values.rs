@@ -248,3 +248,53 @@ proptest! {
         check(&format!("DECIMAL(38, {scale})"), "", &spellings.map(|cell| (cell, text.as_str())));
     }
 }
+
+#[test]
+fn an_offset_that_a_pattern_spells_out_goes_before_the_time_zone() {
+    let in_paris = |pattern: &str, cell: &str| {
+        let table = format!("(ts TIMESTAMP) WITH (time_zone = 'Europe/Paris', timestamp_format = '{pattern}')");
+        read(&table, format!("ts\n{cell}\n")).unwrap()
+    };
+    for (pattern, cell, hour) in [
+        ("%Y-%m-%dT%H:%M:%SZ", "2027-01-05T10:00:00Z", 10),
+        ("%Y%m%dT%H%M%S%.fz", "20270105T100000.0z", 10),
+        ("%d/%m/%Y %H:%M (UTC)", "05/01/2027 10:00 (UTC)", 10),
+        ("%a %b %d %T GMT %Y", "Tue Jan 05 10:00:00 GMT 2027", 10),
+        ("%d/%m/%Y %H:%M+02:00", "05/01/2027 10:00+02:00", 8),
+        ("%d/%m/%Y %H:%M -0500", "05/01/2027 10:00 -0500", 15),
+        ("%d/%m/%Y %H:%M-05", "05/01/2027 10:00-05", 15),
+        ("%d/%m/%Y %H:%M UTC+2", "05/01/2027 10:00 UTC+2", 8),
+        ("%d/%m/%Y %H:%M GMT%z", "05/01/2027 10:00 GMT+0200", 8),
+        ("%d.%m.%Y %H:%M MEZ", "05.01.2027 10:00 MEZ", 9),
+        ("%Y-%m-%d-%H-%M-00", "2027-01-05-10-00-00", 9),
+        ("%Y-%m-%d %H-00", "2027-01-05 10-00", 9),
+    ] {
+        assert_eq!(in_paris(pattern, cell), format!("2027-01-05T{hour:02}:00:00Z\n"), "{pattern}");
+    }
+    let apart =
+        "(ts TIMESTAMP) WITH (time_zone = 'Europe/Paris', timestamp_columns = ('d', 't'), time_format = '%H%MZ')";
+    assert_eq!(read(apart, "d,t\n2027-01-05,1000Z\n").as_deref(), Ok("2027-01-05T10:00:00Z\n"));
+}
+
+#[test]
+fn the_end_of_a_day_is_not_taken_for_the_next_date() {
+    assert_refused("(day DATE)", "day\n2027-01-05 24:00\n", "more precise than DATE");
+    assert_refused("(day DATE) WITH (date_format = '%d/%m/%Y %H:%M')", "day\n05/01/2027 24:00\n", "more precise");
+}
+
+#[test]
+fn a_whole_number_that_was_saved_as_a_float_without_its_last_digits_is_no_id() {
+    let lost = ["8.7168712e+17", "-9.007199254740992E15", "1.90001E+12", "1E+11"]
+        .map(|it| (it, "!may have lost its last digits"));
+    let whole = [
+        ("1e+12", "1000000000000"),
+        ("1.23456789E12", "1234567890000"),
+        ("1.900012345678E+12", "1900012345678"),
+        ("1.2E+5", "120000"),
+        ("871687120000000011.0", "871687120000000011"),
+    ];
+    for kind in ["BIGINT", "DECIMAL(20, 0)"] {
+        check(kind, "", &[&lost[..], &whole].concat());
+    }
+    check("BIGINT", "null = '1e20'", &[("1e20", ""), ("1.0E+20", "")]);
+}

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use xorcast_model::NodeId;
+use xorcast_table::Table;
 
 use crate::exit::{bad_file, bad_input};
 use crate::files::{list, name_of, sha256_of};
@@ -105,6 +106,21 @@ pub fn note_twins(files: &[InputFile]) -> Result<()> {
         eprintln!("warning: so do {} more sets of files", groups.len() - TWINS_SHOWN_MAX);
     }
     Ok(())
+}
+
+/// Says on standard error which lines were skipped as titles, though they have the cells of a row.
+pub fn note_titles(table: &Table, files: &[InputFile]) {
+    // A pipe can be read only once.
+    let mut warnings = BTreeMap::<_, Vec<_>>::new();
+    for file in files.iter().filter(|file| file.path.is_file()) {
+        if let Some(warning) = table.doubtful_titles(&file.path, &file.name) {
+            warnings.entry(warning).or_default().push(&file.name);
+        }
+    }
+    for (warning, names) in warnings {
+        let others = if names.len() > 1 { format!(" and {} more", names.len() - 1) } else { String::new() };
+        eprintln!("warning: {}{others}: {warning}", names[0]);
+    }
 }
 
 /// Splits each group by `key`, and keeps the parts that have several files.

@@ -91,6 +91,15 @@ impl Task {
         self.tables.iter().flat_map(|(_, files)| files)
     }
 
+    /// Says on standard error what may make rows count twice, or not at all.
+    pub fn warn_of_files(&self) -> Result<()> {
+        for (table, files) in &self.tables {
+            input::note_twins(files)?;
+            input::note_titles(&xorcast_table::Table::parse(&table.definition)?, files);
+        }
+        Ok(())
+    }
+
     /// Runs the query in this process.
     pub async fn reference(&self, output: &Path, memory_mib: usize) -> Result<()> {
         let file = WholeFile::create(output)?;

@@ -96,6 +96,9 @@ pub struct Acknowledged {
     /// The file's columns that the table does not have, and that were not stored.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unread_columns: Vec<String>,
+    /// A warning, if lines above its header were skipped that have the cells of a row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubtful_titles: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]

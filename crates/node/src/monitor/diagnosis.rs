@@ -35,6 +35,9 @@ pub struct Diagnosis {
     /// By spool folder, the columns of its files that the table does not have, and that were not stored.
     #[serde(default)]
     pub unread_columns: BTreeMap<String, std::collections::BTreeSet<String>>,
+    /// By spool folder, the last file of which a line was skipped as a title, though it has the cells of a row.
+    #[serde(default)]
+    pub doubtful_titles: BTreeMap<String, String>,
 }
 
 impl Node {
@@ -57,6 +60,7 @@ impl Node {
             disk_free_bytes: (disk.f_bavail * disk.f_frsize).min(self.scratch.disk_reserve().free_bytes()),
             spool_errors: self.spool_status.errors(),
             unread_columns: self.spool_status.unread_columns(),
+            doubtful_titles: self.spool_status.doubtful_titles(),
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The API's side of schedules: setting them, and reading their results. The `schedule` crate runs them.
 
+mod empty_cells;
 mod missing;
 mod result_tables;
 mod results;

@@ -13,12 +13,13 @@ use tokio::sync::watch;
 use xorcast_catalog::{PinnedResult, RankedSchedule, results_definition};
 use xorcast_ingest::{Filled, PUTS_AT_ONCE_MAX, Packer};
 use xorcast_job::JobSpec;
-use xorcast_model::engine::{Query, QueryTable, RESULTS_PREFIX, ResultFile};
+use xorcast_model::engine::{EmptyCell, Query, QueryTable, RESULTS_PREFIX, ResultFile};
 use xorcast_model::{Blob, Digest, JobError, Object, Window, wire};
 use xorcast_net::Class;
 use xorcast_schedule::ResultColumns;
 use xorcast_vault::{OBJECT_CHUNKS_MAX, Purpose};
 
+use super::empty_cells::EmptyCells;
 use crate::services::STORE_RESULTS;
 use crate::{Error, ErrorKind, Node, Result};
 
@@ -225,8 +226,9 @@ impl Node {
         StoreResults { job, is_background, query, table, results }: StoreResults,
     ) -> Result<Rows> {
         let plan = self.plan(query).await?;
-        let columns = plan.columns_read(&table.name);
-        let fetches: Vec<_> = results.iter().map(|result| self.result_file(result, columns.clone())).collect();
+        let (columns, empty_cells) = (plan.columns_read(&table.name), EmptyCells::default());
+        let fetches: Vec<_> =
+            results.iter().map(|result| self.result_file(result, columns.clone(), &empty_cells)).collect();
         let files: Vec<_> = stream::iter(fetches).buffered(FETCHES_AT_ONCE_MAX).try_collect().await?;
         let (sender, filled) = mpsc::unbounded();
         let mut packer = Packer::new(self.scratch.for_job(), Window::EARLIEST, sender);
@@ -251,7 +253,7 @@ impl Node {
 
     /// One result, as a file that the reference run takes for its rows.
     pub(crate) async fn export_result(&self, definition: String, result: &PinnedResult) -> Result<Bytes> {
-        let (engine, file) = (self.engine.clone(), self.result_file(result, None).await?);
+        let (engine, file) = (self.engine.clone(), self.result_file(result, None, &EmptyCells::default()).await?);
         let export = move || {
             let mut chunks = Vec::new();
             engine.read_result(&definition, &file, &mut |chunk| {
@@ -263,20 +265,31 @@ impl Node {
         Ok(self.cpu.heavy(export).await?)
     }
 
-    async fn result_file(&self, result: &PinnedResult, wanted_columns: Option<Vec<usize>>) -> Result<ResultFile> {
+    async fn result_file(
+        &self,
+        result: &PinnedResult,
+        wanted_columns: Option<Vec<usize>>,
+        empty_cells: &EmptyCells,
+    ) -> Result<ResultFile> {
         let (output, scratch) = (self.output(&result.job_id, 0).await?, self.scratch.for_job());
         let keep = |piece| {
             let scratch = scratch.clone();
             async move { Ok(self.cpu.brief(move || scratch.keep(piece)).await?) }
         };
         let pieces = output.pieces.and_then(keep).try_collect().await?;
-        Ok(ResultFile {
+        let file = ResultFile {
             pieces,
             format: output.format,
             window: result.window,
             is_provisional: result.is_provisional,
             wanted_columns,
-        })
+            lone_empty_cell: EmptyCell::Either,
+        };
+        let engine = self.engine.clone();
+        match self.cpu.brief(move || engine.has_lone_empty_cell(&file).map(|has_one| (has_one, file))).await? {
+            (true, file) => Ok(ResultFile { lone_empty_cell: empty_cells.of(self, &result.job_id).await?, ..file }),
+            (false, file) => Ok(file),
+        }
     }
 }
 

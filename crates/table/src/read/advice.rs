@@ -26,6 +26,11 @@ pub fn explain(misfit: Misfit, cell: &[u8], data_type: &DataType, options: &Opti
         Misfit::SubMicrosecond => {
             format!("{value} is more precise than {kind} holds; declare sub_microsecond = 'truncate' or 'round'")
         }
+        Misfit::LostDigits => {
+            format!(
+                "{value} was saved as a float, and may have lost its last digits; write them all, or declare DOUBLE"
+            )
+        }
         Misfit::Malformed => match str::from_utf8(cell) {
             Ok(text) => format!("{value} is not a valid {kind}{}", cure(text, data_type, options)),
             Err(_) => format!("{value} {NOT_UTF8}"),
@@ -78,6 +83,20 @@ pub fn skipping(first_cell: &[u8]) -> String {
         }
         "" => String::new(),
         start => format!("; if this line begins a footer, declare footer = {}", literal(start)),
+    }
+}
+
+/// `lines` are each a place and its text.
+pub fn skipped_titles(lines: &[String]) -> Option<String> {
+    const SHOWN_MAX: usize = 5;
+    let cure = "a row must stand below the header";
+    match lines {
+        [] => None,
+        [line] => Some(format!("{line}, stands above the header, and was skipped as a title; {cure}")),
+        _ => {
+            let (count, shown) = (lines.len(), lines[..lines.len().min(SHOWN_MAX)].join("; "));
+            Some(format!("{count} lines stand above the header, and were skipped as titles ({shown}); {cure}"))
+        }
     }
 }
 

@@ -69,6 +69,8 @@ pub enum Misfit {
     OutOfRange,
     TooPrecise,
     SubMicrosecond,
+    /// A whole number that was written as a float, which may not have held it.
+    LostDigits,
 }
 
 pub struct Converted {

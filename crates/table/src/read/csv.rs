@@ -2,6 +2,7 @@
 
 mod ends;
 mod hidden_rows;
+mod row_names;
 mod tall_cells;
 
 use std::ops::ControlFlow;
@@ -37,6 +38,8 @@ pub struct CsvFile {
     odd_ending: Option<ends::OddEnding>,
     /// The last line, if it has no end, and a cut there would have changed a value. It is known once all is read.
     pub open_last_line: Option<String>,
+    /// What to tell the sender, if lines above the header were skipped that have the cells of a row.
+    pub doubtful_titles: Option<String>,
 }
 
 impl CsvFile {
@@ -56,7 +59,7 @@ impl CsvFile {
         let has_header = header.headless != Some(Headless::Absent);
         let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
         let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
-        let (neighbours, cells, odd_ending, open_last_line) = Default::default();
+        let (neighbours, cells, odd_ending, open_last_line, doubtful_titles) = Default::default();
         let mut file = Self {
             text,
             options,
@@ -68,6 +71,7 @@ impl CsvFile {
             is_compressed,
             odd_ending,
             open_last_line,
+            doubtful_titles,
         };
         file.note_neighbours(has_header);
         if has_header {
@@ -79,7 +83,11 @@ impl CsvFile {
 
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>, Fault> {
         loop {
+            let has_had_rows = self.sieve.row_width().is_some();
             let (used, misfit) = self.find_rows();
+            if !has_had_rows && !self.cells.is_empty() {
+                self.check_row_names()?;
+            }
             if self.options.decimal_mark.is_none() && !self.cells.is_empty() {
                 self.options.decimal_mark = self.decimal_mark_shown();
             }

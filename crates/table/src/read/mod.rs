@@ -4,6 +4,7 @@ mod advice;
 mod assemble;
 mod blocks;
 mod column;
+mod compression;
 mod csv;
 mod ending;
 mod header;
@@ -89,21 +90,27 @@ impl Table {
         Ok(Reader { name: name.into(), source: Some(source), width })
     }
 
+    /// [`FileNotes::doubtful_titles`] alone. A file that cannot be read has none: reading it will say why.
+    pub fn doubtful_titles(&self, path: &Path, name: &str) -> Option<String> {
+        let Ok(Source::Csv(file)) = open(self, path, name) else { return None };
+        file.doubtful_titles
+    }
+
     /// Reads only the header, unless it is plain CSV whose last byte is no line end.
     pub fn examine(&self, path: &Path, name: &str) -> engine::Result<FileNotes> {
         let examine = || {
-            let (keys, origins, doubt) = match open(self, path, name)? {
-                Source::Parquet(file) => (file.keys, file.origins, None),
+            let (keys, origins, open_last_line, doubtful_titles) = match open(self, path, name)? {
+                Source::Parquet(file) => (file.keys, file.origins, None, None),
                 Source::Csv(mut file) => {
                     if !file.is_compressed && !self.options.trusts_last_line && !ends_in_line_end(path)? {
                         while file.next_batch()?.is_some() {}
                     }
-                    (file.header.keys, file.header.origins, file.open_last_line)
+                    (file.header.keys, file.header.origins, file.open_last_line, file.doubtful_titles)
                 }
             };
             let unread_columns = origin::unread(&keys, &origins);
             let has_optional_column = origin::has_optional(self, &origins);
-            Ok(FileNotes { unread_columns, has_optional_column, open_last_line: doubt })
+            Ok(FileNotes { unread_columns, has_optional_column, open_last_line, doubtful_titles })
         };
         examine().map_err(|fault: Fault| fault.in_file(name))
     }

@@ -114,6 +114,9 @@ impl Numbers {
             Err(_) if shift > 0 => return Err(Misfit::OutOfRange),
             Err(_) => self.without_noise(significant, shift.unsigned_abs()).ok_or(Misfit::TooPrecise)?,
         };
+        if scale == 0 && may_have_lost_digits(&text, significant, units) {
+            return Err(Misfit::LostDigits);
+        }
         Ok(if mantissa.starts_with('-') { -units } else { units })
     }
 
@@ -222,6 +225,13 @@ const fn every_byte(byte: u8) -> u64 {
 
 pub fn is_within_noise(written: f64, meant: f64, epsilon: f64) -> bool {
     written == meant || (meant.is_finite() && (written - meant).abs() <= NOISE_EPSILONS * epsilon * meant.abs())
+}
+
+/// A data frame writes a long ID that it holds as a double with an exponent. So does a spreadsheet from 12 digits on, and
+/// it keeps only six, as in `1.90001E+12`.
+fn may_have_lost_digits(text: &str, significant: &str, whole: i128) -> bool {
+    let is_shortened = text.contains("E+") && significant.len() <= 6 && whole >= 10i128.pow(11);
+    is_shortened || (text.contains(['e', 'E']) && whole >= 1 << f64::MANTISSA_DIGITS)
 }
 
 fn is_digits(text: &str) -> bool {

@@ -6,9 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Field, Fields, TimeUnit};
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type};
 use parquet::file::metadata::ParquetMetaData;
 
@@ -64,11 +65,10 @@ impl ParquetFile {
         let is_int96_local = metadata.file_metadata().created_by().is_some_and(|it| it.starts_with("impala"));
         let keys = fields.iter().map(|field| match_key(field.name())).collect_vec();
         let origins = origin::locate(&table, &keys, name).map_err(|mismatch| Fault::whole(mismatch.problem))?;
+        let meant = writers_fields(&found);
         for (field, origin) in table.schema().fields().iter().zip(&origins) {
-            // The library would leave out an interval's months.
-            let is_odd = |kind: &DataType| kind.is_nested() || matches!(kind, DataType::Interval(_));
-            if origin.positions().iter().any(|&root| is_odd(fields[root].data_type())) {
-                let problem = format!("it holds lists or records or intervals, not {}", type_name(field.data_type()));
+            if let Some(values) = origin.positions().iter().find_map(|&root| unreadable_values(&meant[root])) {
+                let problem = format!("it holds {values}, not {}", type_name(field.data_type()));
                 return Err(Fault::at(format!("column {}", excerpt(field.name().as_bytes())), problem));
             }
         }
@@ -83,7 +83,12 @@ impl ParquetFile {
         let int96_batches = (!int96_roots.is_empty())
             .then(|| Batches::new(&file, &found, &int96_roots, in_milliseconds))
             .transpose()?;
-        let (batches, assembler) = (Batches::new(&file, &found, &roots, |_| None)?, Assembler::new(&table));
+        // Parquet has no type for some of Arrow's dates and times, which are then stored as plain counts.
+        let with_unit = |root: usize| {
+            let kind = meant[root].data_type();
+            (kind.is_temporal() && fields[root].data_type().is_integer()).then(|| kind.clone())
+        };
+        let (batches, assembler) = (Batches::new(&file, &found, &roots, with_unit)?, Assembler::new(&table));
         Ok(Self {
             batches,
             int96_batches,
@@ -139,6 +144,24 @@ impl ParquetFile {
         });
         let columns = assemble::all_or_first_bad(columns)?;
         self.assembler.assemble(columns)
+    }
+}
+
+/// The file's columns by the Arrow schema in its footer, if it has one that can be read.
+fn writers_fields(found: &ArrowReaderMetadata) -> Fields {
+    let pairs = found.metadata().file_metadata().key_value_metadata();
+    let schema = guarded("its footer", || parquet_to_arrow_schema(found.parquet_schema(), pairs));
+    let fields = schema.map(|it| it.fields).ok().filter(|it| it.len() == found.schema().fields().len());
+    fields.unwrap_or_else(|| found.schema().fields().clone())
+}
+
+/// What a column holds that no table has a type for. Durations and periods are stored as counts, of a unit that would be lost.
+fn unreadable_values(field: &Field) -> Option<&'static str> {
+    match field.data_type() {
+        kind if kind.is_nested() => Some("lists or records"),
+        DataType::Interval(_) => Some("intervals"),
+        DataType::Duration(_) => Some("durations"),
+        _ => (field.extension_type_name() == Some("pandas.period")).then_some("periods"),
     }
 }
 

@@ -39,6 +39,15 @@ impl Reading {
     }
 }
 
+/// A timestamp before its time of day is added, which at 24:00 would change its date. A Unix time has all in the first.
+struct DayAndTime(Reading, i64);
+
+impl DayAndTime {
+    fn joined(self) -> Reading {
+        Reading { clock_us: self.0.clock_us + self.1, ..self.0 }
+    }
+}
+
 impl<'a> Times<'a> {
     pub fn new(options: &'a Options) -> Self {
         Self { options, minutes: [None; _] }
@@ -67,13 +76,17 @@ impl<'a> Times<'a> {
             && let kept = &mut self.minutes[usize::from(head[15] % 16)]
             && kept.is_none_or(|(minute, _)| minute != *head)
         {
-            let minute = iso_timestamp(head, None).and_then(Reading::checked);
+            let minute = iso_timestamp(head, None).map(DayAndTime::joined).and_then(Reading::checked);
             *kept = minute.ok().map(|minute| (*head, minute.clock_us));
         }
         Ok(reading)
     }
 
     pub fn reading(&self, cell: &[u8], format: &Option<TimeFormat>) -> Result<Reading, Misfit> {
+        self.day_and_time(cell, format).map(DayAndTime::joined)
+    }
+
+    fn day_and_time(&self, cell: &[u8], format: &Option<TimeFormat>) -> Result<DayAndTime, Misfit> {
         let finer = self.options.sub_microsecond;
         read(cell, format, |cell, format| patterned_timestamp(cell, format, finer), |cell| iso_timestamp(cell, finer))
     }
@@ -84,8 +97,8 @@ impl<'a> Times<'a> {
 
     pub fn date_with_offset(&self, cell: &[u8]) -> Result<(i32, Option<i32>), Misfit> {
         // Spreadsheets and data frames write a date as its midnight.
-        let Reading { clock_us, offset_s } = self.reading(cell, &self.options.date_format)?;
-        if in_range(clock_us)? % DAY_US == 0 {
+        let DayAndTime(Reading { clock_us, offset_s }, time_us) = self.day_and_time(cell, &self.options.date_format)?;
+        if time_us == 0 && in_range(clock_us)? % DAY_US == 0 {
             Ok(((clock_us / DAY_US) as i32, offset_s))
         } else {
             Err(Misfit::TooPrecise)
@@ -102,7 +115,7 @@ impl<'a> Times<'a> {
         let finer = self.options.sub_microsecond;
         let patterned = |cell: &str, format: &TimeFormat| {
             let mut fields = Fields::parse(cell, format)?;
-            Ok(Reading { clock_us: fields.time_us(finer)?, offset_s: fields.parsed.offset() })
+            Ok(Reading { clock_us: fields.time_us(finer)?, offset_s: fields.parsed.offset().or(format.offset_s) })
         };
         read(cell, &self.options.time_format, patterned, |cell| {
             let mut rest = Scanner(cell);
@@ -217,7 +230,7 @@ fn with_leading_zeros<'a>(cell: &'a str, items: &[Item]) -> Option<Cow<'a, str>>
 }
 
 /// A count since 1970, whose fraction has `places_us` places down to the microsecond.
-fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Result<Reading, Misfit> {
+fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
     const FURTHER_PLACES: u32 = 18;
     let count = |places| Numbers::PLAIN.decimal(cell.as_bytes(), places, u128::MAX);
     let clock_us = match count(places_us) {
@@ -226,10 +239,10 @@ fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Res
         }
         count_us => count_us?.try_into().map_err(|_| Misfit::OutOfRange)?,
     };
-    Ok(Reading { clock_us, offset_s: Some(0) })
+    Ok(DayAndTime(Reading { clock_us, offset_s: Some(0) }, 0))
 }
 
-fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrosecond>) -> Result<Reading, Misfit> {
+fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
     match format.text.as_str() {
         "%s" | "%s%.f" | "%s.%f" => return unix_time(cell, 6, finer),
         TimeFormat::UNIX_MS => return unix_time(cell, 3, finer),
@@ -239,28 +252,30 @@ fn patterned_timestamp(cell: &str, format: &TimeFormat, finer: Option<SubMicrose
     let parsed = &fields.parsed;
     if let Some(unix_s) = parsed.timestamp() {
         let fraction_us = whole_microseconds(parsed.nanosecond().unwrap_or(0).into(), 1000, finer)?;
-        return Ok(Reading { clock_us: in_range(unix_s.saturating_mul(SECOND_US))? + fraction_us, offset_s: Some(0) });
+        let clock_us = in_range(unix_s.saturating_mul(SECOND_US))?;
+        return Ok(DayAndTime(Reading { clock_us, offset_s: Some(0) }, fraction_us));
     }
     // %Y would take 24 for the year 24.
     let date = parsed.to_naive_date().ok().filter(|_| parsed.year().is_none_or(|year| (1000..10_000).contains(&year)));
-    let (midnight_us, offset_s) = (midnight_us(date.ok_or(Misfit::Malformed)?), parsed.offset());
+    let (midnight_us, offset_s) = (midnight_us(date.ok_or(Misfit::Malformed)?), parsed.offset().or(format.offset_s));
     let has_time = parsed.hour_mod_12().or(parsed.minute()).or(parsed.second()).is_some();
     let time_us = if has_time { fields.time_us(finer)? } else { 0 };
-    Ok(Reading { clock_us: midnight_us + time_us, offset_s })
+    Ok(DayAndTime(Reading { clock_us: midnight_us, offset_s }, time_us))
 }
 
 fn midnight_us(date: NaiveDate) -> i64 {
     date.and_time(NaiveTime::MIN).and_utc().timestamp() * SECOND_US
 }
 
-fn iso_timestamp(cell: &[u8], finer: Option<SubMicrosecond>) -> Result<Reading, Misfit> {
+fn iso_timestamp(cell: &[u8], finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
     let mut rest = Scanner(cell);
     let midnight_us = midnight_us(rest.date()?);
     if rest.0.is_empty() {
-        return Ok(Reading { clock_us: midnight_us, offset_s: None });
+        return Ok(DayAndTime(Reading { clock_us: midnight_us, offset_s: None }, 0));
     }
     rest.expect(b"Tt ")?;
-    Ok(Reading { clock_us: midnight_us + rest.time(finer)?, offset_s: rest.offset_s()? })
+    let time_us = rest.time(finer)?;
+    Ok(DayAndTime(Reading { clock_us: midnight_us, offset_s: rest.offset_s()? }, time_us))
 }
 
 /// The text that is still to be read.

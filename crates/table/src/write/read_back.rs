@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, FieldRef, Schema, TimeUnit};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use xorcast_model::engine::{EngineError, OutputFormat, Result, ResultFile};
+use xorcast_model::engine::{EmptyCell, EngineError, OutputFormat, Result, ResultFile};
 
 use super::csv_records::Records;
 use super::{distinct_names, plain_type, text};
@@ -25,8 +25,8 @@ use crate::{CHECKED_CAST, DAY_US, SECOND_US, Table};
 const BATCH_ROWS: usize = 8_192;
 const WINDOW_START: &str = "window_start";
 const PROVISIONAL: &str = "provisional";
-const LONE_EMPTY_CELL: &str = "CSV of one column cannot say whether a cell is empty text or NULL; give the schedule \
-    a second column or the format parquet, and backfill the window";
+const LONE_EMPTY_CELL: &str = "its SQL may give empty text or NULL, which CSV of one column cannot tell apart; give \
+    the schedule a second column or the format parquet, or put the column in nullif(..., ''), and backfill the window";
 
 /// As in a `CREATE TABLE` statement.
 pub fn result_columns(output: &Schema) -> Vec<String> {
@@ -78,7 +78,7 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
     };
     match file.format {
         OutputFormat::Csv => {
-            let mut records = Records::new(BufReader::new(Pieces { rest: file.pieces.iter(), piece: Bytes::new() }));
+            let mut records = Records::new(BufReader::new(Pieces::of(file)));
             let mut header = Vec::new();
             records.read(|_, name| header.push(name.unwrap_or_default().to_owned()))?;
             let names = column_names(header.iter().map(String::as_str));
@@ -86,11 +86,15 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
             let (places, names): (Vec<_>, Vec<_>) = names.into_iter().enumerate().filter(|(_, it)| is_read(it)).unzip();
             let is_text = |name| field_named(table, name).is_some_and(|(_, it)| *it.data_type() == DataType::Utf8);
             let is_lone_text = header.len() == 1 && names.iter().map(String::as_str).any(is_text);
+            let empty = (is_lone_text && file.lone_empty_cell == EmptyCell::Text).then_some("");
             let mut columns = names.iter().map(|_| StringBuilder::new()).collect_vec();
             loop {
                 let mut rows = 0;
                 let mut take = |place, cell: Option<&str>| {
-                    places.binary_search(&place).iter().for_each(|&column| columns[column].append_option(cell));
+                    places
+                        .binary_search(&place)
+                        .iter()
+                        .for_each(|&column| columns[column].append_option(cell.or(empty)));
                 };
                 while rows < BATCH_ROWS && records.read(&mut take)? {
                     rows += 1;
@@ -99,7 +103,7 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                     return Ok(());
                 }
                 let arrays = columns.iter_mut().map(|it| Arc::new(it.finish()) as ArrayRef).collect_vec();
-                if is_lone_text && arrays[0].null_count() > 0 {
+                if is_lone_text && file.lone_empty_cell == EmptyCell::Either && arrays[0].null_count() > 0 {
                     return Err(unreadable(&LONE_EMPTY_CELL));
                 }
                 emit(&names, &arrays, rows)?;
@@ -107,7 +111,7 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
         }
         OutputFormat::Parquet => {
             let mut whole = Vec::new();
-            Pieces { rest: file.pieces.iter(), piece: Bytes::new() }.read_to_end(&mut whole)?;
+            Pieces::of(file).read_to_end(&mut whole)?;
             let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(whole)).map_err(|it| unreadable(&it))?;
             let names = column_names(reader.schema().fields().iter().map(|field| field.name().as_str()));
             reader.with_batch_size(BATCH_ROWS).build().map_err(|it| unreadable(&it))?.try_for_each(|batch| {
@@ -116,6 +120,14 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
             })
         }
     }
+}
+
+pub fn has_lone_empty_cell(file: &ResultFile) -> Result<bool> {
+    let (mut records, mut width, mut is_found) = (Records::new(BufReader::new(Pieces::of(file))), 0, false);
+    if file.format == OutputFormat::Csv && records.read(|_, _| width += 1)? {
+        while width == 1 && !is_found && records.read(|_, cell| is_found = cell.is_none())? {}
+    }
+    Ok(is_found)
 }
 
 fn field_named(table: &Table, name: &str) -> Option<(usize, FieldRef)> {
@@ -186,6 +198,12 @@ fn is_same_number(written: &str, float: &str) -> bool {
 struct Pieces<'a> {
     rest: std::slice::Iter<'a, xorcast_model::Blob>,
     piece: Bytes,
+}
+
+impl<'a> Pieces<'a> {
+    fn of(file: &'a ResultFile) -> Self {
+        Self { rest: file.pieces.iter(), piece: Bytes::new() }
+    }
 }
 
 impl Read for Pieces<'_> {

@@ -12,6 +12,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use chrono::NaiveDate;
 use xorcast_model::engine::Result;
 
+use super::end_of_day::EndOfDay;
 use super::unwritable;
 
 const SECOND_NS: i64 = 1_000_000_000;
@@ -97,6 +98,7 @@ pub fn printer(array: &ArrayRef) -> Result<Printer<'_>> {
             const OPTIONS: FormatOptions = FormatOptions::new()
                 .with_null("NULL")
                 .with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"))
+                .with_formatter_factory(Some(&EndOfDay))
                 .with_display_error(false);
             let formatter = ArrayFormatter::try_new(array, &OPTIONS).map_err(unwritable)?;
             let mut text = String::new();

@@ -3,7 +3,6 @@
 use anyhow::Result;
 
 use super::OutputArgs;
-use crate::input::note_twins;
 use crate::task::{REFERENCE_MEMORY_MIB, Task, TaskArgs};
 
 #[derive(clap::Args)]
@@ -22,7 +21,7 @@ pub struct Args {
 
 pub async fn reference(args: Args) -> Result<()> {
     let task = Task::read(&args.task, args.output.format()).await?;
-    task.tables.iter().try_for_each(|(_, files)| note_twins(files))?;
+    task.warn_of_files()?;
     let now_unix_ms = args.now.map_or(task.now_unix_ms, |now| now.timestamp_millis());
     Task { now_unix_ms, ..task }.reference(&args.output.output, args.memory_mib).await
 }

@@ -5,7 +5,7 @@ use xorcast_net::Class;
 
 use super::{OutputArgs, ReportArg, ShuffleArg};
 use crate::cluster::{GridArgs, TemporaryCluster};
-use crate::input::{boxes_needed, deal, note_twins};
+use crate::input::{boxes_needed, deal};
 use crate::progress::Step;
 use crate::task::{Task, TaskArgs, WINDOW};
 
@@ -29,7 +29,7 @@ pub async fn run(args: Args) -> Result<()> {
     let grid = args.grid.fit(boxes_needed(task.files()));
     let boxes = grid.grid()?.members.len();
     task.tables.iter().try_for_each(|(_, files)| deal(files, boxes).map(drop))?;
-    task.tables.iter().try_for_each(|(_, files)| note_twins(files))?;
+    task.warn_of_files()?;
 
     let step = Step::begin(format_args!("Starting {boxes} boxes"));
     let cluster = step.during(TemporaryCluster::up(&grid)).await?;

@@ -263,6 +263,9 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
             if !file.unread_columns.is_empty() {
                 eprintln!("warning: {}: {}", file.name, unread_columns_advice(&file.unread_columns));
             }
+            if let Some(warning) = file.doubtful_titles {
+                eprintln!("warning: {}: {warning}", file.name);
+            }
         }
     }
     if let Some((text, window)) = receipt.zip(args.window) {

@@ -1,17 +1,19 @@
 //! Refuses a file in which a row would be skipped as a title or as part of a footer, or a header would be taken for a row.
+//! No rule can tell every title from a row, so the sender is told of each that has a row's cells.
 
 use arrow::datatypes::DataType;
 use itertools::Itertools;
 
 use super::CsvFile;
+use crate::excerpt;
 use crate::read::number::Numbers;
 use crate::read::origin::Origin;
 use crate::read::rows::{self, Span};
 use crate::read::titles::{Line, Neighbours};
-use crate::read::{Fault, header, sieve};
+use crate::read::{Fault, advice, header, sieve};
 
-/// What a title or a footer is compared with.
-const NEIGHBOURS_MAX: usize = 100;
+/// The lines by which a title, a footer or a file's layout is judged.
+pub const NEIGHBOURS_MAX: usize = 100;
 
 /// How a line's cells suit the table's columns that are not text.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +69,7 @@ impl CsvFile {
     /// Lines above the header are skipped, so none of them may be a row. Nor may a header whose names are ignored.
     pub(super) fn note_titles(&mut self) -> Result<(), Fault> {
         let (text, header) = (&self.text.bytes, &self.header);
-        let titles = &text[..header.span.start as usize];
+        let (titles, mut doubtful) = (&text[..header.span.start as usize], Vec::new());
         for start in header::line_starts(titles) {
             let Some(row) = header::row_at(titles, start, header.delimiter) else { continue };
             let (line, first_cell) = (&text[start..row[row.len() - 1].end as usize], row[0].of(text));
@@ -76,15 +78,23 @@ impl CsvFile {
             }
             if header.keys[0].is_empty() && first_cell.starts_with(b"#") && self.fit(&row) != Fit::Typed {
                 self.sieve.add_annotation(first_cell);
-            } else if self.may_be_row(&row) {
+                continue;
+            }
+            if self.may_be_row(&row) {
                 let problem = "a row of data stands above the header; if it is a title, declare comment";
                 return Err(Fault::at(self.text.line_at(start as u32), problem));
-            } else if row.len() != header.keys.len() || self.convert(&row).is_err() {
+            }
+            let is_filled = row.iter().any(|cell| !rows::content(cell.of(text)).is_empty());
+            if row.len() != header.keys.len() || self.convert(&row).is_err() {
                 self.sieve.add_title(line);
-            } else if row.iter().any(|cell| !rows::content(cell.of(text)).is_empty()) {
+            } else if is_filled {
                 self.sieve.add_padded_title(line);
             }
+            if is_filled && self.has_row_width(&row) && !line.starts_with(b"sep=") {
+                doubtful.push(format!("{}, {}", self.text.line_at(start as u32), excerpt(line)));
+            }
         }
+        self.doubtful_titles = advice::skipped_titles(&doubtful);
         let names = header::row_at(text, header.span.start as usize, header.delimiter).unwrap_or_default();
         if header.headless.is_some() && self.fit(&names) == Fit::Typed {
             let problem = "it is a row of data, not a header to ignore; declare header = 'none'";

@@ -88,7 +88,7 @@ pub async fn doctor(cluster: ClusterArg) -> Result<()> {
         findings.iter().try_for_each(|finding| print(format_args!("MEND  {check}: {finding}")))?;
         faults += findings.len();
     }
-    survey.unread_columns().iter().try_for_each(|note| print(format_args!("note  spools: {note}")))?;
+    survey.unread_parts().iter().try_for_each(|note| print(format_args!("note  spools: {note}")))?;
     ensure!(faults == 0, "there are things to mend");
     Ok(())
 }

@@ -9,6 +9,7 @@ mod duplicates;
 mod expiry;
 mod finality;
 mod grid;
+mod lone_columns;
 mod losses;
 mod odd_places;
 mod old_folders;
@@ -17,6 +18,7 @@ mod refusals;
 mod roll_ups;
 mod shares;
 mod sources;
+mod titles;
 mod unknowable;
 mod writing;
 

@@ -1,0 +1,117 @@
+//! Whether a query can give empty text, or NULL. A table has no empty text, so the query itself must make it.
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
+use xorcast_model::engine::{EmptyCell, RESULTS_PREFIX, Source};
+
+use crate::leaf::{Leaf, Origin};
+
+/// Their text is empty only if they were given some that is.
+const KEEPING_TEXT: [&str; 12] = [
+    "coalesce", "nvl", "nullif", "greatest", "least", "upper", "lower", "initcap", "reverse", "md5", "to_char",
+    "strftime",
+];
+
+/// For the plan's first column. It errs towards [`EmptyCell::Either`].
+pub fn of(plan: &LogicalPlan) -> EmptyCell {
+    let column = plan.schema().field(0);
+    // A subquery without rows is NULL, whatever its column is marked as.
+    let has_subquery = || plan.exists(|node| any_part(node, |part| matches!(part, Expr::ScalarSubquery(_))));
+    if is_never_empty(column.data_type()) || rules_out_empty_text(plan) || !makes_empty_text(plan).unwrap_or(true) {
+        EmptyCell::Null
+    } else if column.is_nullable() || has_subquery().unwrap_or(true) {
+        EmptyCell::Either
+    } else {
+        EmptyCell::Text
+    }
+}
+
+fn is_never_empty(data_type: &DataType) -> bool {
+    data_type.is_primitive() || matches!(data_type, DataType::Boolean | DataType::Null)
+}
+
+fn is_empty_text(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(value, _) if value.try_as_str() == Some(Some("")))
+}
+
+/// By `nullif(..., '')`, around all else.
+fn rules_out_empty_text(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Projection(projection) = plan else { return false };
+    let column = projection.expr[0].clone().unalias();
+    matches!(column, Expr::ScalarFunction(call) if call.name() == "nullif" && is_empty_text(&call.args[1]))
+}
+
+fn makes_empty_text(plan: &LogicalPlan) -> Result<bool> {
+    let walk = plan.apply_with_subqueries(|node| {
+        let makes = match (node, Leaf::of(node)) {
+            (LogicalPlan::Filter(_) | LogicalPlan::Sort(_) | LogicalPlan::Join(_), _) => false,
+            (_, Some((Leaf { origin: Origin::Stored(Source::Table(name)), .. }, scan))) => {
+                let mut types = scan.projected_schema.fields().iter().map(|field| field.data_type());
+                name.starts_with(RESULTS_PREFIX) && !types.all(is_never_empty)
+            }
+            (_, Some(_)) => true,
+            (_, None) => {
+                let inputs = merge_schema(&node.inputs());
+                any_part(node, |part| may_make_empty_text(part, &inputs))?
+            }
+        };
+        Ok(if makes { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    Ok(walk? == TreeNodeRecursion::Stop)
+}
+
+fn may_make_empty_text(part: &Expr, inputs: &DFSchema) -> bool {
+    let may_be_empty = || !part.get_type(inputs).is_ok_and(|it| is_never_empty(&it));
+    match part {
+        Expr::Literal(value, _) => {
+            !value.is_null() && value.try_as_str().map_or_else(may_be_empty, |_| is_empty_text(part))
+        }
+        Expr::ScalarFunction(call) => !KEEPING_TEXT.contains(&call.name()) && may_be_empty(),
+        _ => false,
+    }
+}
+
+fn any_part(node: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> Result<bool> {
+    node.expressions().iter().try_fold(false, |found, expr| Ok(found || expr.exists(|part| Ok(test(part)))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use xorcast_model::engine::{Query, QueryTable};
+
+    use super::*;
+
+    #[test]
+    fn the_sql_tells_what_an_empty_cell_is() {
+        let table = |name: &str| {
+            let definition = format!("CREATE TABLE \"{name}\" (k VARCHAR, id VARCHAR NOT NULL, v INT, ts TIMESTAMP)");
+            QueryTable { name: name.into(), definition, bytes: 0 }
+        };
+        for (sql, meaning) in [
+            ("SELECT k FROM t WHERE substr(k, 2) <> '' ORDER BY v", EmptyCell::Null),
+            ("SELECT DISTINCT lower(k) || '-' || v FROM t", EmptyCell::Null),
+            ("SELECT string_agg(k, ',' ORDER BY k) FROM t", EmptyCell::Null),
+            ("SELECT arg_max(k, round(v)) FROM t GROUP BY date_trunc('hour', ts)", EmptyCell::Null),
+            ("SELECT strftime(max(ts), '%H:%M') FROM t", EmptyCell::Null),
+            ("SELECT CAST(max(ts) AS VARCHAR) FROM t", EmptyCell::Null),
+            ("SELECT CASE WHEN max(v) > 5 THEN 'high' END FROM t", EmptyCell::Null),
+            ("SELECT nullif(trim(k), '') FROM t", EmptyCell::Null),
+            ("SELECT nullif(max(trim(k)), '') AS x FROM t GROUP BY v ORDER BY 1 LIMIT 3", EmptyCell::Null),
+            ("SELECT length(trim(k)) FROM t", EmptyCell::Null),
+            ("SELECT coalesce(max(k), '') FROM t", EmptyCell::Text),
+            ("SELECT CASE WHEN v > 5 THEN 'high' ELSE '' END FROM t", EmptyCell::Text),
+            ("SELECT trim(k) FROM t", EmptyCell::Either),
+            ("SELECT max(trim(id)) FROM t", EmptyCell::Either),
+            ("SELECT (SELECT '' FROM t WHERE v > 5 LIMIT 1)", EmptyCell::Either),
+            ("SELECT b.e FROM t LEFT JOIN (SELECT id, '' AS e FROM t) b ON t.k = b.id", EmptyCell::Either),
+            ("SELECT k FROM t UNION ALL SELECT ''", EmptyCell::Either),
+            ("SELECT k FROM results.s", EmptyCell::Either),
+        ] {
+            let query = Query { sql: sql.into(), tables: vec![table("t"), table("results.s")], ..Query::default() };
+            assert_eq!(crate::engine().plan(&query).unwrap().empty_cell(), meaning, "{sql}");
+        }
+    }
+}
