@@ -191,3 +191,13 @@ fn a_later_part_with_another_header_or_encoding_is_refused() {
         assert_refused(&table, "M1,F1\n\u{feff}Mühle,F2\n", "a later part of it has the byte-order mark of UTF-8");
     }
 }
+
+#[test]
+fn a_total_is_seen_above_other_summaries_and_after_an_empty_cell() {
+    for ending in ["Total,,3\nAverage,,2\n", "Sum,,3\nMin,,1\nMax:,,2\n", ",Total,3\n", "Average,,2\n"] {
+        assert_refused(READINGS, format!("{HEADER}A,x,1\nB,y,2\n{ending}"), "line 4: the last row looks like a total");
+    }
+    for rows in ["A,x,1\nMax,,2\n", ",Total,1\n,L1,1\n,Total,2\n", "Mean,,1\nMax,,2\nMean,,3\nMax,,4\n"] {
+        assert_eq!(read(READINGS, format!("{HEADER}{rows}")).as_deref(), Ok(rows));
+    }
+}

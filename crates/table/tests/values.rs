@@ -298,3 +298,13 @@ fn a_whole_number_that_was_saved_as_a_float_without_its_last_digits_is_no_id() {
     }
     check("BIGINT", "null = '1e20'", &[("1e20", ""), ("1.0E+20", "")]);
 }
+
+#[test]
+fn a_point_that_may_group_thousands_is_not_read_as_a_fraction_of_zero() {
+    let (table, mixed) = ("(meter VARCHAR, kwh BIGINT)", "meter;kwh\nA;950\nB;12.000\n");
+    assert_refused(table, mixed, "line 3, column \"kwh\": \"12.000\" may be thousands");
+    let with = |options| read(&format!("{table} WITH ({options})"), mixed);
+    assert_eq!(with("decimal_mark = ',', thousands_mark = '.'").as_deref(), Ok("A,950\nB,12000\n"));
+    assert_eq!(with("decimal_mark = '.'").as_deref(), Ok("A,950\nB,12\n"));
+    assert_eq!(read(table, "meter;kwh\nA;950.000\nB;12.000\nC;0\n").as_deref(), Ok("A,950\nB,12\nC,0\n"));
+}

@@ -4,6 +4,7 @@ mod ends;
 mod hidden_rows;
 mod row_names;
 mod tall_cells;
+mod thousands;
 
 use std::ops::ControlFlow;
 
@@ -94,7 +95,8 @@ impl CsvFile {
             self.check_swallowed_rows()?;
             self.check_later_headers()?;
             self.check_ends(self.text.is_all_read && used == self.text.bytes.len())?;
-            let batch = self.convert(&self.cells).and_then(|columns| self.assembler.assemble(columns));
+            let columns = self.check_thousands().and_then(|()| self.convert(&self.cells));
+            let batch = columns.and_then(|columns| self.assembler.assemble(columns));
             let batch = batch.map_err(|bad| self.refuse(bad))?;
             self.check_footer()?;
             if let Some(fault) = misfit {

@@ -26,15 +26,26 @@ pub fn looks_cut(last_column: &[&[u8]], is_read: bool) -> bool {
     !last.ends_with(b"\"") && widths.len() >= WITNESSES_MIN && widths.iter().all_equal() && width(last) < widths[0]
 }
 
-/// A spreadsheet's sum starts with the word, and has gaps where nothing could be summed.
-pub fn looks_like_total<'a>(mut row: impl Iterator<Item = &'a [u8]>) -> bool {
-    row.next().is_some_and(is_total) && row.any(|cell| content(cell).is_empty())
+const TOTALS: [&str; 8] = ["total", "totals", "grand total", "subtotal", "sum", "average", "avg", "mean"];
+/// These may be names too, so they show nothing by themselves.
+const OTHER_SUMMARIES: [&str; 7] = ["min", "max", "minimum", "maximum", "peak", "count", "median"];
+
+/// A spreadsheet's summaries end it. Each begins with its word, and has gaps where nothing could be summed. Gives the
+/// index of each such row that is a total, and the place of its word.
+pub fn totals(text: &[u8], cells: &[Span], width: usize) -> Vec<(usize, usize)> {
+    let summary = |(index, row): (usize, &[Span])| {
+        let is_empty = |cell: &Span| content(cell.of(text)).is_empty();
+        let place = row.iter().position(|cell| !is_empty(cell)).filter(|_| row.iter().any(is_empty))?;
+        let is_among =
+            |words: &[&str]| words.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(label(row[place].of(text))));
+        (is_among(&TOTALS) || is_among(&OTHER_SUMMARIES)).then(|| is_among(&TOTALS).then_some((index, place)))
+    };
+    cells.chunks_exact(width).enumerate().rev().map_while(summary).flatten().collect()
 }
 
-pub fn is_total(cell: &[u8]) -> bool {
+pub fn label(cell: &[u8]) -> &[u8] {
     let text = content(cell);
-    let text = text.strip_suffix(b":").unwrap_or(text).trim_ascii();
-    ["total", "totals", "grand total", "sum"].iter().any(|word| word.as_bytes().eq_ignore_ascii_case(text))
+    text.strip_suffix(b":").unwrap_or(text).trim_ascii()
 }
 
 pub fn is_words(cell: &[u8]) -> bool {

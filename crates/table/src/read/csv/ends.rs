@@ -70,12 +70,22 @@ impl CsvFile {
             })
         };
         let last_row = &cells[end - width..];
-        let is_channel = || {
-            let totals = self.column(&self.cells, 0).iter().positions(ending::is_total);
-            totals.map(|row| (row + 1) * width).any(|at| at != self.cells.len() && !part_ends.contains(&at))
+        // A word that is also in a row that ends no part is a name.
+        let is_channel = |&(row, place): &(usize, usize)| {
+            let word = ending::label(cells[row * width + place].of(text));
+            let namesakes =
+                self.column(&self.cells, place).iter().positions(|it| ending::label(it).eq_ignore_ascii_case(word));
+            let ends_part = |other: usize| {
+                let at = other * width + (end - row * width);
+                at == self.cells.len() || part_ends.contains(&at)
+            };
+            !namesakes.into_iter().all(ends_part)
         };
-        if ending::looks_like_total(last_row.iter().map(|span| span.of(text))) && !is_channel() {
-            return odd(last_row[0], "the last row looks like a total, which would be counted twice", false);
+        let mut totals = ending::totals(text, cells, width);
+        if !totals.iter().any(is_channel)
+            && let Some((row, _)) = totals.pop()
+        {
+            return odd(cells[row * width], "the last row looks like a total, which would be counted twice", false);
         }
         let start = part_ends.iter().rfind(|&&start| start < end).map_or(0, |&start| start);
         let prose = &cells[end - width * ending::prose_rows(text, &cells[start..], width)..];
