@@ -306,9 +306,9 @@ impl BoxLedger {
             let spooled = self.contents().map(|(_, content)| content).filter(is_spooled);
             let (own, others): (Vec<_>, Vec<_>) = spooled.partition(|it| usize::from(it.source) == index);
             let is_named = |content: &Content| content.named_through.is_some() && !content.windows.is_empty();
-            let is_collected = |it: &Content| {
-                it.progress != Progress::Awaited
-                    && (it.named_through.is_some() || self.sources[usize::from(it.source)].name == Source::SPOOL)
+            let is_collected = |it: &Content| match self.sources[usize::from(it.source)].name.as_str() {
+                Source::SPOOL => it.progress != Progress::Awaited,
+                _ => is_named(it),
             };
             if !others.iter().any(is_collected) || (source.receipts.is_some() && own.iter().any(is_named)) {
                 return None;
