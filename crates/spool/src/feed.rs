@@ -241,7 +241,7 @@ impl Feed {
         };
         let (ingester, table, position) = (self.ingester.clone(), self.table.clone(), self.position);
         let mut taker = Taker { ingester, table, position, entry, now_unix_s };
-        let Kind::File(lane) = kind else { return self.take_receipt(taker) };
+        let Kind::File(lane) = kind else { return self.take_receipt(taker, now) };
         let history_turn = (lane == Lane::History).then(|| self.history_turn.clone().lock_owned());
         let take = async move {
             if let Some(named) = named
@@ -260,7 +260,7 @@ impl Feed {
         Some(take.boxed())
     }
 
-    fn take_receipt(&mut self, mut taker: Taker) -> Option<BoxFuture<'static, Result<Taken>>> {
+    fn take_receipt(&mut self, mut taker: Taker, now: Instant) -> Option<BoxFuture<'static, Result<Taken>>> {
         let written_unix_s = (taker.entry.status.modified_ns / 1_000_000_000) as i64;
         if self.early_receipts.hold_back(&taker.entry.name, written_unix_s, taker.now_unix_s, self.table.window_s) {
             return None;
@@ -275,7 +275,7 @@ impl Feed {
                 return None;
             }
             self.last_receipt = self.last_receipt.max(*window);
-            self.readiness.note(receipt.clone());
+            self.readiness.note(receipt.clone(), now);
         }
         Some(async move { taker.take_receipt(read).await.map(|()| Taken::Done) }.boxed())
     }

@@ -33,8 +33,8 @@ pub(crate) struct Readiness {
     seen: BTreeMap<PathBuf, Sighting>,
     /// What the latest receipts name.
     named: BTreeSet<(OsString, Digest)>,
-    /// The same, oldest first.
-    order: VecDeque<(OsString, Digest)>,
+    /// The same, oldest first, with the time when each was read.
+    order: VecDeque<(Instant, (OsString, Digest))>,
 }
 
 struct Sighting {
@@ -55,12 +55,13 @@ impl Readiness {
         }
     }
 
-    pub fn note(&mut self, receipt: Receipt) {
+    pub fn note(&mut self, receipt: Receipt, now: Instant) {
         let lines = receipt.0.into_iter().map(|(sha256, name)| (OsString::from(name), sha256));
-        self.order.extend(lines.filter(|line| self.named.insert(line.clone())));
-        self.order
-            .drain(..self.order.len().saturating_sub(NAMES_KEPT_MAX))
-            .for_each(|line| _ = self.named.remove(&line));
+        self.order.extend(lines.filter(|line| self.named.insert(line.clone())).map(|line| (now, line)));
+        // By then, a file that came with its receipt is quiet.
+        let stale = self.order.partition_point(|&(read_at, _)| now - read_at > BLIND_QUIET);
+        let surplus = self.order.len().saturating_sub(NAMES_KEPT_MAX);
+        self.order.drain(..stale.max(surplus)).for_each(|(_, line)| _ = self.named.remove(&line));
         self.seen.values_mut().for_each(|sighting| sighting.was_hashed = false);
     }
 
@@ -90,12 +91,24 @@ impl Readiness {
 mod tests {
     use super::*;
 
+    fn line(number: usize) -> (Digest, String) {
+        (Digest::of(&number.to_le_bytes()), format!("{number}.csv"))
+    }
+
     #[test]
     fn the_names_of_a_long_backlog_of_receipts_are_all_kept() {
-        let mut readiness = Readiness::default();
-        let line = |number: usize| (Digest::of(&number.to_le_bytes()), format!("{number}.csv"));
-        (0..=NAMES_KEPT_MAX).for_each(|number| readiness.note(Receipt(vec![line(number)])));
+        let (mut readiness, now) = (Readiness::default(), Instant::now());
+        (0..=NAMES_KEPT_MAX).for_each(|number| readiness.note(Receipt(vec![line(number)]), now));
         let is_kept = |(sha256, name): (Digest, String)| readiness.named.contains(&(name.into(), sha256));
         assert_eq!([0, 1, NAMES_KEPT_MAX].map(line).map(is_kept), [false, true, true]);
+    }
+
+    #[test]
+    fn the_names_of_past_windows_do_not_pile_up() {
+        let (mut readiness, start) = (Readiness::default(), Instant::now());
+        for window in 0..96 {
+            readiness.note(Receipt(vec![line(window)]), start + Duration::from_secs(900 * window as u64));
+        }
+        assert_eq!((readiness.named.len(), readiness.order.len()), (1, 1));
     }
 }
