@@ -8,7 +8,8 @@ expired, so its rows reached no result.
 **Cause.** Windows were spared table by table.
 
 **Fix.** One rule for all tables: a schedule's results are unsettled where its input is, and all that the jobs of those windows read is spared. That
-also covers a table that is joined to results.
+also covers a table that is joined to results. The first try counted only windows for
+which something had come, so the script still broke: a box that alone feeds a table leaves no record of what it owes.
 
 **Test.** `crates/catalog/tests/state/calendar.rs`: `all_that_is_read_together_with_an_owed_window_outlasts_its_retention`. Without the fix, nothing
 of the other table was spared.

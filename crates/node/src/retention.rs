@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep};
 use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership, Spared};
-use xorcast_model::{NodeId, wire};
+use xorcast_model::{NodeId, Window, wire};
 use xorcast_net::Class;
 use xorcast_store::Disk;
 
@@ -96,7 +96,9 @@ fn awaited_past_their_time(lead: &Leadership, now_unix_ms: i64, up_since: &BTree
         for (table, window) in state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S) {
             overdue.entry(table).or_default().insert(window);
         }
-        state.windows_awaited(&overdue, |it| up_since.get(&it).map(Instant::elapsed))
+        state.windows_awaited(&overdue, Window { start_unix_s: now_unix_ms / 1000 }, |it| {
+            up_since.get(&it).map(Instant::elapsed)
+        })
     })
 }
 

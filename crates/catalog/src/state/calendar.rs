@@ -27,20 +27,20 @@ impl TableData {
         starts(first, last, &(range.start..end), self.window_s).next().filter(|&window| !self.tombstones.has(window))
     }
 
-    /// The newest windows without a record that start `before`, and that its sources should have vouched for. Those between
-    /// the last window of a history and the time when it was loaded are left out: no collector ran then.
+    /// The newest windows without a record that start `before`, and that its sources should have vouched for.
+    fn unrecorded(&self, before: Window) -> Vec<Window> {
+        let Some((first, _)) = self.recorded().filter(|_| self.ledger.expects_receipts()) else { return Vec::new() };
+        let first = self.ledger.first_receipt().unwrap_or(first);
+        let calendar = starts(first, LATEST, &(Window::EARLIEST..before), self.window_s).take(PAGE_ITEMS_MAX);
+        calendar.filter(|it| !self.windows.contains_key(it) && !self.tombstones.has(*it)).collect()
+    }
+
+    /// The same, without those between the last window of a history and the time when it was loaded: no collector ran then.
     pub fn silent_windows(&self, before: Window) -> Vec<Window> {
-        let mut due = Vec::new();
-        if let Some((first, last)) = self.recorded().filter(|_| self.ledger.expects_receipts()) {
-            let dates =
-                self.windows.values().map(|it| if it.is_dated { it.keep_from_unix_ms / 1000 } else { i64::MAX });
-            let fed_since = Window { start_unix_s: dates.min().unwrap_or(i64::MIN) };
-            let first = self.ledger.first_receipt().unwrap_or(first);
-            let calendar = starts(first, LATEST, &(Window::EARLIEST..before), self.window_s).take(PAGE_ITEMS_MAX);
-            let unrecorded = calendar.filter(|it| !self.windows.contains_key(it) && !self.tombstones.has(*it));
-            due.extend(unrecorded.filter(|&it| it < last || it >= fed_since));
-        }
-        due
+        let dates = self.windows.values().map(|it| if it.is_dated { it.keep_from_unix_ms / 1000 } else { i64::MAX });
+        let fed_since = Window { start_unix_s: dates.min().unwrap_or(i64::MIN) };
+        let last = self.recorded().map(|(_, last)| last);
+        self.unrecorded(before).into_iter().filter(|&it| Some(it) < last || it >= fed_since).collect()
     }
 
     /// The newest windows that a source may yet complete. No schedule looks further back.
@@ -48,12 +48,18 @@ impl TableData {
     /// A collector writes no receipt for a window that it missed in part. So a source that is up is not waited for once its
     /// receipt for a later window is `overdue` too, nor in a table that has had no receipt. A box that returns sends its
     /// newest receipts first, so it has a whole retention for the older ones.
-    fn awaited(&self, overdue: &BTreeSet<Window>, up_for: impl Fn(NodeId) -> Option<Duration>) -> BTreeSet<Window> {
+    fn awaited(
+        &self,
+        overdue: &BTreeSet<Window>,
+        now: Window,
+        up_for: impl Fn(NodeId) -> Option<Duration>,
+    ) -> BTreeSet<Window> {
         let retention = Duration::from_secs(self.table.retention_s.unwrap_or(DEFAULT_RETENTION_S));
         let (mut awaited, has_receipts) = (BTreeSet::new(), self.ledger.first_receipt().is_some());
         let newest = self.windows.iter().rev().take(PAGE_ITEMS_MAX).filter(|_| self.ledger.expects_receipts());
         let has_input = newest.filter(|(window, files)| files.changed_at > 0 || self.ledger.has_receipt(**window));
-        let windows = Vec::from_iter(has_input.map(|(&window, _)| window).filter(|&it| !self.tombstones.has(it)));
+        let mut windows = Vec::from_iter(has_input.map(|(&window, _)| window).filter(|&it| !self.tombstones.has(it)));
+        windows.extend(self.unrecorded(now));
         let last_expired = self.tombstones.runs().next_back().map(|(_, last)| last);
         for (node, ledger) in self.ledger.boxes().filter(|&(node, _)| has_receipts || up_for(node).is_none()) {
             for source in ledger.sources() {
@@ -75,14 +81,19 @@ impl TableData {
 impl State {
     /// Those of the `overdue` windows whose input must wait for a source, or that a schedule reads together with such a one.
     /// `up_for` says how long a box has been up without a break.
-    pub fn windows_awaited(&self, overdue: &Spared, up_for: impl Fn(NodeId) -> Option<Duration>) -> Spared {
+    pub fn windows_awaited(
+        &self,
+        overdue: &Spared,
+        now: Window,
+        up_for: impl Fn(NodeId) -> Option<Duration>,
+    ) -> Spared {
         if overdue.is_empty() {
             return Spared::new();
         }
         // By table, the spans that a source may yet change. A schedule's results follow its input.
         let mut unsettled = BTreeMap::<String, Vec<Range<Window>>>::new();
         for (name, data) in &self.tables {
-            let windows = data.awaited(overdue.get(name).unwrap_or(&BTreeSet::new()), &up_for);
+            let windows = data.awaited(overdue.get(name).unwrap_or(&BTreeSet::new()), now, &up_for);
             unsettled.insert(name.clone(), windows.into_iter().map(|it| it..window_after(it, 1)).collect());
         }
         let (mut needed, mut schedules) = (unsettled.clone(), self.ranked_schedules());

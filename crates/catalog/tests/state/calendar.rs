@@ -41,7 +41,7 @@ fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
     let mut state = after(unvouched.into_iter().chain(vouched(nth(2), 2)).chain([expire(0)]));
     let awaited = |state: &State, overdue: &[i64], is_away: bool| {
         let overdue = [(TABLE.to_owned(), overdue.iter().copied().map(nth).collect())].into();
-        state.windows_awaited(&overdue, |_| (!is_away).then_some(Duration::MAX))
+        state.windows_awaited(&overdue, nth(10), |_| (!is_away).then_some(Duration::MAX))
     };
     let listed = |spared: Spared| Vec::from_iter(spared.into_values().flatten());
     assert_eq!(listed(awaited(&state, &[1, 2, 3], true)), [1, 3].map(nth));
@@ -58,33 +58,35 @@ fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
 fn a_box_that_returns_has_a_whole_retention_to_send_its_older_receipts() {
     let state = after([push(nth(1), file(0, 1))].into_iter().chain(vouched(nth(2), 2)));
     let overdue = [(TABLE.to_owned(), [1, 2].map(nth).into())].into();
-    let is_awaited = |up_s| !state.windows_awaited(&overdue, |_| Some(Duration::from_secs(up_s))).is_empty();
+    let is_awaited = |up_s| !state.windows_awaited(&overdue, nth(10), |_| Some(Duration::from_secs(up_s))).is_empty();
     assert_eq!([0, DEFAULT_RETENTION_S - 1, DEFAULT_RETENTION_S].map(is_awaited), [true, true, false]);
 }
 
 /// Windows 1 to 9 of [`TABLE`] and of a table `other` are past their time, and only window 5 of the first is owed.
-fn spared_beside_an_owed_window(schedules: impl IntoIterator<Item = Command>) -> [Vec<i64>; 2] {
+fn spared_beside_an_owed_window(has_input: bool, schedules: impl IntoIterator<Item = Command>) -> [Vec<i64>; 2] {
     let whole = || (1..=9).flat_map(|it| vouched(nth(it), it as u64));
     let to_other = |command| match command {
         Command::Intake { intake, .. } => Command::Intake { table: "other".into(), intake },
         other => other,
     };
     let mut state = after([create("other", false)].into_iter().chain(whole().map(to_other)));
-    apply(&mut state, whole().enumerate().filter(|&(at, _)| at != 9).map(|(_, it)| it).chain(schedules));
+    let unsent = if has_input { 9..10 } else { 8..10 };
+    apply(&mut state, whole().enumerate().filter(|(at, _)| !unsent.contains(at)).map(|(_, it)| it).chain(schedules));
     let overdue = [TABLE, "other"].map(|name| (name.to_owned(), (1..=9).map(nth).collect())).into();
-    let spared = state.windows_awaited(&overdue, |_| None);
+    let spared = state.windows_awaited(&overdue, nth(10), |_| None);
     [TABLE, "other"].map(|name| spared.get(name).into_iter().flatten().map(|it| it.start_unix_s / 900).collect())
 }
 
 #[test]
 fn all_that_is_read_together_with_an_owed_window_outlasts_its_retention() {
-    assert_eq!(spared_beside_an_owed_window([]), [vec![5], vec![]]);
-    let looks_back = set("back", &[TABLE], nth(1), 900, 1_800);
-    assert_eq!(spared_beside_an_owed_window([looks_back]), [vec![3, 4, 5, 6, 7], vec![]]);
-    let joins = set("join", &[TABLE, "other"], nth(1), 900, 0);
-    assert_eq!(spared_beside_an_owed_window([joins]), [vec![5], vec![5]]);
-    let joins_results = set("hourly", &["results.load", "other"], nth(4), 3_600, 0);
-    assert_eq!(spared_beside_an_owed_window([load(nth(1)), joins_results]), [vec![5], vec![4, 5, 6, 7]]);
+    for has_input in [true, false] {
+        let spared = |schedules: Vec<Command>| spared_beside_an_owed_window(has_input, schedules);
+        assert_eq!(spared(vec![]), [vec![5], vec![]]);
+        assert_eq!(spared(vec![set("back", &[TABLE], nth(1), 900, 1_800)]), [vec![3, 4, 5, 6, 7], vec![]]);
+        assert_eq!(spared(vec![set("join", &[TABLE, "other"], nth(1), 900, 0)]), [vec![5], vec![5]]);
+        let joins_results = set("hourly", &["results.load", "other"], nth(4), 3_600, 0);
+        assert_eq!(spared(vec![load(nth(1)), joins_results]), [vec![5], vec![4, 5, 6, 7]]);
+    }
 }
 
 #[test]
@@ -97,9 +99,9 @@ fn a_window_outlasts_its_retention_while_a_file_that_its_receipt_names_is_refuse
     let stop = Intake::DeclareLost { node: NodeId(1), source: None, window: None, before: nth(9), by: by() };
     state.apply(intake(stop)).unwrap();
     let overdue = Spared::from([(TABLE.to_owned(), [nth(1)].into())]);
-    assert_eq!(state.windows_awaited(&overdue, |_| Some(Duration::MAX)), overdue);
+    assert_eq!(state.windows_awaited(&overdue, nth(10), |_| Some(Duration::MAX)), overdue);
     state.apply(intake(Intake::Dismiss { window: nth(1), by: by() })).unwrap();
-    assert_eq!(state.windows_awaited(&overdue, |_| Some(Duration::MAX)), Spared::new());
+    assert_eq!(state.windows_awaited(&overdue, nth(10), |_| Some(Duration::MAX)), Spared::new());
 }
 
 #[test]
