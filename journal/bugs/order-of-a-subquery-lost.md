@@ -7,7 +7,8 @@ greatest `x`. The manual said so. `any_value` and `arg_max` also ignored an `ORD
 
 **Cause.** The order was dropped below each group and window, and ties went by the columns alone.
 
-**Fix.** The keys of the subquery's order are the first to break ties, and they go on through a window.
+**Fix.** The keys of the subquery's order are the first to break ties, and they go on through windows, `unnest` and the left of a join,
+which is what a subquery in a filter becomes.
 
 **Test.** The four cases "... takes its rows in the order of its subquery", and "any_value and arg_max keep to their own ORDER BY". Before the fix,
 four gave other rows, and one was refused for its `string_agg` of one argument.

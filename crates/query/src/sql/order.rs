@@ -4,12 +4,16 @@
 
 use std::sync::Arc;
 
+use datafusion::common::JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window, lit};
+use datafusion::logical_expr::builder::unnest_with_options;
+use datafusion::logical_expr::{
+    Expr, FetchType, Filter, Join, Limit, LogicalPlan, SkipType, Sort, SortExpr, Unnest, Window, lit,
+};
 
 use super::{comparisons, ties};
-use crate::rewrite::{aliased, columns, project, renamed};
+use crate::rewrite::{aliased, columns, named, project, renamed};
 
 /// The plan may gain columns at its end, for the order's sake.
 pub fn of_output(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
@@ -102,6 +106,25 @@ fn lift(plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
             }
             let windows = ties::in_windows(Window::try_new(node.window_expr, Arc::new(input))?, &keys)?;
             carry(windows, columns(&node.schema), keys)
+        }
+        // Subqueries in filters and select lists have become joins.
+        LogicalPlan::Join(node) if matches!(node.join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark) => {
+            let ((left, keys), exprs) = (lift(Arc::unwrap_or_clone(node.left))?, columns(&node.schema));
+            let right = Arc::new(unordered(Arc::unwrap_or_clone(node.right))?);
+            let join = LogicalPlan::Join(Join { left: Arc::new(left), right, ..node });
+            if keys.is_empty() { Ok((join, keys)) } else { carry(join.recompute_schema()?, exprs, keys) }
+        }
+        LogicalPlan::Unnest(node) => {
+            let (input, keys) = lift(Arc::unwrap_or_clone(node.input))?;
+            if keys.is_empty() {
+                return Ok((LogicalPlan::Unnest(Unnest { input: Arc::new(input), ..node }), keys));
+            }
+            // A key may be the list itself, so each gets a column of its own.
+            let copies = keys.iter().enumerate().map(|(place, key)| key.expr.clone().alias(format!("#before{place}")));
+            let exprs = columns(input.schema()).into_iter().chain(copies).collect();
+            let rows = unnest_with_options(project(input, exprs)?, node.exec_columns, node.options)?;
+            let keys = keys.iter().enumerate().map(|(place, key)| key.with_expr(named(format!("#before{place}"))));
+            carry(rows, columns(&node.schema), keys.collect())
         }
         other => {
             let node = match other.map_children(|input| unordered(input).map(Transformed::yes))?.data {

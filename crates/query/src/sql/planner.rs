@@ -57,6 +57,9 @@ impl ExprPlanner for Planner {
                     schema,
                 )?));
             }
+            Minus if is_span(&left) && matches!(right, DataType::Time32(_) | DataType::Time64(_)) => {
+                return plan_err!("a time of day cannot be taken from an interval");
+            }
             BitwiseXor => return plan_err!("^ means different things in different dialects: use power(a, b)"),
             DuckIntegerDivide if both(DataType::is_integer) => raw.left / raw.right,
             DuckIntegerDivide => return plan_err!("// divides integers only: use floor(a / b)"),

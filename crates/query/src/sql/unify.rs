@@ -69,6 +69,7 @@ pub fn meet(exprs: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) {
 /// Those at the top of `expr`.
 pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     use Meeting::{AsOperands, InOneColumn};
+    check_dates(&expr, schema)?;
     match &mut expr {
         Expr::BinaryExpr(binary) => meet(vec![&mut binary.left, &mut binary.right], AsOperands, schema),
         Expr::Between(test) => meet(vec![&mut test.expr, &mut test.low, &mut test.high], AsOperands, schema),
@@ -108,6 +109,26 @@ pub fn operands(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
+}
+
+/// DataFusion would take an integer beside a date for days from 1970, and `2027-01-07` without quotes is 2019.
+fn check_dates(test: &Expr, schema: &DFSchema) -> Result<()> {
+    let types = |exprs: &mut dyn Iterator<Item = &Expr>| exprs.flat_map(|expr| expr.get_type(schema)).collect_vec();
+    let compared = match test {
+        Expr::BinaryExpr(test) if test.op.negate().is_some() => types(&mut [&*test.left, &test.right].into_iter()),
+        Expr::Between(test) => types(&mut [&*test.expr, &test.low, &test.high].into_iter()),
+        Expr::InList(test) => types(&mut test.list.iter().chain([&*test.expr])),
+        Expr::Case(case) => types(&mut case.when_then_expr.iter().map(|(when, _)| &**when).chain(case.expr.as_deref())),
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            expr.get_type(schema).into_iter().chain([subquery.subquery.schema().field(0).data_type().clone()]).collect()
+        }
+        _ => return Ok(()),
+    };
+    if compared.contains(&DataType::Date32) && compared.iter().any(DataType::is_integer) {
+        return plan_err!("a date cannot be compared with a number: write it in quotes, as '2027-01-07'");
+    }
+    Ok(())
 }
 
 /// Beside a number, DataFusion would make text of both. That is left only to text that is plainly no number.
