@@ -13,5 +13,6 @@ all of them worked out.
 
 **Cost.** Nothing measurable.
 
-**Tried.** A `CASE` in the `THEN` of another, with arithmetic between them, still doubles its planning time with each level. It took a second at 12
+**Tried.** Judging an argument's length before DataFusion had doubled its parts: nine levels of short ones then ran for 11 s.
+A `CASE` in the `THEN` of another, with arithmetic between them, still doubles its planning time with each level. It took a second at 12
 levels. Deeper ones meet the limit on planning.

@@ -8,7 +8,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::is_null;
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::expr::ScalarFunction;
@@ -20,7 +20,7 @@ use datafusion::physical_expr::create_physical_expr;
 use itertools::Itertools;
 
 use super::guards::can_fail;
-use crate::rewrite::{named, size};
+use crate::rewrite::named;
 
 /// While each choice is one of its arguments.
 pub const NAME: &str = "first_known";
@@ -44,7 +44,19 @@ fn argument(place: usize) -> Expr {
 }
 
 pub fn is_long(args: &[Expr]) -> bool {
-    args.iter().rev().skip(1).any(|arg| size(arg) > REPEATED_NODES_MAX)
+    args.iter().rev().skip(1).any(|arg| written_nodes(arg) > REPEATED_NODES_MAX)
+}
+
+/// Once DataFusion has written out each `coalesce` in it.
+fn written_nodes(expr: &Expr) -> usize {
+    let copies =
+        if matches!(expr, Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl")) { 2 } else { 1 };
+    let mut nodes = 1;
+    _ = expr.apply_children(|part| {
+        nodes += copies * written_nodes(part);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    nodes
 }
 
 /// The arguments must have one type.
@@ -97,6 +109,10 @@ impl ScalarUDFImpl for FirstKnown {
 
     fn short_circuits(&self) -> bool {
         true
+    }
+
+    fn conditional_arguments<'a>(&self, args: &'a [Expr]) -> Option<(Vec<&'a Expr>, Vec<&'a Expr>)> {
+        args.split_first().map(|(first, later)| (vec![first], later.iter().collect()))
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

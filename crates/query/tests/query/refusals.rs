@@ -220,6 +220,10 @@ fn sql_near_the_limits_runs() {
                 ),
                 "n\n1\n",
             ),
+            (
+                format!("SELECT min({}words{}) AS n FROM samples", "coalesce(".repeat(9), " || 'a', NULL)".repeat(9)),
+                "n\n12aaaaaaaaa\n",
+            ),
             (format!("SELECT {}1{} AS n", "(".repeat(80), ")".repeat(80)), "n\n1\n"),
             (format!("SELECT 1 AS n{}", " UNION SELECT max(rev) FROM readings".repeat(100)), "n\n1\n"),
         ] {
