@@ -15,7 +15,7 @@ const BULK_WAIT_MAX: Duration = Duration::from_millis(50);
 /// For each of the two queues: 4 MB, or 175 ms at 200 Mbit/s.
 const FRAMES_MAX: usize = 2900;
 /// The room that a longer backlog took is given back once it has been worked off.
-const IDLE_ROOM_FRAMES: usize = 128;
+pub const IDLE_ROOM_FRAMES: usize = 128;
 
 #[derive(Default)]
 pub struct Inbox {

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use xorcast_model::NodeId;
 
 use crate::driver::Driver;
-use crate::inbox::Inbox;
+use crate::inbox::{IDLE_ROOM_FRAMES, Inbox};
 use crate::protocol::{Endpoint, Event, Identity, RequestId, Ticket, Topology};
 use crate::{CallError, ConfigError, Health, KeyRing, MESSAGE_BYTES_MAX, Service};
 
@@ -106,6 +106,7 @@ impl Shared {
                 driver.receive(&mut arrived).await;
                 let now = self.started.elapsed();
                 arrived.drain(..).for_each(|datagram| inbox.push(now, datagram));
+                arrived.shrink_to(IDLE_ROOM_FRAMES);
                 let output = {
                     let mut endpoint = self.endpoint.lock();
                     endpoint.advance(now);

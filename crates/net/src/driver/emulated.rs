@@ -73,6 +73,10 @@ impl Driver for Emulated {
             let Some(stream) = &self.stream else { return };
             let outcome = stream.read(&mut self.received);
             datagrams.extend(record::take_all(&mut self.received).map(|record| record.datagram));
+            if self.received.is_empty() {
+                // Gives back the room that a burst took.
+                self.received = BytesMut::new();
+            }
             match outcome {
                 Ok(true) => {}
                 Ok(false) => return,

@@ -58,10 +58,11 @@ async fn scrub(node: Node) {
     sleep(SCRUB_DELAY).await;
     loop {
         let next_round = sleep(SCRUB_INTERVAL);
-        let packs = node.vault.packs();
+        let mut packs = node.vault.packs();
         // A box that restarts often should not always begin with the same packs.
-        let (later, first) = packs.split_at((node.clock)().unsigned_abs() as usize % packs.len().max(1));
-        scrub_slowly(&node, [first, later].concat()).await;
+        let first = (node.clock)().unsigned_abs() as usize % packs.len().max(1);
+        packs.rotate_left(first);
+        scrub_slowly(&node, packs).await;
         next_round.await;
     }
 }
