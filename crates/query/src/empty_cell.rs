@@ -14,13 +14,15 @@ const KEEPING_TEXT: [&str; 12] = [
     "coalesce", "nvl", "nullif", "greatest", "least", "upper", "lower", "initcap", "reverse", "md5", "to_char",
     "strftime",
 ];
+/// The same, of the calls that planning puts in.
+const PLANNED_KEEPING_TEXT: [&str; 8] = ["||", "as_text", "first_known", "apart", "copied", "identity", "keep", "key"];
 
 /// For the plan's first column. It errs towards [`EmptyCell::Either`].
 pub fn of(plan: &LogicalPlan) -> EmptyCell {
     let column = plan.schema().field(0);
     // A subquery without rows is NULL, whatever its column is marked as.
     let has_subquery = || plan.exists(|node| any_part(node, |part| matches!(part, Expr::ScalarSubquery(_))));
-    if is_never_empty(column.data_type()) || rules_out_empty_text(plan) || !makes_empty_text(plan).unwrap_or(true) {
+    if is_never_empty(column.data_type()) || rules_out_empty_text(plan, 0) || !makes_empty_text(plan).unwrap_or(true) {
         EmptyCell::Null
     } else if column.is_nullable() || has_subquery().unwrap_or(true) {
         EmptyCell::Either
@@ -38,10 +40,23 @@ fn is_empty_text(expr: &Expr) -> bool {
 }
 
 /// By `nullif(..., '')`, around all else.
-fn rules_out_empty_text(plan: &LogicalPlan) -> bool {
-    let LogicalPlan::Projection(projection) = plan else { return false };
-    let column = projection.expr[0].clone().unalias();
-    matches!(column, Expr::ScalarFunction(call) if call.name() == "nullif" && is_empty_text(&call.args[1]))
+fn rules_out_empty_text(plan: &LogicalPlan, column: usize) -> bool {
+    let [input] = plan.inputs()[..] else { return false };
+    let expr = match plan {
+        LogicalPlan::Projection(projection) => projection.expr.get(column),
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.get(column),
+        LogicalPlan::Limit(_) | LogicalPlan::Sort(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            return rules_out_empty_text(input, column);
+        }
+        _ => None,
+    };
+    match expr.cloned().map(|it| it.unalias_nested().data) {
+        Some(Expr::Column(it)) => {
+            input.schema().maybe_index_of_column(&it).is_some_and(|at| rules_out_empty_text(input, at))
+        }
+        Some(Expr::ScalarFunction(call)) => call.name() == "nullif" && is_empty_text(&call.args[1]),
+        _ => false,
+    }
 }
 
 fn makes_empty_text(plan: &LogicalPlan) -> Result<bool> {
@@ -69,7 +84,9 @@ fn may_make_empty_text(part: &Expr, inputs: &DFSchema) -> bool {
         Expr::Literal(value, _) => {
             !value.is_null() && value.try_as_str().map_or_else(may_be_empty, |_| is_empty_text(part))
         }
-        Expr::ScalarFunction(call) => !KEEPING_TEXT.contains(&call.name()) && may_be_empty(),
+        Expr::ScalarFunction(call) => {
+            !KEEPING_TEXT.iter().chain(&PLANNED_KEEPING_TEXT).any(|&it| it == call.name()) && may_be_empty()
+        }
         _ => false,
     }
 }
@@ -90,6 +107,7 @@ mod tests {
             let definition = format!("CREATE TABLE \"{name}\" (k VARCHAR, id VARCHAR NOT NULL, v INT, ts TIMESTAMP)");
             QueryTable { name: name.into(), definition, bytes: 0 }
         };
+        let mut wrong = Vec::new();
         for (sql, meaning) in [
             ("SELECT k FROM t WHERE substr(k, 2) <> '' ORDER BY v", EmptyCell::Null),
             ("SELECT DISTINCT lower(k) || '-' || v FROM t", EmptyCell::Null),
@@ -100,6 +118,7 @@ mod tests {
             ("SELECT CASE WHEN max(v) > 5 THEN 'high' END FROM t", EmptyCell::Null),
             ("SELECT nullif(trim(k), '') FROM t", EmptyCell::Null),
             ("SELECT nullif(max(trim(k)), '') AS x FROM t GROUP BY v ORDER BY 1 LIMIT 3", EmptyCell::Null),
+            ("SELECT DISTINCT nullif(trim(k), '') FROM t", EmptyCell::Null),
             ("SELECT length(trim(k)) FROM t", EmptyCell::Null),
             ("SELECT coalesce(max(k), '') FROM t", EmptyCell::Text),
             ("SELECT CASE WHEN v > 5 THEN 'high' ELSE '' END FROM t", EmptyCell::Text),
@@ -111,7 +130,9 @@ mod tests {
             ("SELECT k FROM results.s", EmptyCell::Either),
         ] {
             let query = Query { sql: sql.into(), tables: vec![table("t"), table("results.s")], ..Query::default() };
-            assert_eq!(crate::engine().plan(&query).unwrap().empty_cell(), meaning, "{sql}");
+            let found = crate::engine().plan(&query).unwrap().empty_cell();
+            wrong.extend((found != meaning).then_some((sql, found)));
         }
+        assert_eq!(wrong, []);
     }
 }

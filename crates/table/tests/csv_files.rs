@@ -307,3 +307,9 @@ fn row_names_without_a_heading_do_not_shift_the_columns() {
         assert_eq!(read(table, format!("meter,kw,note\n{text}")).as_deref(), Ok(rows));
     }
 }
+
+#[test]
+fn known_issue_row_names_that_are_words_without_quotes_shift_the_columns() {
+    let table = "(meter VARCHAR, kw DOUBLE, note VARCHAR)";
+    assert_eq!(read(table, "meter,kw,note\nnorth,1001,5,\n").as_deref(), Ok("north,1001.0,5\n"));
+}

@@ -128,6 +128,9 @@ fn a_count_that_the_writer_gave_a_unit_is_no_number() {
         assert_refused(table, &periods, "it holds periods");
         assert_refused(table, of(arrow::array::DurationNanosecondArray::from(vec![900])), "it holds durations");
     }
+    let spans = Arc::new(arrow::array::DurationSecondArray::from(vec![900]));
+    let categories = arrow::array::DictionaryArray::new(arrow::array::Int8Array::from(vec![0]), spans);
+    assert_refused("(v BIGINT)", of(categories), "it holds durations");
     for (file, kind, value) in [
         (of(arrow::array::TimestampSecondArray::from(vec![900])), "TIMESTAMP", "1970-01-01T00:15:00Z\n"),
         (of(arrow::array::Time32SecondArray::from(vec![900])), "TIME", "00:15:00\n"),

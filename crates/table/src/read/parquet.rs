@@ -157,7 +157,7 @@ fn writers_fields(found: &ArrowReaderMetadata) -> Fields {
 
 /// What a column holds that no table has a type for. Durations and periods are stored as counts, of a unit that would be lost.
 fn unreadable_values(field: &Field) -> Option<&'static str> {
-    match field.data_type() {
+    match crate::write::plain_type(field.data_type()) {
         kind if kind.is_nested() => Some("lists or records"),
         DataType::Interval(_) => Some("intervals"),
         DataType::Duration(_) => Some("durations"),
