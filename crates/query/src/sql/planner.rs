@@ -128,8 +128,10 @@ impl ExprPlanner for Planner {
                 let is_own = schema.has_column_with_unqualified_name(&column.to_string());
                 return planned(std::mem::take(if is_own { own } else { outer }));
             }
-            (name, [value, Expr::Literal(column, _)]) if name == stars::REPLACES.name => {
-                if !schema.has_column_with_unqualified_name(&column.to_string()) {
+            (name, [value, Expr::Literal(table, _), Expr::Literal(column, _)]) if name == stars::REPLACES.name => {
+                let (table, column) = (table.to_string(), column.to_string());
+                let mut owners = schema.qualified_fields_with_unqualified_name(&column).into_iter();
+                if !owners.any(|(owner, _)| table.is_empty() || owner.is_some_and(|owner| owner.table() == table)) {
                     return plan_err!("there is no column {column} to replace");
                 }
                 return planned(std::mem::take(value));

@@ -12,19 +12,22 @@ use super::dialect::{name_of, text};
 use super::kernel::{IDENTITY, Kernel};
 use super::spellings::call_of;
 
-/// Takes a value, and the name of the column that it replaces. DataFusion would pass over a name that is not there.
+/// Takes a value, the star's table if it has one, and the column to replace. DataFusion passes over one that is not there.
 pub const REPLACES: Kernel = Kernel { name: "#replaces", ..IDENTITY };
 
 pub fn respell(select: &mut Select) -> Verdict {
     expand_star(select)?;
     select.projection.iter_mut().try_for_each(|item| match item {
-        SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => respell_options(options),
+        SelectItem::Wildcard(options) => respell_options(options, ""),
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options) => {
+            respell_options(options, table.0.last().and_then(|part| part.as_ident()).map_or("", |name| &name.value))
+        }
         _ => ControlFlow::Continue(()),
     })
 }
 
 /// DataFusion takes the names there with their case.
-fn respell_options(options: &mut WildcardAdditionalOptions) -> Verdict {
+fn respell_options(options: &mut WildcardAdditionalOptions, table: &str) -> Verdict {
     refuse_if(options.opt_ilike.is_some(), "not supported: ILIKE after *: list the columns")?;
     let lower = |name: &mut Ident| name.value = name.value.to_lowercase();
     let excluded = match &mut options.opt_exclude {
@@ -42,7 +45,8 @@ fn respell_options(options: &mut WildcardAdditionalOptions) -> Verdict {
     }
     for item in options.opt_replace.iter_mut().flat_map(|replace| &mut replace.items) {
         lower(&mut item.column_name);
-        item.expr = call_of(REPLACES.name, [item.expr.clone(), text(&item.column_name.value)]);
+        item.expr =
+            call_of(REPLACES.name, [item.expr.clone(), text(&table.to_lowercase()), text(&item.column_name.value)]);
     }
     ControlFlow::Continue(())
 }

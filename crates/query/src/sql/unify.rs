@@ -160,6 +160,10 @@ fn with_columns_among(plan: &Arc<LogicalPlan>, types: &[Vec<DataType>], meeting:
 }
 
 pub fn in_union(union: Union) -> Result<LogicalPlan> {
+    // DataFusion adds the key of an ORDER BY to each side that has it.
+    if !union.inputs.iter().map(|input| input.schema().fields().len()).all_equal() {
+        return plan_err!("the ORDER BY of a UNION may name only the columns of its result");
+    }
     let types =
         |index| union.inputs.iter().map(|input| input.schema().field(index).data_type().clone()).unique().collect();
     let types = (0..union.schema.fields().len()).map(types).collect_vec();

@@ -91,6 +91,8 @@ fn what_would_be_passed_over_or_misread() {
         ("SELECT 1 FROM readings WHERE ts::DATE = 2027-01-05", "write it in quotes"),
         ("SELECT 1 FROM meters WHERE installed BETWEEN 20240101 AND 20250101", "write it in quotes"),
         ("SELECT INTERVAL '24 hours' - ts::TIME FROM readings", "cannot be taken from an interval"),
+        ("SELECT s.* REPLACE (1 AS region) FROM samples s, feeders", "no column region"),
+        ("SELECT id FROM samples UNION ALL SELECT 9 ORDER BY x", "only the columns of its result"),
         ("SELECT rev | 1 & 2 FROM readings", "add brackets"),
         (r"SELECT meter_id LIKE 'C:\%' FROM readings", "ESCAPE"),
         ("SELECT rev::TIMESTAMP FROM readings", "to_timestamp"),
