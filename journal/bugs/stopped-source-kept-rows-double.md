@@ -14,6 +14,6 @@ window. See [mended-copies.md](../mended-copies.md).
 
 **Test.** `crates/catalog/tests/state/mending.rs`: `giving_up_a_source_does_not_keep_its_refused_rows_beside_another_file`,
 `a_collector_that_was_stopped_may_send_the_copy_through_any_box`, `a_file_of_a_box_that_has_left_is_in_doubt_once_another_box_refuses_it` and
-`kept_rows_are_guarded_after_their_refusal_is_forgotten`. All failed without the fix.
+`refused_rows_can_be_kept_and_are_guarded_after_their_refusal_is_forgotten`. All failed without the fix.
 
 **Cost.** A window with refused rows that nobody has dismissed stays provisional after `stop-feeding`, until `dismiss --keep-rows`.

@@ -564,9 +564,12 @@ impl BoxLedger {
     pub fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) -> Vec<(Digest, Content)> {
         let is_kept = |window| kept.contains(&window);
         self.sources.iter_mut().for_each(|source| source.accounts.retain(|&window, _| is_kept(window)));
-        self.rejections.retain(|(.., rejection)| rejection.windows.iter().any(|&window| is_kept(window)));
         let awaited = self.sources.iter().flat_map(|it| it.accounts.values().flat_map(|it| it.awaited.keys()));
         let awaited: BTreeSet<_> = awaited.collect();
+        self.rejections.retain(|(_, sha256, rejection)| {
+            rejection.windows.iter().any(|&window| is_kept(window))
+                || (rules >= Rules::Third && awaited.contains(sha256))
+        });
         let (mut without_rows, mut expiring) = (Vec::new(), Vec::new());
         self.contents.retain(|sha256, content| {
             let is_remembered = rules >= Rules::Second && content.matters_to(kept);

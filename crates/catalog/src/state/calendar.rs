@@ -74,6 +74,7 @@ impl TableData {
                 }));
             }
         }
+        awaited.extend(self.ledger.refused_rows.windows_in_doubt());
         awaited
     }
 }

@@ -112,6 +112,9 @@ impl State {
             let has_lost = |&&it: &&Window| data.tombstones.has(it) || self.has_lost_input(name, it) || is_short(it);
             gaps.expired.extend(windows.iter().filter(has_lost));
             if data.table.is_lookup || !(is_scheduled || data.ledger.expects_receipts()) {
+                // Whoever submits it may not know of them.
+                let in_doubt = data.ledger.refused_rows.windows_in_doubt().filter(|it| windows.contains(it));
+                gaps.refused_files.extend(in_doubt.flat_map(|window| data.ledger.refused_files(window)).take(room));
                 continue;
             }
             gaps.sourceless.extend((is_scheduled && !data.ledger.has_sources()).then(|| name.clone()));

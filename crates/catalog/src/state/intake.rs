@@ -286,12 +286,7 @@ impl State {
             Rules::Third => self.keep_refused_rows(table, window, keeps_rows)?,
         };
         did_change |= self.accept_refill(table, window);
-        for ledger in self.windowed_mut(table)?.ledger.all_mut() {
-            for sha256 in Vec::from_iter(ledger.rejections_in(window).map(|(sha256, _)| sha256)) {
-                ledger.strike_off(window, sha256);
-                did_change = true;
-            }
-        }
+        did_change |= self.windowed_mut(table)?.ledger.strike_off_refused(window);
         changed(did_change)
     }
 

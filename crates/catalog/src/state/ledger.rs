@@ -115,6 +115,18 @@ impl Ledger {
         self.boxes.values_mut().map(Arc::make_mut)
     }
 
+    /// The window no longer waits for its refused files. False if it waited for none.
+    pub(super) fn strike_off_refused(&mut self, window: Window) -> bool {
+        let rejected = self.boxes().flat_map(|(node, it)| it.rejections_in(window).map(move |(key, _)| (node, key)));
+        // A box forgets its oldest refusals.
+        let guarded = self.refused_rows.of(window).filter(|((node, sha256), guard)| {
+            guard.is_refused && self.boxes[node].sources().any(|source| source.awaits(window, *sha256))
+        });
+        let refused = Vec::from_iter(rejected.chain(guarded.map(|(key, _)| key)));
+        refused.iter().for_each(|&(node, sha256)| self.of_mut(node).strike_off(window, sha256));
+        !refused.is_empty()
+    }
+
     /// For a table that is made again. A source owes receipts until it is stopped.
     pub fn successor(&self, departed: &BTreeSet<NodeId>, rules: Rules) -> Self {
         let boxes = self.boxes().filter(|(node, _)| !departed.contains(node));

@@ -25,7 +25,7 @@ pub(super) type FileKey = (NodeId, Digest);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RefusedRows(BTreeMap<Window, Arc<BTreeMap<FileKey, Guard>>>);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Guard {
     pub source: SourceIndex,
     pub name: String,
@@ -33,6 +33,8 @@ pub(super) struct Guard {
     pub is_refused: bool,
     /// An operator has said that the rows count beside the files from before this position.
     kept_at: Position,
+    /// Its source has been stopped since, or its box has left. It may feed again, after a copy has gone another way.
+    has_moved: bool,
     has_rival: bool,
 }
 
@@ -46,6 +48,10 @@ impl RefusedRows {
         let of_box = (node, Digest([0; 16]))..=(node, Digest([u8::MAX; 16]));
         let guards = self.0.get(&window).into_iter().flat_map(move |guards| guards.range(of_box.clone()));
         guards.filter(|(_, guard)| guard.has_rival).map(|(&(_, sha256), guard)| (sha256, guard))
+    }
+
+    pub(super) fn windows_in_doubt(&self) -> impl Iterator<Item = Window> {
+        self.0.iter().filter(|(_, guards)| guards.values().any(|it| it.has_rival)).map(|(&window, _)| window)
     }
 
     pub(super) fn sources_in_doubt(&self) -> BTreeSet<(NodeId, SourceIndex)> {
@@ -87,9 +93,10 @@ impl TableData {
         self.ledger.of(node).and_then(|ledger| ledger.content(sha256)).map(|it| it.windows).unwrap_or_default()
     }
 
-    /// Whether the collector of a refused file may now send through any box.
+    /// Whether the collector of a refused file may have sent its copy through any box.
     fn may_have_moved(&self, departed: &BTreeSet<NodeId>, node: NodeId, guard: &Guard) -> bool {
-        departed.contains(&node) || self.ledger.of(node).is_some_and(|it| !it.source(guard.source).counts())
+        let is_stopped = || self.ledger.of(node).is_some_and(|it| !it.source(guard.source).counts());
+        guard.has_moved || departed.contains(&node) || is_stopped()
     }
 
     /// `None` once the file is no longer listed there.
@@ -109,6 +116,7 @@ impl TableData {
         let rivalry = self.rivalry(departed, window, key);
         let guard = self.ledger.refused_rows.get(window, key).zip(rivalry).map(|(guard, it)| Guard {
             name: it.refused.file.name,
+            has_moved: self.may_have_moved(departed, key.0, guard),
             has_rival: !it.rivals.is_empty(),
             ..guard.clone()
         });
@@ -137,8 +145,7 @@ impl State {
         let Some((content, data)) = data.and_then(|it| Some((it.ledger.of(key.0)?.content(key.1)?, it))) else {
             return;
         };
-        let new =
-            Guard { source: content.source, name: String::new(), is_refused: false, kept_at: 0, has_rival: false };
+        let new = Guard { source: content.source, ..Guard::default() };
         let mut guard = data.ledger.refused_rows.get(window, key).cloned().unwrap_or(new);
         change(&mut guard);
         data.ledger.refused_rows.set(window, key, Some(guard));
@@ -148,11 +155,8 @@ impl State {
     /// Another box has listed a departed box's file in its place.
     pub(super) fn pass_on_guards(&mut self, table: &str, from: FileKey, to: FileKey) {
         for window in self.tables[table].windows_of(to) {
-            let Some(&Guard { is_refused, kept_at, .. }) = self.tables[table].ledger.refused_rows.get(window, from)
-            else {
-                continue;
-            };
-            self.guard(table, window, to, |guard| (guard.is_refused, guard.kept_at) = (is_refused, kept_at));
+            let Some(old) = self.tables[table].ledger.refused_rows.get(window, from).cloned() else { continue };
+            self.guard(table, window, to, |guard| *guard = Guard { source: guard.source, ..old });
             self.guard(table, window, from, |_| {});
         }
     }
@@ -200,7 +204,9 @@ impl State {
             guard.has_rival || guard.kept_at == 0 || doubts.iter().any(|(doubted, _)| doubted == key)
         };
         let open = Vec::from_iter(data.ledger.refused_rows.of(window).filter(is_open).map(|(key, _)| key));
-        open.iter().for_each(|&key| self.guard(table, window, key, |guard| guard.kept_at = position));
+        for &key in &open {
+            self.guard(table, window, key, |guard| (guard.kept_at, guard.has_moved) = (position, false));
+        }
         Ok(!open.is_empty())
     }
 
@@ -214,7 +220,7 @@ impl State {
         }
     }
 
-    /// Earlier rules kept no such record. Where a window no longer waits for the file, an operator has kept its rows.
+    /// Earlier rules kept no such record. Rows that an operator has let pass stay kept.
     pub(super) fn adopt_refused_rows(&mut self) {
         let (mut found, position) = (Vec::new(), self.position);
         for (table, data) in &self.tables {
@@ -222,10 +228,12 @@ impl State {
                 let unfinished = ledger.contents().filter(|(_, it)| it.progress == Progress::Awaited);
                 // Release 0.3.0 did not say whether a file was all listed, and knew it by its BLAKE3.
                 for (sha256, content) in unfinished.filter(|(key, it)| !it.windows.is_empty() && !it.has_blake3(*key)) {
-                    let is_refused = ledger.rejections().any(|(it, _)| it == sha256) || ledger.has_struck_off(sha256);
+                    let is_struck_off = ledger.has_struck_off(sha256);
+                    let is_refused = is_struck_off || ledger.rejection(sha256).is_some();
                     let awaiting = BTreeSet::from_iter(ledger.windows_awaiting(sha256));
                     for &window in &content.windows {
-                        let is_kept = !awaiting.contains(&window) && !content.unnamed().contains(&window);
+                        let has_word = is_struck_off || Some(window) <= content.excused_through;
+                        let is_kept = has_word && !awaiting.contains(&window);
                         found.push((table.clone(), window, (node, sha256), is_refused, is_kept));
                     }
                 }

@@ -1,5 +1,7 @@
 //! Refused files of which rows are listed, and their mended copies.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use xorcast_catalog::*;
 use xorcast_model::*;
@@ -143,7 +145,17 @@ fn a_collector_that_was_stopped_may_send_the_copy_through_any_box() {
         let mut state = after(ten_rows_refused().into_iter().chain(order.concat()));
         assert_eq!(state.apply(declare_lost()), Ok(Applied::Unchanged));
         assert_waits_for_a_decision(&state);
+        state.apply(open(0, &[], true)).unwrap();
+        assert_waits_for_a_decision(&state);
     }
+}
+
+#[test]
+fn a_job_by_hand_waits_for_rows_in_doubt_though_it_needs_no_receipts() {
+    let [listing, rejection, _] = ten_rows_refused();
+    let mut state = after([listing, rejection, stop(None), add(file(0, 2))]);
+    assert!(matches!(state.apply(Command::Submit(submission("j"))), Err(Refusal::Incomplete(_))));
+    apply(&mut state, [keep(), Command::Submit(submission("j"))]);
 }
 
 #[test]
@@ -163,13 +175,36 @@ fn refused_rows_that_another_box_inherits_are_still_guarded() {
 }
 
 #[test]
-fn kept_rows_are_guarded_after_their_refusal_is_forgotten() {
-    let mut state = after_keeping();
+fn refused_rows_can_be_kept_and_are_guarded_after_their_refusal_is_forgotten() {
     let rejection = Rejection { name: "other.csv".into(), reason: "line 3".into(), windows: [NEXT].into() };
     let source = Source::new(BOX, Source::SPOOL);
     let reject = |id| Intake::Reject { source: source.clone(), sha256: sha256(id), rejection: rejection.clone() };
-    apply(&mut state, (10..1_100).map(reject).map(intake).chain(copy(2, 12)));
+    let mut state = after(ten_rows_refused().into_iter().chain((10..1_100).map(reject).map(intake)));
+    assert_eq!(lacks_after(&mut state, dismiss()), "");
+    apply(&mut state, copy(2, 12));
     assert_waits_for_a_decision(&state);
+}
+
+#[test]
+fn a_refusal_is_remembered_for_as_long_as_a_window_waits_for_its_file() {
+    let rejection = Rejection { name: "1.csv".into(), reason: "line 1".into(), windows: [NEXT].into() };
+    let reject = intake(Intake::Reject { source: Source::new(BOX, Source::SPOOL), sha256: sha256(1), rejection });
+    let spared = [(TABLE.into(), [WINDOW].into())].into();
+    let expiry = Command::AgeSparing { agreed_unix_ms: 1 << 41, default_retention_s: 10, spared };
+    let mut state = after([reject, receipt(WINDOW, &[1]), expire(0), expiry]);
+    assert!(lacks(&state).starts_with("n000 refused"), "{}", lacks(&state));
+    assert_eq!(lacks_after(&mut state, dismiss()), "");
+}
+
+#[test]
+fn a_window_with_rows_in_doubt_is_kept_past_its_retention() {
+    let overdue = Spared::from([(TABLE.into(), [WINDOW].into())]);
+    for word in [dismiss(), stop(Some(Source::SPOOL))] {
+        let mut state = after(ten_rows_refused().into_iter().chain([word]).chain(vouched_by(BOX, "new", 2, 12)));
+        assert_eq!(state.windows_awaited(&overdue, NEXT, |_| Some(Duration::MAX)), overdue);
+        state.apply(keep()).unwrap();
+        assert!(state.windows_awaited(&overdue, NEXT, |_| Some(Duration::MAX)).is_empty());
+    }
 }
 
 #[test]
@@ -223,6 +258,13 @@ fn refused_rows_of_earlier_rules_are_guarded_and_an_operators_word_on_them_stand
         apply(&mut state, copy(3, 1));
         assert_waits_for_a_decision(&state);
     }
+}
+
+#[test]
+fn refused_rows_of_earlier_rules_are_not_kept_just_because_only_a_later_receipt_names_their_file() {
+    let [listing, rejection, _] = refusal(1, &[(WINDOW, 10), (NEXT, 10)]);
+    let commands = copy(2, 12).into_iter().chain([listing, rejection, receipt(NEXT, &[1]), latest_rules()]);
+    assert_waits_for_a_decision(&after_under(Rules::Second, commands));
 }
 
 #[test]
