@@ -273,3 +273,9 @@ fn refused_rows_are_forgotten_with_their_window() {
     apply(&mut state, copy(2, 12));
     assert_eq!(lacks_after(&mut state, dismiss()), "");
 }
+
+#[test]
+fn known_issue_a_mended_copy_through_another_box_counts_twice_while_both_boxes_feed() {
+    let mut state = after(ten_rows_refused().into_iter().chain(vouched_by(OTHER_BOX, Source::SPOOL, 2, 12)));
+    assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![22]));
+}
