@@ -15,3 +15,6 @@ What is left is `known_issue_a_folder_that_is_made_while_its_box_is_down_is_not_
 **Cost.** One more step.
 
 **Tried.** Counting on every box that is down. Then a dead box without a collector would hold back every final result.
+
+**Why no box can tell without that step.** Take two runs in which a box says that it has no folder, and goes down. In one, a folder is then made on it.
+Every other box reads the same bytes in both, and must decide alike. The run without a folder must give final results.

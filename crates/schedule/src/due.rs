@@ -430,9 +430,11 @@ impl Outlook<'_> {
 
     /// Those of `cut_off` that took in a file of which too few keepers are up.
     fn unreadable(&self, files: impl IntoIterator<Item = File>, cut_off: &BTreeSet<SegmentId>) -> BTreeSet<SegmentId> {
+        // A box that has left the grid is not among those that are down, and stays a keeper while its objects have spares.
+        let is_up = |node| self.grid.segment_of(node).is_some() && !self.down.contains(&node);
         let is_unreadable = |file: &File| {
             let mut placements = file.objects.iter().map(|object| &object.placement);
-            placements.any(|it| it.keepers.iter().filter(|it| !self.down.contains(&it.node)).count() < it.k.into())
+            placements.any(|it| it.keepers.iter().filter(|it| is_up(it.node)).count() < it.k.into())
         };
         files.into_iter().filter(|it| cut_off.contains(&it.segment) && is_unreadable(it)).map(|it| it.segment).collect()
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use xorcast_model::{Grid, NodeId, SegmentId};
+use tokio::time::Instant;
+use xorcast_catalog::{Command, Owner};
+use xorcast_model::{Grid, Keeper, NodeId, SegmentId};
 use xorcast_node::Node;
 use xorcast_node::api::JobState;
 
@@ -50,4 +52,23 @@ async fn a_window_of_which_nothing_can_be_read_has_no_result_until_it_can() {
     assert!(!site.nodes[0].slots().await.unwrap()[0].has_result(), "the alerts must see a missed slot");
     (10..15).for_each(|node| site.network.heal(NodeId(node)));
     site.assert_output(&site.job(0, "", 10).await, 10..15).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keepers_that_have_left_the_grid_do_not_hide_that_a_segment_is_lost() {
+    let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+    site.deliver(0..15, -1).await;
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for file in site.nodes[0].catalog.files("t".into(), window(-1), None, 99, deadline).await.unwrap() {
+        let (old, mut new) = (file.objects[0].clone(), file.objects[0].clone());
+        let departed = (0..new.placement.k).map(|shard| Keeper { node: NodeId(100 + u16::from(shard)), shard });
+        new.placement.keepers.extend(departed);
+        let owner = Owner::File { table: "t".into(), window: window(-1), node: file.node, name: file.name };
+        site.propose(Command::ReplaceObject { owner, old, new }).await;
+    }
+    (10..15).for_each(|node| site.network.cut(NodeId(node)));
+    site.until_after_close(-5_000).await;
+    site.schedule(-1).await;
+    let job = site.job(-1, "", 30).await;
+    assert_eq!((job.state, &job.left_out_segments[..]), (JobState::Committed, &[2][..]));
 }

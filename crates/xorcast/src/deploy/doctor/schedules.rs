@@ -1,13 +1,20 @@
-//! Whether every schedule has given a result since it last had readings to give one for.
+//! Whether every schedule has given a result since it last had readings to give one for, and whether its older
+//! windows can run again.
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
-use xorcast_node::api::{Schedule, WindowTotals};
+use xorcast_node::api::{Job, JobState, Schedule, ScheduleResult, WindowTotals};
 use xorcast_node::monitor::{Slot, SlotState};
 
 use crate::client::Client;
 
+/// A day of a few schedules.
+const JOBS_SEARCHED: usize = 300;
+
 pub async fn findings(client: &Client) -> Result<Vec<String>> {
     let (slots, mut findings): (Vec<Slot>, _) = (client.get("/v1/slots", &()).await?, Vec::new());
+    let jobs: Vec<Job> = client.get("/v1/jobs", &[("limit", JOBS_SEARCHED)]).await?;
     for Schedule { name, tables, .. } in client.get::<Vec<_>>("/v1/schedules", &()).await? {
         let waiting = slots.iter().filter(|slot| slot.schedule == name).take_while(|slot| !slot.has_result());
         let waiting = Vec::from_iter(waiting);
@@ -20,8 +27,26 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
                 format!("{name}: window {window} has readings, and no job. Check that its lookup tables are loaded")
             }));
         }
+        findings.extend(stuck_window(client, &name, &jobs).await);
     }
     Ok(findings)
+}
+
+/// A window keeps the SQL of its result, which a later release may refuse. `jobs` come newest first.
+async fn stuck_window(client: &Client, name: &str, jobs: &[Job]) -> Option<String> {
+    let own = jobs.iter().rev().filter(|job| job.schedule.as_deref() == Some(name));
+    let lasts = BTreeMap::from_iter(own.filter_map(|job| Some((job.windows.last()?, job))));
+    for (window, job) in lasts.into_iter().filter(|(_, job)| job.state == JobState::Failed) {
+        let query = [("schedule", name), ("window", window), ("provisional", "true"), ("shares", "false")];
+        if client.get::<ScheduleResult>("/v1/result", &query).await.is_ok_and(|result| result.job.sql == job.sql) {
+            return Some(format!(
+                "{name}: window {window} keeps SQL that fails, so its result is out of date. `xorcast job show` says why \
+                 job {:?} did. Mend the schedule, and run `schedule backfill` from that window on",
+                job.job_id
+            ));
+        }
+    }
+    None
 }
 
 /// Among the newest. A table of results has none.

@@ -17,3 +17,22 @@ fn a_schedule_that_lacks_its_lookup_table_is_named_until_that_is_loaded() {
     site.ok("ingest --cluster c --node n000 --table names names.csv");
     eventually("the doctor is content with it", || site.doctor().contains("ok    schedules"));
 }
+
+#[test]
+fn an_older_window_whose_own_sql_fails_on_its_late_rows_is_named_until_it_is_backfilled() {
+    let spools = Spools::new(&["n000"]);
+    let (site, window) = (&spools.site, spools.window(0));
+    let set = |cast: &str| {
+        site.write("cast.sql", &format!("SELECT sum({cast}(k AS BIGINT)) AS n FROM t"));
+        spools.run(&format!("schedule set --name cast --sql cast.sql --from {window}"));
+    };
+    set("CAST");
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "1", 0..10));
+    spools.run(&format!("schedule result --name cast --window {window} --output cast.csv --wait 60"));
+    set("TRY_CAST");
+    spools.deliver_whole("n000", 0, &spools.file("b.csv", "b", 0..10));
+    let finding = format!("cast: window {window} keeps SQL that fails");
+    eventually("the doctor names it", || site.doctor().contains(&finding));
+    spools.run(&format!("schedule backfill --name cast --from {window}"));
+    eventually("the doctor is content with it", || !site.doctor().contains(&finding));
+}
