@@ -13,6 +13,7 @@ mod receipts;
 mod results;
 mod roll_ups;
 mod stopped;
+mod walks;
 mod withdrawals;
 
 use std::collections::BTreeSet;
