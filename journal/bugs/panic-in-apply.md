@@ -8,7 +8,8 @@
 
 **Fix.** None.
 
-**Test.** None is possible without such an entry.
+**Test.** None can show it without such an entry. `crates/catalog/tests/state/walks.rs` looks for one in random runs of deliveries, departures and
+operators' words, and 3,000 runs found none. The fuzzer's logs now follow the latest rules too: they had all run under the first.
 
 **Cost.** None.
 

@@ -149,6 +149,7 @@ fn stories() -> [Vec<Command>; 2] {
         Submission { results: [(name("results.s"), vec![s()])].into(), ..submission(".sql/1", "results.s") };
     let alter = TableChange::Alter { from: name("t"), to: name("u"), statement: name("") };
     let in_service = [
+        Command::Recovery(RecoveryChange::Rules(xorcast_catalog::Rules::LATEST)),
         Command::Recovery(RecoveryChange::Open { identity: Default::default(), epoch: 0 }),
         Command::CreateTable { name: name("t"), definition: name("t"), is_lookup: false, by: by() },
         Command::CreateTable { name: name("l"), definition: name("l"), is_lookup: true, by: by() },
@@ -175,12 +176,12 @@ fn stories() -> [Vec<Command>; 2] {
         commit(".sql/1", object(6)),
         Command::ForgetQueries { ids: vec![name(".sql/1")] },
         Command::Schedules(ScheduleChange::Backfill { name: s(), windows: [window].into(), by: by() }),
-        Command::ChangeTable { name: name("t"), created_at: 2, change: alter, by: by() },
+        Command::ChangeTable { name: name("t"), created_at: 3, change: alter, by: by() },
         Command::Recovery(RecoveryChange::Halt { witness: node, epoch: 0 }),
         Command::Recovery(RecoveryChange::Restore { committed: Vec::new(), started: vec![name("k")] }),
         Command::Recovery(RecoveryChange::Open { identity: Default::default(), epoch: 1 }),
         Command::Schedules(ScheduleChange::Remove { name: s(), by: by() }),
-        Command::ChangeTable { name: name("t"), created_at: 2, change: TableChange::Drop, by: by() },
+        Command::ChangeTable { name: name("t"), created_at: 3, change: TableChange::Drop, by: by() },
     ];
     [commands.into(), in_service.into()]
 }

@@ -17,6 +17,7 @@ use xorcast_ingest::{Error, Ingester, Result};
 use xorcast_model::engine::TableInfo;
 use xorcast_model::{Moment, NodeId, Window};
 
+use crate::fast_clocks::{Dated, FastClocks};
 use crate::folder::{Entry, Folder, Scan};
 use crate::history::Lane;
 use crate::queue::{Kind, Queue};
@@ -77,6 +78,7 @@ struct Feed {
     unnamed: UnnamedFiles,
     last_receipt: Window,
     early_receipts: EarlyReceipts,
+    fast_clocks: FastClocks,
     queue: Queue,
     history_turn: Arc<Mutex<()>>,
     /// Files are known by the paths that they have once claimed.
@@ -108,6 +110,7 @@ impl Feed {
             unnamed,
             last_receipt,
             early_receipts: EarlyReceipts::NONE,
+            fast_clocks: FastClocks::default(),
             queue,
             history_turn,
             takes,
@@ -150,13 +153,17 @@ impl Feed {
             .iter()
             .map(|name| Error::invalid(format!("source {name:?} is a symbolic link, which is not followed. {advice}")));
         let mistaken = self.mistaken.iter().map(|name| Error::invalid(left_alone::advice(name)));
-        link.chain(mistaken).chain(self.failed.values().map(|(_, error)| error.clone())).next()
+        let failed = self.failed.values().map(|(_, error)| error.clone());
+        link.chain(mistaken).chain(failed).chain(self.fast_clocks.warning().map(Error::invalid)).next()
     }
 
     /// Scans the folder, and gives the number of its files. The log hears of every source in the folder before any of their receipts.
     async fn look(&mut self) -> Result<usize> {
         let entries = self.scan().await.inspect_err(|_| self.queue.clear())?;
         self.check_zone_rules().await.inspect_err(|_| self.queue.clear())?;
+        let (now_unix_ms, window_s) = (self.ingester.host.grid_unix_ms().await, self.table.window_s);
+        let dated = Vec::from_iter(entries.iter().map(|it| Dated::of(it, window_s)));
+        self.fast_clocks.observe(&dated, now_unix_ms.inspect_err(|_| self.queue.clear())?, window_s);
         self.readiness.observe(&entries, Instant::now());
         self.unnamed.observe(&entries, |path| self.queue.is_running(path));
         let present = self.queue.refill(entries);
@@ -262,7 +269,9 @@ impl Feed {
 
     fn take_receipt(&mut self, mut taker: Taker, now: Instant) -> Option<BoxFuture<'static, Result<Taken>>> {
         let written_unix_s = (taker.entry.status.modified_ns / 1_000_000_000) as i64;
-        if self.early_receipts.hold_back(&taker.entry.name, written_unix_s, taker.now_unix_s, self.table.window_s) {
+        if self.early_receipts.hold_back(&taker.entry.name, written_unix_s, taker.now_unix_s, self.table.window_s)
+            || self.fast_clocks.holds_back(Dated::of(&taker.entry, self.table.window_s))
+        {
             return None;
         }
         taker.entry = match taker.entry.claim() {

@@ -5,6 +5,7 @@
 //! it may be lost, or restored from any copy: only the collector's receipts say what a window should have.
 
 mod disk;
+mod fast_clocks;
 mod feed;
 mod folder;
 mod history;

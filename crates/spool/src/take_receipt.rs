@@ -44,7 +44,7 @@ impl EarlyReceipts {
     }
 }
 
-fn window_in(name: &str, window_s: u32) -> Result<Window> {
+pub(crate) fn window_in(name: &str, window_s: u32) -> Result<Window> {
     check_start(Label::bare(name).trim_end_matches(ENDING).parse().map_err(Error::invalid)?, window_s)
 }
 

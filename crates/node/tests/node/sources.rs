@@ -45,7 +45,7 @@ async fn nobody_vouches_for_a_window_that_is_still_to_come() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_receipt_from_a_clock_that_is_less_than_a_window_fast_vouches_for_the_whole_window() {
+async fn known_issue_a_pushed_receipt_from_a_clock_that_is_less_than_a_window_fast_vouches_for_the_whole_window() {
     let site = Site::small().await;
     site.until_after_close(1_000).await;
     site.schedule(1).await;
