@@ -63,3 +63,9 @@ leaves little room. Neither that segment nor 500 boxes were tried.
 All 50 were caught on Start with prompt corrections. Each was swept from seed 0, 20 seeds at a time, until it showed the promise that its patch expects. Most took 20 seeds.
 `log-terms-not-skipped` took 1,000, `service-own-clock-expires` 400 and `service-receipt-excused` 120.
 With all changes, 14 were run again and caught, among them the three whose patches had to be rewritten.
+
+## What the fixes cost on a small grid
+
+At commit 7f63fee, in turn with 0.4.0, three times each on an idle machine: `xorcast bench --segments 2 --nodes-per-segment 8 --rows 4e7 --faults 4` took 2.39 s
+against 2.38, with 4% more CPU time. The same with `--clock standing --file-gap 0.7 --last-gap 4 --repeats 2` took 0.89 s against 0.85.
+[Performance](../docs/performance.md#what-the-fixes-of-050-cost) has the quarter grid.
