@@ -308,3 +308,9 @@ fn a_point_that_may_group_thousands_is_not_read_as_a_fraction_of_zero() {
     assert_eq!(with("decimal_mark = '.'").as_deref(), Ok("A,950\nB,12\n"));
     assert_eq!(read(table, "meter;kwh\nA;950.000\nB;12.000\nC;0\n").as_deref(), Ok("A,950\nB,12\nC,0\n"));
 }
+
+#[test]
+fn known_issue_a_column_of_nothing_but_round_german_thousands_reads_as_units() {
+    let table = "(meter VARCHAR, kwh BIGINT)";
+    assert_eq!(read(table, "meter;kwh\nA;3.000\nB;12.000\n").as_deref(), Ok("A,3\nB,12\n"));
+}

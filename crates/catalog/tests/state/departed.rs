@@ -135,3 +135,9 @@ fn the_same_bytes_of_two_boxes_that_fed_side_by_side_both_count_when_one_leaves(
     let copy = resent(spooled(Source::SPOOL, 1, &[WINDOW]));
     assert_eq!(rows(&after([spool(1, &[WINDOW]), copy, spool(2, &[NEXT]), departure()])), [10, 5]);
 }
+
+#[test]
+fn known_issue_a_file_that_another_box_sends_again_counts_twice_while_the_first_is_in_the_grid() {
+    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), resent(spooled(Source::SPOOL, 1, &[WINDOW]))]);
+    assert_eq!((lacks_after(&mut state, heirs_receipt(Source::SPOOL, &[1])), rows(&state)), (String::new(), vec![10]));
+}
