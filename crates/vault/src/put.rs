@@ -184,8 +184,12 @@ impl Vault {
 
     /// The fewest boxes that can protect an object.
     pub(crate) fn boxes_needed(&self, protection: Protection) -> usize {
+        self.boxes_needed_for(self.0.config.s, protection)
+    }
+
+    pub fn boxes_needed_for(&self, s: u8, protection: Protection) -> usize {
         let at_least = if protection == Protection::Copies { self.0.link.grid().members.len().min(2) } else { 1 };
-        at_least.max(usize::from(self.0.config.s) + 1)
+        at_least.max(usize::from(s) + 1)
     }
 
     pub(crate) fn is_near(&self) -> impl Fn(NodeId) -> bool + use<> {

@@ -56,7 +56,7 @@ impl Vault {
     }
 
     /// `is_protected`, where s is one less than `boxes_needed`.
-    pub(crate) fn is_protected_on(
+    pub fn is_protected_on(
         &self,
         object: &Object,
         protection: Protection,

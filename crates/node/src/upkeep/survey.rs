@@ -151,7 +151,8 @@ impl<'a> Survey<'a> {
         };
         let is_lost = |node, patience| is_absent(node, patience) || lacking.contains(&node);
         let is_unconfirmed = |node| is_lost(node, Duration::ZERO);
-        let is_exposed = !self.vault.is_protected(&object, protection, is_unconfirmed);
+        let boxes_needed = self.vault.boxes_needed_for(self.s, protection);
+        let is_exposed = !self.vault.is_protected_on(&object, protection, boxes_needed, is_unconfirmed);
         let is_too_near = matches!(owner, Owner::Lookup { .. })
             && self.vault.lacks_far_shards(&object, |node| is_lost(node, Urgency::Idle.patience()));
         if !is_exposed && lacking.is_empty() && !is_too_near {
@@ -162,7 +163,9 @@ impl<'a> Survey<'a> {
         let is_given_up = |node| is_lost(node, urgency.patience());
         // A damaged pack counts as lost, but most of its pieces may still be of use.
         let may_be_readable = margin(&object, |node| is_absent(node, Duration::ZERO)) >= 0;
-        let is_due = is_too_near || !lacking.is_empty() || !self.vault.is_protected(&object, protection, is_given_up);
+        let is_due = is_too_near
+            || !lacking.is_empty()
+            || !self.vault.is_protected_on(&object, protection, boxes_needed, is_given_up);
         let keepers = object.placement.keepers.iter().map(|keeper| keeper.node);
         let repair = (may_be_readable && is_due).then(|| (urgency, keepers.filter(|&it| is_given_up(it)).collect()));
         let is_lost = margin(&object, |node| is_lost(node, Duration::MAX)) < 0;

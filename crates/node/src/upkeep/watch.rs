@@ -30,6 +30,14 @@ const PAGE_REST_MAX: Duration = Duration::from_millis(500);
 pub(crate) struct Reports {
     latest: watch::Sender<Option<Report>>,
     wanted: Notify,
+    configured_s: Mutex<Option<u8>>,
+}
+
+impl Node {
+    /// Boxes that have restarted store by this s already, so surveys must not ask for more.
+    pub fn note_configured_s(&self, s: u8) {
+        *self.copies.configured_s.lock() = Some(s);
+    }
 }
 
 #[derive(Clone)]
@@ -144,15 +152,16 @@ impl Watcher<'_> {
 
     /// `None` if it must be done again.
     async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Redundancy> {
-        let Node { vault, link, policy, .. } = self.node;
+        let Node { vault, link, policy, copies, .. } = self.node;
+        let s = copies.configured_s.lock().map_or(policy.faults_max, |it| it.min(policy.faults_max));
         let (mut generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
         generations.retain(|node, _| grid.members.contains_key(node));
         self.repairs.queue.lock().begin_survey(generations != confirmed.generations, Instant::now());
         let length = |node| self.absences.length(node, began);
         let away = grid.nodes().filter(|node| !generations.contains_key(node)).map(|it| (it, length(it))).collect();
         let state = self.lead.state(State::clone);
-        let mut survey = Survey::begin(vault, policy.faults_max, &state, std::mem::take(confirmed), generations, &away);
-        let (objects, margin) = (state.object_count() as u64, policy.faults_max.into());
+        let mut survey = Survey::begin(vault, s, &state, std::mem::take(confirmed), generations, &away);
+        let (objects, margin) = (state.object_count() as u64, s.into());
         let box_numbers = grid.nodes().map(|node| node.0).collect();
         let mut redundancy = Redundancy { objects, margin, box_numbers, ..Redundancy::default() };
         // One window's excerpt may have all its copies while the object's other chunks are lost.

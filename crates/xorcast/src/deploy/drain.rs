@@ -45,14 +45,13 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
     let Ok(found) = timeout(LEADER_WAIT_MAX, survey(dir)).await else {
         bail!("the leader does not go by the newest roster, so nothing was changed: try `xorcast doctor`");
     };
-    let Redundancy { exposed, voters_away, margin, .. } = found?;
+    let Redundancy { exposed, voters_away, .. } = found?;
     ensure!(
         exposed == 0,
         "{exposed} objects are short of copies: bring back the boxes that are down, or wait for repair"
     );
     ensure!(voters_away == 0, "{voters_away} voters are away: bring them back, or wait until they are replaced");
-    // With nothing exposed, the margin is the leader's own s.
-    check_running_s(&client, dir, config, margin.try_into()?).await?;
+    check_running_s(&client, dir, config).await?;
     // Its disk may outlive it.
     authority.add_link_key();
     authority.issuer = authority.issuer.successor(*address.ip())?;
@@ -61,11 +60,11 @@ pub async fn take_out(mut authority: Authority, dir: &Path, name: &str) -> Resul
 }
 
 /// A box keeps the s that it started with.
-async fn check_running_s(client: &Client, dir: &Path, left: &Config, leaders_s: u8) -> Result<()> {
+async fn check_running_s(client: &Client, dir: &Path, left: &Config) -> Result<()> {
     let nodes = State::load(dir)?.nodes;
     let statuses = stream::iter(&nodes).map(|node| client.get_from::<Status>(node, "/v1/status"));
     let statuses: Vec<_> = statuses.buffer_unordered(BOXES_AT_ONCE_MAX).collect().await;
-    let faults_max = statuses.iter().flatten().map(|status| status.faults_max).fold(leaders_s, u8::max);
+    let faults_max = statuses.iter().flatten().map(|status| status.faults_max).fold(left.policy.faults_max, u8::max);
     Policy { faults_max, ..left.policy }.validate(&left.network.grid()).map_err(|error| {
         bad_input(format!("{error}. Boxes go by that s until they restart, so restart them first, one at a time"))
     })

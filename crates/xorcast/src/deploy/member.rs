@@ -179,6 +179,7 @@ impl Member {
                 // First, so that no request with an old token gets to use the new keys.
                 tokens.replace(&contents.config.api.tokens);
                 node.link.reconfigure(&contents.config.network, &contents.keys)?;
+                node.note_configured_s(contents.config.policy.faults_max);
                 identity.replace(&contents.identity)?;
                 tracing::info!(serial = roster.serial(), change = contents.change.what, "following the roster");
                 self.obeyed.send_replace(roster.clone());

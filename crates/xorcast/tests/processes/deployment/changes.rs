@@ -82,6 +82,23 @@ fn drain_goes_by_the_s_that_the_boxes_run_with() {
 }
 
 #[test]
+fn copies_are_judged_by_a_lowered_s_before_the_leader_restarts() {
+    let grid = Grid::surviving(2, 5);
+    // With nothing stored, it is the s that the leader asks for.
+    let margin = || {
+        let client = reqwest::Client::builder().no_proxy().danger_accept_invalid_certs(true).build().unwrap();
+        let ask = client.get(format!("https://{}.1:7300/v1/redundancy", grid.network));
+        let ask = ask.bearer_auth(grid.site.read("c/admin.token").trim());
+        let text = tokio::runtime::Runtime::new().unwrap().block_on(async { ask.send().await?.text().await });
+        serde_json::from_str::<Value>(&text.unwrap()).unwrap()["margin"].take()
+    };
+    eventually("it asks for 2", || margin() == 2);
+    grid.site.write("c/grid.toml", &grid.site.read("c/grid.toml").replace("faults_max = 2", "faults_max = 1"));
+    grid.site.ok("cluster apply --cluster c");
+    assert_eq!(margin(), 1);
+}
+
+#[test]
 fn changes_that_are_made_while_no_box_leads_all_reach_the_audit_log() {
     let mut grid = Grid::start_empty(5);
     let voters =
