@@ -8,7 +8,7 @@
 
 **Fix.** The disk itself times every change. One that takes over 10 s, and a second more for each megabyte, counts as failing until it ends.
 
-**Test.** `a_change_that_hangs_makes_the_disk_stuck_until_it_ends` in `crates/store/tests/contract.rs`. It needs the new method, so only the tester's
-script was seen to fail.
+**Test.** `a_change_that_hangs_makes_the_disk_stuck_until_it_ends` in `crates/store/tests/contract.rs`. With the check undone, the disk never
+counted as stuck.
 
 **Cost.** Nothing measurable.

@@ -8,7 +8,7 @@
 
 **Fix.** The entry carries the position of that comparison, and is refused if the table has been defined since.
 
-**Test.** `crates/catalog/tests/state/overtaken.rs`: `a_lookup_table_takes_no_files_that_were_read_by_an_earlier_definition`. It needs the new entry,
-so it cannot run without the fix.
+**Test.** `crates/catalog/tests/state/overtaken.rs`: `a_lookup_table_takes_no_files_that_were_read_by_an_earlier_definition`. With the entry's
+condition ignored, the files were taken.
 
 **Cost.** Nothing measurable.

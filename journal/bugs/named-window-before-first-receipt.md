@@ -6,9 +6,9 @@
 
 **Cause.** Only a range with a start asked who had not vouched for such windows.
 
-**Fix.** Named windows and ranges take one path. Without a start only the notice is left out.
+**Fix.** Named windows and ranges take one path. `query-without-start-refused` says when a range without a start is answered.
 
-**Test.** `crates/catalog/tests/state/calendar.rs`: `a_query_learns_who_has_not_vouched_for_the_time_before_the_first_receipt`. It was written with
-the fix, and not run without it.
+**Test.** `crates/catalog/tests/state/calendar.rs`: `a_query_learns_who_has_not_vouched_for_the_time_before_the_first_receipt`. With the fix
+undone, it found no box for a range without a start.
 
 **Cost.** Nothing measurable.

@@ -9,7 +9,7 @@
 **Fix.** An operator's change carries the log's position from when it was asked for. It does nothing if the audit trail has had the same deed since,
 or any change of that schedule.
 
-**Test.** `crates/catalog/tests/state/overtaken.rs`: `a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat`. It needs the new entry, so
-it cannot run without the fix.
+**Test.** `crates/catalog/tests/state/overtaken.rs`: `a_stale_copy_of_a_request_undoes_nothing_that_followed_its_repeat`. With the entry's condition
+ignored, the stale copy changed the state.
 
 **Cost.** One more read for each such request. A box that is paused before it reads the position relies on seeing that its client has gone.

@@ -10,6 +10,6 @@ ON`, or an item of a list.
 **Fix.** Each use is judged by itself, unless the plan needs them to be one, as in `GROUP BY kw > $1`. The steps are followed.
 
 **Test.** `test_a_number_without_a_type_is_as_if_written_out`.
-It was not run without the fix. The tester's script failed before it, and holds now.
+With the uses no longer judged apart, it counted 2 rows for 1. The other steps were not undone.
 
 **Cost.** One more planning, for a statement that uses such a parameter twice.
