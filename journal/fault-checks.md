@@ -20,6 +20,10 @@ The others are Start with the changes that they name, and with whatever else had
 | `outages lossy` | With later copies too | **Broke it** once, with a job of 22 s. The median job took 2.2 s |
 | [Soak](#the-soak), 96 windows | Start | Passed. 413 results were right |
 | Soak, 176 windows | With prompt corrections | **Failed** on [one level](bugs/soak-floor-still-rises.md). 762 results were right, and every window ended whole |
+| Soak, 176 windows | With receipts' names forgotten | **Failed** on the same level, by 0.161 MB. Two boxes had a profiler attached |
+| Soak, 176 windows | fb32edd, where buffers shrink too | Passed, with 0.080 MB |
+| `outages lossy` | 991da48 | All kept, in 303 jobs. The slowest first attempt took 9.9 s. Nothing had been changed for it, so the failure above stands |
+| 1,500 service seeds from 2,000,000 | With schedules that are removed and set again | All passed, 163 of them with that |
 | [12 faults on a full segment](#a-full-segment), 3 windows | With prompt corrections | Right answers. The largest box had 493 MiB of 512 |
 | A job over an old window with those faults, twice | With sooner polls | Right answers after 37 and 39 s. The largest box had 318 MiB |
 

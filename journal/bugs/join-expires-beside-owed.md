@@ -15,3 +15,5 @@ which something had come, so the script still broke: a box that alone feeds a ta
 of the other table was spared.
 
 **Cost.** A dead source that nobody gives up now keeps the input of the tables that are joined to its own, within the same limits.
+
+A table that is joined to results is [not spared for long enough](joined-to-results-expires.md).

@@ -1,16 +1,18 @@
-# Open: a box that does not vote gains about 3 kB a window
+# A box that does not vote seemed to gain 3 kB a window
 
 **Found by.** The soak run.
 
-**How it showed.** A soak of 96 windows on 4 x 10 boxes passed, with a rise of 0.081 MB in the median allocated floor of such boxes, where 0.1 is
-allowed. One of 176 windows failed, with 0.149 MB. Both are 2.8 kB a window, or 0.7 kB a result, so it had not levelled off. At 96 windows a day that
-would be about 100 MB a year (calculated).
+**How it showed.** A soak of 176 windows on 4 x 10 boxes failed, with a rise of 0.149 MB in the median allocated floor of such boxes, where 0.1 is
+allowed.
 
-**Cause.** Not found. Three such boxes had copies of about a seventh of the results, which at 0.25 kB each is under a tenth of the rise. The witness's
-1,000 job IDs had not filled in either run, and explain little more.
+**Cause.** Heap profiles showed no leak without a bound, but four things that fill slowly. A spool kept the last 20,000 lines of receipts. The link
+and the emulator's driver kept the room of their longest burst, which a pause of the box sets. The scrub kept its list of packs until the next scrub.
 
-**Fix.** None yet. Heap profiles of such a box, an hour apart, are the next step.
+**Fix.** A receipt's names go after 90 s, when its files are quiet anyway. The others give their room back.
 
-**Test.** `tools/check/run soak` with `--windows 176`, as in [the fault checks](../fault-checks.md). There is no quick test.
+**Test.** `crates/spool/src/readiness.rs`: `the_names_of_past_windows_do_not_pile_up`, which had 96 names without the fix. The rest shows only in [the
+soak](../fault-checks.md#the-soak), which now rises by 0.080 MB. That is a narrow margin, from one run.
 
-**Cost.** None.
+**Cost.** A file that is written in place over 90 s after its receipt waits until it is quiet. The emulator's driver allocates for each read.
+
+**Tried.** With only the receipts' names mended, the rise was 0.161 MB.

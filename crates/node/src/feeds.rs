@@ -44,9 +44,8 @@ impl Node {
 
     /// No later result is final without this source, even if its box is down and has never seen its folder.
     pub async fn start_feeding(&self, who: &str, request: api::StartFeeding) -> Result<()> {
-        let (table, node) = (self.table(&request.table).await?.name, self.link.grid().find(&request.node));
-        let source =
-            Source::new(node.ok_or_else(|| no_box(&request.node))?, request.source.as_deref().unwrap_or(Source::SPOOL));
+        let (table, node) = self.feeder(&request.table, &request.node).await?;
+        let source = Source::new(node, request.source.as_deref().unwrap_or(Source::SPOOL));
         self.take_in(&table, Intake::StartFeeding { source, by: self.stamp(who) }).await
     }
 

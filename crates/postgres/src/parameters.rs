@@ -59,6 +59,14 @@ impl Types<'_> {
         self.given(index).or(inferred).cloned().unwrap_or(Type::UNKNOWN)
     }
 
+    /// A time that came as text is read like a literal, in the zone of what it meets.
+    fn of_value(&self, index: usize, is_binary: bool) -> Type {
+        match self.in_sql(index) {
+            Type::TIMESTAMPTZ if !is_binary && self.given(index).is_none() => Type::UNKNOWN,
+            kind => kind,
+        }
+    }
+
     /// Stands for a value that is not known yet. NULL would leave a sum the type of its other part, which no number does.
     pub fn stand_in(&self, index: usize) -> Value {
         match self.inferred.get(&index) {
@@ -90,7 +98,7 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Va
     check_formats(portal)?;
     let types = Types { given: &portal.statement.parameter_types, inferred };
     let value = |(index, value): (usize, &Option<bytes::Bytes>)| {
-        let kind = types.in_sql(index);
+        let kind = types.of_value(index, portal.parameter_format.is_binary(index));
         let text = value.as_deref().map(|bytes| match portal.parameter_format.is_binary(index) {
             true => text_of(&types.on_wire(index), bytes),
             false => Ok(str::from_utf8(bytes)?.to_owned()),
@@ -186,4 +194,17 @@ fn numeric_text(mut bytes: &[u8]) -> Outcome<String> {
     let fraction: String = (1..=scale.div_ceil(4).cast_signed()).map(|place| group(-place)).collect();
     let point = if scale > 0 { "." } else { "" };
     Ok(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_that_comes_as_text_without_a_type_keeps_none() {
+        let inferred = Inferred::from([(0, Type::TIMESTAMPTZ)]);
+        let kind = |given, is_binary| Types { given: &[given], inferred: &inferred }.of_value(0, is_binary);
+        assert_eq!(kind(None, false), Type::UNKNOWN);
+        assert_eq!([kind(None, true), kind(Some(Type::TIMESTAMPTZ), false)], [Type::TIMESTAMPTZ; 2]);
+    }
 }

@@ -1,44 +1,47 @@
 //! Finds an offset that a pattern spells out, as the `Z` of `%H:%M:%SZ`. To chrono that is only text to match.
 
-use chrono::format::{Fixed, Item, Numeric};
+use chrono::format::{Item, Numeric};
+
+const BETWEEN_WORDS: [char; 7] = [' ', '(', ')', '[', ']', ',', '_'];
 
 /// In seconds ahead of UTC.
 pub fn of(items: &[Item]) -> Option<i32> {
     // A minus is a separator too, as in `%H-%M-00`. It begins an offset only after a time that has none.
-    let (mut has_minutes, mut follows_minus, mut minus_separates) = (false, false, false);
+    let (mut text, mut minus_is_sign) = (String::new(), false);
     for item in items {
-        let text = match item {
-            Item::Literal(text) => text,
-            Item::OwnedLiteral(text) => &**text,
-            Item::Numeric(Numeric::Minute, _) => {
-                (has_minutes, minus_separates) = (true, follows_minus);
-                continue;
+        match item {
+            Item::Literal(it) | Item::Space(it) => text += it,
+            Item::OwnedLiteral(it) | Item::OwnedSpace(it) => text += it,
+            field => {
+                if let Some(offset_s) = in_text(&text, minus_is_sign) {
+                    return Some(offset_s);
+                }
+                if matches!(field, Item::Numeric(Numeric::Minute, _)) {
+                    minus_is_sign = !text.ends_with('-');
+                }
+                text.clear();
             }
-            Item::Numeric(Numeric::Second, _) | Item::Fixed(Fixed::Nanosecond) => continue,
-            _ => "",
-        };
-        follows_minus = text.ends_with('-');
-        let word = text.trim_matches(['(', ')', '[', ']', ',', '_']).to_ascii_uppercase();
-        let offset_s = match word.strip_prefix("UTC").or(word.strip_prefix("GMT")) {
-            Some("") => Some(0),
-            Some(rest) => signed_s(rest),
-            None if word == "Z" || word.strip_suffix('Z').is_some_and(|it| !it.contains(char::is_alphabetic)) => {
-                Some(0)
-            }
-            None if word.starts_with('+') || (has_minutes && !minus_separates) => signed_s(&word),
-            None => None,
-        };
-        if offset_s.is_some() {
-            return offset_s;
         }
     }
-    None
+    in_text(&text, minus_is_sign)
 }
 
-/// `+2`, `+02`, `+0200` or `+02:00`.
-fn signed_s(text: &str) -> Option<i32> {
-    let (sign, digits) = text.strip_prefix('+').map(|it| (1, it)).or(text.strip_prefix('-').map(|it| (-1, it)))?;
+/// In all the fixed text between two fields.
+fn in_text(text: &str, minus_is_sign: bool) -> Option<i32> {
+    let text = text.to_ascii_uppercase();
+    let words = || text.split(BETWEEN_WORDS);
+    let is_zulu = |word: &str| word.strip_suffix('Z').is_some_and(|it| !it.contains(char::is_alphabetic));
+    let is_utc = text.contains("UTC") || text.contains("GMT") || words().any(is_zulu);
+    let after = |sign| words().find_map(|word| length_s(word.rsplit_once(sign)?.1));
+    // A bare `-00` is a fixed count of seconds.
+    let behind = after('-').filter(|&s| (is_utc || minus_is_sign) && (s > 0 || !text.ends_with("-00")));
+    after('+').or(behind.map(|s| -s)).or(is_utc.then_some(0))
+}
+
+/// `2`, `02`, `0200` or `02:00`.
+fn length_s(digits: &str) -> Option<i32> {
     let (hours, minutes) = digits.split_once(':').or(digits.split_at_checked(2)).unwrap_or((digits, ""));
-    let (hours, minutes): (u8, u8) = (hours.parse().ok()?, if minutes.is_empty() { 0 } else { minutes.parse().ok()? });
-    (hours <= 18 && minutes < 60).then(|| sign * (i32::from(hours) * 60 + i32::from(minutes)) * 60)
+    let minutes = if minutes.is_empty() { "00" } else { minutes };
+    let (hours, minutes): (u8, u8) = (hours.parse().ok()?, minutes.parse().ok().filter(|_| minutes.len() == 2)?);
+    (hours <= 18 && minutes < 60).then(|| (i32::from(hours) * 60 + i32::from(minutes)) * 60)
 }

@@ -309,6 +309,12 @@ fn row_names_without_a_heading_do_not_shift_the_columns() {
 }
 
 #[test]
+fn unix_times_are_no_row_names() {
+    let table = "(ts TIMESTAMP, kw DOUBLE, kvar DOUBLE) WITH (timestamp_format = '%s')";
+    assert_eq!(read(table, "ts,kw,kvar\n1799143200,17.2,5.5,\n").as_deref(), Ok("2027-01-05T10:00:00Z,17.2,5.5\n"));
+}
+
+#[test]
 fn known_issue_row_names_that_are_words_without_quotes_shift_the_columns() {
     let table = "(meter VARCHAR, kw DOUBLE, note VARCHAR)";
     assert_eq!(read(table, "meter,kw,note\nnorth,1001,5,\n").as_deref(), Ok("north,1001.0,5\n"));

@@ -201,3 +201,16 @@ fn a_total_is_seen_above_other_summaries_and_after_an_empty_cell() {
         assert_eq!(read(READINGS, format!("{HEADER}{rows}")).as_deref(), Ok(rows));
     }
 }
+
+#[test]
+fn subtotals_do_not_excuse_the_total() {
+    let rows = "A,x,1\nSubtotal,,1\nB,y,2\nSubtotal,,2\nTotal,,3\n";
+    assert_refused(READINGS, format!("{HEADER}{rows}"), "line 6: the last row looks like a total");
+}
+
+#[test]
+fn a_mean_is_a_channel_if_its_only_gap_is_one_that_every_row_has() {
+    for rows in ["min,,1\navg,,2\nmax,,3\n", ",mean,2\n"] {
+        assert_eq!(read(READINGS, format!("{HEADER}{rows}")).as_deref(), Ok(rows));
+    }
+}

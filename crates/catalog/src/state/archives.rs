@@ -22,7 +22,8 @@ impl TableData {
         let name = listing.map(|(_, file)| Label::bare(&file.name)).unwrap_or_default();
         Err(Refusal::Invalid(format!(
             "folder {folder:?} of {node} may be an archive, as no receipt has named a file of its own. If so, its file \
-             {name:?} counts twice in window {window}: withdraw it, and move the folder out of the spool. If a collector \
+             {name:?} in window {window} is a copy. If the original is in `refused/`, keep that. Withdraw the copy, move the \
+             folder out of the spool, and then put any such original into the spool again. If a collector \
              writes there, say so first with `xorcast table start-feeding --source {folder}`"
         )))
     }

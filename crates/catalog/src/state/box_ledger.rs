@@ -306,9 +306,10 @@ impl BoxLedger {
             let spooled = self.contents().map(|(_, content)| content).filter(is_spooled);
             let (own, others): (Vec<_>, Vec<_>) = spooled.partition(|it| usize::from(it.source) == index);
             let is_named = |content: &Content| content.named_through.is_some() && !content.windows.is_empty();
-            let is_collected = |it: &Content| match self.sources[usize::from(it.source)].name.as_str() {
-                Source::SPOOL => it.progress != Progress::Awaited,
-                _ => is_named(it),
+            let is_collected = |it: &Content| {
+                let of = &self.sources[usize::from(it.source)];
+                let is_collectors = of.name == Source::SPOOL || of.standing == Standing::Announced;
+                if is_collectors { it.progress != Progress::Awaited } else { is_named(it) }
             };
             if !others.iter().any(is_collected) || (source.receipts.is_some() && own.iter().any(is_named)) {
                 return None;
@@ -357,6 +358,11 @@ impl BoxLedger {
     pub fn source_of(&self, file: &File) -> Option<&str> {
         let (_, content) = self.contents().find(|(_, content)| content.is_listed_as(file))?;
         Some(&self.sources[usize::from(content.source)].name)
+    }
+
+    /// A file that no receipt names may be half written, and be withdrawn next.
+    pub fn has_named(&self, file: &File) -> bool {
+        self.contents().any(|(_, content)| content.is_listed_as(file) && content.named_through.is_some())
     }
 
     pub fn contents(&self) -> impl Iterator<Item = (Digest, Content)> {
@@ -433,12 +439,20 @@ impl BoxLedger {
         self.contents.open(None);
     }
 
-    /// The files whose last receipt is for one of these windows are as if it had left them out.
+    /// The files of these windows are as if no receipt had named them, from the first such window on. Their
+    /// sources owe those receipts again, so that an operator can stand in for a box that is gone.
     pub fn forget_names(&mut self, windows: &BTreeSet<Window>) {
-        let is_meant = |content: &Content| content.named_through.is_some_and(|it| windows.contains(&it));
-        for (sha256, content) in Vec::from_iter(self.contents().filter(|(_, content)| is_meant(content))) {
-            let before = content.named_through.map(|it| Window { start_unix_s: it.start_unix_s - 1 });
-            self.update(sha256, content.source, |content| content.named_through = before);
+        let first_meant = |content: &Content| {
+            let named = content.windows.iter().copied().chain(content.named_through);
+            named.filter(|&it| windows.contains(&it) && Some(it) <= content.named_through).min()
+        };
+        let meant = self.contents().filter_map(|(sha256, it)| Some((sha256, it.source, first_meant(&it)?)));
+        for (sha256, source, first) in Vec::from_iter(meant) {
+            let before = Window { start_unix_s: first.start_unix_s - 1 };
+            self.update(sha256, source, |content| content.named_through = Some(before));
+            for window in self.content(sha256).into_iter().flat_map(|it| it.windows).filter(|&it| it >= first) {
+                self.sources[usize::from(source)].accounts.entry(window).and_modify(|it| it.has_receipt = false);
+            }
         }
     }
 

@@ -64,13 +64,15 @@ impl TableData {
         for (node, ledger) in self.ledger.boxes().filter(|&(node, _)| has_receipts || up_for(node).is_none()) {
             for source in ledger.sources() {
                 let last_overdue = overdue.iter().rev().copied().find(|&window| source.has_sent_receipt(window));
-                let moved_on = last_overdue
-                    .max(last_expired.min(source.receipts.map(|(_, last)| last)))
-                    .filter(|_| up_for(node) >= Some(retention));
+                let has_had_time = up_for(node) >= Some(retention);
+                let moved_on =
+                    last_overdue.max(last_expired.min(source.receipts.map(|(_, last)| last))).filter(|_| has_had_time);
                 awaited.extend(windows.iter().copied().filter(|&window| {
-                    source
-                        .shortfall(window)
-                        .is_some_and(|it| (it.lacks_receipt && Some(window) > moved_on) || it.awaited_files > 0)
+                    source.shortfall(window).is_some_and(|it| {
+                        // A later window's receipt may name a file with late rows.
+                        let may_be_named = it.unnamed_files > 0 && !has_had_time;
+                        (it.lacks_receipt && Some(window) > moved_on) || it.awaited_files > 0 || may_be_named
+                    })
                 }));
             }
         }

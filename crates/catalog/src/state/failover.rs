@@ -1,13 +1,13 @@
 //! A collector may turn to another box before its own has left the grid, or before the log has heard of that.
 //!
 //! Two boxes that feed side by side may have the same bytes, and both count. What tells a copy is that the first box has
-//! delivered nothing since.
+//! delivered nothing since, and that the two had no equal files before. A push never gives way to a file that was listed in part.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use xorcast_model::{NodeId, Window};
 
-use super::content::{Content, start_of};
+use super::content::{Content, Progress, start_of};
 use super::departed::DepartedCopy;
 use super::tables::TableData;
 use super::withdrawn_input::{Holding, Holdings};
@@ -80,9 +80,12 @@ impl TableData {
                 let date = dates.entry(start_of(it.file.content)).or_insert(it.added_at);
                 *date = it.added_at.min(*date);
             });
+            if dates.values().any(|&it| it < *last_added_at.get_or_insert_with(|| self.last_added_at(node))) {
+                continue;
+            }
             for (key, content) in same {
-                let silent_since = *last_added_at.get_or_insert_with(|| self.last_added_at(node));
-                if let Some(&added_at) = dates.get(&content.blake3_start()).filter(|&&it| it > silent_since) {
+                let is_whole = firsts[&key].progress == Progress::Acknowledged;
+                if let Some(&added_at) = dates.get(&content.blake3_start()).filter(|_| is_whole || content.is_split) {
                     let first = DepartedCopy { node, key, content: firsts.remove(&key).expect("it was there") };
                     copies.push(LaterCopy { heir, content, added_at, first });
                 }

@@ -221,3 +221,31 @@ fn a_pushed_table_of_which_0_3_0_expired_every_window_does_not_pass_for_never_fe
     let needed = |range| state.windows_needed(TABLE, range, nth(100), 900).unwrap().within;
     assert!(needed(nth(1)..nth(3)).contains(&nth(1)) && needed(nth(4)..nth(99)).is_empty());
 }
+
+#[test]
+fn known_issue_the_lookback_of_an_owed_window_expires_once_its_schedule_is_set_without_one() {
+    let looks_back = |lookback_s| set("back", &[TABLE], nth(2), 900, lookback_s);
+    let mut state = after(vouched(nth(1), 1).into_iter().chain([push(nth(2), file(0, 2)), looks_back(900)]));
+    assert!(run(&mut state, "back", nth(2)).is_provisional());
+    state.apply(looks_back(0)).unwrap();
+    let overdue = [(TABLE.to_owned(), [1, 2].map(nth).into())].into();
+    assert_eq!(state.windows_awaited(&overdue, nth(3), |_| None)[TABLE], [nth(2)].into());
+}
+
+#[test]
+fn a_window_waits_for_a_box_that_went_away_before_a_receipt_named_its_late_rows() {
+    let state = after(vouched(nth(1), 1).into_iter().chain([push(nth(1), file(0, 2))]));
+    let overdue = Spared::from([(TABLE.to_owned(), [nth(1)].into())]);
+    assert_eq!(state.windows_awaited(&overdue, nth(3), |_| None), overdue);
+    assert_eq!(state.windows_awaited(&overdue, nth(3), |_| Some(Duration::MAX)), Spared::new());
+}
+
+#[test]
+fn known_issue_a_table_that_is_joined_to_results_expires_before_those_have_run_again() {
+    let schedules = [create("other", false), load(nth(1)), set("join", &["results.load", "other"], nth(1), 900, 0)];
+    let mut state = after([push(nth(1), file(0, 1))].into_iter().chain(schedules));
+    assert!(run(&mut state, "load", nth(1)).is_provisional());
+    apply(&mut state, vouched(nth(1), 1));
+    let overdue = Spared::from([("other".to_owned(), [nth(1)].into())]);
+    assert_eq!(state.windows_awaited(&overdue, nth(2), |_| None), Spared::new());
+}

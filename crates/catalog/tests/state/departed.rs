@@ -141,3 +141,29 @@ fn known_issue_a_file_that_another_box_sends_again_counts_twice_while_the_first_
     let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), resent(spooled(Source::SPOOL, 1, &[WINDOW]))]);
     assert_eq!((lacks_after(&mut state, heirs_receipt(Source::SPOOL, &[1])), rows(&state)), (String::new(), vec![10]));
 }
+
+#[test]
+fn two_boxes_that_had_the_same_bytes_before_keep_both_their_last_files_when_one_leaves() {
+    let both = |id, window| [spool(id, &[window]), resent(spooled(Source::SPOOL, id, &[window]))];
+    assert_eq!(rows(&after([both(1, WINDOW), both(2, NEXT)].concat().into_iter().chain([departure()]))), [10, 10]);
+}
+
+#[test]
+fn a_whole_copy_does_not_give_way_to_a_file_that_the_departed_box_had_listed_in_part() {
+    let part = intake(Intake::Deliver(Delivery { is_complete: false, ..spooled(Source::SPOOL, 1, &[WINDOW]) }));
+    let state = after([part, resent(pushed_whole(1)), heirs_receipt(Source::INGEST, &[1]), departure()]);
+    assert!(state.files(TABLE, WINDOW, None, 9).iter().any(|it| (it.node, it.rows) == (HEIR, 10)));
+}
+
+#[test]
+fn known_issue_a_copy_counts_twice_if_its_box_leaves_before_the_first() {
+    let (copy, left) = (resent(spooled(Source::SPOOL, 1, &[WINDOW])), |it: &[NodeId]| it.iter().copied().collect());
+    let departures = [&[HEIR][..], &[HEIR, BOX]].map(|it| Command::Departed(left(it)));
+    assert_eq!(rows(&after([spool(1, &[WINDOW]), copy].into_iter().chain(departures))), [10]);
+}
+
+#[test]
+fn known_issue_a_withdrawn_file_counts_if_another_box_sends_it_before_the_first_has_left() {
+    let copy = resent(spooled(Source::SPOOL, 1, &[WINDOW]));
+    assert_eq!(rows(&after([spool(1, &[WINDOW]), withdraw("1.csv"), copy, departure()])), [5]);
+}

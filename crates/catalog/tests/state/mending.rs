@@ -230,7 +230,7 @@ fn a_history_with_a_few_strays_waits_for_nobody_once_it_is_whole() {
 fn a_file_gives_way_only_to_a_copy_that_still_counts_in_all_its_windows() {
     let mut state = after(refusal(1, &[(nth(0), 890), (WINDOW, 10)]));
     apply(&mut state, [sound("a.csv", 2, &[(WINDOW, 12)]), sound("b.csv", 3, &[(nth(0), 889), (WINDOW, 12)])]);
-    state.apply(sound("c.csv", 4, &[(nth(0), 890), (WINDOW, 12)])).unwrap();
+    apply(&mut state, [sound("c.csv", 4, &[(nth(0), 890), (WINDOW, 12)]), receipt(WINDOW, &[2, 3, 4])]);
     let [PossibleCopy { mending, listings, .. }] = &state.possible_copies(TABLE, WINDOW)[..] else { panic!() };
     assert_eq!(
         Vec::from_iter(listings.iter().map(|(refused, copy)| (refused.rows, copy.rows))),
@@ -278,4 +278,12 @@ fn refused_rows_are_forgotten_with_their_window() {
 fn known_issue_a_mended_copy_through_another_box_counts_twice_while_both_boxes_feed() {
     let mut state = after(ten_rows_refused().into_iter().chain(vouched_by(OTHER_BOX, Source::SPOOL, 2, 12)));
     assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![22]));
+}
+
+#[test]
+fn a_file_that_no_receipt_names_stands_in_for_no_refused_one() {
+    let mut state = after(ten_rows_refused().into_iter().chain([sound("cut.csv", 2, &[(WINDOW, 11)])]));
+    assert!(state.possible_copies(TABLE, WINDOW).is_empty());
+    state.apply(receipt(WINDOW, &[2])).unwrap();
+    assert_eq!(state.possible_copies(TABLE, WINDOW).len(), 1);
 }

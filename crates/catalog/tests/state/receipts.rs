@@ -571,3 +571,32 @@ fn a_file_that_is_withdrawn_before_it_comes_is_given_up_in_all_its_windows() {
         1
     );
 }
+
+#[test]
+fn a_folder_beside_an_announced_collector_may_be_an_archive() {
+    let announce = Intake::StartFeeding { source: Source::new(BOX, "north"), by: Stamp::default() };
+    let deliver = |source, id, rows| {
+        let mut delivery = spooled(source, id, &[WINDOW]);
+        delivery.parts[0].1.rows = rows;
+        intake(Intake::Deliver(delivery))
+    };
+    let mut state = after([intake(announce), deliver("north", 1, 5), deliver("archive", 2, 10)]);
+    let stop = Intake::StopFeeding { node: BOX, source: Some("archive".into()), by: Stamp::default() };
+    assert!(state.apply(intake(stop)).unwrap_err().to_string().contains("may be an archive"));
+}
+
+#[test]
+fn a_forced_recovery_leaves_a_file_of_two_windows_unnamed_in_the_first_too() {
+    let mut state = after([spool(1, &[WINDOW, NEXT]), receipt(WINDOW, &[1]), receipt(NEXT, &[1])]);
+    let mut lost = state.clone();
+    let scheduled = Submission { schedule: Some("s".into()), provisional: true, ..submission("j") };
+    apply(&mut lost, [spool(2, &[WINDOW]), Command::Submit(scheduled), commit(1, 10)]);
+    let restore = RecoveryChange::Restore { committed: vec![lost.job("j").unwrap()], started: Vec::new() };
+    let dismiss = intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() });
+    apply(&mut state, [Command::Recovery(restore), dismiss]);
+    let (mut box_is_gone, by) = (state.clone(), Stamp::default());
+    state.apply(spool(2, &[WINDOW])).unwrap();
+    assert_ne!(lacks_after(&mut state, receipt(WINDOW, &[2])), "");
+    let stand_in = Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by };
+    assert_eq!(lacks_after(&mut box_is_gone, intake(stand_in)), "");
+}

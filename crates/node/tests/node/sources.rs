@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use xorcast_catalog::{Command, Intake};
+use xorcast_catalog::{Command, Intake, Source};
 use xorcast_model::NodeId;
+use xorcast_node::api::StartFeeding;
 
 use crate::site::*;
 
@@ -57,4 +58,14 @@ async fn known_issue_a_pushed_receipt_from_a_clock_that_is_less_than_a_window_fa
     let leader = site.nodes[0].catalog.leader().borrow().unwrap();
     let lead = site.nodes[usize::from(leader.0)].catalog.lead().await;
     assert!(lead.state(|state| state.gaps(&tables, &windows)).is_empty(), "with a quarter of an hour to go");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_of_a_box_that_has_left_can_be_announced() {
+    let site = Site::small().await;
+    let source = Source::new(NodeId(99), "north");
+    let intake = Intake::StartFeeding { source, by: Default::default() };
+    site.propose(Command::Intake { table: "t".into(), intake }).await;
+    let request = StartFeeding { table: "t".into(), node: "n099".into(), source: Some("north".into()) };
+    site.nodes[0].start_feeding("operator", request).await.unwrap();
 }

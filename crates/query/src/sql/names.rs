@@ -3,7 +3,7 @@
 //! The text does not say which columns a table has. So a doubtful name becomes a call of [`COLUMN`], which the planner
 //! settles once it knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
@@ -91,16 +91,21 @@ fn spell_out_aliases_in_having(select: &mut Select) {
     if let GroupByExpr::Expressions(groups, _) = &select.group_by {
         keys.extend(groups);
     }
+    let mut computed = BTreeSet::new();
     while let Some(key) = keys.pop() {
         match key {
             Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => keys.extend(sets.iter().flatten()),
             Expr::Nested(inner) => keys.push(inner),
             Expr::Identifier(name) => _ = aliases.remove(&name.value.to_lowercase()),
             Expr::CompoundIdentifier(path) => _ = path.last().map(|name| aliases.remove(&name.value.to_lowercase())),
-            _ => {}
+            _ => _ = computed.insert(key.to_string().to_lowercase()),
         }
     }
-    replace_names_outside(&mut select.having, is_over_rows, |name, _| aliases.get(name).copied().cloned());
+    // `f(x)` beside `f(x) AS x` is that key, and not `f(f(x))`.
+    let is_closed = |expr: &Expr| {
+        is_over_rows(expr) || (!aliases.is_empty() && computed.contains(&expr.to_string().to_lowercase()))
+    };
+    replace_names_outside(&mut select.having, is_closed, |name, _| aliases.get(name).copied().cloned());
 }
 
 impl VisitorMut for Names {
@@ -255,15 +260,15 @@ pub fn replace_names(node: &mut impl VisitMut, replace: impl Fn(&str, &Expr) -> 
 
 fn replace_names_outside(
     node: &mut impl VisitMut,
-    is_closed: fn(&Expr) -> bool,
+    is_closed: impl Fn(&Expr) -> bool,
     replace: impl Fn(&str, &Expr) -> Option<Expr>,
 ) {
-    struct Replacer<F> {
+    struct Replacer<C, F> {
         depth: usize,
-        is_closed: fn(&Expr) -> bool,
+        is_closed: C,
         replace: F,
     }
-    impl<F: Fn(&str, &Expr) -> Option<Expr>> VisitorMut for Replacer<F> {
+    impl<C: Fn(&Expr) -> bool, F: Fn(&str, &Expr) -> Option<Expr>> VisitorMut for Replacer<C, F> {
         type Break = Infallible;
 
         fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
@@ -277,13 +282,14 @@ fn replace_names_outside(
         }
 
         fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-            self.depth += usize::from((self.is_closed)(expr));
+            self.depth += usize::from(self.depth > 0 || (self.is_closed)(expr));
             ControlFlow::Continue(())
         }
 
         fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-            self.depth -= usize::from((self.is_closed)(expr));
-            if let (0, Expr::Identifier(name)) = (self.depth, &*expr)
+            if self.depth > 0 {
+                self.depth -= 1;
+            } else if let Expr::Identifier(name) = &*expr
                 && let Some(new) = (self.replace)(&name.value.to_lowercase(), expr)
             {
                 *expr = new;

@@ -26,7 +26,9 @@ pub fn looks_cut(last_column: &[&[u8]], is_read: bool) -> bool {
     !last.ends_with(b"\"") && widths.len() >= WITNESSES_MIN && widths.iter().all_equal() && width(last) < widths[0]
 }
 
-const TOTALS: [&str; 8] = ["total", "totals", "grand total", "subtotal", "sum", "average", "avg", "mean"];
+const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+/// These are common names of channels, so they need a gap that some other row fills.
+const MEANS: [&str; 3] = ["average", "avg", "mean"];
 /// These may be names too, so they show nothing by themselves.
 const OTHER_SUMMARIES: [&str; 7] = ["min", "max", "minimum", "maximum", "peak", "count", "median"];
 
@@ -38,7 +40,10 @@ pub fn totals(text: &[u8], cells: &[Span], width: usize) -> Vec<(usize, usize)> 
         let place = row.iter().position(|cell| !is_empty(cell)).filter(|_| row.iter().any(is_empty))?;
         let is_among =
             |words: &[&str]| words.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(label(row[place].of(text))));
-        (is_among(&TOTALS) || is_among(&OTHER_SUMMARIES)).then(|| is_among(&TOTALS).then_some((index, place)))
+        let is_filled = |column: usize| !cells[column..].iter().step_by(width).all(is_empty);
+        let is_total = (is_among(&TOTALS) && place == 0)
+            || ((is_among(&TOTALS) || is_among(&MEANS)) && row.iter().positions(is_empty).any(is_filled));
+        [&TOTALS[..], &MEANS, &OTHER_SUMMARIES].into_iter().any(is_among).then(|| is_total.then_some((index, place)))
     };
     cells.chunks_exact(width).enumerate().rev().map_while(summary).flatten().collect()
 }

@@ -161,7 +161,10 @@ impl Stage<'_> {
 
         let step = Step::begin("Ingesting again, into a schedule's open window");
         let close_unix_s = now_unix_ms() / 1000 + (OPEN_INGESTS * ingest_s + OPEN_S_MIN) as i64;
-        client.post::<()>("/v1/table/drop", &DropTable { table: table.name.clone(), created_at: None }).await?;
+        // So that the request is safe to repeat through another box.
+        let tables: Vec<Table> = client.get("/v1/tables", &()).await?;
+        let created_at = tables.iter().find(|it| it.name == table.name).map(|it| it.created_at);
+        client.post::<()>("/v1/table/drop", &DropTable { table: table.name.clone(), created_at }).await?;
         let statement = format!("{} WITH (window_seconds = {close_unix_s})", table.definition);
         client.post::<Table>("/v1/tables", &CreateTable { statement }).await?;
         let (sql, from) = (self.task.sql.clone(), Some(WINDOW.to_string()));

@@ -113,7 +113,7 @@ pub struct Member {
     obeyed: watch::Sender<Arc<Roster>>,
     /// Since it started, another box has answered it.
     is_in_touch: AtomicBool,
-    /// It has got a newer roster before that.
+    /// The first box that answered had a newer roster.
     has_started_behind: AtomicBool,
 }
 
@@ -207,7 +207,7 @@ impl Member {
             sleep(LONELY_INTERVAL).await;
             let down = node.link.health().borrow().down.len();
             let is_lonely = node.catalog.leader().borrow().is_none() || 2 * down >= config.network.boxes.len();
-            if is_lonely || asked.elapsed() >= USUAL_INTERVAL {
+            if is_lonely || !self.is_in_touch.load(Ordering::Relaxed) || asked.elapsed() >= USUAL_INTERVAL {
                 self.ask_around(config, if is_lonely { PEERS_WHEN_LONELY } else { 1 }).await;
                 asked = Instant::now();
             }
@@ -220,6 +220,10 @@ impl Member {
         let ask = async |address: SocketAddr| {
             let serial = self.roster.borrow().serial();
             let Ok(newer) = self.peers.fetch(address, serial).await else { return };
+            // Never by the operator's own push: the box may be in service, and the log may need it.
+            if newer.is_some() && !self.is_in_touch.load(Ordering::Relaxed) {
+                self.has_started_behind.store(true, Ordering::Relaxed);
+            }
             match OptionFuture::from(newer.map(|roster| self.adopt(roster))).await.unwrap_or(Ok(())) {
                 Ok(()) => self.is_in_touch.store(true, Ordering::Relaxed),
                 Err(error) => tracing::warn!(%error, "cannot take a newer roster"),
@@ -243,7 +247,6 @@ impl Member {
             tracing::warn!(%error, "cannot save the roster yet");
         }
         if roster.serial() > self.roster.borrow().serial() {
-            self.has_started_behind.fetch_or(!self.is_in_touch.load(Ordering::Relaxed), Ordering::Relaxed);
             self.roster.send_replace(roster);
         }
         Ok(())

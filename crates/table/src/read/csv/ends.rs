@@ -81,10 +81,7 @@ impl CsvFile {
             };
             !namesakes.into_iter().all(ends_part)
         };
-        let mut totals = ending::totals(text, cells, width);
-        if !totals.iter().any(is_channel)
-            && let Some((row, _)) = totals.pop()
-        {
+        if let Some((row, _)) = ending::totals(text, cells, width).into_iter().rfind(|it| !is_channel(it)) {
             return odd(cells[row * width], "the last row looks like a total, which would be counted twice", false);
         }
         let start = part_ends.iter().rfind(|&&start| start < end).map_or(0, |&start| start);

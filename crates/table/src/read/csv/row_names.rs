@@ -8,6 +8,8 @@ use super::hidden_rows::Fit;
 use crate::read::Fault;
 use crate::read::rows::{self, Span};
 
+/// A longer number in a file's first rows is an ID, a date or a Unix time.
+const ROW_NUMBER_DIGITS_MAX: usize = 6;
 const PROBLEM: &str = "the rows have one cell more than the header, so their first cells may be row names; write the \
     file without those (in R, row.names = FALSE), or else end the header in a delimiter too";
 
@@ -20,7 +22,8 @@ impl CsvFile {
         }
         // R numbers the rows unless they were given names, and quotes both unless it is told not to.
         let is_name = |cell: &[u8]| {
-            rows::between_quotes(cell).is_some() || (!cell.starts_with(b"0") && cell.iter().all(u8::is_ascii_digit))
+            let is_number = cell.len() <= ROW_NUMBER_DIGITS_MAX && cell.iter().all(u8::is_ascii_digit);
+            rows::between_quotes(cell).is_some() || (is_number && !cell.starts_with(b"0"))
         };
         let firsts = || self.column(&self.cells, 0).iter();
         let fits_without_first = |row: &[Span]| self.fit(&[&row[1..], &[Span::default()]].concat()) != Fit::No;

@@ -41,6 +41,7 @@ fn a_box_with_an_empty_disk_leaves_alone_what_its_spool_shows_was_ignored() {
     spools.drop_in("n000/east", &next);
     spools.fault("restart n000");
     spools.vouch("n000/east", 0, &[&east, &next]);
+    spools.wait_until_taken("n000/east", &next.name);
     spools.ends_final(0, "a,5,5\nb,5,5\nc,5,5\n");
     assert!(spools.waiting("n000/sent").contains("a.csv"));
 

@@ -1,0 +1,14 @@
+# `dismiss` withdrew a refused file in favour of a cut one
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** The cut file had every listed row, and no receipt named it. When it was withdrawn too, the final result had no rows.
+
+**Cause.** Any listed file could stand in.
+
+**Fix.** Only one that a receipt names can.
+
+**Test.** `crates/catalog/tests/state/mending.rs`: `a_file_that_no_receipt_names_stands_in_for_no_refused_one`. Without the fix it was offered. An
+older test of copies now sends a receipt.
+
+**Cost.** `dismiss` is refused until the further receipt has come.
