@@ -6,7 +6,7 @@
 
 **Cause.** Any listed file could stand in.
 
-**Fix.** Only one that a receipt names can.
+**Fix.** Only one that a receipt names can, if its source sends receipts. The first try asked that of every source, which an existing test caught.
 
 **Test.** `crates/catalog/tests/state/mending.rs`: `a_file_that_no_receipt_names_stands_in_for_no_refused_one`. Without the fix it was offered. An
 older test of copies now sends a receipt.

@@ -360,9 +360,10 @@ impl BoxLedger {
         Some(&self.sources[usize::from(content.source)].name)
     }
 
-    /// A file that no receipt names may be half written, and be withdrawn next.
-    pub fn has_named(&self, file: &File) -> bool {
-        self.contents().any(|(_, content)| content.is_listed_as(file) && content.named_through.is_some())
+    /// A file that its source's receipts do not name may be half written, and be withdrawn next.
+    pub fn is_left_unnamed(&self, file: &File) -> bool {
+        let sends_receipts = |content: &Content| self.sources[usize::from(content.source)].receipts.is_some();
+        self.contents().any(|(_, it)| it.is_listed_as(file) && it.named_through.is_none() && sends_receipts(&it))
     }
 
     pub fn contents(&self) -> impl Iterator<Item = (Digest, Content)> {

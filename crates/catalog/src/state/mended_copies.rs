@@ -46,7 +46,7 @@ impl TableData {
 }
 
 impl State {
-    /// For each refused file with rows in the window, the named rivals that have enough rows to be its copy, newest first.
+    /// For each refused file with rows in the window, the rivals that could be its copy. The newest come first.
     pub fn possible_copies(&self, table: &str, window: Window) -> Vec<PossibleCopy> {
         let Some(data) = self.tables.get(table) else { return Vec::new() };
         let refused = data.ledger.refused_rows.of(window).filter(|(_, guard)| guard.is_refused);
@@ -59,8 +59,8 @@ impl State {
         });
         let (mut possible, mut windows_read, mut rows_read) = (Vec::new(), 0, 0);
         for (_, key @ (node, sha256), rival) in pairs.sorted_by_key(|&(rank, ..)| rank) {
-            let is_named = || data.ledger.of(rival.node).is_some_and(|it| it.has_named(&rival));
-            let Some(own) = data.comparable(key).filter(|_| is_named()) else { continue };
+            let is_unnamed = || data.ledger.of(rival.node).is_some_and(|it| it.is_left_unnamed(&rival));
+            let Some(own) = data.comparable(key).filter(|_| !is_unnamed()) else { continue };
             windows_read += own.len();
             if windows_read > COMPARED_WINDOWS_MAX {
                 break;
