@@ -283,7 +283,7 @@ impl State {
         let mut did_change = match self.rules() {
             Rules::First => false,
             Rules::Second => self.withdraw_mended(table, window)?,
-            Rules::Third => self.keep_refused_rows(table, window, keeps_rows)?,
+            Rules::Third | Rules::Fourth => self.keep_refused_rows(table, window, keeps_rows)?,
         };
         did_change |= self.accept_refill(table, window);
         did_change |= self.windowed_mut(table)?.ledger.strike_off_refused(window);

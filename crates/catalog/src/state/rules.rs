@@ -27,10 +27,11 @@ pub enum Rules {
     First,
     Second,
     Third,
+    Fourth,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Third;
+    pub const LATEST: Self = Self::Fourth;
 }
 
 /// What the state has gained since snapshot version 3.
@@ -103,10 +104,11 @@ impl State {
     /// Passes through each set of rules in turn, so that each does its mending once, and as it did when it was the latest.
     pub(super) fn adopt_rules(&mut self, rules: Rules) -> Verdict {
         let before = self.rules();
-        for next in [Rules::Second, Rules::Third].into_iter().filter(|next| before < *next && *next <= rules) {
+        let later = [Rules::Second, Rules::Third, Rules::Fourth];
+        for next in later.into_iter().filter(|next| before < *next && *next <= rules) {
             self.additions.rules = next;
             match next {
-                Rules::First => {}
+                Rules::First | Rules::Fourth => {}
                 Rules::Second => self.mend_for_second_rules(),
                 Rules::Third => self.mend_for_third_rules(),
             }

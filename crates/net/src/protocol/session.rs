@@ -15,7 +15,7 @@ pub struct FrameKey([u8; 32]);
 
 /// Raise its number when any message between boxes changes, since the header's own versions are used up. Boxes that differ
 /// in it cannot read each other's frames.
-const LINK_VERSION: &[u8] = b"xorcast link 2";
+const LINK_VERSION: &[u8] = b"xorcast link 3";
 
 pub fn extract(key: &ClusterKey) -> Prk {
     Salt::new(HKDF_SHA256, LINK_VERSION).extract(&key.secret)
