@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 describes the program as it was then. The [manual](../README.md#manual) describes it now, and the [glossary](../docs/glossary.md) has the words.
 
 [bugs/](bugs) has a file for each bug that was found since 0.4.0: how it showed, its cause, the fix, its test and its cost.
+A file has the name of the tester's script, if there was one, and gives any other names under which the bug was found.
 
 ## Mending 0.4.0
 
@@ -101,7 +102,7 @@ describes the program as it was then. The [manual](../README.md#manual) describe
 | [Simulation](simulation.md) | Passing meant little until faults were aimed at a job's phases, and planted bugs measured the checks |
 | [Outside checks](outside-checks.md) | Records of real clients, on separate machines, found broken promises that one machine had not shown |
 | [A second reading of the file reader](second-reading-of-files.md) | One property test was flaky and too wide. 38 of 42 newer tests fail on the reader of 0.4.0 |
-| [The fault checks of 0.5.0](fault-checks.md) | The checks that had failed were run again. Two faults were the oracle's. Heavy loss, a slow rise in memory and one refused withdrawal are open |
+| [The fault checks of 0.5.0](fault-checks.md) | The checks that had failed were run again. Two faults were the oracle's, and two more were mended. Under heavy loss a job can still be slow |
 | [Fuzzing](fuzzing.md) | It found a request that ran twice, and writes that were lost after a forced recovery |
 | [What we rely on](what-we-rely-on.md) | Reading the code beside its libraries' contracts found faults that no test had |
 | [A day on the grid](soak.md) | Resident memory hides leaks, so the soak run judges what is allocated. Its past runs are here |

@@ -159,3 +159,8 @@ the run ends after 294 s, with the limit unchanged.
 The check of an expired window's age had been waived in all of Amnesia if the window was still there. It is now waived only after a forced recovery, and for a
 window that has had a scheduled job. Reading the mend for 104323 found one more wrong final: a file of two windows, withdrawn by one and pushed into the other.
 A withdrawal now strikes the file off in all its windows. The simulated operators had not hit that in these seeds.
+
+## Removing the schedule
+
+Since 0.5.0, a quarter of the service seeds of the regime Within, about a tenth of all, remove the schedule and set it again. A second reader (a model) found
+that justified. It adds an operator's action and changes no check, limit or timing. It was not made in answer to a failure, and the other seeds keep their runs.

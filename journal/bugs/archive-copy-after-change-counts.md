@@ -18,3 +18,7 @@ to be a collector's. It is once its receipt has named a file of its own, or `sta
 
 **Tried.** Weighed: leaving a folder's files alone until its first receipt would keep provisional results right too. But the manual promises a second
 collector that its files are taken at once, and until that receipt only their rows tell it from an archive.
+
+**Second reading.** A second reader (a model) had only this entry, not the tester's script. That no such copy is in a final result is promised. That none is in a
+provisional one is not: a folder is a source, a file with other bytes is another file, and a provisional result is exact for its pinned input. It is
+a wrong figure for a forecaster all the same, and so belongs among the known issues.

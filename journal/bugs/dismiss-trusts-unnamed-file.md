@@ -12,3 +12,6 @@
 older test of copies now sends a receipt.
 
 **Cost.** `dismiss` is refused until the further receipt has come.
+
+**Second reading.** A second reader (a model) found that receipt justified. Without it, `a_file_gives_way_only_to_a_copy_that_still_counts_in_all_its_windows` asked for
+this very bug. The receipt names all three candidates, so it rules none out, and every assertion is unchanged. The new test covers the case without a receipt.

@@ -1,6 +1,6 @@
 # A revoked token still dropped a table
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Also found as `k26-missed-box-keeps-keys`.
 
 **How it showed.** A request whose body came 40 s after `cluster revoke` was carried out. So was one that waited for the log on a box that was cut
 off.

@@ -1,6 +1,6 @@
 # Instants of several zones were all given one
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Also found as `k06-zone-from-column`.
 
 **How it showed.** A `CASE` of Paris and New York gave every row the hour of the last branch. An instant whose zone came from a column had the date of
 UTC.

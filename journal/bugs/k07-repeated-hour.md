@@ -1,6 +1,6 @@
 # The repeated hour got wrong times in three ways
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Also found as `known-k7-repeated-hour`.
 
 **How it showed.** A lookup table merged two passes. `reference` stored a lone file of the second pass as the first. Under `in_order`, one echoed row
 moved the rest of its series by an hour.

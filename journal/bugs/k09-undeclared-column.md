@@ -1,6 +1,6 @@
 # A column was dropped without a word, and could not be brought back
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Also found as `known-k9-undeclared-column`.
 
 **How it showed.** A collector sent a column before the table had it. Nothing said so, and after `table alter` the same file counted as a repeat.
 

@@ -1,6 +1,6 @@
 # The least row depended on the order of the rows
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Also found as `row-extreme-order`.
 
 **How it showed.** `min((kw, meter))` with some `kw` NULL gave other bytes on a cluster than in the reference run. Comparisons put a NULL inside a row
 first, and descending sorts put it last.

@@ -15,3 +15,6 @@ reference run does. The result must still be later than the backfill.
 with the product. The sweeps are in [the fault checks](../fault-checks.md).
 
 **Cost.** Nothing measurable.
+
+**Second reading.** A second reader (a model) found the old check wrong: the manual of 0.4.0 already said that a window keeps what it had if its backfill's
+job fails. The new one excuses only that case, on the oracle's own reference run, and still asks for a later, final result with every row.

@@ -1,6 +1,6 @@
 # Ordinary long SQL took gigabytes or minutes to plan
 
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Also found as `long-in-list-takes-gigabytes` and `long-sum-blocks-a-box`.
 
 **How it showed.** Thirteen `WITH` steps, 22 nested `coalesce`, a sum of 800 terms, an `IN` list of 10,000 quoted numbers, and a `CUBE` of 25.
 

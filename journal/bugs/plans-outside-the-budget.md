@@ -21,3 +21,7 @@ were resident on top of that for a moment, to 153 MiB in all.
 
 **Tried.** Reserving each plan's peak on every box was weighed. It needs a new message, and a suspended job could keep a waiting one out. The whole
 grid has one `memory_mib`, so boxes do not differ in what they accept.
+
+**Second reading.** A second reader (a model) found that the test was wrongly made milder. It first ran with 128 MiB, failed at 153, and was moved
+to 256. But a box accepts 128, and the manual bounds what is *resident*, the program's pages included. So the first test was right. At ab06273, six statements near the
+limit took the largest of three boxes to 160 and 151 MiB of 128, 179 of 160, 165 of 192 and 173 of 256, in one run each. With a constant of no bytes it had 114 of 128.

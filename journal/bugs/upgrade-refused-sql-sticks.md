@@ -15,3 +15,7 @@ of its result, and asks for a backfill. It looks at the newest 300 jobs. To run 
 and was still waiting after 100 s with the earlier program.
 
 **Cost.** Nothing measurable.
+
+**Second reading.** A second reader (a model) had only this entry, not the tester's script. To ask that such a window runs with the mended SQL unasked goes against the promise
+that a window keeps its SQL until a backfill. Meanwhile its old result says in `later_rows` what it lacks. But `doctor` no longer names the window once
+300 newer jobs have run.

@@ -12,3 +12,7 @@ the table's folder has one. A marked folder that gets a receipt holds results ba
 **Test.** `crates/xorcast/tests/processes/spool/old_folders.rs`.
 
 **Cost.** A folder that is made after the upgrade is still a source, even if it is an archive.
+
+**Second reading.** `a_box_with_an_empty_disk_leaves_alone_what_its_spool_shows_was_ignored` later gained a wait for its last file to leave the spool. A second reader
+(a model) found that justified. A receipt may be taken before a file that it names, and the test's single `submit` was then rightly refused. The wait fails
+if the file is never taken, and the assertions are unchanged.
