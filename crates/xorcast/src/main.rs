@@ -69,7 +69,7 @@ enum Command {
     Audit(audit::Command),
     /// Show the leader, and which boxes are up
     Status(cluster_command::StatusArgs),
-    /// Check reachability, multicast, clocks and disks on every box, and say what to mend
+    /// Check every box, the log, the copies, the sources and the schedules, and say what to mend
     Doctor(commands::ClusterArg),
     /// Time jobs on a cluster of their own, with faults, and check every answer
     Bench(Box<bench::Args>),
