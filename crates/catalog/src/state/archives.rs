@@ -5,8 +5,44 @@
 
 use xorcast_model::{NodeId, Window};
 
+use super::box_ledger::BoxLedger;
+use super::content::{Content, Progress, SourceIndex};
 use super::tables::TableData;
-use super::{Label, Refusal};
+use super::{Label, Refusal, Source};
+
+impl BoxLedger {
+    /// Whether this may be an archive: nobody has announced the folder, and no receipt of its has named a file of its own.
+    fn may_be_archive(&self, index: SourceIndex) -> bool {
+        let source = self.source(index);
+        let has_named_own = || self.contents().any(|(_, it)| it.source == index && is_named(&it));
+        !(source.name.starts_with('.') || source.is_announced() || (source.receipts.is_some() && has_named_own()))
+    }
+
+    /// Whether a collector has delivered a file through another folder than this.
+    fn has_collector_besides(&self, index: SourceIndex) -> bool {
+        self.contents().filter(|(_, it)| it.source != index).any(|(_, content)| {
+            let source = self.source(content.source);
+            let is_collectors = source.name == Source::SPOOL || source.is_announced();
+            source.is_spool() && if is_collectors { content.progress != Progress::Awaited } else { is_named(&content) }
+        })
+    }
+
+    /// A file for which an operator's word would vouch, though its folder may be an archive beside a collector.
+    fn doubtful_file(&self, name: Option<&str>, is_meant: impl Fn(Window) -> bool) -> Option<(&str, Window, Content)> {
+        let chosen = self.chosen(name).into_iter();
+        chosen.filter(|&it| self.may_be_archive(it) && self.has_collector_besides(it)).find_map(|index| {
+            let source = self.source(index);
+            self.contents().filter(|(_, it)| it.source == index).find_map(|(_, content)| {
+                let window = content.unnamed().find(|&it| is_meant(it) && !source.has_sent_receipt(it))?;
+                Some((source.name.as_str(), window, content))
+            })
+        })
+    }
+}
+
+fn is_named(content: &Content) -> bool {
+    content.named_through.is_some() && !content.windows.is_empty()
+}
 
 impl TableData {
     /// Before an operator stands in for the receipts of these sources, in the windows that are meant.

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{NodeId, Window};
 
-use super::box_ledger::SourceRecord;
 use super::queries::readings_range;
+use super::standing::SourceRecord;
 use super::{Job, Position, Rules, State, is_query_id, schedule_behind, window_after};
 
 pub const BASELINE_WINDOWS: usize = 4;

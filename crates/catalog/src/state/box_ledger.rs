@@ -8,149 +8,24 @@ use xorcast_model::{Digest, Window};
 
 use super::content::{Content, Progress, SourceIndex};
 use super::digest_map::{DigestMap, bucket_of};
-use super::{File, Label, RECEIPT_FILES_MAX, Refusal, Rejection, Rules, Shortfall, Source, window_after};
+use super::standing::{Account, SourceRecord};
+use super::{File, Label, RECEIPT_FILES_MAX, Rejection, Rules, Source, window_after};
 
-const SOURCES_PER_BOX_MAX: usize = 256;
 /// Forgetting one loses only its reason: a receipt still waits for the file.
 const REJECTIONS_MAX: usize = 1_000;
 /// Of those that no kept window accounts for. Forgetting one makes a receipt that names it wait until it comes again.
 const FILES_WITHOUT_ROWS_MAX: usize = 256;
 /// More stay, as many as one receipt can name, if they came this shortly before the newest.
 const FILES_WITHOUT_ROWS_SPAN_S: i64 = 86_400;
-pub(super) const AWAITED_NAMES_MAX: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct BoxLedger {
-    sources: Vec<SourceRecord>,
+    pub sources: Vec<SourceRecord>,
     contents: DigestMap<Content>,
     rejections: Vec<(SourceIndex, Digest, Rejection)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct SourceRecord {
-    pub name: String,
-    standing: Standing,
-    pub receipts: Option<(Window, Window)>,
-    has_held_files: bool,
-    /// Its own files, withdrawn or not. A push of a file that a spool accounts for does not make the box a second source.
-    files: u64,
-    /// An operator has given up its receipts for earlier windows.
-    pub excused_before: Window,
-    accounts: BTreeMap<Window, Account>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Standing {
-    /// The box has not said whether it has a folder.
-    Presumed,
-    Feeding,
-    Stopped,
-    /// On an operator's word: a pusher counts even before its first file, and a folder is no archive.
-    Announced,
-    /// An operator has stopped it, and so given up what it still owed of the windows before this one.
-    Retired {
-        owed_before: Window,
-    },
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Account {
-    has_receipt: bool,
-    /// An operator has stood in for the receipt.
-    is_excused: bool,
-    has_excused_files: bool,
-    /// Each with its name or, if a pusher has named twins, their names.
-    awaited: BTreeMap<Digest, Vec<String>>,
-    struck_off: BTreeSet<Digest>,
-    unnamed_files: u32,
-}
-
-impl Account {
-    fn is_vouched_for(&self) -> bool {
-        self.has_receipt || self.is_excused
-    }
-}
-
-impl SourceRecord {
-    pub fn shortfall(&self, window: Window) -> Option<Shortfall> {
-        if !self.counts() {
-            // It owes nothing more. But a file that its receipt left out is probably half written, and counts twice.
-            let unnamed_files = self.accounts.get(&window).filter(|it| it.has_receipt)?.unnamed_files;
-            return (unnamed_files > 0).then(|| Shortfall { unnamed_files, ..Shortfall::default() });
-        }
-        let mut shortfall = Shortfall { lacks_receipt: !self.is_vouched_for(window), ..Shortfall::default() };
-        if let Some(account) = self.accounts.get(&window) {
-            shortfall.awaited_files = account.awaited.len() as u32;
-            shortfall.awaited_names =
-                account.awaited.values().take(AWAITED_NAMES_MAX).map(|names| names.join(" or ")).collect();
-            shortfall.unnamed_files = account.unnamed_files;
-        }
-        Some(shortfall).filter(|it| *it != Shortfall::default())
-    }
-
-    fn is_vouched_for(&self, window: Window) -> bool {
-        window < self.excused_before || self.accounts.get(&window).is_some_and(Account::is_vouched_for)
-    }
-
-    pub fn has_sent_receipt(&self, window: Window) -> bool {
-        self.accounts.get(&window).is_some_and(|account| account.has_receipt)
-    }
-
-    fn is_spool(&self) -> bool {
-        self.name != Source::INGEST
-    }
-
-    fn is_retired(&self) -> bool {
-        matches!(self.standing, Standing::Retired { .. })
-    }
-
-    fn has_given_up(&self, window: Window) -> bool {
-        match (self.accounts.get(&window).filter(|it| it.has_receipt), self.standing) {
-            (Some(account), _) => !account.struck_off.is_empty() || (self.is_retired() && !account.awaited.is_empty()),
-            (None, Standing::Retired { owed_before }) if window < owed_before => true,
-            (None, _) => self.is_vouched_for(window),
-        }
-    }
-
-    /// Whether the window's shortfall has this file.
-    pub fn awaits(&self, window: Window, sha256: Digest) -> bool {
-        self.counts() && self.accounts.get(&window).is_some_and(|account| account.awaited.contains_key(&sha256))
-    }
-
-    pub fn counts(&self) -> bool {
-        match self.standing {
-            Standing::Stopped | Standing::Retired { .. } => false,
-            Standing::Announced => true,
-            Standing::Presumed | Standing::Feeding => self.is_spool() || self.files > 0 || self.receipts.is_some(),
-        }
-    }
-}
-
 impl BoxLedger {
-    /// Those that owe receipts.
-    pub fn sources(&self) -> impl Iterator<Item = &SourceRecord> {
-        self.sources.iter().filter(|source| source.counts())
-    }
-
-    /// With those that have been stopped.
-    pub fn all_sources(&self) -> impl Iterator<Item = (SourceIndex, &SourceRecord)> {
-        (0..).zip(&self.sources)
-    }
-
-    pub fn source(&self, index: SourceIndex) -> &SourceRecord {
-        &self.sources[usize::from(index)]
-    }
-
-    pub fn has_spool(&self) -> bool {
-        self.sources
-            .iter()
-            .any(|source| source.is_spool() && matches!(source.standing, Standing::Feeding | Standing::Announced))
-    }
-
-    pub fn expects_receipts(&self) -> bool {
-        self.has_spool() || self.sources.iter().any(|it| it.receipts.is_some() || it.standing == Standing::Announced)
-    }
-
     pub fn has_receipt(&self, window: Window) -> bool {
         self.sources.iter().any(|source| source.accounts.get(&window).is_some_and(Account::is_vouched_for))
     }
@@ -188,182 +63,24 @@ impl BoxLedger {
         self.sources.iter().filter_map(|it| it.accounts.get(&window)).flat_map(|it| &it.struck_off).copied().collect()
     }
 
-    /// `None` once the box has said whether it has a folder, and until then whether it is counted on.
-    pub fn unheard(&self) -> Option<bool> {
-        self.find(Source::SPOOL)
-            .map_or(Some(false), |it| (self.sources[it].standing == Standing::Presumed).then_some(true))
-    }
-
-    fn find(&self, name: &str) -> Option<usize> {
-        self.sources.iter().position(|source| source.name == name)
-    }
-
-    fn record(&mut self, name: &str, standing: Standing) -> &mut SourceRecord {
-        let index = self.find(name).unwrap_or_else(|| {
-            self.sources.push(SourceRecord {
-                name: name.to_owned(),
-                standing,
-                receipts: None,
-                has_held_files: false,
-                files: 0,
-                excused_before: Window::EARLIEST,
-                accounts: BTreeMap::new(),
-            });
-            self.sources.len() - 1
-        });
-        &mut self.sources[index]
-    }
-
-    pub fn check_room<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> Result<(), Refusal> {
-        let is_folder = |name: &String| !name.starts_with('.');
-        let new = names.into_iter().filter(|name| is_folder(name) && self.find(name).is_none()).count();
-        if new + self.sources.iter().filter(|source| is_folder(&source.name)).count() > SOURCES_PER_BOX_MAX {
-            return Err(Refusal::Invalid(format!("a table may have {SOURCES_PER_BOX_MAX} source folders on a box")));
-        }
-        Ok(())
-    }
-
-    /// A source that is heard from feeds, even if it had been stopped.
-    pub fn hear_from(&mut self, name: &str) -> SourceIndex {
-        let source = self.record(name, Standing::Feeding);
-        source.has_held_files = true;
-        if source.standing != Standing::Announced {
-            source.standing = Standing::Feeding;
-        }
-        self.find(name).expect("it was just recorded") as SourceIndex
-    }
-
-    /// The source owes receipts from now on, whatever has come from it.
-    pub fn announce(&mut self, name: &str, rules: Rules) {
-        let index = self.hear_from(name);
-        if name == Source::INGEST || (name != Source::SPOOL && rules >= Rules::Third) {
-            self.sources[usize::from(index)].standing = Standing::Announced;
-        }
-    }
-
-    /// Its sources, without anything that they have sent.
-    pub fn successor(&self, rules: Rules) -> Option<Self> {
-        let mut next = Self::default();
-        for source in self.sources() {
-            let standing = match source.standing {
-                Standing::Feeding if source.is_spool() => Standing::Feeding,
-                Standing::Feeding if source.receipts.is_some() => Standing::Announced,
-                Standing::Announced => Standing::Announced,
-                Standing::Feeding if rules >= Rules::Third => Standing::Feeding,
-                _ => continue,
-            };
-            let heir = next.record(&source.name, standing);
-            heir.has_held_files = source.has_held_files;
-            // A pusher without receipts counts by its files, and does not make the table expect any.
-            heir.files = u64::from(!heir.counts());
-        }
-        (!next.sources.is_empty()).then_some(next)
-    }
-
-    pub fn presume(&mut self) {
-        self.record(Source::SPOOL, Standing::Presumed);
-    }
-
-    pub fn deny(&mut self) {
-        let source = self.record(Source::SPOOL, Standing::Stopped);
-        if source.standing == Standing::Presumed {
-            source.standing = Standing::Stopped;
-        }
-    }
-
-    /// The table's own folder is a source too, unless it has only ever held folders.
-    pub fn open_spool(&mut self, folders: &BTreeSet<String>, holds_files: bool) {
-        folders.iter().for_each(|name| _ = self.hear_from(name));
-        let has_held_folders = self.sources.iter().any(|source| !source.name.starts_with('.'));
-        let own = self.record(Source::SPOOL, Standing::Feeding);
-        own.has_held_files |= holds_files;
-        if own.has_held_files || !has_held_folders {
-            own.standing = Standing::Feeding;
-        } else if !own.is_retired() {
-            own.standing = Standing::Stopped;
-        }
-    }
-
-    /// Those of the box's sources that an operator means: one, or all.
-    fn chosen(&self, name: Option<&str>) -> Vec<usize> {
-        let is_meant = |source: &SourceRecord| source.counts() && name.is_none_or(|name| name == source.name);
-        (0..self.sources.len()).filter(|&index| is_meant(&self.sources[index])).collect()
-    }
-
-    /// A file for which an operator's word would vouch, though its folder may be an archive: nobody has announced that
-    /// folder, no receipt of its has named a file of its own, and a collector has delivered files beside it.
-    pub fn doubtful_file(
-        &self,
-        name: Option<&str>,
-        is_meant: impl Fn(Window) -> bool,
-    ) -> Option<(&str, Window, Content)> {
-        self.chosen(name).into_iter().find_map(|index| {
-            let source = &self.sources[index];
-            if source.name.starts_with('.') || source.standing == Standing::Announced {
-                return None;
-            }
-            let is_spooled = |it: &Content| self.sources[usize::from(it.source)].is_spool();
-            let spooled = self.contents().map(|(_, content)| content).filter(is_spooled);
-            let (own, others): (Vec<_>, Vec<_>) = spooled.partition(|it| usize::from(it.source) == index);
-            let is_named = |content: &Content| content.named_through.is_some() && !content.windows.is_empty();
-            let is_collected = |it: &Content| {
-                let of = &self.sources[usize::from(it.source)];
-                let is_collectors = of.name == Source::SPOOL || of.standing == Standing::Announced;
-                if is_collectors { it.progress != Progress::Awaited } else { is_named(it) }
-            };
-            if !others.iter().any(is_collected) || (source.receipts.is_some() && own.iter().any(is_named)) {
-                return None;
-            }
-            own.into_iter().find_map(|content| {
-                let window = content.unnamed().find(|&it| is_meant(it) && !source.has_sent_receipt(it))?;
-                Some((source.name.as_str(), window, content))
-            })
-        })
-    }
-
-    /// False if there is no such source.
-    pub fn stop(&mut self, name: Option<&str>, owed_before: Option<Window>) -> bool {
-        let chosen = self.chosen(name);
-        let stopped = owed_before.map_or(Standing::Stopped, |owed_before| Standing::Retired { owed_before });
-        for &index in &chosen {
-            self.excuse_files(index, |_| true);
-            let source = &mut self.sources[index];
-            (source.standing, source.has_held_files, source.files) = (stopped, false, 0);
-        }
-        if name.is_none() {
-            self.deny();
-        }
-        !chosen.is_empty()
-    }
-
-    pub fn stopped(&self) -> impl Iterator<Item = &String> {
-        self.sources.iter().filter(|source| source.standing == Standing::Stopped).map(|source| &source.name)
-    }
-
-    /// For a source that was stopped under earlier rules.
-    pub fn retire(&mut self, name: &str, owed_before: Window) {
-        self.record(name, Standing::Stopped).standing = Standing::Retired { owed_before };
-    }
-
     pub fn content(&self, sha256: Digest) -> Option<Content> {
         self.contents.get(sha256)
     }
 
-    /// With those that have been stopped.
-    pub fn source_names(&self) -> impl Iterator<Item = &str> {
-        self.sources.iter().map(|source| source.name.as_str())
+    /// The file of which this is a listing. It looks at all of the box's files.
+    pub fn listed_as(&self, file: &File) -> Option<(Digest, Content)> {
+        self.contents().find(|(_, content)| content.is_listed_as(file))
     }
 
-    /// The name of the source that brought a listed file. It looks at all of the box's files.
+    /// The name of the source that brought a listed file.
     pub fn source_of(&self, file: &File) -> Option<&str> {
-        let (_, content) = self.contents().find(|(_, content)| content.is_listed_as(file))?;
-        Some(&self.sources[usize::from(content.source)].name)
+        Some(&self.source(self.listed_as(file)?.1.source).name)
     }
 
     /// A file that its source's receipts do not name may be half written, and be withdrawn next.
     pub fn is_left_unnamed(&self, file: &File) -> bool {
-        let sends_receipts = |content: &Content| self.sources[usize::from(content.source)].receipts.is_some();
-        self.contents().any(|(_, it)| it.is_listed_as(file) && it.named_through.is_none() && sends_receipts(&it))
+        self.listed_as(file)
+            .is_some_and(|(_, it)| it.named_through.is_none() && self.source(it.source).receipts.is_some())
     }
 
     pub fn contents(&self) -> impl Iterator<Item = (Digest, Content)> {
@@ -374,7 +91,7 @@ impl BoxLedger {
     pub fn update(&mut self, sha256: Digest, source: SourceIndex, change: impl FnOnce(&mut Content)) {
         let mut content = self.take(sha256).unwrap_or(Content::of_source(source));
         change(&mut content);
-        if self.sources[usize::from(source)].is_spool() && !self.sources[usize::from(content.source)].is_spool() {
+        if self.source(source).is_spool() && !self.source(content.source).is_spool() {
             content.source = source;
         }
         if content.progress != Progress::Awaited {
@@ -400,7 +117,7 @@ impl BoxLedger {
     }
 
     fn book(&mut self, content: &Content, sign: i8) {
-        let source = &mut self.sources[usize::from(content.source)];
+        let source = self.source_mut(content.source);
         if content.progress != Progress::Awaited {
             source.files = source.files.saturating_add_signed(sign.into());
         }
@@ -412,7 +129,7 @@ impl BoxLedger {
 
     pub fn add_receipt(&mut self, name: &str, window: Window, files: Vec<(Digest, String)>, rules: Rules) {
         let index = self.hear_from(name);
-        let source = &mut self.sources[usize::from(index)];
+        let source = self.source_mut(index);
         source.receipts = Some(source.receipts.map_or((window, window), |it| (it.0.min(window), it.1.max(window))));
         let (is_spool, account) = (source.is_spool(), source.accounts.entry(window).or_default());
         if !std::mem::replace(&mut account.has_receipt, true) && account.has_excused_files {
@@ -429,7 +146,7 @@ impl BoxLedger {
             self.update(sha256, index, |content| content.name(window, names.len()));
             let content = self.content(sha256).expect("it was just named");
             let is_awaited = !content.settles(window, is_spool);
-            let account = self.sources[usize::from(index)].accounts.entry(window).or_default();
+            let account = self.source_mut(index).accounts.entry(window).or_default();
             if rules >= Rules::Third && content.progress == Progress::Withdrawn {
                 account.struck_off.insert(sha256);
             }
@@ -452,14 +169,14 @@ impl BoxLedger {
             let before = Window { start_unix_s: first.start_unix_s - 1 };
             self.update(sha256, source, |content| content.named_through = Some(before));
             for window in self.content(sha256).into_iter().flat_map(|it| it.windows).filter(|&it| it >= first) {
-                self.sources[usize::from(source)].accounts.entry(window).and_modify(|it| it.has_receipt = false);
+                self.source_mut(source).accounts.entry(window).and_modify(|it| it.has_receipt = false);
             }
         }
     }
 
     /// The window waits until the spool has listed all of the file.
     pub fn await_rest(&mut self, source: SourceIndex, window: Window, sha256: Digest, name: &str) {
-        let account = self.sources[usize::from(source)].accounts.entry(window).or_default();
+        let account = self.source_mut(source).accounts.entry(window).or_default();
         account.awaited.insert(sha256, vec![Label::bare(name)]);
     }
 
@@ -501,15 +218,15 @@ impl BoxLedger {
     /// Those that a receipt for the window waits for, and those that one may yet name.
     pub fn rejections_in(&self, window: Window) -> impl Iterator<Item = (Digest, &Rejection)> {
         self.rejections.iter().filter_map(move |(brought_by, sha256, rejection)| {
-            let holds_back = |(index, source): &(usize, &SourceRecord)| {
+            let holds_back = |(index, source): &(SourceIndex, &SourceRecord)| {
                 let account = source.accounts.get(&window);
-                let is_suspected = *index == usize::from(*brought_by) && rejection.windows.contains(&window);
+                let is_suspected = index == brought_by && rejection.windows.contains(&window);
                 account.is_some_and(|it| it.awaited.contains_key(sha256))
                     || (is_suspected
                         && !source.is_vouched_for(window)
                         && account.is_none_or(|it| !it.struck_off.contains(sha256)))
             };
-            let mut sources = self.sources.iter().enumerate().filter(|(_, source)| source.counts());
+            let mut sources = self.all_sources().filter(|(_, source)| source.counts());
             sources.any(|it| holds_back(&it)).then_some((*sha256, rejection))
         })
     }
@@ -533,7 +250,7 @@ impl BoxLedger {
     /// A push has listed a file after all. It has not split the rows, so a spool's receipt waits for the spool's copy again.
     pub fn await_again(&mut self, sha256: Digest, name: &str) {
         let Some(content) = self.content(sha256) else { return };
-        let source = &mut self.sources[usize::from(content.source)];
+        let source = self.source_mut(content.source);
         let is_spool = source.is_spool();
         for (&window, account) in source.accounts.iter_mut().filter(|_| is_spool) {
             let is_named = account.has_receipt && Some(window) <= content.named_through;
@@ -549,7 +266,7 @@ impl BoxLedger {
         let (chosen, is_meant) = (self.chosen(name), |window: Window| only.map_or(window < before, |it| it == window));
         for &index in &chosen {
             self.excuse_files(index, is_meant);
-            let source = &mut self.sources[index];
+            let source = self.source_mut(index);
             match only {
                 Some(window) => source.accounts.entry(window).or_default().is_excused = true,
                 None => source.excused_before = source.excused_before.max(before),
@@ -562,14 +279,14 @@ impl BoxLedger {
     }
 
     /// Only in place of receipts that have not come. A file that one has left out stays unnamed.
-    fn excuse_files(&mut self, index: usize, is_meant: impl Fn(Window) -> bool) {
-        let accounts = &self.sources[index].accounts;
+    pub fn excuse_files(&mut self, index: SourceIndex, is_meant: impl Fn(Window) -> bool) {
+        let accounts = &self.source(index).accounts;
         let is_open = |window: &Window| is_meant(*window) && accounts.get(window).is_none_or(|it| !it.has_receipt);
-        let own = self.contents().filter(|(_, content)| usize::from(content.source) == index);
+        let own = self.contents().filter(|(_, content)| content.source == index);
         let excused = own.filter_map(|(sha256, content)| Some((sha256, content.unnamed().filter(is_open).max()?)));
         for (sha256, window) in Vec::from_iter(excused) {
-            self.sources[index].accounts.entry(window).or_default().has_excused_files = true;
-            self.update(sha256, index as SourceIndex, |content| content.excused_through = Some(window));
+            self.source_mut(index).accounts.entry(window).or_default().has_excused_files = true;
+            self.update(sha256, index, |content| content.excused_through = Some(window));
         }
     }
 
@@ -616,8 +333,8 @@ impl BoxLedger {
     /// Enters a listing of 0.3.0, under the only digest that it has.
     pub fn adopt_file(&mut self, blake3: Digest, window: Window, is_spooled: bool) {
         let name = if is_spooled { Source::SPOOL } else { Source::INGEST };
-        self.record(name, if is_spooled { Standing::Stopped } else { Standing::Feeding });
-        self.update(blake3, self.find(name).expect("it was just recorded") as SourceIndex, |content| {
+        let source = self.adopt_source(name);
+        self.update(blake3, source, |content| {
             // 0.3.0 listed a spooled file window by window, and may have stopped half way.
             content.progress = if is_spooled { Progress::Awaited } else { Progress::Acknowledged };
             content.set_blake3(blake3);

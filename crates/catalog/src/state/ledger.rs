@@ -10,9 +10,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
-use super::box_ledger::{AWAITED_NAMES_MAX, BoxLedger, SourceRecord};
+use super::box_ledger::BoxLedger;
 use super::content::{Content, SourceIndex};
 use super::refused_rows::RefusedRows;
+use super::standing::{AWAITED_NAMES_MAX, SourceRecord};
 use super::{Label, RefusedFile, Rules, Shortfall, State};
 
 /// One collector.

@@ -43,6 +43,7 @@ mod retention;
 mod rules;
 mod schedules;
 mod since_pin;
+mod standing;
 mod stopped;
 mod stranded;
 mod table_changes;
