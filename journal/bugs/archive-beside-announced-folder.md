@@ -8,6 +8,6 @@
 
 **Fix.** `start-feeding` makes it one too.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_folder_beside_an_announced_collector_may_be_an_archive`. Without the fix the command succeeded.
+**Test.** `crates/catalog/tests/state/archives.rs`: `a_folder_beside_an_announced_collector_may_be_an_archive`. Without the fix the command succeeded.
 
 **Cost.** Nothing measurable.

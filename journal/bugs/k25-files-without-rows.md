@@ -8,6 +8,6 @@
 
 **Fix.** It also keeps those of the last day, up to the 10,000 that a receipt can name.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_day_of_files_without_rows_and_the_newest_older_ones_outlast_the_windows_in_which_they_came`.
+**Test.** `crates/catalog/tests/state/expiry.rs`: `a_day_of_files_without_rows_and_the_newest_older_ones_outlast_the_windows_in_which_they_came`.
 
 **Cost.** Nothing measurable.

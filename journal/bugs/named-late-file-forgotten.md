@@ -8,6 +8,6 @@
 
 **Fix.** A spooled file is remembered while a kept window's receipt may name it.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_further_receipt_does_not_wait_for_a_late_file_whose_own_window_has_expired`.
+**Test.** `crates/catalog/tests/state/expiry.rs`: `a_further_receipt_does_not_wait_for_a_late_file_whose_own_window_has_expired`.
 
 **Cost.** Nothing measurable.

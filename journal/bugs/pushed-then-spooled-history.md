@@ -8,6 +8,6 @@
 
 **Fix.** Each window that loses such a listing waits until all of the file is in.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_pushed_window_is_not_whole_while_the_spool_lists_the_same_file_in_parts`.
+**Test.** `crates/catalog/tests/state/repeats.rs`: `a_pushed_window_is_not_whole_while_the_spool_lists_the_same_file_in_parts`.
 
 **Cost.** Nothing measurable.

@@ -8,7 +8,7 @@
 
 **Fix.** Every source is handed on. Such a pusher owes receipts once the new table has any, as it did in the old one.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_table_that_is_made_again_has_the_sources_that_owed_receipts` and the test after it. Both lacked
+**Test.** `crates/catalog/tests/state/sources.rs`: `a_table_that_is_made_again_has_the_sources_that_owed_receipts` and the test after it. Both lacked
 that pusher before.
 
 **Cost.** Nothing measurable.

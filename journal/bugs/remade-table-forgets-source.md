@@ -8,6 +8,6 @@
 
 **Fix.** A spool's receipt says how far it has seen the log. It is refused if the table is younger, and the spool then tells of all its sources first.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_spools_receipt_is_for_the_table_that_the_spool_knows`.
+**Test.** `crates/catalog/tests/state/sources.rs`: `a_spools_receipt_is_for_the_table_that_the_spool_knows`.
 
 **Cost.** Nothing measurable.

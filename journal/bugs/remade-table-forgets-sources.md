@@ -8,7 +8,7 @@
 
 **Fix.** The next table of that name starts with the sources that owed receipts.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_table_that_is_made_again_has_the_sources_that_owed_receipts`. It was written with the fix, and
+**Test.** `crates/catalog/tests/state/sources.rs`: `a_table_that_is_made_again_has_the_sources_that_owed_receipts`. It was written with the fix, and
 not run without it.
 
 **Cost.** A source that is no longer wanted needs `stop-feeding`.

@@ -8,6 +8,6 @@
 
 **Fix.** It does, as a new file does.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_file_that_is_read_again_is_kept_as_long_as_a_new_one`.
+**Test.** `crates/catalog/tests/state/repeats.rs`: `a_file_that_is_read_again_is_kept_as_long_as_a_new_one`.
 
 **Cost.** Nothing measurable.

@@ -9,6 +9,6 @@
 
 **Fix.** It is set aside for the jobs that pinned it, and nothing else changes.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_file_that_is_read_again_is_neither_late_nor_withdrawn_and_makes_no_other_look_stale`.
+**Test.** `crates/catalog/tests/state/repeats.rs`: `a_file_that_is_read_again_is_neither_late_nor_withdrawn_and_makes_no_other_look_stale`.
 
 **Cost.** Nothing measurable.

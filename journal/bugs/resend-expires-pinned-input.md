@@ -10,7 +10,7 @@ have read the wider chunks.
 **Fix.** Added columns that a file lacks are not stored, so it gives the same chunks again. A pin is checked by its files and rows.
 
 **Test.** `crates/query/src/files.rs`: `a_file_that_lacks_an_added_column_gives_the_chunks_that_it_gave_before`.
-`crates/catalog/tests/state/receipts.rs`: `a_job_keeps_its_input_when_a_lost_file_is_stored_again_in_other_bytes`.
+`crates/catalog/tests/state/repeats.rs`: `a_job_keeps_its_input_when_a_lost_file_is_stored_again_in_other_bytes`.
 
 **Cost.** Nothing measurable.
 

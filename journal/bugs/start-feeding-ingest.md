@@ -8,6 +8,6 @@
 
 **Fix.** An announced pusher counts until it is stopped, also for jobs by hand.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_pusher_that_an_operator_has_announced_is_owed_until_it_is_stopped`.
+**Test.** `crates/catalog/tests/state/sources.rs`: `a_pusher_that_an_operator_has_announced_is_owed_until_it_is_stopped`.
 
 **Cost.** Nothing measurable.

@@ -8,7 +8,7 @@
 
 **Fix.** If any of its old listings differs from the new reading, all are withdrawn.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_file_of_0_3_0_whose_rows_now_fall_into_other_windows_counts_once_when_it_comes_again`. It was
+**Test.** `crates/catalog/tests/state/repeats.rs`: `a_file_of_0_3_0_whose_rows_now_fall_into_other_windows_counts_once_when_it_comes_again`. It was
 written with the fix, and not run without it.
 
 **Cost.** Nothing measurable.

@@ -9,6 +9,6 @@ effect (`withdraw-refused-but-done`).
 
 **Fix.** A `withdraw` or `stop-feeding` that finds nothing succeeds if the audit trail has the same deed.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `an_operators_word_is_safe_to_repeat`.
+**Test.** `crates/catalog/tests/state/sources.rs`: `an_operators_word_is_safe_to_repeat`.
 
 **Cost.** Nothing measurable.

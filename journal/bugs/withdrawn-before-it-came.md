@@ -8,7 +8,7 @@
 
 **Fix.** It is withdrawn like any other. `declare-lost` gives up a file that should count if it comes.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_withdrawn_file_leaves_later_jobs_only_and_does_not_come_back_through_the_spool`, which had
+**Test.** `crates/catalog/tests/state/withdrawn_files.rs`: `a_withdrawn_file_leaves_later_jobs_only_and_does_not_come_back_through_the_spool`, which had
 asserted the opposite.
 
 **Cost.** Nothing measurable.

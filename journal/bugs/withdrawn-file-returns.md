@@ -8,6 +8,6 @@
 
 **Fix.** It is remembered for as long as its table is.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_withdrawn_file_stays_out_when_its_last_window_has_expired`.
+**Test.** `crates/catalog/tests/state/expiry.rs`: `a_withdrawn_file_stays_out_when_its_last_window_has_expired`.
 
 **Cost.** About 40 bytes for each withdrawal.

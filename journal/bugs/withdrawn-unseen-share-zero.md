@@ -9,6 +9,6 @@ nothing was missing.
 
 **Fix.** It is struck off in every window that awaits it.
 
-**Test.** `crates/catalog/tests/state/receipts.rs`: `a_file_that_is_withdrawn_before_it_comes_is_given_up_in_all_its_windows`.
+**Test.** `crates/catalog/tests/state/withdrawn_files.rs`: `a_file_that_is_withdrawn_before_it_comes_is_given_up_in_all_its_windows`.
 
 **Cost.** Nothing measurable.

@@ -4,6 +4,8 @@ use xorcast_catalog::*;
 use xorcast_model::*;
 
 pub const WINDOW: Window = Window { start_unix_s: 900 };
+pub const NEXT: Window = Window { start_unix_s: 1_800 };
+pub const BOX: NodeId = NodeId(0);
 pub const TABLE: &str = "readings";
 
 pub fn object(id: u64) -> Object {
@@ -123,4 +125,67 @@ pub fn job(state: &mut State, command: Command) -> Job {
 
 pub fn pinned(state: &State, job: &str, table: &str) -> Vec<u64> {
     state.pinned_input(job).unwrap().objects(table).map(|object| object.id.0).collect()
+}
+
+pub fn sha256(id: u64) -> Digest {
+    Digest::of(&file(0, id).content.0)
+}
+
+pub fn open(node: u16, folders: &[&str], holds_files: bool) -> Command {
+    let folders = folders.iter().map(|&name| name.into()).collect();
+    intake(Intake::OpenSpool { node: NodeId(node), folders, holds_files, grid: vec![BOX..=NodeId(node)] })
+}
+
+pub fn spooled(source: &str, id: u64, windows: &[Window]) -> Delivery {
+    let name = Label::new(&format!("{id}.csv"), sha256(id)).to_string();
+    let part = |(index, &window)| {
+        (window, File { name: name.clone(), objects: vec![object(id + 100 * index as u64)], ..file(0, id) })
+    };
+    delivery(source, windows.iter().enumerate().map(part).collect())
+}
+
+pub fn spool(id: u64, windows: &[Window]) -> Command {
+    intake(Intake::Deliver(spooled(Source::SPOOL, id, windows)))
+}
+
+pub fn receipt_of(source: Source, window: Window, ids: &[u64]) -> Command {
+    let files = ids.iter().map(|&id| (sha256(id), format!("{id}.csv"))).collect();
+    intake(Intake::Receipt { source, window, window_s: 900, files })
+}
+
+pub fn receipt(window: Window, ids: &[u64]) -> Command {
+    receipt_of(Source::new(BOX, Source::SPOOL), window, ids)
+}
+
+pub fn withdraw(file: &str) -> Command {
+    intake(Intake::Withdraw { node: BOX, window: WINDOW, file: file.into(), by: Stamp::default() })
+}
+
+pub fn dismiss() -> Command {
+    intake(Intake::Dismiss { window: WINDOW, by: Stamp::default() })
+}
+
+pub fn lacks(state: &State) -> String {
+    state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).to_string().replace(&format!("for {WINDOW}, "), "")
+}
+
+pub fn lacks_after(state: &mut State, command: Command) -> String {
+    state.apply(command).unwrap();
+    lacks(state)
+}
+
+pub fn rows(state: &State) -> Vec<u64> {
+    state.windows(TABLE, None, 10).iter().rev().map(|summary| summary.totals.rows).collect()
+}
+
+pub fn alter(state: &mut State) {
+    let change = TableChange::Alter { from: TABLE.into(), to: "wider".into(), statement: String::new() };
+    let created_at = state.table(TABLE).unwrap().created_at;
+    state.apply(Command::ChangeTable { name: TABLE.into(), created_at, change, by: Stamp::default() }).unwrap();
+}
+
+/// The boxes of which a job over the first window is known to lack rows.
+pub fn given_up(mut state: State) -> usize {
+    state.apply(Command::Submit(submission("j"))).unwrap();
+    state.baselines("j").given_up.len()
 }

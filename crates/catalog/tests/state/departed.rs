@@ -4,7 +4,6 @@ use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::receipts::*;
 
 const HEIR: NodeId = NodeId(1);
 

@@ -5,7 +5,6 @@ use xorcast_model::*;
 
 use crate::commands::*;
 use crate::mending::{named, refusal, sound};
-use crate::receipts::*;
 
 fn after(commands: impl IntoIterator<Item = Command>) -> State {
     after_under(Rules::Second, commands)

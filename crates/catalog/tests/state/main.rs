@@ -1,8 +1,10 @@
 //! The state machine's rules, without Raft.
 
+mod archives;
 mod calendar;
 mod commands;
 mod departed;
+mod expiry;
 mod guessed_copies;
 mod late_rows;
 mod mending;
@@ -10,11 +12,14 @@ mod mending_in_any_order;
 mod overtaken;
 mod queries;
 mod receipts;
+mod repeats;
 mod results;
 mod roll_ups;
+mod sources;
 mod stopped;
 mod walks;
 mod withdrawals;
+mod withdrawn_files;
 
 use std::collections::BTreeSet;
 

@@ -7,7 +7,6 @@ use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::receipts::*;
 
 const OTHER_BOX: NodeId = NodeId(1);
 

@@ -10,7 +10,6 @@ use xorcast_model::*;
 
 use crate::commands::*;
 use crate::mending::{named, supersede};
-use crate::receipts::*;
 
 const WINDOWS: [Window; 2] = [WINDOW, NEXT];
 const FOLDERS: [&str; 2] = [Source::SPOOL, "north"];

@@ -3,7 +3,6 @@
 use xorcast_catalog::*;
 
 use crate::commands::*;
-use crate::receipts::*;
 
 fn stop(unix_ms: i64) -> Command {
     intake(Intake::StopFeeding { node: BOX, source: Some("b".into()), by: Stamp { who: "ops".into(), unix_ms } })

@@ -8,7 +8,6 @@ use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::receipts::*;
 
 const WALKS: u64 = 500;
 const STEPS: u64 = 40;

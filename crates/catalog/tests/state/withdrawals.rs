@@ -4,7 +4,6 @@ use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::receipts::*;
 use crate::roll_ups::{load, run};
 
 fn spool_as(name: &str, id: u64) -> Command {
