@@ -93,7 +93,10 @@ mod tests {
 
     const COMMANDS: &[u8] = include_bytes!("../../tests/fixtures/commands-0.4.0.bin");
     const SNAPSHOT: &[u8] = include_bytes!("../../tests/fixtures/snapshot-0.4.0.bin");
-    const LOGS_0_5_0: &[u8] = include_bytes!("../../tests/fixtures/logs-0.5.0.bin");
+    const LOGS_0_5_0: [&[u8]; 2] = [
+        include_bytes!("../../tests/fixtures/logs-0.5.0.bin"),
+        include_bytes!("../../tests/fixtures/logs-third-rules.bin"),
+    ];
 
     fn replayed(commands: Vec<Command>) -> Replica {
         let mut replica = Replica::default();
@@ -103,7 +106,7 @@ mod tests {
 
     /// Each log's commands, and the snapshot that they gave.
     fn logs_of_0_5_0() -> Vec<(Vec<Command>, Vec<u8>)> {
-        wire::decode_compressed(LOGS_0_5_0).unwrap()
+        LOGS_0_5_0.into_iter().flat_map(|logs| wire::decode_compressed::<Vec<_>>(logs).unwrap()).collect()
     }
 
     #[test]

@@ -76,7 +76,18 @@ fn assert_jobs_are_as_stored(site: &Site) {
 
 #[test]
 fn every_job_of_0_5_0_keeps_its_bytes_and_what_it_was_called() {
-    let site = start_stored_cluster("cluster-0.5.0");
+    assert_cluster_of_0_5_0_is_whole("cluster-0.5.0");
+}
+
+#[test]
+fn every_job_under_the_third_rules_keeps_its_bytes_and_what_it_was_called() {
+    let site = assert_cluster_of_0_5_0_is_whole("cluster-third-rules");
+    site.write("m.sql", "SELECT feeder, sum(kw) AS kw FROM m GROUP BY feeder");
+    assert_output(&site, &format!("{SUBMIT} --job-id by-hand-2 --sql m.sql"), "108");
+}
+
+fn assert_cluster_of_0_5_0_is_whole(name: &str) -> Site {
+    let site = start_stored_cluster(name);
     // The second time, the log has entries of this release too.
     for _ in 0..2 {
         assert_jobs_are_as_stored(&site);
@@ -87,6 +98,7 @@ fn every_job_of_0_5_0_keeps_its_bytes_and_what_it_was_called() {
         site.ok("cluster up --cluster c");
     }
     assert_output(&site, &format!("{SUBMIT} --job-id sum-2 --sql sum.sql"), "16");
+    site
 }
 
 #[test]
