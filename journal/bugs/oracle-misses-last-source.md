@@ -14,5 +14,5 @@ was judged by the state at 132.
 **Cost.** Nothing measurable.
 
 **Second reading.** An independent tester and a second reader (both models) found the old check wrong, and the new one not as strict. It also excuses a job that
-was pinned just after the stop, if the oracle sees both entries and a later one at once. The audit trail has the position of each stop, so the check can
-ask that one follows the pin.
+was pinned just after the stop, if the oracle sees both entries and a later one at once. The audit trail has the position of each stop, so the check now
+asks that one follows the pin.

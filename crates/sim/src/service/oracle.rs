@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Gaps, Job, JobFilter, JobState, Leadership, PAGE_ITEMS_MAX, State};
+use xorcast_catalog::{AuditEntry, Gaps, Job, JobFilter, JobState, Leadership, PAGE_ITEMS_MAX, State};
 use xorcast_model::{Digest, NodeId, Window};
 use xorcast_toy::Row;
 
@@ -153,7 +153,9 @@ impl Service<'_> {
         let input = self.check_input(window, &files[TABLE], &job.pin.gaps, is_vouched_for_by_hand);
         let input = input.map_err(|(promise, what)| (promise, format!("job {id}: {what}")))?;
         self.check_query(state, &job, window)?;
-        let may_have_had_source = self.oracle.borrow().had_source && job.pin.position < state.position();
+        let is_stop_since_pin = |it: &AuditEntry| it.position > job.pin.position && it.what.starts_with("stopped ");
+        let may_have_had_source =
+            self.oracle.borrow().had_source && state.audit(None, usize::MAX).iter().any(is_stop_since_pin);
         if job.schedule.is_some()
             && !job.is_provisional()
             && state.feeds(TABLE, window).is_empty()
