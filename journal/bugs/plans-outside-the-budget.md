@@ -25,3 +25,6 @@ grid has one `memory_mib`, so boxes do not differ in what they accept.
 **Second reading.** A second reader (a model) found that the test was wrongly made milder. It first ran with 128 MiB, failed at 153, and was moved
 to 256. But a box accepts 128, and the manual bounds what is *resident*, the program's pages included. So the first test was right. At ab06273, six statements near the
 limit took the largest of three boxes to 160 and 151 MiB of 128, 179 of 160, 165 of 192 and 173 of 256, in one run each. With a constant of no bytes it had 114 of 128.
+
+**Still open** for the smallest budgets: `known_issue_plans_take_a_box_with_the_least_memory_past_it` has the first limit again. The excess is clean pages of the
+program, which a plan brings in within one look of the watcher, and which the kernel drops before it kills. A higher least budget was weighed, and would stop grids that run today.

@@ -37,31 +37,50 @@ fn sql_that_is_too_deep_too_large_or_too_slow_harms_no_box() {
     assert!((0..5).all(|index| site.peak_mib(index) < 400));
 }
 
-#[test]
-fn no_plan_takes_a_box_past_its_memory() {
+fn site_with_memory(mib: usize) -> Site {
     let site = Site::new();
     site.write("t.sql", "CREATE TABLE t (k VARCHAR)");
     site.write("a.csv", "k\nx\n");
-    site.ok("cluster up --cluster c --segments 1 --nodes-per-segment 3 --memory-mib 256 --threads 4");
+    site.ok(&format!("cluster up --cluster c --segments 1 --nodes-per-segment 3 --memory-mib {mib} --threads 4"));
     site.ok("table create --cluster c --schema t.sql");
     site.ok(&format!("ingest --cluster c --node n001 --table t --window {WINDOW} a.csv"));
-    let submit =
-        |id: &str| format!("submit --cluster c --window {WINDOW} --job-id {id} --sql job.sql --output {id}.csv");
+    site
+}
 
-    // The planner works out these 32 MiB and copies them.
-    let text = nested(12, "'xx'", |inner| format!("replace({inner}, 'x', 'xxxx')"));
-    let sql = format!("SELECT count(*) FROM t WHERE k <> {text}");
-    site.write("job.sql", &sql);
-    site.fails(&submit("large"), 2, "a tenth of a box's memory");
-    let query = site.command(&format!("sql --cluster c --window {WINDOW}")).arg(&sql).output().unwrap();
-    assert!(String::from_utf8_lossy(&query.stderr).contains("a tenth of a box's memory"));
+fn submit_as(id: &str) -> String {
+    format!("submit --cluster c --window {WINDOW} --job-id {id} --sql job.sql --output {id}.csv")
+}
 
-    site.write("job.sql", "SELECT count(*) FROM t WHERE k <> repeat('x', 6000000)");
+/// The most that any box has had resident, after six jobs at once with a constant of this size.
+fn peak_mib_after_plans(site: &Site, round: usize, constant_bytes: usize) -> u64 {
+    site.write("job.sql", &format!("SELECT count(*) FROM t WHERE k <> repeat('x', {constant_bytes})"));
     std::thread::scope(|scope| {
-        for command in (0..6).map(|number| submit(&format!("near{number}"))) {
+        for command in (0..6).map(|number| submit_as(&format!("near{round}-{number}"))) {
             let mut command = site.command(&command);
             scope.spawn(move || assert!(command.output().unwrap().status.success()));
         }
     });
-    (0..3).for_each(|index| assert!(site.peak_mib(index) <= 256, "{} MiB", site.peak_mib(index)));
+    (0..3).map(|index| site.peak_mib(index)).max().unwrap()
+}
+
+#[test]
+fn no_plan_takes_a_box_past_its_memory() {
+    let site = site_with_memory(256);
+    // The planner works out these 32 MiB and copies them.
+    let text = nested(12, "'xx'", |inner| format!("replace({inner}, 'x', 'xxxx')"));
+    let sql = format!("SELECT count(*) FROM t WHERE k <> {text}");
+    site.write("job.sql", &sql);
+    site.fails(&submit_as("large"), 2, "a tenth of a box's memory");
+    let query = site.command(&format!("sql --cluster c --window {WINDOW}")).arg(&sql).output().unwrap();
+    assert!(String::from_utf8_lossy(&query.stderr).contains("a tenth of a box's memory"));
+
+    let peak_mib = peak_mib_after_plans(&site, 0, 6_000_000);
+    assert!(peak_mib <= 256, "{peak_mib} MiB");
+}
+
+/// Planning brings in the program's pages faster than they are given back.
+#[test]
+fn known_issue_plans_take_a_box_with_the_least_memory_past_it() {
+    let site = site_with_memory(128);
+    assert!((0..20).any(|round| peak_mib_after_plans(&site, round, 3_000_000) > 128));
 }
