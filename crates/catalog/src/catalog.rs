@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::leadership::encode_proposal;
 use crate::message::{NoAnswer, Request, SERVICE};
 use crate::parts::Parts;
+use crate::raft::election::three_quarters;
 use crate::reads::Read;
 use crate::state::Verdict;
 use crate::{Applied, Command, Config, Error, Job, Leadership, Obstacle, Refusal, Result};
@@ -157,6 +158,16 @@ impl Catalog {
             obstacle: found.or_else(|| context.obstacle_heard.lock().clone()).filter(|_| leader.is_none()),
             disk_is_failing: context.disk.is_stuck() || voter.is_some_and(|voter| voter.log.is_stuck()),
         }
+    }
+
+    /// Whether the log would go on if this box restarted now, and any others with it. Either this box counts for nothing
+    /// yet, or enough boxes are up for a start without a running majority.
+    pub fn outlasts_a_restart(&self) -> bool {
+        let Status { role, voters, .. } = self.status();
+        let is_up = |&&node: &&NodeId| self.context.link.is_up(node);
+        let suffice = |nodes: Vec<NodeId>| nodes.iter().filter(is_up).count() >= three_quarters(nodes.len());
+        matches!(role, Role::Client | Role::Recovering)
+            || suffice(Vec::from_iter(voters)) && suffice(self.context.boxes())
     }
 
     /// Of the last leader that this box has heard of. Each forced recovery raises it.

@@ -75,12 +75,20 @@ pub async fn node(args: NodeArgs) -> Result<()> {
         stopped = run_node(args) => match stopped {
             Err(error) if error.is::<StartAgain>() => {
                 tracing::info!("{error}");
-                Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+                Err(start_again().into())
             }
             stopped => stopped,
         },
         () = vital::died() => bail!("a task that this box needs has met a bug: see the panic above"),
     }
+}
+
+/// Returns only if that fails.
+fn start_again() -> io::Error {
+    // After an upgrade the program has no file. The link still leads to it, but would rename the process.
+    let file = std::env::current_exe().ok().filter(|file| file.exists()).unwrap_or_else(|| "/proc/self/exe".into());
+    let mut args = std::env::args_os();
+    Command::new(file).arg0(args.next().unwrap_or_default()).args(args).exec()
 }
 
 async fn run_node(args: NodeArgs) -> Result<()> {

@@ -16,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -41,6 +42,8 @@ const START_WAIT_MAX: Duration = Duration::from_secs(2);
 const LONELY_INTERVAL: Duration = Duration::from_secs(1);
 const PEERS_WHEN_LONELY: usize = 3;
 const USUAL_INTERVAL: Duration = Duration::from_secs(30);
+/// After a power cut every box asks the leader, so they spread that over this long for each box.
+const LEADER_TURN: Duration = Duration::from_millis(20);
 
 /// The one file that a real box needs. It stays valid through every change of keys, until the box leaves the grid.
 #[derive(Serialize, Deserialize)]
@@ -113,8 +116,10 @@ pub struct Member {
     obeyed: watch::Sender<Arc<Roster>>,
     /// Since it started, another box has answered it.
     is_in_touch: AtomicBool,
-    /// The first box that answered had a newer roster.
-    has_started_behind: AtomicBool,
+    /// Since it started, it has compared rosters with a leader. Any other box may be as far behind as this one.
+    has_caught_up: AtomicBool,
+    /// Those of the last roster that it fetched before that. The operator's push does not show that it started behind.
+    missed_settings: Mutex<Option<String>>,
 }
 
 /// Settings are read only at the start.
@@ -133,15 +138,14 @@ impl Member {
         let (saved, roster) = (RosterFile::in_folder(data_dir), Arc::new(file.roster()?));
         let peers = Peers::new(file.operator.clone())?;
         let (obeyed, roster) = (watch::Sender::new(roster.clone()), watch::Sender::new(roster));
-        let member =
-            Self { file, saved, peers, roster, obeyed, is_in_touch: false.into(), has_started_behind: false.into() };
+        let (is_in_touch, has_caught_up, missed_settings) = Default::default();
+        let member = Self { file, saved, peers, roster, obeyed, is_in_touch, has_caught_up, missed_settings };
         if let Some(bytes) = member.saved.read()
             && let Err(error) = member.offer(bytes.into()).await
         {
             tracing::warn!(%error, "ignoring the saved roster");
         }
         _ = timeout(START_WAIT_MAX, member.ask_around(&member.contents()?.config, PEERS_AT_START)).await;
-        member.has_started_behind.store(false, Ordering::Relaxed);
         Ok(Arc::new(member))
     }
 
@@ -170,10 +174,10 @@ impl Member {
             loop {
                 let roster = rosters.borrow_and_update().clone();
                 let contents = self.file.open(&roster)?;
-                if self.has_started_behind.swap(false, Ordering::Relaxed)
-                    && settings_of(&contents.config)? != started_with
-                    && !self.saved.lacks(&roster)
-                {
+                let is_outdated = settings_of(&contents.config)? != started_with
+                    && self.missed_settings.lock().as_ref().is_some_and(|missed| *missed != started_with);
+                let starts_again = || is_outdated && !self.saved.lacks(&roster) && node.catalog.outlasts_a_restart();
+                if starts_again() {
                     return Err(StartAgain.into());
                 }
                 // First, so that no request with an old token gets to use the new keys.
@@ -186,7 +190,9 @@ impl Member {
                 changes.send_replace(contents.earlier_changes.into_iter().chain([contents.change]).collect());
                 tokio::select! {
                     _ = rosters.changed() => {}
-                    () = self.keep_up(&node, &contents.config) => {}
+                    never = self.keep_up(&node, &contents.config) => never,
+                    never = self.catch_up(&node, &contents.config) => never,
+                    () = until(starts_again) => return Err(StartAgain.into()),
                 }
             }
         };
@@ -197,7 +203,7 @@ impl Member {
         }
     }
 
-    async fn keep_up(&self, node: &Node, config: &Config) {
+    async fn keep_up(&self, node: &Node, config: &Config) -> ! {
         let mut asked = Instant::now();
         loop {
             let roster = self.roster.borrow().clone();
@@ -214,22 +220,37 @@ impl Member {
         }
     }
 
+    async fn catch_up(&self, node: &Node, config: &Config) -> ! {
+        let mut leaders = node.catalog.leader();
+        while !self.has_caught_up.load(Ordering::Relaxed) {
+            let leader = leaders.wait_for(Option::is_some).await.ok().and_then(|leader| *leader);
+            sleep((LEADER_TURN * config.network.boxes.len() as u32).mul_f64(rand::random())).await;
+            match config.network.boxes.iter().find(|it| Some(it.id) == leader) {
+                Some(leader) if leader.id == self.file.id || self.ask(config.api_address(&leader.name)).await => {
+                    self.has_caught_up.store(true, Ordering::Relaxed);
+                }
+                _ => sleep(LONELY_INTERVAL).await,
+            }
+        }
+        std::future::pending().await
+    }
+
     async fn ask_around(&self, config: &Config, count: usize) {
         let others = config.network.boxes.iter().filter(|it| it.id != self.file.id);
         let chosen = others.choose_multiple(&mut rand::rng(), count);
-        let ask = async |address: SocketAddr| {
-            let serial = self.roster.borrow().serial();
-            let Ok(newer) = self.peers.fetch(address, serial).await else { return };
-            // Never by the operator's own push: the box may be in service, and the log may need it.
-            if newer.is_some() && !self.is_in_touch.load(Ordering::Relaxed) {
-                self.has_started_behind.store(true, Ordering::Relaxed);
-            }
-            match OptionFuture::from(newer.map(|roster| self.adopt(roster))).await.unwrap_or(Ok(())) {
-                Ok(()) => self.is_in_touch.store(true, Ordering::Relaxed),
-                Err(error) => tracing::warn!(%error, "cannot take a newer roster"),
-            }
-        };
-        join_all(chosen.into_iter().map(|it| ask(config.api_address(&it.name)))).await;
+        join_all(chosen.into_iter().map(|it| self.ask(config.api_address(&it.name)))).await;
+    }
+
+    /// Whether it now has a roster that is as new as that box's.
+    async fn ask(&self, address: SocketAddr) -> bool {
+        let serial = self.roster.borrow().serial();
+        let Ok(newer) = self.peers.fetch(address, serial).await else { return false };
+        if let Some(newer) = newer.as_ref().filter(|_| !self.has_caught_up.load(Ordering::Relaxed)) {
+            *self.missed_settings.lock() = self.file.open(newer).and_then(|it| settings_of(&it.config)).ok();
+        }
+        let outcome = OptionFuture::from(newer.map(|roster| self.adopt(roster))).await.unwrap_or(Ok(()));
+        self.is_in_touch.fetch_or(outcome.is_ok(), Ordering::Relaxed);
+        outcome.inspect_err(|error| tracing::warn!(%error, "cannot take a newer roster")).is_ok()
     }
 
     async fn offer(&self, bytes: Bytes) -> Result<()> {
@@ -250,6 +271,15 @@ impl Member {
             self.roster.send_replace(roster);
         }
         Ok(())
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    loop {
+        sleep(LONELY_INTERVAL).await;
+        if holds() {
+            return;
+        }
     }
 }
 

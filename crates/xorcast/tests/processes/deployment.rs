@@ -1,11 +1,12 @@
 //! A grid of real boxes, with UDP, TLS and a file of credentials each, on addresses of the loopback network.
 
 mod changes;
+mod settings;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::harness::{SUBMIT, Site, WINDOW, entries, eventually};
@@ -67,9 +68,13 @@ impl Grid {
     }
 
     fn run(&mut self, index: usize) {
+        self.run_by(self.site.command(""), index);
+    }
+
+    fn run_by(&mut self, mut node: Command, index: usize) {
         fs::create_dir_all(self.site.path("c/logs")).unwrap();
         let log = File::options().append(true).create(true).open(self.site.path(&format!("c/logs/b{index}.log")));
-        let mut node = self.site.command(&format!("node --config b{index}/box.toml --threads 1 --json-logs"));
+        node.args(format!("node --config b{index}/box.toml --threads 1 --json-logs").split(' '));
         self.running.insert(index, node.env("XORCAST_LOG", "warn,xorcast=debug").stderr(log.unwrap()).spawn().unwrap());
     }
 

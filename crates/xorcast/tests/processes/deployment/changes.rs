@@ -290,23 +290,3 @@ fn an_apply_that_doubles_the_grid_is_finished_before_the_new_boxes_run() {
     grid.site.ok("cluster apply --cluster c --inventory inventory.csv");
     assert!(grid.site.path("c/boxes/b6.toml").exists());
 }
-
-#[test]
-fn a_box_that_started_out_of_reach_on_its_old_file_takes_the_present_s() {
-    let mut grid = Grid::surviving(2, 5);
-    grid.site.write("c/grid.toml", &grid.site.read("c/grid.toml").replace("faults_max = 2", "faults_max = 1"));
-    grid.site.ok("cluster apply --cluster c");
-    (1..=5).for_each(|index| grid.stop(index));
-    fs::remove_dir_all(grid.site.path("b5/data")).unwrap();
-    grid.run(5);
-    eventually("b5 has started alone", || grid.site.doctor().contains("reached no other box"));
-    (1..=4).for_each(|index| grid.run(index));
-    let mut nodes: Value = serde_json::from_str(&grid.site.read("c/cluster.json")).unwrap();
-    nodes["nodes"].as_array_mut().unwrap().drain(..4);
-    grid.copy("only", &["api.crt", "admin.token"]);
-    grid.site.write("only/cluster.json", &nodes.to_string());
-    eventually("b5 runs with s = 1", || {
-        let status = grid.site.command("status --cluster only --json").output().unwrap().stdout;
-        serde_json::from_slice::<Value>(&status).is_ok_and(|status| status["faults_max"] == 1)
-    });
-}
