@@ -8,6 +8,7 @@
 
 **Fix.** Only a roster that it fetches shows that, and it asks every second until some box has answered.
 
-**Test.** Only the tester's script, since the gap depends on which box starts first.
+**Test.** `the_operators_push_restarts_no_box_even_if_no_other_has_answered_it_yet` in `crates/xorcast/tests/processes/deployment/settings.rs`. It fails
+if a push counts as a fetch does.
 
 **Cost.** Nothing measurable.

@@ -1,4 +1,4 @@
-# With s voters dead, a start waited and gave no reason
+# With s voters dead, a start waits (open), and gave no reason
 
 **Found by.** An independent tester (a model).
 
@@ -6,22 +6,35 @@
 
 **Cause.** A start needs three quarters of the voters, and only the boxes were counted for the reason.
 
-**Fix.** `status` and `doctor` name the voters, and say that recovery may be forced. **The wait remains.** No box can tell dead voters from ones that
-are cut off and hold a commit which a restarted voter has forgotten.
+**Fix.** `status` and `doctor` name the voters, and say that recovery may be forced. **The wait remains.**
 
 **Test.** `a_start_that_lacks_voters_says_so_and_can_be_forced` and `known_issue_with_s_voters_dead_one_more_restart_leaves_no_leader` in
 `crates/catalog/tests/cluster/forcing.rs`.
 
 **Cost.** Nothing measurable.
 
-**Tried.** A start by a bare majority and the witnesses was weighed. It trusts the disk of the one box that witnessed a file.
+## Why it must wait
 
-Nor can the voters that kept running go on alone. Take five, A to E, of which D and E are silent and C has restarted. In one history D and E are dead.
-In another, A and B were cut off, C, D and E elected D and committed, C came back on an older disk, and now D and E are cut off. A, B and C have the
-same memory and disks in both, so they must do the same, and in the second they would lose a commit. Witnesses that kept running do not close the gap: the
-one that noted the commit may be cut off with D. Even if all answer, C has forgotten its vote for D, so D may still count on C and overwrite what A commits.
+Take five boxes that all vote, A to E, with s = 2. D and E are silent, and C has just booted.
 
-That last step has a gap: A could stand again in a far later term, after which C refuses D. But it helps only if every change has a witness among the
-boxes that answer. Today a change may have one witness, or none if it is not input, so all boxes that do not vote would have to answer, and a dozen never
-do. Giving each change s + 1 witnesses makes voters of them. More voters move the limit and do not remove it: 2s + 3 outlast one restart, and a power
-cut needs 4s. Dead voters are replaced after 20 s, so the wait needs them to die within that time before the start.
+| | What happened | If A, B and C go on |
+|---|---|---|
+| 1 | A and B were cut off for a while. D and E died, and C booted on its own disk | Nothing is lost |
+| 2 | While A and B were cut off, C, D and E acknowledged a change. C booted on an older disk, and D and E were cut off | That change is lost |
+
+A, B and C have the same memory and the same disks in both, so any rule makes them do the same in both. Each has s + 1 faults, for which the promise is a delay
+or a refusal, and never a wrong answer. So they must wait in both. `an_old_disk_cannot_complete_a_running_minority` in `crates/catalog/tests/cluster/recovery.rs`
+plays the second, and fails for any rule that goes on. Only an operator can know which it was.
+
+## Tried
+
+All were weighed, and none was built.
+
+| Way | Why not |
+|---|---|
+| A bare majority and the witnesses | A grid of 2s + 1 boxes has no other witnesses. In a larger one a change may have just one, or none if it is not input. So every box that does not vote would have to answer, and on the full grid a dozen never do |
+| s + 1 witnesses for each change, or more voters | That moves the limit. 2s + 3 voters outlast one restart, and a power cut needs 4s |
+| Going on if the leader has heard the others all along | C may have helped D to lead since its last answer. Only a trusted clock could rule that out, and a paused box has none |
+| A note in memory, outside the process, of what the voter has promised | It could vouch for the disk after a restart of the program, but not after a boot or a power cut. And a run that could not write the note leaves an old one, which would then vouch for an old disk |
+
+Dead voters are replaced after 20 s if a box is spare. So on the full grid the wait needs them to die within that time before the start.

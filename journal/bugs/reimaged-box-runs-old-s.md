@@ -8,7 +8,7 @@
 
 **Fix.** A box that gets a roster with other settings before it has been in touch saves it, and starts again in place.
 
-**Test.** `a_box_that_started_out_of_reach_on_its_old_file_takes_the_present_s` in `crates/xorcast/tests/processes/deployment/changes.rs`. Before the
+**Test.** `a_box_that_started_out_of_reach_on_its_old_file_takes_the_present_s` in `crates/xorcast/tests/processes/deployment/settings.rs`. Before the
 fix it kept its s.
 
 **Cost.** Nothing measurable.

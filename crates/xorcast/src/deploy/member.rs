@@ -176,7 +176,7 @@ impl Member {
                 let contents = self.file.open(&roster)?;
                 let is_outdated = settings_of(&contents.config)? != started_with
                     && self.missed_settings.lock().as_ref().is_some_and(|missed| *missed != started_with);
-                let starts_again = || is_outdated && !self.saved.lacks(&roster) && node.catalog.outlasts_a_restart();
+                let starts_again = || is_outdated && self.saved.has(&roster) && node.catalog.outlasts_a_restart();
                 if starts_again() {
                     return Err(StartAgain.into());
                 }

@@ -33,6 +33,10 @@ impl RosterFile {
         fs::read(&self.path).ok()
     }
 
+    pub fn has(&self, roster: &Roster) -> bool {
+        self.saved.try_lock().is_some_and(|saved| *saved >= roster.serial())
+    }
+
     /// False while a write is under way, so that none pile up on a hung disk.
     pub fn lacks(&self, roster: &Roster) -> bool {
         self.saved.try_lock().is_some_and(|saved| *saved < roster.serial())
