@@ -42,8 +42,9 @@ const START_WAIT_MAX: Duration = Duration::from_secs(2);
 const LONELY_INTERVAL: Duration = Duration::from_secs(1);
 const PEERS_WHEN_LONELY: usize = 3;
 const USUAL_INTERVAL: Duration = Duration::from_secs(30);
-/// After a power cut every box asks the leader, so they spread that over this long for each box.
-const LEADER_TURN: Duration = Duration::from_millis(20);
+/// After a power cut every box asks the leader. So about this many do in each turn.
+const BOXES_PER_TURN: usize = 16;
+const TURN: Duration = Duration::from_millis(300);
 
 /// The one file that a real box needs. It stays valid through every change of keys, until the box leaves the grid.
 #[derive(Serialize, Deserialize)]
@@ -224,7 +225,7 @@ impl Member {
         let mut leaders = node.catalog.leader();
         while !self.has_caught_up.load(Ordering::Relaxed) {
             let leader = leaders.wait_for(Option::is_some).await.ok().and_then(|leader| *leader);
-            sleep((LEADER_TURN * config.network.boxes.len() as u32).mul_f64(rand::random())).await;
+            sleep(TURN * rand::random_range(0..=config.network.boxes.len() / BOXES_PER_TURN) as u32).await;
             match config.network.boxes.iter().find(|it| Some(it.id) == leader) {
                 Some(leader) if leader.id == self.file.id || self.ask(config.api_address(&leader.name)).await => {
                     self.has_caught_up.store(true, Ordering::Relaxed);
