@@ -11,9 +11,9 @@ expired, so its rows reached no result.
 also covers a table that is joined to results. The first try counted only windows for
 which something had come, so the script still broke: a box that alone feeds a table leaves no record of what it owes.
 
-**Test.** `crates/catalog/tests/state/calendar.rs`: `all_that_is_read_together_with_an_owed_window_outlasts_its_retention`. Without the fix, nothing
+**Test.** `crates/schedule/src/needs/tests.rs`: `all_that_is_read_together_with_an_owed_window_outlasts_its_retention`. Without the fix, nothing
 of the other table was spared.
 
 **Cost.** A dead source that nobody gives up now keeps the input of the tables that are joined to its own, within the same limits.
 
-A table that is joined to results is [not spared for long enough](joined-to-results-expires.md).
+A table that is joined to results was [not spared for long enough](joined-to-results-expires.md).

@@ -9,7 +9,7 @@ covered it, had expired and stayed provisional and short.
 
 **Fix.** Every window is spared that any job reads together with an owed one.
 
-**Test.** `crates/catalog/tests/state/calendar.rs`: `all_that_is_read_together_with_an_owed_window_outlasts_its_retention`. Without the fix, the two
+**Test.** `crates/schedule/src/needs/tests.rs`: `all_that_is_read_together_with_an_owed_window_outlasts_its_retention`. Without the fix, the two
 later windows were not spared.
 
 **Cost.** One owed window keeps up to twice the lookback on disk, where it kept the lookback once.

@@ -1,13 +1,13 @@
-# Open: an owed window's lookback expires if its schedule is set again without one
+# An owed window's lookback expired if its schedule was set again without one
 
 **Found by.** An independent tester (a model).
 
 **How it showed.** The window keeps its first query, but its lookback expired during the outage, and it stayed provisional.
 
-**Cause.** What is spared goes by each schedule's present tables and lookback.
+**Cause.** What was spared went by each schedule's present tables and lookback.
 
-**Fix.** None yet. Each waiting window's own query would have to be looked up at every pass.
+**Fix.** [One rule](joined-to-results-expires.md) goes by each waiting window's own query.
 
-**Test.** `crates/catalog/tests/state/calendar.rs`: `known_issue_the_lookback_of_an_owed_window_expires_once_its_schedule_is_set_without_one`.
+**Test.** `an_owed_window_keeps_what_its_own_query_reads_when_its_schedule_is_set_without_that` in `crates/schedule/src/needs/tests.rs`.
 
-**Cost.** None.
+**Cost.** The leader looks up the query of each of a schedule's newest 1,000 windows every 5 s, while any overdue window is not itself owed.

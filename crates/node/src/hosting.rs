@@ -41,8 +41,7 @@ pub(crate) async fn run_schedules(node: Node) {
         host: Arc::new(node.clone()),
     };
     let duties = async |lead: Leadership| {
-        let is_needed = |now_unix_ms| scheduler.needs_expired_input(&lead, now_unix_ms);
-        tokio::join!(scheduler.run(&lead), retention::keep(&node, lead.clone(), is_needed));
+        tokio::join!(scheduler.run(&lead), retention::keep(&node, lead.clone()));
     };
     node.catalog.while_leading(duties).await;
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::time::{Instant, sleep};
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership, Spared};
-use xorcast_model::{NodeId, Window, wire};
+use tokio::time::{Instant, sleep, timeout};
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership};
+use xorcast_model::wire;
 use xorcast_net::Class;
+use xorcast_schedule::needed_input;
 use xorcast_store::Disk;
 
 use crate::services::FREE_BYTES;
@@ -17,13 +18,9 @@ use crate::{Error, Node, Result, api};
 /// A window must outlive its own close, or it would expire before its job is submitted.
 const RETENTION_WINDOWS_MIN: u64 = 2;
 const INTERVAL: Duration = Duration::from_secs(5);
-/// A collector may turn to another box as soon as its own has left.
-const DEPARTURE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the agreed time is carried on by this box's monotonic clock.
 const AGREEMENT_AGE_MAX: Duration = Duration::from_secs(60);
-/// Input that is past its time first gets the results that it is owed, unless they take this long.
-const HOLD_MAX: Duration = Duration::from_secs(3600);
-/// With less on more than s boxes, windows that wait for a source must make room.
+/// With less on more than s boxes, windows that are past their time must make room.
 const FREE_BYTES_MIN: u64 = 1 << 30;
 const FREE_BYTES_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Of a table's waiting windows, one in so many goes at each look at disks that are short.
@@ -43,14 +40,13 @@ pub(crate) fn serve(node: &Node, disk: Arc<dyn Disk>) {
     });
 }
 
-/// Dates new input and expires old, for as long as this box leads. `is_needed` says whether a schedule still waits for
-/// input that is overdue at a time.
-pub(crate) async fn keep(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
-    futures::join!(name_departed(node, &lead), age(node, lead.clone(), is_needed));
+/// Dates new input and expires old, for as long as this box leads.
+pub(crate) async fn keep(node: &Node, lead: Leadership) {
+    futures::join!(name_departed(node, &lead), age(node, lead.clone()));
 }
 
-async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
-    let (mut agreement, mut held_since) = (None::<(Instant, i64)>, None);
+async fn age(node: &Node, lead: Leadership) {
+    let mut agreement = None::<(Instant, i64)>;
     let (mut disks_seen_at, mut up_since) = (None::<Instant>, BTreeMap::new());
     loop {
         let up = Vec::from_iter(node.link.grid().nodes().filter(|&it| node.link.is_up(it)));
@@ -64,20 +60,20 @@ async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
         }
         if let Some((at, unix_ms)) = agreement {
             let agreed_unix_ms = unix_ms.saturating_add(at.elapsed().as_millis() as i64);
-            let mut spared = awaited_past_their_time(&lead, agreed_unix_ms, &up_since);
+            let up_for = |node| up_since.get(&node).map(Instant::elapsed);
+            let mut spared = lead.state(|state| needed_input(state, agreed_unix_ms, &up_for));
             if !spared.is_empty() && disks_seen_at.is_none_or(|at| at.elapsed() > AGREEMENT_AGE_MAX) {
                 disks_seen_at = Some(Instant::now());
                 if are_disks_short(node).await {
-                    tracing::error!("the disks are short, so the oldest windows that wait for a source expire");
+                    tracing::error!(
+                        "the disks are short, so the oldest windows that wait for a source or a job expire"
+                    );
                     spared
                         .values_mut()
                         .for_each(|it| (0..it.len().div_ceil(RELEASE_DIVISOR)).for_each(|_| _ = it.pop_first()));
                 }
             }
-            let is_overdue = lead.state(|state| state.has_overdue_input(agreed_unix_ms, DEFAULT_RETENTION_S, &spared));
-            held_since = (is_overdue && is_needed(agreed_unix_ms)).then(|| held_since.unwrap_or_else(Instant::now));
-            let expires = is_overdue && held_since.is_none_or(|since| since.elapsed() > HOLD_MAX);
-            if expires {
+            if lead.state(|state| state.has_overdue_input(agreed_unix_ms, DEFAULT_RETENTION_S, &spared)) {
                 _ = lead
                     .propose(Command::AgeSparing { agreed_unix_ms, default_retention_s: DEFAULT_RETENTION_S, spared })
                     .await;
@@ -87,19 +83,6 @@ async fn age(node: &Node, lead: Leadership, is_needed: impl Fn(i64) -> bool) {
         }
         sleep(INTERVAL).await;
     }
-}
-
-/// The windows that would expire now, but for a source that still owes them.
-fn awaited_past_their_time(lead: &Leadership, now_unix_ms: i64, up_since: &BTreeMap<NodeId, Instant>) -> Spared {
-    lead.state(|state| {
-        let mut overdue = Spared::new();
-        for (table, window) in state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S) {
-            overdue.entry(table).or_default().insert(window);
-        }
-        state.windows_awaited(&overdue, Window { start_unix_s: now_unix_ms / 1000 }, |it| {
-            up_since.get(&it).map(Instant::elapsed)
-        })
-    })
 }
 
 async fn are_disks_short(node: &Node) -> bool {
@@ -122,12 +105,16 @@ async fn state_calendars(node: &Node, lead: &Leadership) {
     }
 }
 
+/// A collector may turn to another box as soon as its own has left. A change of the grid counts as one of its health.
 async fn name_departed(node: &Node, lead: &Leadership) {
+    let mut health = node.link.health();
     loop {
         if let Some(departed) = lead.state(|state| state.newly_departed(&node.link.grid().nodes().collect())) {
             _ = lead.propose(Command::Departed(departed)).await;
         }
-        sleep(DEPARTURE_INTERVAL).await;
+        if let Ok(Err(_)) = timeout(INTERVAL, health.changed()).await {
+            return;
+        }
     }
 }
 

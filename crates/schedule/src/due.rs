@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xorcast_catalog::{
-    Command, DEFAULT_RETENTION_S, File, Gaps, InputChange, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule,
-    ScheduleChange, Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
+    Command, File, Gaps, InputChange, Job, JobOptions, JobState, PAGE_ITEMS_MAX, RankedSchedule, ScheduleChange,
+    Shortfall, Source, Stamp, State, Submission, schedule_behind, window_after,
 };
 use xorcast_model::{Grid, Moment, NodeId, SegmentId, Window};
 
@@ -36,6 +36,8 @@ const RESULTS_PER_WINDOW: usize = 100;
 const SUPERSEDED_MS_MIN: i64 = 1_000;
 /// After a failure for want of boxes.
 const RETRY_DELAY_MS: i64 = 5_000;
+/// Input that could not be read in so long is probably lost. Only its expiry ends the tries.
+const VAIN_TRIES_MS_MAX: i64 = 3_600_000;
 
 pub(crate) struct Outlook<'a> {
     pub state: &'a State,
@@ -165,23 +167,6 @@ impl Outlook<'_> {
             _ if is_near_a_close => None,
             refresh => owed.into_iter().chain(refresh).next().map(|(_, submission, _)| submission),
         }
-    }
-
-    /// Whether a window whose input is past its time still waits for its turn, or for a segment that is cut off.
-    pub fn needs_expired_input(&self) -> bool {
-        let overdue = self.state.overdue_windows(self.now_unix_ms, DEFAULT_RETENTION_S);
-        let schedules = self.state.ranked_schedules();
-        let needs = |of: &RankedSchedule, newer: usize, window: Window| {
-            let read = span(window, of.range(window).as_ref());
-            let mut overdue = overdue.iter().filter(|(_, window)| read.contains(window)).peekable();
-            let due = overdue.peek().and_then(|_| {
-                self.submission(&self.closed_window(of, window, newer < RECENT_WINDOWS), &BTreeSet::new())
-            });
-            due.is_some_and(|(_, submission)| overdue.any(|(table, _)| submission.tables.contains(table)))
-        };
-        schedules
-            .iter()
-            .any(|of| self.closed_windows(of).into_iter().enumerate().any(|(newer, it)| needs(of, newer, it)))
     }
 
     /// Newest first. A window with no files, receipts or results is not among them.
@@ -455,8 +440,23 @@ impl Outlook<'_> {
     }
 }
 
+/// Whether a job runs for the window, or will once its delays are over and every segment is back.
+pub(crate) fn is_owed_a_job(state: &State, of: &RankedSchedule, window: Window) -> bool {
+    let (grid, down, arrivals) = &Default::default();
+    let in_the_end = Outlook { state, grid, down, arrivals, faults_max: 0, now_unix_ms: i64::MAX };
+    let closed = in_the_end.closed_window(of, window, false);
+    let history = &closed.history;
+    let tries = history.jobs.iter().take_while(|job| job.output().is_none()).map(|job| match history.ending(job) {
+        Ending::Unreadable(unix_ms) => unix_ms.saturating_sub(job.submitted.unix_ms).max(RETRY_DELAY_MS),
+        _ => 0,
+    });
+    tries.fold(0, i64::saturating_add) < VAIN_TRIES_MS_MAX
+        && (history.jobs.iter().any(|job| job.is_running())
+            || in_the_end.submission(&closed, &BTreeSet::new()).is_some())
+}
+
 /// The windows that a job reads.
-fn span(window: Window, range: Option<&Range<Window>>) -> Range<Window> {
+pub(crate) fn span(window: Window, range: Option<&Range<Window>>) -> Range<Window> {
     range.cloned().unwrap_or(window..window_after(window, 1))
 }
 

@@ -1,8 +1,8 @@
 //! Schedules: a named query that runs after every window, and again when the window's input changes.
 //!
-//! `due` decides which jobs the log should get, `admission` which of them may run now, and `pace` when an open window
-//! gets a round. All three are functions of the log's state and the time. `submitter` and `rounds` are the leader's
-//! loops around them.
+//! `due` decides which jobs the log should get, `admission` which of them may run now, `pace` when an open window
+//! gets a round, and `needs` which old input must stay. All are functions of the log's state and the time. `submitter` and
+//! `rounds` are the leader's loops around them.
 
 mod admission;
 mod airtime;
@@ -10,6 +10,7 @@ mod arrivals;
 mod close;
 mod due;
 mod history;
+mod needs;
 mod pace;
 mod relocation;
 mod rounds;
@@ -26,6 +27,7 @@ use xorcast_model::{Digest, Shuffle, Window, wire};
 use xorcast_net::Link;
 
 pub use admission::{Queued, queue};
+pub use needs::needed_input;
 
 /// Those that a forecaster reads, and that late rows mostly belong to.
 const RECENT_WINDOWS: usize = 2;
@@ -61,11 +63,6 @@ impl Scheduler {
     /// Submits jobs and runs rounds. Drop it when the leadership is lost.
     pub async fn run(&self, lead: &Leadership) {
         tokio::join!(submitter::run(self, lead.clone()), rounds::run(self, lead));
-    }
-
-    /// Whether a window whose input is past its time still waits for a job.
-    pub fn needs_expired_input(&self, lead: &Leadership, now_unix_ms: i64) -> bool {
-        submitter::look(self, lead, &Default::default(), now_unix_ms, |outlook| outlook.needs_expired_input())
     }
 }
 

@@ -32,7 +32,7 @@ pub(crate) async fn run(scheduler: &Scheduler, mut lead: Leadership) {
     }
 }
 
-pub(crate) fn look<T>(
+fn look<T>(
     scheduler: &Scheduler,
     lead: &Leadership,
     arrivals: &Arrivals,

@@ -1,16 +1,15 @@
 //! A table's windows by its calendar. One without a record is not empty: it is owed, given up, or gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use xorcast_model::engine::RESULTS_PREFIX;
 use xorcast_model::{NodeId, Window};
 
-use super::ranges::{starts, window_after};
+use super::ranges::starts;
 use super::results::LATEST;
 use super::tables::TableData;
-use super::{PAGE_ITEMS_MAX, Spared, State, Table};
+use super::{PAGE_ITEMS_MAX, State, Table};
 use crate::DEFAULT_RETENTION_S;
 
 impl TableData {
@@ -67,7 +66,7 @@ impl TableData {
                 let has_had_time = up_for(node) >= Some(retention);
                 let moved_on =
                     last_overdue.max(last_expired.min(source.receipts.map(|(_, last)| last))).filter(|_| has_had_time);
-                awaited.extend(windows.iter().copied().filter(|&window| {
+                awaited.extend(windows.extract_if(.., |&mut window| {
                     source.shortfall(window).is_some_and(|it| {
                         // A later window's receipt may name a file with late rows.
                         let may_be_named = it.unnamed_files > 0 && !has_had_time;
@@ -82,39 +81,15 @@ impl TableData {
 }
 
 impl State {
-    /// Those of the `overdue` windows whose input must wait for a source, or that a schedule reads together with such a one.
-    /// `up_for` says how long a box has been up without a break.
+    /// The newest windows of a table that a source may yet complete. `up_for` says how long a box has been up without a break.
     pub fn windows_awaited(
         &self,
-        overdue: &Spared,
+        table: &str,
+        overdue: &BTreeSet<Window>,
         now: Window,
         up_for: impl Fn(NodeId) -> Option<Duration>,
-    ) -> Spared {
-        if overdue.is_empty() {
-            return Spared::new();
-        }
-        // By table, the spans that a source may yet change. A schedule's results follow its input.
-        let mut unsettled = BTreeMap::<String, Vec<Range<Window>>>::new();
-        for (name, data) in &self.tables {
-            let windows = data.awaited(overdue.get(name).unwrap_or(&BTreeSet::new()), now, &up_for);
-            unsettled.insert(name.clone(), windows.into_iter().map(|it| it..window_after(it, 1)).collect());
-        }
-        let (mut needed, mut schedules) = (unsettled.clone(), self.ranked_schedules());
-        schedules.sort_by_key(|it| it.rank.made_at);
-        for of in schedules {
-            let input = of.schedule.tables.iter().filter_map(|name| unsettled.get(name)).flatten();
-            let jobs = Vec::from_iter(input.map(|span| of.jobs_that_read(span)));
-            let read = |jobs: &Range<Window>| window_after(jobs.start, -i64::from(of.reach.lookback_s))..jobs.end;
-            for name in &of.schedule.tables {
-                needed.entry(name.clone()).or_default().extend(jobs.iter().map(read));
-            }
-            unsettled.insert(format!("{RESULTS_PREFIX}{}", of.name), jobs);
-        }
-        let spare = |(name, overdue): (&String, &BTreeSet<Window>)| {
-            let is_needed = |window: &Window| needed.get(name).into_iter().flatten().any(|it| it.contains(window));
-            (name.clone(), BTreeSet::from_iter(overdue.iter().copied().filter(is_needed)))
-        };
-        overdue.iter().map(spare).filter(|(_, windows)| !windows.is_empty()).collect()
+    ) -> BTreeSet<Window> {
+        self.tables.get(table).map(|data| data.awaited(overdue, now, up_for)).unwrap_or_default()
     }
 
     /// The tables of release 0.3.0 that have had no file since, so that the log does not know their calendar.

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 
+use super::tables::TableData;
 use super::{LookupVersion, Position, Rules, State, Verdict, changed};
 
 /// Windows by table.
@@ -64,6 +65,18 @@ impl Tombstones {
     }
 }
 
+impl TableData {
+    fn cutoff_unix_ms(&self, now_unix_ms: i64, default_retention_s: u64) -> i64 {
+        now_unix_ms.saturating_sub_unsigned(self.table.retention_s.unwrap_or(default_retention_s).saturating_mul(1000))
+    }
+
+    fn windows_before(&self, cutoff_unix_ms: i64) -> impl Iterator<Item = Window> {
+        let old =
+            self.windows.iter().filter(move |(_, files)| files.is_dated && files.keep_from_unix_ms < cutoff_unix_ms);
+        old.map(|(&window, _)| window)
+    }
+}
+
 impl State {
     /// Whether some input has come since the last `Command::Age`, and so has no date to expire from.
     pub fn has_undated_input(&self) -> bool {
@@ -74,10 +87,12 @@ impl State {
             })
     }
 
-    /// The windows that `Command::Age` would drop, with their tables.
-    pub fn overdue_windows(&self, now_unix_ms: i64, default_retention_s: u64) -> Vec<(String, Window)> {
-        let overdue = self.overdue(now_unix_ms, default_retention_s, |_, _| None).into_iter();
-        overdue.filter_map(|(table, part)| if let Part::Window(it) = part { Some((table, it)) } else { None }).collect()
+    /// With those that running jobs read, since a job may end before `Command::AgeSparing` is in the log.
+    pub fn overdue_windows(&self, now_unix_ms: i64, default_retention_s: u64) -> Spared {
+        let of_table =
+            |data: &TableData| data.windows_before(data.cutoff_unix_ms(now_unix_ms, default_retention_s)).collect();
+        let overdue = self.tables.iter().map(|(name, data)| (name.clone(), of_table(data)));
+        overdue.filter(|(_, windows): &(_, BTreeSet<_>)| !windows.is_empty()).collect()
     }
 
     /// Whether `Command::AgeSparing` would drop anything.
@@ -164,14 +179,10 @@ impl State {
     ) -> Vec<(String, Part)> {
         let mut overdue = Vec::new();
         for (name, data) in &self.tables {
-            let retention_ms = data.table.retention_s.unwrap_or(default_retention_s).saturating_mul(1000);
-            let cutoff_unix_ms = now_unix_ms.saturating_sub_unsigned(retention_ms);
+            let cutoff_unix_ms = data.cutoff_unix_ms(now_unix_ms, default_retention_s);
             let readers = || self.running_jobs().filter(|job| job.pin.tables.contains_key(name));
-            for (window, files) in data.windows.iter().filter(|(_, files)| files.is_dated) {
-                if files.keep_from_unix_ms < cutoff_unix_ms && !readers().any(|job| job.reads(*window)) {
-                    overdue.push((name.clone(), Part::Window(*window)));
-                }
-            }
+            let unread = data.windows_before(cutoff_unix_ms).filter(|&window| !readers().any(|job| job.reads(window)));
+            overdue.extend(unread.map(|window| (name.clone(), Part::Window(window))));
             for (version, (next, successor)) in data.versions.keys().zip(data.versions.iter().skip(1)) {
                 let is_old =
                     replaced(data.version_dates.get(next).copied(), successor).is_some_and(|it| it < cutoff_unix_ms);

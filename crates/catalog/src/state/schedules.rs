@@ -10,6 +10,7 @@ use xorcast_model::Window;
 use xorcast_model::engine::{OutputFormat, RESULTS_PREFIX};
 
 use super::files::WindowFiles;
+use super::ranges::steps;
 use super::{
     Applied, Command, Job, JobOptions, PAGE_ITEMS_MAX, Position, Refusal, Rules, Stamp, State, Submission, Verdict,
     changed, check_name, schedule_behind, window_after,
@@ -73,11 +74,16 @@ impl RankedSchedule {
         (self.reach != Reach::default()).then(|| window_after(window, -back_s)..window_after(window, on_s))
     }
 
-    /// The windows whose jobs read any of this span: its own, and those that look back over it.
-    pub(super) fn jobs_that_read(&self, span: &Range<Window>) -> Range<Window> {
+    /// The windows whose jobs read this one of a table: its own, and those that look back over it.
+    pub fn jobs_that_read(&self, window: Window) -> Range<Window> {
         let job_of = |window: Window| Window::containing(window.start_unix_s, self.schedule.window_s);
-        let last = job_of(window_after(span.end, i64::from(self.reach.lookback_s) - 1));
-        job_of(span.start)..window_after(last, self.schedule.window_s.into())
+        let last = job_of(window_after(window, self.reach.lookback_s.into()));
+        job_of(window)..window_after(last, self.schedule.window_s.into())
+    }
+
+    /// Those that start in a range, up to one more than a job may read.
+    pub fn windows_in(&self, range: Range<Window>) -> impl Iterator<Item = Window> + use<> {
+        steps(range, self.schedule.window_s)
     }
 }
 
@@ -252,7 +258,7 @@ impl State {
     }
 
     /// The schedules that read this one's results, each with the columns that it was planned on.
-    fn readers(&self, name: &str) -> impl Iterator<Item = (&String, &Vec<String>)> {
+    pub(super) fn readers(&self, name: &str) -> impl Iterator<Item = (&String, &Vec<String>)> {
         let table = format!("{RESULTS_PREFIX}{name}");
         self.schedule_book.reaches.iter().filter_map(move |(reader, reach)| Some((reader, reach.results.get(&table)?)))
     }

@@ -1,15 +1,22 @@
 //! Windows without a record, and windows that must wait for a source.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use xorcast_catalog::*;
 use xorcast_model::*;
 
 use crate::commands::*;
-use crate::roll_ups::{load, ranked, run, set};
+use crate::roll_ups::{load, ranked, run};
 
 fn declare_lost(window: Option<Window>) -> Command {
     intake(Intake::DeclareLost { node: NodeId(0), source: None, window, before: nth(9), by: Stamp::default() })
+}
+
+/// Those of the `overdue` windows that wait for a box which has been up for so long.
+fn awaited(state: &State, overdue: &[i64], up_for: Option<Duration>) -> Vec<Window> {
+    let overdue = BTreeSet::from_iter(overdue.iter().copied().map(nth));
+    Vec::from_iter(&state.windows_awaited(TABLE, &overdue, nth(10), |_| up_for) & &overdue)
 }
 
 #[test]
@@ -39,54 +46,21 @@ fn a_window_that_is_declared_lost_gets_a_final_empty_result() {
 fn a_window_that_a_source_owes_outlasts_its_retention_until_it_is_given_up() {
     let unvouched = [push(nth(1), file(0, 1)), push(nth(3), file(0, 3))];
     let mut state = after(unvouched.into_iter().chain(vouched(nth(2), 2)).chain([expire(0)]));
-    let awaited = |state: &State, overdue: &[i64], is_away: bool| {
-        let overdue = [(TABLE.to_owned(), overdue.iter().copied().map(nth).collect())].into();
-        state.windows_awaited(&overdue, nth(10), |_| (!is_away).then_some(Duration::MAX))
-    };
-    let listed = |spared: Spared| Vec::from_iter(spared.into_values().flatten());
-    assert_eq!(listed(awaited(&state, &[1, 2, 3], true)), [1, 3].map(nth));
-    assert_eq!(listed(awaited(&state, &[1, 3], false)), [1, 3].map(nth), "it has only just come back");
-    let spared = awaited(&state, &[1, 2, 3], false);
+    assert_eq!(awaited(&state, &[1, 2, 3], None), [1, 3].map(nth));
+    assert_eq!(awaited(&state, &[1, 3], Some(Duration::MAX)), [1, 3].map(nth), "it has only just come back");
+    let spared = [(TABLE.into(), awaited(&state, &[1, 2, 3], Some(Duration::MAX)).into_iter().collect())].into();
     state.apply(Command::AgeSparing { agreed_unix_ms: 1 << 40, default_retention_s: 10, spared }).unwrap();
     assert!(state.windows(TABLE, None, 9).iter().map(|it| it.window).eq([nth(3)]));
-    assert_eq!(listed(awaited(&state, &[3], false)), [nth(3)]);
+    assert_eq!(awaited(&state, &[3], Some(Duration::MAX)), [nth(3)]);
     state.apply(declare_lost(None)).unwrap();
-    assert_eq!(listed(awaited(&state, &[3], true)), []);
+    assert_eq!(awaited(&state, &[3], None), []);
 }
 
 #[test]
 fn a_box_that_returns_has_a_whole_retention_to_send_its_older_receipts() {
     let state = after([push(nth(1), file(0, 1))].into_iter().chain(vouched(nth(2), 2)));
-    let overdue = [(TABLE.to_owned(), [1, 2].map(nth).into())].into();
-    let is_awaited = |up_s| !state.windows_awaited(&overdue, nth(10), |_| Some(Duration::from_secs(up_s))).is_empty();
+    let is_awaited = |up_s| !awaited(&state, &[1, 2], Some(Duration::from_secs(up_s))).is_empty();
     assert_eq!([0, DEFAULT_RETENTION_S - 1, DEFAULT_RETENTION_S].map(is_awaited), [true, true, false]);
-}
-
-/// Windows 1 to 9 of [`TABLE`] and of a table `other` are past their time, and only window 5 of the first is owed.
-fn spared_beside_an_owed_window(has_input: bool, schedules: impl IntoIterator<Item = Command>) -> [Vec<i64>; 2] {
-    let whole = || (1..=9).flat_map(|it| vouched(nth(it), it as u64));
-    let to_other = |command| match command {
-        Command::Intake { intake, .. } => Command::Intake { table: "other".into(), intake },
-        other => other,
-    };
-    let mut state = after([create("other", false)].into_iter().chain(whole().map(to_other)));
-    let unsent = if has_input { 9..10 } else { 8..10 };
-    apply(&mut state, whole().enumerate().filter(|(at, _)| !unsent.contains(at)).map(|(_, it)| it).chain(schedules));
-    let overdue = [TABLE, "other"].map(|name| (name.to_owned(), (1..=9).map(nth).collect())).into();
-    let spared = state.windows_awaited(&overdue, nth(10), |_| None);
-    [TABLE, "other"].map(|name| spared.get(name).into_iter().flatten().map(|it| it.start_unix_s / 900).collect())
-}
-
-#[test]
-fn all_that_is_read_together_with_an_owed_window_outlasts_its_retention() {
-    for has_input in [true, false] {
-        let spared = |schedules: Vec<Command>| spared_beside_an_owed_window(has_input, schedules);
-        assert_eq!(spared(vec![]), [vec![5], vec![]]);
-        assert_eq!(spared(vec![set("back", &[TABLE], nth(1), 900, 1_800)]), [vec![3, 4, 5, 6, 7], vec![]]);
-        assert_eq!(spared(vec![set("join", &[TABLE, "other"], nth(1), 900, 0)]), [vec![5], vec![5]]);
-        let joins_results = set("hourly", &["results.load", "other"], nth(4), 3_600, 0);
-        assert_eq!(spared(vec![load(nth(1)), joins_results]), [vec![5], vec![4, 5, 6, 7]]);
-    }
 }
 
 #[test]
@@ -98,10 +72,9 @@ fn a_window_outlasts_its_retention_while_a_file_that_its_receipt_names_is_refuse
     let by = Stamp::default;
     let stop = Intake::DeclareLost { node: NodeId(1), source: None, window: None, before: nth(9), by: by() };
     state.apply(intake(stop)).unwrap();
-    let overdue = Spared::from([(TABLE.to_owned(), [nth(1)].into())]);
-    assert_eq!(state.windows_awaited(&overdue, nth(10), |_| Some(Duration::MAX)), overdue);
+    assert_eq!(awaited(&state, &[1], Some(Duration::MAX)), [nth(1)]);
     state.apply(intake(Intake::Dismiss { window: nth(1), by: by() })).unwrap();
-    assert_eq!(state.windows_awaited(&overdue, nth(10), |_| Some(Duration::MAX)), Spared::new());
+    assert_eq!(awaited(&state, &[1], Some(Duration::MAX)), []);
 }
 
 #[test]
@@ -223,29 +196,8 @@ fn a_pushed_table_of_which_0_3_0_expired_every_window_does_not_pass_for_never_fe
 }
 
 #[test]
-fn known_issue_the_lookback_of_an_owed_window_expires_once_its_schedule_is_set_without_one() {
-    let looks_back = |lookback_s| set("back", &[TABLE], nth(2), 900, lookback_s);
-    let mut state = after(vouched(nth(1), 1).into_iter().chain([push(nth(2), file(0, 2)), looks_back(900)]));
-    assert!(run(&mut state, "back", nth(2)).is_provisional());
-    state.apply(looks_back(0)).unwrap();
-    let overdue = [(TABLE.to_owned(), [1, 2].map(nth).into())].into();
-    assert_eq!(state.windows_awaited(&overdue, nth(3), |_| None)[TABLE], [nth(2)].into());
-}
-
-#[test]
 fn a_window_waits_for_a_box_that_went_away_before_a_receipt_named_its_late_rows() {
     let state = after(vouched(nth(1), 1).into_iter().chain([push(nth(1), file(0, 2))]));
-    let overdue = Spared::from([(TABLE.to_owned(), [nth(1)].into())]);
-    assert_eq!(state.windows_awaited(&overdue, nth(3), |_| None), overdue);
-    assert_eq!(state.windows_awaited(&overdue, nth(3), |_| Some(Duration::MAX)), Spared::new());
-}
-
-#[test]
-fn known_issue_a_table_that_is_joined_to_results_expires_before_those_have_run_again() {
-    let schedules = [create("other", false), load(nth(1)), set("join", &["results.load", "other"], nth(1), 900, 0)];
-    let mut state = after([push(nth(1), file(0, 1))].into_iter().chain(schedules));
-    assert!(run(&mut state, "load", nth(1)).is_provisional());
-    apply(&mut state, vouched(nth(1), 1));
-    let overdue = Spared::from([("other".to_owned(), [nth(1)].into())]);
-    assert_eq!(state.windows_awaited(&overdue, nth(2), |_| None), Spared::new());
+    assert_eq!(awaited(&state, &[1], None), [nth(1)]);
+    assert_eq!(awaited(&state, &[1], Some(Duration::MAX)), []);
 }

@@ -197,12 +197,12 @@ fn a_refusal_is_remembered_for_as_long_as_a_window_waits_for_its_file() {
 
 #[test]
 fn a_window_with_rows_in_doubt_is_kept_past_its_retention() {
-    let overdue = Spared::from([(TABLE.into(), [WINDOW].into())]);
+    let overdue = [WINDOW].into();
     for word in [dismiss(), stop(Some(Source::SPOOL))] {
         let mut state = after(ten_rows_refused().into_iter().chain([word]).chain(vouched_by(BOX, "new", 2, 12)));
-        assert_eq!(state.windows_awaited(&overdue, NEXT, |_| Some(Duration::MAX)), overdue);
+        assert_eq!(state.windows_awaited(TABLE, &overdue, NEXT, |_| Some(Duration::MAX)), overdue);
         state.apply(keep()).unwrap();
-        assert!(state.windows_awaited(&overdue, NEXT, |_| Some(Duration::MAX)).is_empty());
+        assert!(state.windows_awaited(TABLE, &overdue, NEXT, |_| Some(Duration::MAX)).is_empty());
     }
 }
 
