@@ -15,3 +15,14 @@ applies them. The options below were weighed and not built.
 
 Two recoveries at once, through boxes that hear different three quarters, could name different voters. The witnesses then halt
 one log, and no ID commits twice, since a job needs most of the boxes that are up.
+
+## What a recovery cannot know
+
+Losing an operator's word is safe if that word let a result go, and unsafe if it held one back. So the second kind is kept by the
+witnesses, as job IDs are.
+
+| Option | Why not |
+|---|---|
+| Doubt every window until it is dismissed | The audit trail is lost too, so the operator cannot tell what to withdraw again, and `dismiss` would bring the file back |
+| Count old files only once a receipt names them again | A collector's first receipt names the wrong file, and some tables have no receipts |
+| Count on every box after every recovery | The usual one loses nothing and has s dead boxes, which would each need `stop-feeding` |

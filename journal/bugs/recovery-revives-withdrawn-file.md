@@ -8,8 +8,8 @@
 size was not noticed at all.
 
 **Fix.** When a window's input is found to be lost, its files count only once a receipt names them again. A restored result that read as much as an
-earlier final one also marks its window. Until `dismiss`, an export of such a window needs equal bytes too. A table without receipts has only the
-manual's step: withdraw again.
+earlier final one also marks its window. Until `dismiss`, an export of such a window needs equal bytes too. A table without receipts needed
+[more](recovery-loses-withdrawal.md).
 
 **Test.** `a_file_whose_withdrawal_went_in_a_forced_recovery_is_in_no_final_result` in `crates/catalog/tests/state/results.rs`. Without the fix the
 window was whole.

@@ -14,4 +14,4 @@ spool starts again when it is so refused, or hears of the recovery.
 the fix the source never came back, and `a_file_that_was_stored_by_a_history_that_was_given_up_is_not_listed` in
 `crates/catalog/tests/state/results.rs`.
 
-**Cost.** Positions have 13 digits after a forced recovery. A source that only the lost history knew is not owed while its box is down.
+**Cost.** Positions have 13 digits after a forced recovery. A source that only the lost history knew was [not owed while its box was down](recovery-forgets-absent-source.md).

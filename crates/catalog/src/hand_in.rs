@@ -1,5 +1,5 @@
-//! A witness gives a leader the jobs that a forced recovery may have given up. Queries are left out: the log forgets those
-//! by itself, and nothing must bring them back.
+//! A witness gives a leader the cautions and jobs that a forced recovery may have given up. Queries are left out: the log
+//! forgets those by itself, and nothing must bring them back.
 
 use std::collections::BTreeSet;
 
@@ -8,8 +8,8 @@ use xorcast_net::Class;
 
 use crate::context::Context;
 use crate::message::{NoAnswer, Request};
-use crate::raft::LeaderId;
-use crate::{Job, held_results, is_query_id, old_job_ids};
+use crate::raft::{LeaderId, LogId};
+use crate::{Job, held_cautions, held_results, is_query_id, old_job_ids};
 
 const RESULTS_PER_CALL_MAX: usize = 256;
 const BATCHES_PER_CALL: usize = 8;
@@ -18,6 +18,8 @@ const BATCHES_PER_CALL: usize = 8;
 #[derive(Default)]
 pub struct HandIn {
     leader: Option<LeaderId>,
+    /// The name of the last caution that the leader has taken, once it has been told of the witnessed entry.
+    cautions_after: Option<String>,
     /// The name of the last result that the leader has taken.
     after: String,
     has_given_results: bool,
@@ -27,12 +29,21 @@ pub struct HandIn {
 }
 
 impl HandIn {
-    pub async fn resume(&mut self, context: &Context, leader: LeaderId, job_ids: &[String]) -> Result<(), NoAnswer> {
+    pub async fn resume(
+        &mut self,
+        context: &Context,
+        leader: LeaderId,
+        witnessed: Option<LogId>,
+        job_ids: &[String],
+    ) -> Result<(), NoAnswer> {
         if self.leader != Some(leader) {
             *self = Self { leader: Some(leader), ..Self::default() };
         }
         // The IDs go even if the disk fails, so that none is used twice.
-        let results = self.give_results(context, leader).await;
+        let results = match self.give_cautions(context, leader, witnessed).await {
+            cautions @ (Ok(()) | Err(NoAnswer::Disk)) => self.give_results(context, leader).await.and(cautions),
+            failure => failure,
+        };
         if !matches!(results, Ok(()) | Err(NoAnswer::Disk)) {
             return results;
         }
@@ -48,6 +59,39 @@ impl HandIn {
             self.given_files.insert(file);
         }
         results
+    }
+
+    /// They go first, so that results are compared with the files that count.
+    async fn give_cautions(
+        &mut self,
+        context: &Context,
+        leader: LeaderId,
+        witnessed: Option<LogId>,
+    ) -> Result<(), NoAnswer> {
+        let recall = async |cautions| {
+            context.call::<()>(leader.node_id, Class::Control, &Request::Recall { witnessed, cautions }).await
+        };
+        if self.cautions_after.is_none() {
+            recall(Vec::new()).await?;
+        }
+        let after = self.cautions_after.get_or_insert_default();
+        let mut names = held_cautions::names(&*context.disk).await?;
+        names.retain(|name| *name > *after);
+        let (mut cautions, mut bytes) = (Vec::new(), 0);
+        while let Some(name) = names.pop_first() {
+            match held_cautions::read(&*context.disk, &name).await {
+                Ok(held) => {
+                    bytes += wire::encode(&held).len();
+                    cautions.push(held);
+                }
+                Err(error) => tracing::warn!(name, %error, "cannot hand in this caution"),
+            }
+            if bytes >= BATCHES_PER_CALL * context.pace.batch_bytes || names.is_empty() {
+                recall(std::mem::take(&mut cautions)).await?;
+                (*after, bytes) = (name, 0);
+            }
+        }
+        Ok(())
     }
 
     async fn give_results(&mut self, context: &Context, leader: LeaderId) -> Result<(), NoAnswer> {

@@ -141,12 +141,18 @@ impl Leadership {
 
     /// Has every box note a running job's ID, and an entry after its submission. A job's output follows from its
     /// submission, so this can run beside the job, and must end before its commit.
-    ///
-    /// It returns once most of the boxes that are up have synced, and enough for any three quarters to include one.
     pub async fn have_witnessed(&self, job: &str) -> Result<()> {
-        let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
         // No recovery brings a query back, and its ID would push out that of a job.
         let request = Request::Witness { entry: self.applied(), job: (!is_query_id(job)).then(|| job.to_owned()) };
+        match self.have_most_boxes_note(request).await {
+            true => Ok(()),
+            false => Err(Error::Unavailable("too few boxes could note the job on their disks".into())),
+        }
+    }
+
+    /// True once most of the boxes that are up have synced, and enough for any three quarters to include one.
+    pub(crate) async fn have_most_boxes_note(&self, request: Request) -> bool {
+        let (context, (enough, is_enough)) = (self.context.clone(), oneshot::channel());
         let ask = async move {
             let boxes = context.boxes();
             let needed = || 1 + (context.boxes_up().len() / 2).max(boxes.len() - three_quarters(boxes.len()));
@@ -161,10 +167,7 @@ impl Leadership {
         };
         // The slower boxes should note it too, after the caller has gone on.
         tokio::spawn(self.lost.clone().run_until_cancelled_owned(ask));
-        match is_enough.await {
-            Ok(true) => Ok(()),
-            _ => Err(Error::Unavailable("too few boxes could note the job on their disks".into())),
-        }
+        is_enough.await == Ok(true)
     }
 
     /// Hands over to the up-to-date voter that answered last, if there is one. For a box that finds itself slow.

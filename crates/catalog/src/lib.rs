@@ -10,7 +10,7 @@
 //! |---|---|
 //! | `state`, `config`, `error`, `voters`, `term`, `obstacle`, `pace` | Values and pure rules |
 //! | `message`, `context`, `raft` | What a box says and knows, and what openraft needs |
-//! | `finder`, `voter`, `held_results`, `old_job_ids`, `hand_in`, `witness`, `compaction` | A box's parts |
+//! | `finder`, `voter`, `held_cautions`, `held_results`, `old_job_ids`, `hand_in`, `witness`, `compaction` | A box's parts |
 //! | `interest`, `leadership`, `membership`, `fitness`, `holders` | The leader's handle and its chores |
 //! | `parts`, `campaign`, `leader`, `restoring`, `succession`, `cold_start`, `founding`, `supervisor`, `service` | The tasks and handlers that join them |
 //! | `catalog`, `reads` | The handle that the rest of a box uses |
@@ -26,6 +26,7 @@ mod finder;
 mod fitness;
 mod founding;
 mod hand_in;
+mod held_cautions;
 mod held_results;
 mod holders;
 mod interest;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::{CallError, Service};
 
+use crate::held_cautions::HeldCaution;
 use crate::raft::election::Support;
 use crate::raft::parcel::Part;
 use crate::raft::{LeaderId, LogId, Proposal, SnapshotMeta, Types, Vote};
@@ -67,6 +68,10 @@ pub enum Request {
     ComparePorts { neighbour: NodeId },
     /// The same `Bytes`.
     Echo(Bytes),
+    /// `()`, once the receiver has it on its disk.
+    HoldCaution(HeldCaution),
+    /// `()`. The last entry that the sender has witnessed, and cautions that it holds. A forced recovery may have given them up.
+    Recall { witnessed: Option<LogId>, cautions: Vec<HeldCaution> },
 }
 
 impl Request {

@@ -21,6 +21,5 @@ pub async fn files(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
 }
 
 pub async fn read(disk: &dyn Disk, file: &str) -> io::Result<Vec<String>> {
-    let content = record::take(&mut record::read_or_empty(disk, file).await?)?;
-    record::decode(&content.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is damaged"))?)
+    record::read_whole(disk, file).await
 }

@@ -12,6 +12,7 @@ use xorcast_model::{Digest, NodeId, wire};
 use xorcast_net::Class;
 
 use crate::context::Heeding;
+use crate::held_cautions::{self, HeldCaution};
 use crate::message::{Appended, Ballot, Finding, NoAnswer, Request};
 use crate::parts::Parts;
 use crate::raft::election::Support;
@@ -76,6 +77,8 @@ async fn dispatch(parts: &Parts, from: NodeId, request: Request) -> Bytes {
         Request::Restore { committed, started } => reply(restoring::restore(parts, committed, started).await),
         Request::ListResults { unless } => reply(list_results(parts, unless).await),
         Request::HoldResults { entry, keep, discard } => reply(hold_results(parts, entry, keep, discard).await),
+        Request::HoldCaution(held) => reply(hold_caution(parts, &held).await),
+        Request::Recall { witnessed, cautions } => reply(restoring::recall(parts, witnessed, cautions).await),
     }
 }
 
@@ -85,7 +88,15 @@ fn leadership(parts: &Parts) -> Answer<Leadership> {
 
 async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> {
     let leadership = leadership(parts)?;
-    Ok((leadership.write(proposal).await?, leadership.applied()))
+    let verdict = leadership.write(proposal.clone()).await?;
+    let applied = wire::decode(&proposal.command).ok().filter(|_| verdict.is_ok());
+    if let Some(caution) = applied.and_then(|command| leadership.state(|state| state.caution_after(&command))) {
+        let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
+        if !leadership.have_most_boxes_note(request).await {
+            return Err(NoAnswer::TimedOut);
+        }
+    }
+    Ok((verdict, leadership.applied()))
 }
 
 async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {
@@ -132,6 +143,11 @@ async fn hold_results(parts: &Parts, entry: LogId, keep: Vec<Job>, discard: BTre
         held_results::keep(&*parts.context.disk, job).await?;
     }
     Ok(held_results::discard(&*parts.context.disk, &discard).await?)
+}
+
+async fn hold_caution(parts: &Parts, held: &HeldCaution) -> Answer<()> {
+    parts.witness.note(&parts.context, held.entry, None).await?;
+    Ok(held_cautions::keep(&*parts.context.disk, held).await?)
 }
 
 /// Before this box takes anything from a leader, that leader must have all that the box knows to be committed, and must

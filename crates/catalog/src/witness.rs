@@ -190,7 +190,7 @@ impl Witness {
         match ask_about(context, entry.leader_id, notes.entry).await? {
             Finding::Contained if !notes.is_incomplete => {}
             Finding::Contained | Finding::GivenUp => {
-                notes.hand_in.resume(context, entry.leader_id, &notes.job_ids).await?
+                notes.hand_in.resume(context, entry.leader_id, notes.entry, &notes.job_ids).await?
             }
             Finding::Lacking => return Err(NoAnswer::Disputed),
         }

@@ -215,6 +215,8 @@ pub struct ResultFile {
     pub is_provisional: bool,
     /// The table's other columns may be left NULL. `None` asks for all.
     pub wanted_columns: Option<Vec<usize>>,
+    /// Columns that the schedule may no longer give. A result that lacks a wanted one is of later SQL, and is refused.
+    pub dropped_columns: Vec<usize>,
     pub lone_empty_cell: EmptyCell,
 }
 

@@ -134,6 +134,7 @@ mod tests {
                 window,
                 is_provisional: false,
                 wanted_columns,
+                dropped_columns: Vec::new(),
                 lone_empty_cell: xorcast_model::engine::EmptyCell::Null,
             };
             let mut rows = 0;

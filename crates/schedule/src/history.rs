@@ -98,19 +98,17 @@ impl<'a> History<'a> {
         })
     }
 
-    /// That of the first job that committed, or of the last backfill that did. Until then, the schedule's own.
+    /// That of the last job that committed, which only a backfill changes. Until then, the schedule's own.
     ///
-    /// If no result's tables and lookup versions are left, it takes a backfill to run.
+    /// If that job's tables or lookup versions are gone, it takes a backfill to run.
     pub fn query(&self) -> Option<Query<'_>> {
-        let (schedule, mut committed) = (&self.of.schedule, self.jobs.iter().filter(|job| job.output().is_some()));
+        let schedule = &self.of.schedule;
         if self.last_committed().is_none() || self.is_backfilling() {
             let (tables, lookups) = (schedule.tables.clone(), BTreeMap::new());
             let (range, results) = (self.of.range(self.window), self.of.reach.results.clone());
             return Some(Query { sql: &schedule.sql, format: schedule.format, tables, lookups, range, results });
         }
-        let can_run = |job: &&Cow<Job>| self.state.can_run_again(job);
-        let job =
-            if self.backfilled_at.is_some() { committed.next().filter(can_run) } else { committed.rfind(can_run) }?;
+        let job = self.last_committed().filter(|job| self.state.can_run_again(job))?;
         let (tables, lookups) = (job.pin.tables.keys().cloned().collect(), job.pin.versions.clone());
         let results = job.pin.results.iter().map(|(table, it)| (table.clone(), it.columns.clone())).collect();
         Some(Query { sql: &job.sql, format: job.format, tables, lookups, range: job.pin.range.clone(), results })

@@ -30,6 +30,7 @@ fn read_back(rows: &RecordBatch, format: OutputFormat, columns: &str) -> Result<
         format,
         pieces,
         wanted_columns: None,
+        dropped_columns: Vec::new(),
         lone_empty_cell: EmptyCell::Either,
     };
     let mut batches = Vec::new();

@@ -45,6 +45,12 @@ pub fn decode<T: DeserializeOwned>(content: &[u8]) -> io::Result<T> {
     wire::decode(content).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
+/// A file that is one record.
+pub async fn read_whole<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<T> {
+    let content = take(&mut read_or_empty(disk, name).await?)?;
+    decode(&content.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it is damaged"))?)
+}
+
 /// A bad sector is damage like any other: the file reads as ending before it.
 pub async fn read_or_empty(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
     match disk.read(name).await {

@@ -250,10 +250,12 @@ impl State {
             .collect()
     }
 
-    /// Those of `boxes` that have not said whether they have a folder for the table, once any box has one. Each comes
-    /// with whether it is counted on meanwhile.
+    /// Those of `boxes` that have not said whether they have a folder for the table, if any box has one or they are
+    /// counted on meanwhile. Each comes with whether it is.
     pub fn unheard(&self, table: &str, boxes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, bool)> {
-        let Some(data) = self.tables.get(table).filter(|data| data.ledger.has_spool()) else { return Vec::new() };
-        boxes.filter_map(|node| Some((node, data.ledger.of(node).map_or(Some(false), BoxLedger::unheard)?))).collect()
+        let Some(data) = self.tables.get(table) else { return Vec::new() };
+        let unheard = boxes.filter_map(|it| Some((it, data.ledger.of(it).map_or(Some(false), BoxLedger::unheard)?)));
+        let has_spool = data.ledger.has_spool();
+        unheard.filter(|&(_, is_counted)| is_counted || has_spool).collect()
     }
 }

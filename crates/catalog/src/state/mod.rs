@@ -4,6 +4,7 @@ mod archives;
 mod baselines;
 mod box_ledger;
 mod calendar;
+mod cautions;
 mod command;
 mod content;
 mod copies;
@@ -56,6 +57,7 @@ mod withdrawn_input;
 use std::collections::{BTreeMap, VecDeque};
 
 pub use baselines::{BASELINE_WINDOWS, Baselines};
+pub use cautions::Caution;
 pub use command::{Applied, Command, Refusal, Stamp};
 pub use delivery::{Delivered, Delivery};
 pub use files::{File, RefusedFile, Totals};

@@ -6,13 +6,14 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::{JobError, NodeId, Window};
+use xorcast_model::{Digest, JobError, NodeId, Window};
 
 use super::files::WindowFiles;
 use super::job_book::revision;
 use super::ranges::window_after;
 use super::{
-    Applied, Failed, Gaps, Job, JobState, Position, Refusal, Rules, Schedule, Stamp, State, Submission, Verdict,
+    Applied, Caution, Failed, Gaps, Job, JobState, Position, Refusal, Rules, Schedule, Stamp, State, Submission,
+    Verdict,
 };
 
 /// A witness that has missed more elections than this is believed.
@@ -64,6 +65,10 @@ pub enum RecoveryChange {
     Restore { committed: Vec<Job>, started: Vec<String> },
     /// Later entries follow these rules.
     Rules(Rules),
+    /// A caution of which the entry was given up. It counts once for each key.
+    Recall { key: Digest, caution: Caution },
+    /// Entries were given up, which may have told of sources on these boxes. It counts once for each key.
+    CallTheRoll { key: Digest, grid: BTreeSet<NodeId> },
 }
 
 impl State {
@@ -156,7 +161,7 @@ impl State {
     }
 
     /// A withdrawal may be among what was lost, so the files that the log has count only once a receipt names them again.
-    fn lose_input(&mut self, table: &str, windows: impl Iterator<Item = Window>) {
+    pub(super) fn lose_input(&mut self, table: &str, windows: impl Iterator<Item = Window>) {
         let lost = self.recovery.lost_input.entry(table.to_owned()).or_default();
         let new = BTreeSet::from_iter(windows.filter(|&window| lost.insert(window)));
         if self.follows(Rules::Third)
@@ -192,6 +197,8 @@ impl State {
                 Ok(Applied::Changed)
             }
             RecoveryChange::Rules(rules) => self.adopt_rules(rules),
+            RecoveryChange::Recall { key, caution } => self.recall(key, caution),
+            RecoveryChange::CallTheRoll { key, grid } => self.call_the_roll_again(key, &grid),
         }
     }
 
@@ -216,6 +223,10 @@ impl State {
         job.pin.position = known.map_or(self.position, |(position, _)| position);
         self.objects.list(committed.output.parts.iter().map(|part| &part.object));
         self.record(by, format!("restored job {:?} from a box that holds its output", job.id));
+        if self.follows(Rules::Fourth) {
+            // The roll-ups that read an earlier result must run again.
+            self.note_result(&job);
+        }
         self.jobs.put(job);
     }
 
@@ -236,7 +247,7 @@ impl State {
     }
 
     /// Takes the ID with a job that no one can submit again.
-    fn retire_id(&mut self, id: String) {
+    pub(super) fn retire_id(&mut self, id: String) {
         if self.jobs.get(&id).is_none() {
             self.position += 1;
             // A scheduled job is made only for new input.
@@ -262,6 +273,6 @@ impl State {
     }
 }
 
-fn recovery_stamp(unix_ms: i64) -> Stamp {
+pub(super) fn recovery_stamp(unix_ms: i64) -> Stamp {
     Stamp { who: "recovery".into(), unix_ms }
 }

@@ -35,6 +35,8 @@ pub struct PinnedResult {
     pub output_bytes: u64,
     /// The boxes that hold its largest part.
     pub keepers: Vec<NodeId>,
+    /// See [`xorcast_model::engine::ResultFile::dropped_columns`].
+    pub dropped_columns: Vec<usize>,
 }
 
 /// Why a job that reads one schedule's results is provisional.
@@ -95,7 +97,9 @@ impl State {
         let mut given = BTreeSet::new();
         for job in self.results_in(name, &around.union(windows).copied().collect(), range) {
             given.extend(job.windows.iter().copied());
-            let is_provisional = job.is_provisional() || (follows_second && self.is_void(&job));
+            let is_provisional = job.is_provisional()
+                || (follows_second && self.is_void(&job))
+                || (self.follows(Rules::Fourth) && self.may_have_lost_successor(&job));
             lacking.provisional.extend(job.windows.last().filter(|_| is_provisional));
             gaps.missing_boxes.extend(job.pin.gaps.missing_boxes);
         }
@@ -165,12 +169,20 @@ impl State {
         (PinnedResults { columns, jobs: jobs.iter().map(|job| job.pin.position).collect(), digest }, totals)
     }
 
+    /// A schedule keeps only the columns on which its readers are planned now, and a window may keep an earlier query.
+    fn dropped_columns(&self, reader: &Job, table: &str, columns: &[String]) -> Vec<usize> {
+        let source = schedule_behind(table).unwrap_or_default();
+        let is_kept = |index: &usize| self.readers(source).any(|(_, kept)| kept.contains(&columns[*index]));
+        (0..columns.len()).filter(|index| reader.is_running() && reader.schedule.is_some() && !is_kept(index)).collect()
+    }
+
     pub(super) fn pinned_results(
         &self,
         reader: &Job,
         table: &str,
         pinned: &PinnedResults,
     ) -> Result<Vec<PinnedResult>, Refusal> {
+        let dropped_columns = self.dropped_columns(reader, table, &pinned.columns);
         let result = |&position: &Position| {
             let job = self.jobs.before(position + 1).next()?;
             let parts = &job.output()?.parts;
@@ -179,7 +191,8 @@ impl State {
             let output_bytes = parts.iter().map(|part| part.bytes).sum();
             let (window, gaps) = (*job.windows.last()?, reader.pin.gaps.results.get(table));
             let is_provisional = job.is_provisional() || gaps.is_some_and(|it| it.provisional.contains(&window));
-            Some(PinnedResult { job_id: job.id.clone(), window, is_provisional, output_bytes, keepers })
+            let (job_id, dropped_columns) = (job.id.clone(), dropped_columns.clone());
+            Some(PinnedResult { job_id, window, is_provisional, output_bytes, keepers, dropped_columns })
         };
         let results: Option<Vec<_>> = pinned.jobs.iter().map(result).collect();
         let results = results.filter(|results| digest_of(results.iter().map(|it| &it.job_id)) == pinned.digest);

@@ -50,6 +50,7 @@ impl State {
         // A forced recovery takes results back, but not the entries that withdrew their files.
         let is_taken_back = last.is_provisional()
             && job.pin.tables.keys().eq(last.pin.tables.keys())
+            && job.span().start == last.span().start
             && last.pin.window_rows() < job.pin.window_rows();
         (!is_taken_back && !self.is_void(job) && !self.may_have_lost_successor(job)).then_some(job)
     }

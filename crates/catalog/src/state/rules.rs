@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{Digest, NodeId, Window};
 
 use super::former_files::FormerFiles;
 use super::gone_files::GoneFiles;
@@ -66,6 +66,8 @@ pub(super) struct Additions {
     /// The scheduled roll-ups that cannot run again, and those above them.
     pub stranded: BTreeSet<Position>,
     pub gone_files: GoneFiles,
+    /// What boxes have handed in of entries that a forced recovery lost.
+    pub recalled: BTreeSet<Digest>,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -90,6 +92,7 @@ pub(crate) enum Addition {
     /// By table. Each table's ledger holds its own.
     RefusedRows(BTreeMap<String, RefusedRows>),
     GoneFiles(GoneFiles),
+    Recalled(BTreeSet<Digest>),
 }
 
 impl State {
@@ -151,6 +154,7 @@ impl State {
             withdrawn_if_named,
             stranded,
             gone_files,
+            recalled,
         } = self.additions.clone();
         vec![
             Addition::Rules(rules),
@@ -170,6 +174,7 @@ impl State {
             Addition::Stranded(stranded),
             Addition::RefusedRows(self.refused_rows()),
             Addition::GoneFiles(gone_files),
+            Addition::Recalled(recalled),
         ]
     }
 
@@ -193,6 +198,7 @@ impl State {
             Addition::Stranded(it) => additions.stranded = it,
             Addition::RefusedRows(it) => self.restore_refused_rows(it),
             Addition::GoneFiles(it) => additions.gone_files = it,
+            Addition::Recalled(it) => additions.recalled = it,
         }
     }
 }

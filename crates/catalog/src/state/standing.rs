@@ -226,6 +226,17 @@ impl BoxLedger {
         self.record(Source::SPOOL, Standing::Presumed);
     }
 
+    /// What the box has said since may have been lost.
+    pub fn presume_again(&mut self) {
+        let source = self.record(Source::SPOOL, Standing::Presumed);
+        if let Standing::Retired { owed_before } = source.standing {
+            source.excused_before = source.excused_before.max(owed_before);
+        }
+        if !source.counts() {
+            source.standing = Standing::Presumed;
+        }
+    }
+
     pub fn deny(&mut self) {
         let source = self.record(Source::SPOOL, Standing::Stopped);
         if source.standing == Standing::Presumed {

@@ -217,3 +217,73 @@ fn a_file_that_was_stored_by_a_history_that_was_given_up_is_not_listed() {
     assert_eq!(state.apply(deliver(of_lost_history)), Err(Refusal::Swept));
     assert!(state.apply(deliver(state.position())).is_ok());
 }
+
+/// What a box would hand in of a command that was applied to `lost`.
+fn recalled(lost: &mut State, command: Command) -> Command {
+    lost.apply(command.clone()).unwrap();
+    let (key, caution) = (Digest::of(&lost.position().to_le_bytes()), lost.caution_after(&command).unwrap());
+    Command::Recovery(RecoveryChange::Recall { key, caution })
+}
+
+#[test]
+fn a_withdrawal_that_is_recalled_takes_out_its_file_and_no_twin_and_only_once() {
+    let twin = File { name: "twin.csv".into(), objects: vec![object(9)], ..file(0, 1) };
+    for (others, left) in [(vec![], vec![]), (vec![add(twin)], vec!["twin.csv"])] {
+        let mut state = after([add(file(0, 1))].into_iter().chain(others));
+        let names = |state: &State| Vec::from_iter(state.files(TABLE, WINDOW, None, 9).into_iter().map(|it| it.name));
+        let recall = recalled(&mut state.clone(), withdraw(1));
+        apply(&mut state, [recall.clone()]);
+        assert_eq!(names(&state), left);
+        assert!(state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).expired.contains(&WINDOW));
+        apply(&mut state, [add(file(0, 1)), recall]);
+        assert_eq!(names(&state).len(), left.len() + 1, "an operator has undone it since");
+    }
+}
+
+#[test]
+fn a_spooled_file_that_came_and_was_withdrawn_in_lost_entries_is_not_taken_again() {
+    let spooled = intake(Intake::Deliver(delivery(Source::SPOOL, vec![(WINDOW, file(0, 1)), (nth(2), file(0, 1))])));
+    for is_in_log in [true, false] {
+        let mut lost = after([spooled.clone()]);
+        let mut state = after(is_in_log.then(|| spooled.clone()));
+        apply(&mut state, [recalled(&mut lost, withdraw(1))]);
+        let again = Delivery { stored_after: Position::MAX, ..delivery(Source::SPOOL, vec![(nth(2), file(0, 1))]) };
+        assert_eq!(state.apply(intake(Intake::Deliver(again))), Err(Refusal::Withdrawn));
+        assert!([WINDOW, nth(2)].iter().all(|&window| state.files(TABLE, window, None, 1).is_empty()));
+    }
+}
+
+#[test]
+fn a_restored_result_that_holds_a_withdrawn_file_is_not_final_even_in_an_empty_log() {
+    let mut lost = after([add(file(0, 1)), receipt(1)]);
+    assert_eq!(run(&mut lost, scheduled("s@w")), ["s@w", "s@w"]);
+    let restore = RecoveryChange::Restore { committed: vec![lost.job("s@w").unwrap()], started: Vec::new() };
+    let (restore, recall) = (Command::Recovery(restore), recalled(&mut lost, withdraw(1)));
+    for order in [[restore.clone(), recall.clone()], [recall, restore]] {
+        let mut state = State::default();
+        apply(&mut state, [latest_rules()].into_iter().chain(order));
+        assert_eq!([true, false].map(|only_final| state.results("s", None, only_final, 1).len()), [0, 1]);
+    }
+}
+
+#[test]
+fn an_announced_source_is_owed_in_a_table_that_is_made_again_after_a_recovery() {
+    let source = Source::new(NodeId(3), Source::INGEST);
+    let announce = intake(Intake::StartFeeding { source: source.clone(), by: Stamp::default() });
+    let mut state = State::default();
+    apply(&mut state, [latest_rules(), recalled(&mut after([]), announce), create(TABLE, false)]);
+    assert_eq!(state.feeds(TABLE, WINDOW)[0].source, source);
+}
+
+#[test]
+fn after_lost_entries_each_box_is_counted_on_until_it_has_denied_a_folder_again() {
+    let (grid, key) = ([0, 1].map(NodeId), Digest::of(b""));
+    let call = Command::Recovery(RecoveryChange::CallTheRoll { key, grid: grid.into() });
+    let deny = intake(Intake::RollCall { presumed: [].into(), without: grid.into() });
+    let lacking = |state: &State| state.gaps(&[TABLE.into()].into(), &[WINDOW].into()).missing_boxes;
+    let mut state = after([add(file(0, 1)), receipt(1), deny.clone(), call.clone()]);
+    assert_eq!(lacking(&state), grid.into());
+    assert_eq!(state.unheard(TABLE, grid.into_iter()), grid.map(|node| (node, true)));
+    apply(&mut state, [deny, call]);
+    assert_eq!(lacking(&state), [].into());
+}

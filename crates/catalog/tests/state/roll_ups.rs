@@ -330,3 +330,29 @@ fn a_file_that_is_sent_again_and_withdrawn_marks_the_results_of_its_first_copy_a
         }
     }
 }
+
+#[test]
+fn a_roll_up_follows_a_revision_that_a_forced_recovery_restores_and_waits_for_one_that_it_lost() {
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([load(nth(0)), sum()]));
+    (0..2).for_each(|index| _ = run(&mut state, "load", nth(index)));
+    let (roll_up, mut lost) = (run(&mut state, "sum", nth(0)), state.clone());
+    apply(&mut lost, vouched(nth(1), 3));
+    let revision = run(&mut lost, "load", nth(1));
+    let restore = |committed, started| Command::Recovery(RecoveryChange::Restore { committed, started });
+    let mut without_output = state.clone();
+    apply(&mut without_output, [restore(Vec::new(), vec![revision.id.clone()])]);
+    assert!(run(&mut without_output, "sum", nth(0)).is_provisional());
+    apply(&mut state, [restore(vec![revision], Vec::new())]);
+    assert!(state.job(&roll_up.id).unwrap().since_pin.has_revised_input);
+}
+
+#[test]
+fn a_provisional_backfill_that_looks_less_far_back_does_not_hide_the_final_result() {
+    let looks_back = |lookback_s| set("back", &[TABLE], nth(1), 900, lookback_s);
+    let mut state = after([vouched(nth(0), 1), vouched(nth(1), 2)].concat().into_iter().chain([looks_back(900)]));
+    let result = run(&mut state, "back", nth(1));
+    let source = Source::new(NodeId(1), Source::INGEST);
+    apply(&mut state, [intake(Intake::StartFeeding { source, by: Stamp::default() }), looks_back(0)]);
+    assert!(run(&mut state, "back", nth(1)).is_provisional());
+    assert_eq!(final_result(&state, "back", nth(1)).unwrap().id, result.id);
+}

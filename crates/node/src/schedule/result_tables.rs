@@ -283,6 +283,7 @@ impl Node {
             window: result.window,
             is_provisional: result.is_provisional,
             wanted_columns,
+            dropped_columns: result.dropped_columns.clone(),
             lone_empty_cell: EmptyCell::Either,
         };
         let engine = self.engine.clone();

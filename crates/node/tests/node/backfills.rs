@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use xorcast_catalog::Command;
-use xorcast_node::api::Backfill;
+use xorcast_node::api::{Backfill, DismissRefusals};
 
 use crate::output;
 use crate::site::*;
@@ -79,4 +79,31 @@ async fn a_backfill_that_is_given_up_does_not_swallow_a_change_that_it_pinned() 
     assert!(site.job(-1, ".2", 10).await.reason.is_some());
     site.schedule(-1).await;
     site.assert_output(&site.job(-1, ".3", 10).await, 0..5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_filled_again_keeps_the_query_of_its_backfill() {
+    let site = Site::small().await;
+    let backfill = async |index| {
+        let (from, to) = (window(index).to_string(), Some(window(index + 1).to_string()));
+        site.nodes[0].backfill("test", Backfill { name: "s".into(), from, to }).await.unwrap();
+        site.job(index, ".2", 30).await
+    };
+    let keep_for = |retention_s| Command::SetRetention { table: "t".into(), retention_s, by: Default::default() };
+    site.deliver(0..5, -4).await;
+    site.schedule(-4).await;
+    site.job(-4, "", 30).await;
+    site.set("s", "group t", -4, None).await;
+    backfill(-4).await;
+    site.propose(keep_for(Some(1))).await;
+    sleep(Duration::from_secs(20)).await;
+    site.propose(keep_for(None)).await;
+    site.deliver(0..5, -1).await;
+    site.job(-1, "", 30).await;
+    backfill(-1).await;
+
+    site.deliver(0..5, -4).await;
+    let request = DismissRefusals { table: "t".into(), window: window(-4).to_string(), keep_rows: false };
+    site.nodes[0].dismiss_refusals("test", request).await.unwrap();
+    assert_eq!(site.job(-4, ".3", 30).await.sql, "group t");
 }

@@ -69,6 +69,9 @@ pub fn read_result(table: &Table, file: &ResultFile, emit: &mut dyn FnMut(Record
                     Arc::new(TimestampMicrosecondArray::from_value(start_us, rows)) as ArrayRef
                 }
                 (PROVISIONAL, _) => Arc::new(BooleanArray::from(vec![file.is_provisional; rows])),
+                (name, None) if is_wanted(column) && file.dropped_columns.contains(&column) => {
+                    return Err(unreadable(&format!("it has no column {name:?}; backfill the schedule that reads it")));
+                }
                 (_, None) => new_null_array(field.data_type(), rows),
                 (name, Some(index)) => exact_cast(&arrays[index], name, field.data_type())
                     .map_err(|problem| unreadable(&format!("column {name:?}: {problem}")))?,

@@ -61,6 +61,20 @@ impl Grid {
         assert!(Command::new("cp").args(["-a", from, to]).current_dir(self.site.path("")).status().unwrap().success());
     }
 
+    fn take_images_of_voters(&self) {
+        std::fs::create_dir(self.site.path("images")).unwrap();
+        self.fault("pause", &self.voters);
+        self.voters.iter().for_each(|name| self.copy(&format!("c/data/{name}"), "images"));
+        self.fault("resume", &self.voters);
+    }
+
+    fn recover_from_images(&self) {
+        self.fault("wipe", &self.voters);
+        self.voters.iter().for_each(|name| self.copy(&format!("images/{name}"), "c/data"));
+        self.site.command(&format!("cluster fault --cluster c restart {}", self.voters.join(" "))).output().unwrap();
+        eventually("it is recovered", || self.site.command(RECOVER).output().unwrap().status.success());
+    }
+
     /// `status` and `doctor` give the reason, and nothing commits.
     fn assert_refuses(&self, reason: &str) {
         for command in ["status --cluster c", "doctor --cluster c"] {
@@ -155,10 +169,7 @@ fn every_voter_restarts_on_an_old_disk_while_another_box_holds_the_newer_output(
 #[test]
 fn a_file_that_was_acknowledged_just_before_the_voters_went_back_is_not_silently_missing() {
     let grid = Grid::start(1);
-    std::fs::create_dir(grid.site.path("images")).unwrap();
-    grid.fault("pause", &grid.voters);
-    grid.voters.iter().for_each(|name| grid.copy(&format!("c/data/{name}"), "images"));
-    grid.fault("resume", &grid.voters);
+    grid.take_images_of_voters();
     grid.site.ok(&format!("ingest --cluster c --node {} --table t --window {WINDOW} a.csv", grid.others[4]));
     grid.site.ok("cluster down --cluster c");
     grid.fault("wipe", &grid.voters);
@@ -213,23 +224,49 @@ fn a_spool_that_runs_through_a_forced_recovery_goes_by_what_the_log_then_has() {
     };
     let lists_north = || site.ok("table feeds --cluster c --table r").contains(&format!("{node}/north"));
     create("kw BIGINT, volts BIGINT");
-    std::fs::create_dir(site.path("images")).unwrap();
-    grid.fault("pause", &grid.voters);
-    grid.voters.iter().for_each(|name| grid.copy(&format!("c/data/{name}"), "images"));
-    grid.fault("resume", &grid.voters);
+    grid.take_images_of_voters();
     site.ok("table drop --cluster c --table r");
     create("volts BIGINT, kw BIGINT");
     std::fs::create_dir_all(site.path(&format!("c/spool/{node}/r/north"))).unwrap();
     eventually("the log has the source", lists_north);
 
-    grid.fault("wipe", &grid.voters);
-    grid.voters.iter().for_each(|name| grid.copy(&format!("images/{name}"), "c/data"));
-    site.command(&format!("cluster fault --cluster c restart {}", grid.voters.join(" "))).output().unwrap();
-    eventually("it is recovered", || site.command(RECOVER).output().unwrap().status.success());
+    grid.recover_from_images();
     eventually("the log has the source again", lists_north);
     site.write("new.csv", &format!("ts,kw,volts\n{},900,230\n", chrono::Utc::now().format("%F %T")));
     std::fs::rename(site.path("new.csv"), site.path(&format!("c/spool/{node}/r/north/new.csv"))).unwrap();
     let rows = || site.sql("--provisional", "SELECT kw, volts FROM r WHERE ts > now() - INTERVAL 1 HOUR");
     eventually("the file is taken", || rows().lines().count() > 1);
     assert_eq!(rows(), "kw,volts\n900,230\n");
+}
+
+#[test]
+fn what_held_results_back_outlives_the_entries_that_a_forced_recovery_loses() {
+    let grid = Grid::start(1);
+    let (site, [feeder, absent, announced, ..]) = (&grid.site, &grid.others[..]) else { panic!("too few boxes") };
+    let feeds = || site.ok("table feeds --cluster c --table r");
+    let lists = |node: &String| feeds().lines().any(|line| line.starts_with(node));
+    site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw BIGINT)");
+    site.ok("table create --cluster c --schema r.sql");
+    std::fs::create_dir_all(site.path(&format!("c/spool/{feeder}/r"))).unwrap();
+    eventually("only one box feeds", || lists(feeder) && feeds().lines().count() == 1);
+    site.ok(&format!("ingest --cluster c --node {feeder} --table t --window {WINDOW} a.csv"));
+    grid.take_images_of_voters();
+
+    let withdraw = format!("table withdraw --cluster c --table t --node {feeder} --window {WINDOW} --file a.csv");
+    site.ok(&withdraw);
+    std::fs::create_dir_all(site.path(&format!("c/spool/{absent}/r"))).unwrap();
+    eventually("the log has the source", || lists(absent));
+    site.ok(&format!("table start-feeding --cluster c --table r --node {announced} --source .ingest"));
+    grid.fault("kill", std::slice::from_ref(absent));
+    grid.recover_from_images();
+
+    eventually("the sources are owed", || lists(absent) && lists(announced) && feeds().lines().count() == 3);
+    site.write("a.csv", "k,v\nmended,1\n");
+    site.ok(&format!("ingest --cluster c --node {feeder} --table t --window {WINDOW} a.csv"));
+    let submit = format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv");
+    site.fails(&submit, 4, "forced recovery");
+    site.fails(&withdraw, 2, "withdrawn before");
+    site.ok(&format!("table dismiss --cluster c --table t --window {WINDOW}"));
+    site.ok(&submit);
+    assert_eq!(site.read("new.csv"), "k,v\nmended,1\n");
 }

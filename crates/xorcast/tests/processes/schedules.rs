@@ -234,3 +234,26 @@ fn results_are_read_while_a_box_that_holds_them_is_paused() {
         site.ok(&format!("cluster fault --cluster c resume {keeper}"));
     }
 }
+
+#[test]
+fn a_roll_up_that_keeps_its_query_does_not_read_a_renamed_column_as_null() {
+    let site = site();
+    let set = |name: &str, sql: &str| {
+        site.write("q.sql", sql);
+        site.ok(&format!("schedule set --cluster c --name {name} --sql q.sql --from {EARLIER}"));
+    };
+    push(&site, "n000", WINDOW, 10);
+    set("load", "SELECT sum(kw) AS kw FROM t");
+    set("s", "SELECT sum(kw) AS total FROM results.load");
+    site.ok(&format!("{RESULT} --wait 120"));
+    site.ok("schedule remove --cluster c --name s");
+    set("load", "SELECT sum(kw) AS load_kw FROM t");
+    set("s", "SELECT sum(load_kw) AS total FROM results.load");
+    assert_eq!(rows_after(&site, || push(&site, "n000", WINDOW, 20)), "total\n30\n", "the window still has the column");
+
+    let backfill = |name: &str| _ = site.ok(&format!("schedule backfill --cluster c --name {name} --from {EARLIER}"));
+    backfill("load");
+    let third = || site.command(&format!("job show --cluster c --job-id s@{WINDOW}.3")).output().unwrap().stdout;
+    eventually("the roll-up fails", || String::from_utf8(third()).unwrap().contains("it has no column"));
+    assert_eq!(rows_after(&site, || backfill("s")), "total\n30\n");
+}
