@@ -29,7 +29,7 @@ impl Node {
                 is_initial: feed.is_before_its_time(*window, shortfall),
                 reason: match feed.expired.contains(window) {
                     true => format!("{shortfall} since its earlier files expired"),
-                    false => shortfall.to_string(),
+                    false => grid.with_names(&shortfall.to_string()),
                 },
             };
             api::Feed {
@@ -110,7 +110,7 @@ impl Node {
                 node: grid.name(*node),
                 source: name.clone(),
                 lacks_receipt: shortfall.lacks_receipt,
-                reason: shortfall.to_string(),
+                reason: grid.with_names(&shortfall.to_string()),
             }));
         }
         missing

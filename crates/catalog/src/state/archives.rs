@@ -12,7 +12,7 @@ use super::{Label, Refusal, Source};
 
 impl BoxLedger {
     /// Whether this may be an archive: nobody has announced the folder, and no receipt of its has named a file of its own.
-    fn may_be_archive(&self, index: SourceIndex) -> bool {
+    pub(super) fn may_be_archive(&self, index: SourceIndex) -> bool {
         let source = self.source(index);
         let has_named_own = || self.contents().any(|(_, it)| it.source == index && is_named(&it));
         !(source.name.starts_with('.') || source.is_announced() || (source.receipts.is_some() && has_named_own()))

@@ -75,7 +75,7 @@ impl TableData {
                 }));
             }
         }
-        awaited.extend(self.ledger.refused_rows.windows_in_doubt());
+        awaited.extend(self.ledger.refused_rows.windows_in_doubt().chain(self.ledger.equal_files.windows_in_doubt()));
         awaited
     }
 }

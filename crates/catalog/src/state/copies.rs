@@ -3,14 +3,20 @@
 
 use std::collections::BTreeSet;
 
-use xorcast_model::{NodeId, Window};
+use xorcast_model::{Digest, NodeId, Window};
 
+use super::content::{Content, Progress};
+use super::equal_files::Cause;
 use super::tables::TableData;
-use super::{Delivery, File, Label, Rules, Source, State};
+use super::{Delivery, File, Label, Refusal, Rules, Source, State};
 
 impl State {
-    /// The name of the file of which this is a copy.
-    pub(super) fn original_of(&self, table: &str, Delivery { source, sha256, parts, .. }: &Delivery) -> Option<String> {
+    /// Refuses a copy. What came first is not taken for the original if it may be from an archive: gives any such file.
+    pub(super) fn check_is_no_copy(
+        &self,
+        table: &str,
+        Delivery { source, sha256, parts, .. }: &Delivery,
+    ) -> Result<Option<Digest>, Refusal> {
         let (data, ledger) = (&self.tables[table], self.tables[table].ledger.of(source.node));
         let is_listed = || ledger.and_then(|it| it.content(*sha256)).is_some_and(|it| !it.windows.is_empty());
         let is_other_folder = |name: &str| name != source.name && name != Source::INGEST;
@@ -19,15 +25,56 @@ impl State {
         let departed = Vec::from_iter(departed.filter(|&node| data.ledger.of(node).is_some()));
         let has_rivals = own.is_some() || !departed.is_empty();
         if !self.follows(Rules::Second) || source.name == Source::INGEST || !has_rivals || is_listed() {
-            return None;
+            return Ok(None);
         }
-        let in_other_folder = own.and_then(|ledger| {
-            data.with_same_rows(source.node, parts).find(|file| ledger.source_of(file).is_some_and(is_other_folder))
-        });
-        let original =
-            in_other_folder.or_else(|| departed.iter().find_map(|&it| data.with_same_rows(it, parts).next()));
-        original.map(|file| Label::bare(&file.name))
+        let (refusal, mut archived) = (|file: File| Refusal::Copy { original: Label::bare(&file.name) }, None);
+        for (ledger, file) in
+            own.into_iter().flat_map(|it| data.with_same_rows(source.node, parts).map(move |file| (it, file)))
+        {
+            let Some((key, content)) = ledger.listed_as(&file) else { continue };
+            if !is_other_folder(&ledger.source(content.source).name) {
+                continue;
+            }
+            if !(self.follows(Rules::Fourth) && is_unclaimed(&content) && ledger.may_be_archive(content.source)) {
+                return Err(refusal(file));
+            }
+            archived = Some(key);
+        }
+        departed.iter().find_map(|&it| data.with_same_rows(it, parts).next()).map(refusal).map_or(Ok(archived), Err)
     }
+
+    /// Of two files with the same rows, one that may be from an archive gives way once the other is known to be a
+    /// collector's. It is then as if the original had come first.
+    pub(super) fn replace_archived_copies(&mut self, table: &str, node: NodeId) -> Result<(), Refusal> {
+        let ledger = &self.tables[table].ledger;
+        let pairs = ledger.equal_files.of_box(node).filter(|(_, it)| it.cause == Cause::SameRows);
+        let pairs = Vec::from_iter(pairs.flat_map(|(key, it)| [(key, it.other), (it.other, key)]));
+        let Some(of_box) = ledger.of(node).filter(|_| !pairs.is_empty()) else { return Ok(()) };
+        let archives = BTreeSet::from_iter(of_box.all_sources().map(|it| it.0).filter(|&it| of_box.may_be_archive(it)));
+        for (original, key @ (_, sha256)) in pairs {
+            let whole = |key| self.tables[table].ledger.content(key).filter(|it| it.progress == Progress::Acknowledged);
+            let Some((original, copy)) = whole(original).zip(whole(key)) else { continue };
+            let windows = BTreeSet::from_iter(copy.windows.iter().copied());
+            let is_archived = is_unclaimed(&copy) && archives.contains(&copy.source) && copy.expired.is_empty();
+            if !is_archived || archives.contains(&original.source) {
+                continue;
+            }
+            let [kept, gone] = [&original, &copy].map(|it| self.listings(table, node, it, &windows));
+            if have_same_rows(&kept, &gone) {
+                self.take_back(table, &gone, &[])?;
+                let ledger = &mut self.windowed_mut(table)?.ledger;
+                ledger.of_mut(node).update(sha256, copy.source, |it| *it = Content::of_source(copy.source));
+                ledger.review_equal_files(|it| it == sha256);
+                self.review_refused_rows(table, node, windows);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Neither a receipt nor an operator has vouched for it.
+fn is_unclaimed(content: &Content) -> bool {
+    content.named_through.is_none() && content.excused_through.is_none()
 }
 
 impl TableData {

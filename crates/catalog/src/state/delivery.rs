@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Object, ObjectId, Window};
 
 use super::content::{Content, Progress};
+use super::equal_files::Cause;
 use super::withdrawn_input::Holding;
 use super::{Applied, File, Position, Refusal, Rules, Source, State, Verdict, check_name};
 
@@ -46,9 +47,11 @@ pub struct Delivered {
 impl State {
     pub(super) fn deliver(&mut self, table: &str, mut delivery: Delivery) -> Verdict {
         self.check_delivery(table, &delivery)?;
-        if let Some(original) = self.original_of(table, &delivery) {
-            return Err(Refusal::Copy { original });
-        }
+        let archived = self.check_is_no_copy(table, &delivery)?;
+        let was_listed = self.tables[table]
+            .ledger
+            .content((delivery.source.node, delivery.sha256))
+            .is_some_and(|it| !it.windows.is_empty());
         self.inherit_copy(table, &mut delivery);
         self.note_repeat(table, &delivery);
         let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
@@ -154,6 +157,13 @@ impl State {
                 false => {}
             }
         }
+        if let Some(&window) = changed_windows.last().filter(|_| delivered.is_new || !was_listed) {
+            self.look_for_equal_files(table, (node, sha256), window);
+        }
+        let data = self.windowed_mut(table)?;
+        archived.into_iter().for_each(|it| data.doubt((node, sha256), (node, it), Cause::SameRows));
+        data.ledger.review_equal_files(|it| it == sha256);
+        self.replace_archived_copies(table, node)?;
         self.review_refused_rows(table, node, changed_windows);
         self.pack_idle_windows();
         Ok(Applied::Delivered(delivered))
@@ -212,7 +222,7 @@ impl State {
     }
 
     /// A box's listings of this content, in order of window.
-    fn listings(
+    pub(super) fn listings(
         &self,
         table: &str,
         node: NodeId,
@@ -251,13 +261,19 @@ impl State {
                 (content.progress, content.is_split, content.expired) = (Progress::Withdrawn, false, Vec::new());
             }
         });
+        self.windowed_mut(table)?.ledger.review_equal_files(|it| it == sha256);
         self.review_refused_rows(table, node, gone.into_iter().map(|(window, _)| window));
         self.pack_idle_windows();
         Ok(())
     }
 
     /// Retires the listings of one file, and marks the jobs that hold them or its rows of the `expired` windows.
-    fn take_back(&mut self, table: &str, listings: &[(Window, File)], expired: &[Window]) -> Result<(), Refusal> {
+    pub(super) fn take_back(
+        &mut self,
+        table: &str,
+        listings: &[(Window, File)],
+        expired: &[Window],
+    ) -> Result<(), Refusal> {
         let Some((_, file)) = listings.first() else { return Ok(()) };
         let (now, departed) = (self.position, self.additions.departed.clone());
         let data = self.windowed_mut(table)?;

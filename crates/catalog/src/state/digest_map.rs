@@ -31,6 +31,8 @@ impl<V: Clone + Serialize + DeserializeOwned> DigestMap<V> {
     pub fn get(&self, key: Digest) -> Option<V> {
         match &self.1 {
             Some((open, entries)) if *open == bucket_of(key) => entries.get(&key).cloned(),
+            // Each new file is looked for on every box, and a key is encoded as it is.
+            _ if memchr::memmem::find(self.0.get(&bucket_of(key))?, &key.0).is_none() => None,
             _ => self.read(bucket_of(key)).remove(&key),
         }
     }

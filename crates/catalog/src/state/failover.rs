@@ -1,7 +1,8 @@
 //! A collector may turn to another box before its own has left the grid, or before the log has heard of that.
 //!
-//! Two boxes that feed side by side may have the same bytes, and both count. What tells a copy is that the first box has
-//! delivered nothing since, and that the two had no equal files before. A push never gives way to a file that was listed in part.
+//! Its departure takes a file for a copy only if a result was final before that came, the first box has delivered nothing
+//! since, and the two had no equal files before. A push never gives way to a file that was listed in part. Any other pair is
+//! left to an operator: see `equal_files`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,10 +27,15 @@ impl State {
         let before = std::mem::replace(&mut self.additions.departed, nodes.clone());
         let tables = Vec::from_iter(self.tables.keys().filter(|_| self.follows(Rules::Third)).cloned());
         for (table, &node) in itertools::iproduct!(&tables, nodes.difference(&before)) {
-            for copy in self.tables[table].later_copies(node, &nodes) {
-                self.count_once(table, copy);
+            for copy in self.tables[table].later_copies(node, &nodes, self.rules()) {
+                let (equal_files, key) = (&self.tables[table].ledger.equal_files, copy.first.key);
+                if !self.follows(Rules::Fourth) || equal_files.is_unowed_copy((copy.heir, key), (node, key)) {
+                    self.count_once(table, copy);
+                }
             }
+            self.tables.get_mut(table).expect("it was just named").ledger.review_equal_files(|_| true);
             self.review_after_move(table, node);
+            self.doubt_files_of_ended_sources(table, node);
         }
         self.pack_idle_windows();
         changed(before != nodes)
@@ -64,7 +70,7 @@ impl State {
 }
 
 impl TableData {
-    fn later_copies(&self, node: NodeId, departed: &BTreeSet<NodeId>) -> Vec<LaterCopy> {
+    fn later_copies(&self, node: NodeId, departed: &BTreeSet<NodeId>, rules: Rules) -> Vec<LaterCopy> {
         let listed = self.ledger.of(node).into_iter().flat_map(|it| it.contents());
         let mut firsts = BTreeMap::from_iter(listed.filter(|(_, it)| !it.windows.is_empty()));
         let (mut copies, mut last_added_at) = (Vec::new(), None);
@@ -80,6 +86,8 @@ impl TableData {
                 let date = dates.entry(start_of(it.file.content)).or_insert(it.added_at);
                 *date = it.added_at.min(*date);
             });
+            let equal = BTreeSet::from_iter(same.iter().map(|(_, it)| it.blake3_start()));
+            dates.retain(|it, _| rules < Rules::Fourth || equal.contains(it));
             if dates.values().any(|&it| it < *last_added_at.get_or_insert_with(|| self.last_added_at(node))) {
                 continue;
             }

@@ -41,10 +41,21 @@ pub struct Shortfall {
     pub lacks_receipt: bool,
     /// Files that a receipt names, and that are not acknowledged.
     pub awaited_files: u32,
-    /// The first few of those.
+    /// The first few of those. If none is awaited, it may have a question: stored jobs have room for no further field.
     pub awaited_names: Vec<String>,
     /// Acknowledged files that no receipt names.
     pub unnamed_files: u32,
+}
+
+impl Shortfall {
+    /// Says that a file of the source may be a copy. Files that it still owes are told first.
+    pub(super) fn ask(&mut self, question: String) {
+        self.awaited_names.extend((self.awaited_files == 0).then_some(question));
+    }
+
+    pub(super) fn question(&self) -> Option<&String> {
+        self.awaited_names.first().filter(|_| self.awaited_files == 0)
+    }
 }
 
 impl Gaps {
@@ -55,7 +66,12 @@ impl Gaps {
 
 impl fmt::Display for Shortfall {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.lacks_receipt {
+        if let Some(question) = self.question() {
+            return write!(
+                f,
+                "has delivered {question}: `table withdraw` the copy, or run `table dismiss --keep-rows`"
+            );
+        } else if self.lacks_receipt {
             return f.write_str("has sent no receipt");
         }
         let names = self.awaited_names.iter().map(|name| format!("{name:?}")).join(", ");
@@ -111,17 +127,23 @@ impl State {
             let is_short = |window| !is_scheduled && self.is_short_refill(name, window);
             let has_lost = |&&it: &&Window| data.tombstones.has(it) || self.has_lost_input(name, it) || is_short(it);
             gaps.expired.extend(windows.iter().filter(has_lost));
-            if data.table.is_lookup || !(is_scheduled || data.ledger.expects_receipts()) {
+            let needs_receipts = !data.table.is_lookup && (is_scheduled || data.ledger.expects_receipts());
+            if !needs_receipts {
                 // Whoever submits it may not know of them.
                 let in_doubt = data.ledger.refused_rows.windows_in_doubt().filter(|it| windows.contains(it));
                 gaps.refused_files.extend(in_doubt.flat_map(|window| data.ledger.refused_files(window)).take(room));
-                continue;
             }
-            gaps.sourceless.extend((is_scheduled && !data.ledger.has_sources()).then(|| name.clone()));
+            gaps.sourceless
+                .extend((needs_receipts && is_scheduled && !data.ledger.has_sources()).then(|| name.clone()));
             for &window in windows {
-                let mut sources: Vec<_> = data.ledger.shortfalls(window).collect();
+                let mut sources = match needs_receipts {
+                    true => Vec::from_iter(data.ledger.shortfalls(window)),
+                    false => Vec::from_iter(data.ledger.questions(window)),
+                };
                 gaps.missing_boxes.extend(sources.iter().map(|(source, _)| source.node));
-                gaps.refused_files.extend(data.ledger.refused_files(window).take(room));
+                if needs_receipts {
+                    gaps.refused_files.extend(data.ledger.refused_files(window).take(room));
+                }
                 sources.truncate(room);
                 room -= sources.len();
                 if !sources.is_empty() {

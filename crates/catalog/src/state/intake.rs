@@ -91,7 +91,8 @@ pub enum Intake {
     Calendar {
         window_s: u32,
     },
-    /// As `Dismiss`, and the listed rows of those files count beside all that the window has now.
+    /// As `Dismiss`, and the listed rows of those files count beside all that the window has now. So do files that
+    /// may be copies.
     KeepRefusedRows {
         window: Window,
         by: Stamp,
@@ -246,6 +247,7 @@ impl State {
                 data.check_sources(source.node, [&source.name])?;
                 data.touch(window, window_s, true);
                 data.ledger.of_mut(source.node).add_receipt(&source.name, window, files, rules);
+                self.replace_archived_copies(table, source.node)?;
             }
             Intake::Withdraw { node, window, file, .. } => return self.withdraw(table, node, window, &file),
             Intake::Supersede { mending, .. } => return self.supersede(table, mending),
@@ -253,8 +255,8 @@ impl State {
             Intake::KeepRefusedRows { window, .. } => return self.dismiss(table, window, true),
             Intake::DeclareLost { node, source, window, before, .. } => {
                 if !data.ledger.of_mut(node).give_up(source.as_deref(), window, before) {
-                    // A stopped source owes nothing, but is still among the feeds while its refused rows are in doubt.
-                    let is_shown = data.ledger.refused_rows.sources_in_doubt().iter().any(|&(it, _)| it == node);
+                    // A stopped source owes nothing, but is still among the feeds while its rows are in doubt.
+                    let is_shown = data.ledger.sources_in_doubt().iter().any(|&(it, _)| it == node);
                     return if is_shown { changed(false) } else { Err(not_feeding(node)) };
                 }
                 // The window gets a record, as by a receipt, even if nothing else ever came for it.
@@ -263,16 +265,19 @@ impl State {
                 if let Some(window) = window.filter(|it| follows_second && is_on_calendar(it) && is_unrecorded(it)) {
                     data.touch(window, data.window_s, true);
                 }
+                self.doubt_files_of_ended_sources(table, node);
             }
             Intake::StartFeeding { source, .. } => {
                 data.check_sources(source.node, [&source.name])?;
                 data.ledger.of_mut(source.node).announce(&source.name, rules);
+                self.replace_archived_copies(table, source.node)?;
             }
             Intake::Calendar { window_s } => data.window_s = window_s,
             Intake::StopFeeding { node, source, by } => {
                 let owed_before = self.owed_before(table, &by);
                 let did_feed = self.windowed_mut(table)?.ledger.of_mut(node).stop(source.as_deref(), owed_before);
                 self.review_after_move(table, node);
+                self.doubt_files_of_ended_sources(table, node);
                 return if did_feed || source.is_none() { changed(did_feed) } else { Err(not_feeding(node)) };
             }
         }
@@ -280,11 +285,13 @@ impl State {
     }
 
     fn dismiss(&mut self, table: &str, window: Window, keeps_rows: bool) -> Verdict {
+        self.check_has_no_equal_files(table, window, keeps_rows)?;
         let mut did_change = match self.rules() {
             Rules::First => false,
             Rules::Second => self.withdraw_mended(table, window)?,
             Rules::Third | Rules::Fourth => self.keep_refused_rows(table, window, keeps_rows)?,
         };
+        did_change |= self.keep_equal_files(table, window);
         did_change |= self.accept_refill(table, window);
         did_change |= self.windowed_mut(table)?.ledger.strike_off_refused(window);
         changed(did_change)

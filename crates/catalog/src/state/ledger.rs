@@ -12,7 +12,8 @@ use xorcast_model::{Digest, NodeId, Window};
 
 use super::box_ledger::BoxLedger;
 use super::content::{Content, SourceIndex};
-use super::refused_rows::RefusedRows;
+use super::equal_files::EqualFiles;
+use super::refused_rows::{FileKey, RefusedRows};
 use super::standing::{AWAITED_NAMES_MAX, SourceRecord};
 use super::{Label, RefusedFile, Rules, Shortfall, State};
 
@@ -70,7 +71,9 @@ pub struct Feed {
 impl Feed {
     /// A source that was added later has sent nothing for earlier windows, and there is nothing to mend.
     pub fn is_before_its_time(&self, window: Window, shortfall: &Shortfall) -> bool {
-        shortfall.unnamed_files == 0 && self.receipts.is_some_and(|(first, _)| window < first)
+        shortfall.unnamed_files == 0
+            && shortfall.question().is_none()
+            && self.receipts.is_some_and(|(first, _)| window < first)
     }
 }
 
@@ -81,6 +84,8 @@ pub(crate) struct Ledger {
     /// A snapshot has these among its additions.
     #[serde(skip)]
     pub(super) refused_rows: RefusedRows,
+    #[serde(skip)]
+    pub(super) equal_files: EqualFiles,
 }
 
 impl Ledger {
@@ -100,6 +105,10 @@ impl Ledger {
         self.boxes.iter().map(|(&node, ledger)| (node, &**ledger))
     }
 
+    pub(super) fn content(&self, (node, sha256): FileKey) -> Option<Content> {
+        self.of(node)?.content(sha256)
+    }
+
     /// The files that have listings.
     pub(super) fn listed(&self) -> impl Iterator<Item = (NodeId, Digest, Content)> {
         let all = self.boxes().flat_map(|(node, it)| it.contents().map(move |(key, content)| (node, key, content)));
@@ -109,7 +118,10 @@ impl Ledger {
     /// Gives what [`BoxLedger::retain_windows`] does, for all boxes.
     pub(super) fn retain_windows(&mut self, kept: &BTreeSet<Window>, rules: Rules) -> Vec<(NodeId, Digest, Content)> {
         let boxes = self.boxes.iter_mut().map(|(&node, it)| (node, Arc::make_mut(it).retain_windows(kept, rules)));
-        boxes.flat_map(|(node, going)| going.into_iter().map(move |(key, content)| (node, key, content))).collect()
+        let going =
+            boxes.flat_map(|(node, going)| going.into_iter().map(move |(key, content)| (node, key, content))).collect();
+        self.forget_expired_equal_files();
+        going
     }
 
     pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut BoxLedger> {
@@ -183,7 +195,24 @@ impl Ledger {
                 awaited_names.extend((awaited_names.len() < AWAITED_NAMES_MAX).then(|| Label::bare(&guard.name)));
             }
         }
+        if let Some(question) = self.equal_files.question(node, index, window) {
+            shortfall.get_or_insert_default().ask(question);
+        }
         shortfall
+    }
+
+    /// The sources whose files may be copies. Even a table that needs no receipts waits for those.
+    pub fn questions(&self, window: Window) -> impl Iterator<Item = (Source, Shortfall)> {
+        BTreeSet::from_iter(self.equal_files.sources_in_doubt()).into_iter().filter_map(move |(node, index)| {
+            let mut shortfall = Shortfall::default();
+            shortfall.ask(self.equal_files.question(node, index, window)?);
+            Some((Source::new(node, &self.of(node)?.source(index).name), shortfall))
+        })
+    }
+
+    /// With those that have been stopped.
+    pub(super) fn sources_in_doubt(&self) -> BTreeSet<(NodeId, SourceIndex)> {
+        self.refused_rows.sources_in_doubt().into_iter().chain(self.equal_files.sources_in_doubt()).collect()
     }
 
     pub fn shortfalls(&self, window: Window) -> impl Iterator<Item = (Source, Shortfall)> {
@@ -232,7 +261,7 @@ impl State {
     /// Nothing, for a table that needs no receipts.
     pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
         let Some(data) = self.tables.get(table).filter(|_| self.needs_receipts(table)) else { return Vec::new() };
-        let in_doubt = data.ledger.refused_rows.sources_in_doubt();
+        let in_doubt = data.ledger.sources_in_doubt();
         let sources =
             data.ledger.all_sources().filter(|&(node, index, it)| it.counts() || in_doubt.contains(&(node, index)));
         let silent = data.silent_windows(before);

@@ -12,6 +12,7 @@ mod delivered_parts;
 mod delivery;
 mod departed;
 mod digest_map;
+mod equal_files;
 mod failover;
 mod files;
 mod former_files;

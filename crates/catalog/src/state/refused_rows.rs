@@ -16,7 +16,7 @@ use super::files::Listed;
 use super::tables::TableData;
 use super::{Label, Position, Refusal, Rules, State};
 
-const DOUBTS_NAMED_MAX: usize = 5;
+pub(super) const DOUBTS_NAMED_MAX: usize = 5;
 
 /// A box, and the SHA-256 of one of its files.
 pub(super) type FileKey = (NodeId, Digest);

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
+use super::equal_files::EqualFiles;
 use super::former_files::FormerFiles;
 use super::gone_files::GoneFiles;
 use super::ledger::Ledger;
@@ -93,6 +94,8 @@ pub(crate) enum Addition {
     RefusedRows(BTreeMap<String, RefusedRows>),
     GoneFiles(GoneFiles),
     Recalled(BTreeSet<Digest>),
+    /// By table, like `RefusedRows`.
+    EqualFiles(BTreeMap<String, EqualFiles>),
 }
 
 impl State {
@@ -111,9 +114,10 @@ impl State {
         for next in later.into_iter().filter(|next| before < *next && *next <= rules) {
             self.additions.rules = next;
             match next {
-                Rules::First | Rules::Fourth => {}
+                Rules::First => {}
                 Rules::Second => self.mend_for_second_rules(),
                 Rules::Third => self.mend_for_third_rules(),
+                Rules::Fourth => self.adopt_equal_files(),
             }
         }
         changed(before < rules)
@@ -175,6 +179,7 @@ impl State {
             Addition::RefusedRows(self.refused_rows()),
             Addition::GoneFiles(gone_files),
             Addition::Recalled(recalled),
+            Addition::EqualFiles(self.equal_files()),
         ]
     }
 
@@ -199,6 +204,7 @@ impl State {
             Addition::RefusedRows(it) => self.restore_refused_rows(it),
             Addition::GoneFiles(it) => additions.gone_files = it,
             Addition::Recalled(it) => additions.recalled = it,
+            Addition::EqualFiles(it) => self.restore_equal_files(it),
         }
     }
 }

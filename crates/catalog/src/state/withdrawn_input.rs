@@ -8,7 +8,7 @@ use xorcast_model::{NodeId, SegmentId, Window};
 
 use super::queries::readings_range;
 use super::tables::TableData;
-use super::{File, Job, Label, Position, Refusal, Rules, State};
+use super::{File, Job, Label, Position, Refusal, Rules, State, is_query_id};
 
 /// Rows of one window, and the pins that have them.
 pub(super) struct Holding {
@@ -80,6 +80,14 @@ impl State {
                 marked.insert(job.pin.position);
             }
         }
+    }
+
+    /// Whether a job that was pinned since this position read the window, and lacked nothing. A query may read an open one.
+    pub(super) fn has_final_job(&self, table: &str, window: Window, since: Position) -> bool {
+        let holdings = Holdings::from([(window, vec![Holding { pins: since..self.position, segment: None }])]);
+        self.jobs
+            .since(since)
+            .any(|job| !job.is_provisional() && !is_query_id(&job.id) && holds(&job, table, &holdings))
     }
 
     /// For a job that has just been pinned.

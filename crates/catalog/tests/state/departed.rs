@@ -5,13 +5,13 @@ use xorcast_model::*;
 
 use crate::commands::*;
 
-const HEIR: NodeId = NodeId(1);
+pub const HEIR: NodeId = NodeId(1);
 
-fn departure() -> Command {
+pub fn departure() -> Command {
     Command::Departed([BOX].into())
 }
 
-fn stop() -> Command {
+pub fn stop() -> Command {
     intake(Intake::StopFeeding { node: BOX, source: None, by: Stamp::default() })
 }
 
@@ -24,15 +24,15 @@ fn through_heir(mut delivery: Delivery) -> Delivery {
     delivery
 }
 
-fn resent(delivery: Delivery) -> Command {
+pub fn resent(delivery: Delivery) -> Command {
     intake(Intake::Deliver(through_heir(delivery)))
 }
 
-fn pushed_whole(id: u64) -> Delivery {
+pub fn pushed_whole(id: u64) -> Delivery {
     delivery(Source::INGEST, vec![(WINDOW, File { rows: 10, ..file(0, id) })])
 }
 
-fn heirs_receipt(source: &str, ids: &[u64]) -> Command {
+pub fn heirs_receipt(source: &str, ids: &[u64]) -> Command {
     receipt_of(Source::new(HEIR, source), WINDOW, ids)
 }
 
@@ -117,9 +117,13 @@ fn a_compressed_copy_of_a_departed_boxs_file_is_refused() {
 fn a_copy_that_came_before_the_box_had_left_counts_once_from_then_on() {
     let (split, pushed) = (spooled(Source::SPOOL, 1, &[WINDOW, NEXT]), pushed_whole(1));
     for (first, copy) in itertools::iproduct!([&split, &pushed], [&split, &pushed]) {
-        let submit = |id| Command::Submit(Submission { provisional: true, ..submission(id) });
-        let first_copy = intake(Intake::Deliver(first.clone()));
-        let mut state = after([first_copy, submit("once"), resent(copy.clone()), submit("twice"), departure()]);
+        let windows = || first.parts.iter().map(|&(window, _)| window);
+        let submit =
+            |id| Command::Submit(Submission { windows: windows().collect(), provisional: true, ..submission(id) });
+        let vouch = windows().map(|window| receipt_of(first.source.clone(), window, &[1]));
+        let mut state =
+            after([intake(Intake::Deliver(first.clone()))].into_iter().chain(vouch).chain([submit("once")]));
+        apply(&mut state, [resent(copy.clone()), submit("twice"), departure()]);
         let expected = if [first, copy] == [&pushed; 2] { &[10][..] } else { &[5, 5] };
         assert_eq!(rows(&state), expected);
         assert!(state.job("twice").unwrap().since_pin.has_withdrawn_input);
@@ -136,12 +140,6 @@ fn the_same_bytes_of_two_boxes_that_fed_side_by_side_both_count_when_one_leaves(
 }
 
 #[test]
-fn known_issue_a_file_that_another_box_sends_again_counts_twice_while_the_first_is_in_the_grid() {
-    let mut state = after([spool(1, &[WINDOW]), receipt(WINDOW, &[1]), resent(spooled(Source::SPOOL, 1, &[WINDOW]))]);
-    assert_eq!((lacks_after(&mut state, heirs_receipt(Source::SPOOL, &[1])), rows(&state)), (String::new(), vec![10]));
-}
-
-#[test]
 fn two_boxes_that_had_the_same_bytes_before_keep_both_their_last_files_when_one_leaves() {
     let both = |id, window| [spool(id, &[window]), resent(spooled(Source::SPOOL, id, &[window]))];
     assert_eq!(rows(&after([both(1, WINDOW), both(2, NEXT)].concat().into_iter().chain([departure()]))), [10, 10]);
@@ -155,14 +153,16 @@ fn a_whole_copy_does_not_give_way_to_a_file_that_the_departed_box_had_listed_in_
 }
 
 #[test]
-fn known_issue_a_copy_counts_twice_if_its_box_leaves_before_the_first() {
-    let (copy, left) = (resent(spooled(Source::SPOOL, 1, &[WINDOW])), |it: &[NodeId]| it.iter().copied().collect());
-    let departures = [&[HEIR][..], &[HEIR, BOX]].map(|it| Command::Departed(left(it)));
-    assert_eq!(rows(&after([spool(1, &[WINDOW]), copy].into_iter().chain(departures))), [10]);
+fn a_departure_finds_the_copies_on_a_box_that_has_files_of_its_own() {
+    let own = [resent(spooled(Source::SPOOL, 2, &[WINDOW])), heirs_receipt(Source::SPOOL, &[2])];
+    let mut state = after(own.into_iter().chain([spool(1, &[WINDOW]), receipt(WINDOW, &[1])]));
+    let copy = [resent(spooled("moved", 1, &[WINDOW])), heirs_receipt("moved", &[1])];
+    apply(&mut state, [Command::Submit(submission("j"))].into_iter().chain(copy));
+    assert_eq!((lacks_after(&mut state, departure()), rows(&state)), (String::new(), vec![10]));
 }
 
 #[test]
-fn known_issue_a_withdrawn_file_counts_if_another_box_sends_it_before_the_first_has_left() {
-    let copy = resent(spooled(Source::SPOOL, 1, &[WINDOW]));
-    assert_eq!(rows(&after([spool(1, &[WINDOW]), withdraw("1.csv"), copy, departure()])), [5]);
+fn a_departure_under_the_third_rules_took_any_last_equal_file_for_a_copy() {
+    let commands = [spool(1, &[WINDOW]), resent(spooled(Source::SPOOL, 1, &[WINDOW])), departure()];
+    assert_eq!(rows(&after_under(Rules::Third, commands)), [5]);
 }

@@ -4,6 +4,7 @@ mod archives;
 mod calendar;
 mod commands;
 mod departed;
+mod equal_files;
 mod expiry;
 mod guessed_copies;
 mod late_rows;

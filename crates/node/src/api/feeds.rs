@@ -117,7 +117,7 @@ pub struct SendReceipt {
 pub struct DismissRefusals {
     pub table: String,
     pub window: String,
-    /// No other file repeats the rows of refused files that still count.
+    /// No other file repeats the rows of refused files that still count, and no file is a copy.
     #[serde(default)]
     pub keep_rows: bool,
 }

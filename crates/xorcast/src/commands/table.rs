@@ -112,7 +112,7 @@ pub enum Command {
         table: TableArg,
         #[arg(long, value_name = "W")]
         window: Window,
-        /// Rows of those files that count are in no other file, and stay
+        /// No row has come twice: rows of those files that count stay, and so do equal files of two boxes
         #[arg(long)]
         keep_rows: bool,
     },

@@ -96,6 +96,33 @@ fn a_compressed_copy_in_an_archive_folder_does_not_count() {
 }
 
 #[test]
+fn an_original_takes_the_place_of_its_compressed_copy_that_came_first() {
+    let spools = Spools::new(&["n000"]);
+    let file = spools.file("a.csv", "a", 0..10);
+    spools.deliver_whole("n000", 1, &spools.file("b.csv", "a", 10..20));
+    std::fs::create_dir(spools.folder("n000/sent")).unwrap();
+    spools.deliver("n000/sent", &file.gzipped());
+    spools.deliver("n000", &file);
+    spools.vouch("n000", 0, &[&file]);
+    std::fs::remove_dir_all(spools.folder("n000/sent")).unwrap();
+    spools.operate("stop-feeding --node n000 --source sent");
+    spools.ends_final(0, "a,10,10\n");
+}
+
+#[test]
+fn a_file_that_comes_again_through_another_box_is_not_final_twice() {
+    let spools = Spools::new(&["n000"]);
+    let file = spools.file("a.csv", "a", 0..10);
+    spools.deliver_whole("n000", 0, &file);
+    spools.ends_final(0, "a,10,10\n");
+    spools.push("n001", 0, &[&file], Some(&[&file]));
+    spools.waits(0, "the same bytes as a file of n000");
+    assert!(spools.site.doctor().contains("the same bytes as a file of n000"));
+    spools.operate(&format!("withdraw --node n001 --window {} --file a.csv", spools.window(0)));
+    spools.ends_final(0, "a,10,10\n");
+}
+
+#[test]
 fn known_issue_joined_copies_in_an_archive_folder_count_in_provisional_results() {
     let spools = Spools::new(&["n000"]);
     let [first, last] = [0..5, 5..10].map(|it| spools.file(&format!("{}.csv", it.start), "a", it));
