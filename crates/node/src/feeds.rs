@@ -81,7 +81,7 @@ impl Node {
         let (table, window) = (self.table(&request.table).await?.name, request.window.parse().map_err(Error::invalid)?);
         // A repeat of this request through another box may end first, while this one compares rows.
         let seen = self.catalog.position(self.deadline()).await?;
-        self.withdraw_mended_files(who, &table, window).await?;
+        self.withdraw_mended_files(who, &table, window, request.keep_rows).await?;
         let by = self.stamp(who);
         let intake =
             if request.keep_rows { Intake::KeepRefusedRows { window, by } } else { Intake::Dismiss { window, by } };

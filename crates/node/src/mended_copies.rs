@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
-use xorcast_catalog::{Command, File, Intake, PossibleCopy};
+use xorcast_catalog::{Command, File, Intake, Label, Mending, PossibleCopy};
 use xorcast_model::Window;
 use xorcast_net::Class;
 
-use crate::{Node, Result};
+use crate::{Error, Node, Result};
 
 /// Half of what the command waits for an answer.
 const COMPARING_TIME_MAX: Duration = Duration::from_secs(10);
@@ -16,13 +16,20 @@ const COMPARING_TIME_MAX: Duration = Duration::from_secs(10);
 impl Node {
     /// Withdraws each refused file of the window whose listed rows are all in one other file. Where the rows cannot be read
     /// in time, the file stays, and the log leaves the decision to the operator.
-    pub(crate) async fn withdraw_mended_files(&self, who: &str, table: &str, window: Window) -> Result<()> {
+    pub(crate) async fn withdraw_mended_files(
+        &self,
+        who: &str,
+        table: &str,
+        window: Window,
+        keeps_rows: bool,
+    ) -> Result<()> {
         let (end, mut withdrawn) = (Instant::now() + COMPARING_TIME_MAX, BTreeSet::new());
         for possible in self.catalog.possible_copies(table.to_owned(), window, self.deadline()).await? {
-            if withdrawn.contains(&possible.mending.refused) {
+            if withdrawn.contains(&possible.mending.refused) || (possible.needs_operator && keeps_rows) {
                 continue;
             }
             match timeout_at(end, self.has_every_row(&possible)).await {
+                Ok(Ok(true)) if possible.needs_operator => return Err(self.ask_about(&possible.mending)),
                 Ok(Ok(true)) => {
                     withdrawn.insert(possible.mending.refused.clone());
                     let intake = Intake::Supersede { mending: possible.mending, by: self.stamp(who) };
@@ -34,6 +41,15 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    fn ask_about(&self, Mending { sha256, refused, copy, .. }: &Mending) -> Error {
+        let [refused, copy] =
+            [refused, copy].map(|(node, name)| format!("{:?} of {}", Label::bare(name), self.link.grid().name(*node)));
+        Error::invalid(format!(
+            "rows of the refused file {refused} still count, and {copy} has them all. If that is its mended copy, run \
+             `table withdraw --file {sha256}`. If no row has come twice, run `table dismiss --keep-rows`"
+        ))
     }
 
     async fn has_every_row(&self, possible: &PossibleCopy) -> Result<bool> {

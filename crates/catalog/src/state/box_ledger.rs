@@ -159,7 +159,7 @@ impl BoxLedger {
 
     /// The files of these windows are as if no receipt had named them, from the first such window on. Their
     /// sources owe those receipts again, so that an operator can stand in for a box that is gone.
-    pub fn forget_names(&mut self, windows: &BTreeSet<Window>) {
+    pub fn forget_names(&mut self, windows: &BTreeSet<Window>, rules: Rules) {
         let first_meant = |content: &Content| {
             let named = content.windows.iter().copied().chain(content.named_through);
             named.filter(|&it| windows.contains(&it) && Some(it) <= content.named_through).min()
@@ -169,7 +169,10 @@ impl BoxLedger {
             let before = Window { start_unix_s: first.start_unix_s - 1 };
             self.update(sha256, source, |content| content.named_through = Some(before));
             for window in self.content(sha256).into_iter().flat_map(|it| it.windows).filter(|&it| it >= first) {
-                self.source_mut(source).accounts.entry(window).and_modify(|it| it.has_receipt = false);
+                // Any of the box's sources may have been the one that named it.
+                for (_, owing) in (0..).zip(&mut self.sources).filter(|it| it.0 == source || rules >= Rules::Fourth) {
+                    owing.accounts.entry(window).and_modify(|it| it.has_receipt = false);
+                }
             }
         }
     }

@@ -64,6 +64,11 @@ impl Content {
         blake3.0.starts_with(&self.blake3_start)
     }
 
+    /// For a file with rows. Its box had left the grid, and another took its listings.
+    pub fn has_passed_to_heir(&self) -> bool {
+        self.progress == Progress::Acknowledged && self.windows.is_empty() && self.expired.is_empty()
+    }
+
     pub fn unlist(&mut self, window: Window) {
         self.windows.iter().position(|&it| it == window).into_iter().for_each(|index| _ = self.windows.remove(index));
     }

@@ -48,10 +48,7 @@ impl State {
     pub(super) fn deliver(&mut self, table: &str, mut delivery: Delivery) -> Verdict {
         self.check_delivery(table, &delivery)?;
         let archived = self.check_is_no_copy(table, &delivery)?;
-        let was_listed = self.tables[table]
-            .ledger
-            .content((delivery.source.node, delivery.sha256))
-            .is_some_and(|it| !it.windows.is_empty());
+        let before = self.tables[table].ledger.content((delivery.source.node, delivery.sha256)).unwrap_or_default();
         self.inherit_copy(table, &mut delivery);
         self.note_repeat(table, &delivery);
         let Delivery { ref source, sha256, blake3, window_s, is_complete, set_aside_rows, arrived_in, .. } = delivery;
@@ -157,8 +154,11 @@ impl State {
                 false => {}
             }
         }
-        if let Some(&window) = changed_windows.last().filter(|_| delivered.is_new || !was_listed) {
-            self.look_for_equal_files(table, (node, sha256), window);
+        if let Some(&window) = changed_windows.last().filter(|_| delivered.is_new || before.windows.is_empty()) {
+            if before.has_passed_to_heir() && delivered.is_new {
+                self.take_from_heir(table, (node, sha256), window);
+            }
+            self.look_for_equal_files(table, (node, sha256), window, before.has_passed_to_heir());
         }
         let data = self.windowed_mut(table)?;
         archived.into_iter().for_each(|it| data.doubt((node, sha256), (node, it), Cause::SameRows));

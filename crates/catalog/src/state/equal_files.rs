@@ -99,6 +99,13 @@ impl Ledger {
         others.filter_map(|(other, ledger)| Some((other, ledger.content(sha256)?))).collect()
     }
 
+    /// The other box that lists a file, if no third one has had it.
+    pub(super) fn only_other_holder(&self, key @ (node, sha256): FileKey, window: Window) -> Option<(NodeId, Content)> {
+        let own = self.content(key)?;
+        let holders = self.besides(node, sha256).into_iter().filter(|(_, it)| may_repeat(&own, it, window));
+        holders.exactly_one().ok().filter(|&(other, _)| !self.equal_files.undecided.contains(&(other, sha256)))
+    }
+
     /// Whether its source no longer speaks for a file's last window.
     fn has_ended(&self, node: NodeId, content: &Content) -> bool {
         let source = self.of(node).expect("it has the file").source(content.source);
@@ -159,7 +166,13 @@ impl TableData {
 
 impl State {
     /// A file has just been listed, in this window and perhaps others. It has taken the place of any departed box's.
-    pub(super) fn look_for_equal_files(&mut self, table: &str, key @ (node, sha256): FileKey, window: Window) {
+    pub(super) fn look_for_equal_files(
+        &mut self,
+        table: &str,
+        key @ (node, sha256): FileKey,
+        window: Window,
+        had_left: bool,
+    ) {
         let ledger = &self.tables[table].ledger;
         let Some(own) = ledger.content(key).filter(|_| self.follows(Rules::Fourth)) else { return };
         let mut others = ledger.besides(node, sha256);
@@ -172,7 +185,8 @@ impl State {
                 .first()
                 .filter(|(other, it)| ledger.expects_receipts() && self.was_final_with(table, *other, it, &own))
         };
-        let has_ended = ledger.has_ended(node, &own) || ledger.equal_files.doubts.keys().any(|it| it.1 == sha256);
+        let has_ended =
+            had_left || ledger.has_ended(node, &own) || ledger.equal_files.doubts.keys().any(|it| it.1 == sha256);
         let ended = || listed.iter().find(|(other, it)| has_ended || ledger.has_ended(*other, it));
         let doubt = (unowed().map(|it| (it.0, Cause::Unowed)))
             .or_else(|| ended().map(|it| (it.0, Cause::SourceEnded)))

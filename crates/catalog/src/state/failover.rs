@@ -10,6 +10,7 @@ use xorcast_model::{NodeId, Window};
 
 use super::content::{Content, Progress, start_of};
 use super::departed::DepartedCopy;
+use super::refused_rows::FileKey;
 use super::tables::TableData;
 use super::withdrawn_input::{Holding, Holdings};
 use super::{File, Position, Rules, Source, State, Verdict, changed};
@@ -39,6 +40,18 @@ impl State {
         }
         self.pack_idle_windows();
         changed(before != nodes)
+    }
+
+    /// A box that has returned has just listed a file that had passed to another.
+    pub(super) fn take_from_heir(&mut self, table: &str, (heir, key): FileKey, window: Window) {
+        let ledger = &self.tables[table].ledger;
+        let holder = ledger.only_other_holder((heir, key), window).filter(|it| it.1.progress == Progress::Acknowledged);
+        if let Some(((node, old), content)) =
+            holder.zip(ledger.content((heir, key))).filter(|_| self.follows(Rules::Fourth))
+        {
+            let first = DepartedCopy { node, key, content: old };
+            self.count_once(table, LaterCopy { heir, content, added_at: self.position, first });
+        }
     }
 
     /// As if the copy had come after the departure. The jobs in between have its rows twice.

@@ -5,7 +5,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::{Digest, NodeId, Window};
 
-use super::refused_rows::FileKey;
+use super::files::Listed;
+use super::refused_rows::{FileKey, Rivalry};
 use super::tables::TableData;
 use super::{File, Position, State, Verdict, changed};
 
@@ -14,6 +15,8 @@ const COMPARED_WINDOWS_MAX: usize = 2_000;
 const COMPARED_ROWS_MAX: u64 = 20_000_000;
 /// Of one file in one window. Each takes 16 bytes of memory.
 const HELD_ROWS_MAX: u64 = 4_000_000;
+/// For each refused file. A mended copy is among the last files of its window.
+const OTHER_BOXES_FILES_MAX: usize = 16;
 
 /// A stored format. Each file is its box and the name of its listings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub struct PossibleCopy {
     pub definition_then: String,
     /// For each window of the refused file, its listing and the other's.
     pub listings: Vec<(File, File)>,
+    /// It is from a box that feeds beside the refused file's, and may have the same rows of its own.
+    pub needs_operator: bool,
 }
 
 impl TableData {
@@ -46,20 +51,30 @@ impl TableData {
 }
 
 impl State {
-    /// For each refused file with rows in the window, the rivals that could be its copy. The newest come first.
+    /// For each refused file with rows in the window, the files that could be its copy. Its rivals come first, the newest
+    /// before the others.
     pub fn possible_copies(&self, table: &str, window: Window) -> Vec<PossibleCopy> {
         let Some(data) = self.tables.get(table) else { return Vec::new() };
         let refused = data.ledger.refused_rows.of(window).filter(|(_, guard)| guard.is_refused);
-        let pairs = refused.flat_map(|(key, _)| {
-            let rivalry = data.rivalry(&self.additions.departed, window, key).into_iter();
-            rivalry.flat_map(move |it| {
-                let large = it.rivals.into_iter().filter(move |rival| rival.file.rows >= it.refused.file.rows);
-                large.enumerate().map(move |(rank, rival)| (rank, key, rival.file))
-            })
+        let pairs = refused.flat_map(|(key, guard)| {
+            let Some(Rivalry { refused, rivals }) = data.rivalry(&self.additions.departed, window, key) else {
+                return Vec::new();
+            };
+            let is_large = |file: &File| file.rows >= refused.file.rows;
+            let mut others = data.listed(window, None, |it| !guard.is_kept() && it.node != key.0 && is_large(it));
+            others.sort_by_key(|it| std::cmp::Reverse(it.added_at));
+            let others =
+                Vec::from_iter(others.into_iter().take(OTHER_BOXES_FILES_MAX).filter(|it| !rivals.contains(it)));
+            let ranked = |files: Vec<Listed>, needs_operator| {
+                let large = files.into_iter().map(|it| it.file).filter(is_large);
+                large.enumerate().map(move |(rank, file)| ((needs_operator, rank), key, file))
+            };
+            ranked(rivals, false).chain(ranked(others, true)).collect()
         });
         let (mut possible, mut windows_read, mut rows_read) = (Vec::new(), 0, 0);
-        for (_, key @ (node, sha256), rival) in pairs.sorted_by_key(|&(rank, ..)| rank) {
-            let is_unnamed = || data.ledger.of(rival.node).is_some_and(|it| it.is_left_unnamed(&rival));
+        for ((needs_operator, _), key @ (node, sha256), rival) in pairs.sorted_by_key(|&(rank, ..)| rank) {
+            let is_unnamed =
+                || !needs_operator && data.ledger.of(rival.node).is_some_and(|it| it.is_left_unnamed(&rival));
             let Some(own) = data.comparable(key).filter(|_| !is_unnamed()) else { continue };
             windows_read += own.len();
             if windows_read > COMPARED_WINDOWS_MAX {
@@ -81,6 +96,7 @@ impl State {
                 definition: data.table.definition.clone(),
                 definition_then: data.definition_at(added_at.unwrap_or(self.position)).to_owned(),
                 listings,
+                needs_operator,
             });
         }
         possible

@@ -162,13 +162,14 @@ impl State {
 
     /// A withdrawal may be among what was lost, so the files that the log has count only once a receipt names them again.
     pub(super) fn lose_input(&mut self, table: &str, windows: impl Iterator<Item = Window>) {
+        let rules = self.rules();
         let lost = self.recovery.lost_input.entry(table.to_owned()).or_default();
         let new = BTreeSet::from_iter(windows.filter(|&window| lost.insert(window)));
         if self.follows(Rules::Third)
             && !new.is_empty()
             && let Some(data) = self.tables.get_mut(table)
         {
-            data.ledger.all_mut().for_each(|ledger| ledger.forget_names(&new));
+            data.ledger.all_mut().for_each(|ledger| ledger.forget_names(&new, rules));
         }
     }
 

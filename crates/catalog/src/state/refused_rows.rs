@@ -38,6 +38,12 @@ pub(super) struct Guard {
     has_rival: bool,
 }
 
+impl Guard {
+    pub fn is_kept(&self) -> bool {
+        self.kept_at > 0
+    }
+}
+
 impl RefusedRows {
     pub(super) fn of(&self, window: Window) -> impl Iterator<Item = (FileKey, &Guard)> {
         self.0.get(&window).into_iter().flat_map(|guards| guards.iter()).map(|(&key, guard)| (key, guard))
@@ -201,7 +207,7 @@ impl State {
             return Err(Refusal::Invalid(describe_doubts(window, &doubts)));
         }
         let is_open = |(key, guard): &(FileKey, &Guard)| {
-            guard.has_rival || guard.kept_at == 0 || doubts.iter().any(|(doubted, _)| doubted == key)
+            guard.has_rival || !guard.is_kept() || doubts.iter().any(|(doubted, _)| doubted == key)
         };
         let open = Vec::from_iter(data.ledger.refused_rows.of(window).filter(is_open).map(|(key, _)| key));
         for &key in &open {

@@ -274,9 +274,10 @@ fn refused_rows_are_forgotten_with_their_window() {
 }
 
 #[test]
-fn known_issue_a_mended_copy_through_another_box_counts_twice_while_both_boxes_feed() {
-    let mut state = after(ten_rows_refused().into_iter().chain(vouched_by(OTHER_BOX, Source::SPOOL, 2, 12)));
-    assert_eq!((lacks_after(&mut state, dismiss()), rows(&state)), (String::new(), vec![22]));
+fn known_issue_a_mended_copy_through_another_box_counts_twice_if_it_comes_after_the_rows_were_kept() {
+    let mut state = after_keeping();
+    apply(&mut state, vouched_by(OTHER_BOX, Source::SPOOL, 2, 12));
+    assert_eq!((lacks(&state), rows(&state)), (String::new(), vec![22]));
 }
 
 #[test]

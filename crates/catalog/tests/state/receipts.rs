@@ -96,3 +96,16 @@ fn a_forced_recovery_leaves_a_file_of_two_windows_unnamed_in_the_first_too() {
     let stand_in = Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by };
     assert_eq!(lacks_after(&mut box_is_gone, intake(stand_in)), "");
 }
+
+#[test]
+fn after_a_forced_recovery_a_source_owes_the_receipt_that_named_another_folders_file() {
+    let stop = Intake::StopFeeding { node: BOX, source: Some("sent".into()), by: Stamp::default() };
+    let archived = intake(Intake::Deliver(spooled("sent", 1, &[WINDOW])));
+    let mut state = after([archived, spool(1, &[WINDOW]), receipt(WINDOW, &[1]), intake(stop)]);
+    let mut lost = state.clone();
+    let scheduled = Submission { schedule: Some("s".into()), ..submission("j") };
+    apply(&mut lost, [withdraw("1.csv"), Command::Submit(scheduled), commit(1, 10)]);
+    let restore = RecoveryChange::Restore { committed: vec![lost.job("j").unwrap()], started: Vec::new() };
+    state.apply(Command::Recovery(restore)).unwrap();
+    assert_eq!(lacks_after(&mut state, dismiss()), "n000 has sent no receipt");
+}

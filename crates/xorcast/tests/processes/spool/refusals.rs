@@ -96,6 +96,21 @@ fn a_mended_copy_is_known_by_its_rows_and_by_nothing_else() {
 }
 
 #[test]
+fn dismiss_asks_about_a_mended_copy_that_came_through_another_box() {
+    let spools = Spools::new(&["n000", "n001"]);
+    spools.deliver_whole("n000", 0, &spools.file("a.csv", "a", 0..9).followed_by(",a,1\n"));
+    spools.deliver_whole("n001", 0, &spools.file("mended.csv", "a", 0..10));
+    let window = spools.window(0);
+    spools.site.fails(
+        &format!("table dismiss --window {window} --table t --cluster c"),
+        2,
+        "\"mended.csv\" of n001 has them all",
+    );
+    spools.operate(&format!("withdraw --node n000 --window {window} --file a.csv"));
+    spools.ends_final(0, "a,10,10\n");
+}
+
+#[test]
 fn a_file_that_can_never_be_stored_holds_up_no_later_window() {
     use rand::distr::{Alphanumeric, SampleString};
     let spools = Spools::new(&["n000"]);
