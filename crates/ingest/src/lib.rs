@@ -25,7 +25,7 @@ pub use error::{Error, Result};
 pub use listing::Digests;
 pub use notes::unread_columns_advice;
 pub use packer::{Filled, Packer};
-pub use receipt::{RECEIPT_BYTES_MAX, Receipt, check_start, plausible_windows};
+pub use receipt::{RECEIPT_BYTES_MAX, Receipt, ReceiptDate, check_start, plausible_windows};
 pub use store::{Delivery, PUTS_AT_ONCE_MAX};
 
 /// Enough for one file's broadcast and log entry to hide behind the parsing of the next.
@@ -38,6 +38,8 @@ const ZONE_OPTION: &str = "time_zone";
 pub trait Host: Send + Sync {
     /// The grid's time if it is known, and otherwise this box's own. It does not wait.
     fn unix_ms(&self) -> i64;
+    /// By the clock that dates this box's files.
+    fn own_unix_ms(&self) -> i64;
     /// The time that the grid agrees on.
     async fn grid_unix_ms(&self) -> Result<i64>;
     /// Those that the leader has recorded.

@@ -14,6 +14,8 @@ const SHA256_DIGITS: usize = 64;
 const DAY_S: i64 = 86_400;
 const PAST_S_MAX: i64 = 366 * DAY_S;
 const FUTURE_S_MAX: i64 = DAY_S;
+/// The grid's time is no more exact than this.
+const LEAD_MS_MAX: i64 = 2_000;
 
 /// Each file's SHA-256, cut to 128 bits, and its name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +58,36 @@ fn parse_line(line: &str) -> Option<(Digest, String)> {
     let (sha256, name) = (hex::decode(digits).ok()?, name.strip_prefix(' ')?);
     let name = name.strip_prefix([' ', '*']).unwrap_or(name).rsplit('/').next()?;
     Some((Digest(*sha256.first_chunk()?), name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned()))
+}
+
+/// When a receipt was written.
+#[derive(Clone, Copy)]
+pub struct ReceiptDate {
+    /// By its writer's clock.
+    pub own_unix_ms: i64,
+    /// By the grid's, at the latest.
+    pub grid_unix_ms: i64,
+}
+
+impl ReceiptDate {
+    /// The writer's clock is known to be at least `lead_ms` fast.
+    pub fn new(own_unix_ms: i64, lead_ms: i64, now_unix_ms: i64) -> Self {
+        Self { own_unix_ms, grid_unix_ms: now_unix_ms.min(own_unix_ms.saturating_sub(lead_ms.max(0))) }
+    }
+
+    pub fn is_before(self, close_unix_ms: i64) -> bool {
+        self.grid_unix_ms < close_unix_ms - LEAD_MS_MAX
+    }
+
+    /// Whether its writer took the window for closed when it was not. A program that knowingly delivers an open window
+    /// whole has no such date.
+    pub fn is_premature(self, close_unix_ms: i64) -> bool {
+        self.is_before(close_unix_ms) && close_unix_ms <= self.own_unix_ms
+    }
+
+    pub fn lead_s(self) -> i64 {
+        self.own_unix_ms.saturating_sub(self.grid_unix_ms) / 1000
+    }
 }
 
 /// The windows that a row's time can plausibly be in.

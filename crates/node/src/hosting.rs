@@ -52,6 +52,10 @@ impl xorcast_ingest::Host for Node {
         self.best_unix_ms()
     }
 
+    fn own_unix_ms(&self) -> i64 {
+        (self.clock)()
+    }
+
     async fn grid_unix_ms(&self) -> xorcast_ingest::Result<i64> {
         self.grid_unix_ms().await.map_err(xorcast_ingest::Error::unavailable)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xorcast_catalog::{Command, File, NAME_BYTES_MAX, Position, Refusal, Source};
-use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, check_start};
+use xorcast_ingest::{Delivery, FILES_AT_ONCE_MAX, Receipt, ReceiptDate, check_start};
 use xorcast_model::Window;
 use xorcast_model::engine::{FileNotes, TableInfo};
 use xorcast_vault::Protection;
@@ -67,10 +67,21 @@ impl Node {
         let (window, receipt) = (request.window.parse().map_err(Error::invalid)?, Receipt::parse(&request.text)?);
         let table = self.table_info(self.table(&request.table).await?.definition).await?;
         let window = check_start(window, table.window_s)?;
-        if window.start_unix_s > self.settled_unix_ms().await / 1000 + RECEIPT_LEAD_S_MAX {
+        let now_unix_ms = self.settled_unix_ms().await;
+        if window.start_unix_s > now_unix_ms / 1000 + RECEIPT_LEAD_S_MAX {
             let reason =
                 format!("window {window} has not begun, so nobody can vouch for it: is the sender's clock right?");
             return Err(Error::new(ErrorKind::NotNow, reason));
+        }
+        let lead_ms = request.sent_unix_ms.map_or(0, |it| it.saturating_sub(now_unix_ms));
+        let date =
+            request.written_unix_ms.or(request.sent_unix_ms).map(|it| ReceiptDate::new(it, lead_ms, now_unix_ms));
+        if let Some(date) = date.filter(|it| it.is_premature(window.close_unix_ms(table.window_s))) {
+            return Err(Error::invalid(format!(
+                "the receipt was written before window {window} had closed, by a clock that is {} s fast. Set that clock \
+                 right, send the rows that followed, and write the receipt again",
+                date.lead_s()
+            )));
         }
         Ok(self.ingester().send_receipt(&table, Source::INGEST, window, receipt).await?)
     }

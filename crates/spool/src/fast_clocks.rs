@@ -1,17 +1,15 @@
 //! A collector whose clock is fast ends a window early, and has its last rows still to deliver. Its receipt shows that: it is
-//! dated after the close, and is there before it. A program that knowingly delivers an open window whole has no such date.
+//! dated after the close, and was written before it.
 //!
 //! Such a receipt waits until its collector has written another after the true close, and the files before that are taken.
 
 use std::collections::BTreeMap;
 
+use xorcast_ingest::{ReceiptDate, plausible_windows};
 use xorcast_model::Window;
 
 use crate::folder::Entry;
 use crate::take_receipt::{is_receipt, window_in};
-
-/// The grid's time is no more exact than this.
-const LEAD_MS_MAX: i64 = 2_000;
 
 /// One file of a scan.
 pub(crate) struct Dated<'a> {
@@ -30,49 +28,54 @@ impl<'a> Dated<'a> {
 
 #[derive(Clone, Copy)]
 struct Sighting {
-    window: Window,
-    /// By its writer's clock.
-    written_unix_ms: i64,
-    /// By the grid's.
-    seen_unix_ms: i64,
+    date: ReceiptDate,
     is_held: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct FastClocks {
-    /// By source, its window and its date.
+    /// Those in the folder, by source, window and date.
     receipts: BTreeMap<(String, Window, i64), Sighting>,
-    /// By source, the last receipt for the latest window, even if it has been taken.
-    latest: BTreeMap<String, Sighting>,
+    /// By source and window, the last receipt that may release a held one, even if it has been taken.
+    later: BTreeMap<(String, Window), ReceiptDate>,
 }
 
 impl FastClocks {
-    /// `now_unix_ms` must be from after the scan.
-    pub fn observe(&mut self, files: &[Dated], now_unix_ms: i64, window_s: u32) {
+    /// `now_unix_ms` must be from after the scan. The box's own clock is `lead_ms` fast, which tells of receipts that
+    /// were written while it was not looking.
+    pub fn observe(&mut self, files: &[Dated], now_unix_ms: i64, lead_ms: i64, window_s: u32) {
         let before = std::mem::take(&mut self.receipts);
-        let mut oldest_files = BTreeMap::new();
+        // A wild clock may not be the one that dated these files, and must not hold them for long.
+        let lead_ms = lead_ms.min(i64::from(window_s) * 1000);
+        let (mut oldest_files, plausible) = (BTreeMap::new(), plausible_windows(now_unix_ms / 1000, window_s));
         for &Dated { source, window, written_unix_ms } in files {
             let Some(window) = window else {
                 let oldest = oldest_files.entry(source).or_insert(written_unix_ms);
                 *oldest = written_unix_ms.min(*oldest);
                 continue;
             };
-            let (key, close_unix_ms) = ((source.to_owned(), window, written_unix_ms), window.close_unix_ms(window_s));
-            let is_held = now_unix_ms + LEAD_MS_MAX < close_unix_ms && close_unix_ms <= written_unix_ms;
-            let new = Sighting { window, written_unix_ms, seen_unix_ms: now_unix_ms, is_held };
-            if !before.contains_key(&key) && self.latest.get(source).is_none_or(|it| it.window <= window) {
-                self.latest.insert(source.to_owned(), new);
+            let key = (source.to_owned(), window, written_unix_ms);
+            let date = ReceiptDate::new(written_unix_ms, lead_ms, now_unix_ms);
+            if let Some(&known) = before.get(&key) {
+                self.receipts.insert(key, known);
+            } else if plausible.contains(&window) {
+                self.later.insert((source.to_owned(), window), date);
+                self.receipts
+                    .insert(key, Sighting { date, is_held: date.is_premature(window.close_unix_ms(window_s)) });
             }
-            let sighting = before.get(&key).copied().unwrap_or(new);
-            self.receipts.insert(key, sighting);
         }
-        for ((source, window, _), sighting) in &mut self.receipts {
-            let Some(latest) = self.latest.get(source) else { continue };
-            let has_files = oldest_files.get(source.as_str()).is_some_and(|&it| it <= latest.written_unix_ms);
-            sighting.is_held &= has_files || latest.seen_unix_ms + LEAD_MS_MAX < window.close_unix_ms(window_s);
+        let mut first_held = BTreeMap::new();
+        for ((source, window, _), sighting) in self.receipts.iter_mut().filter(|(_, it)| it.is_held) {
+            let oldest_file = oldest_files.get(source.as_str());
+            let mut later = self.later.range((source.clone(), *window)..).take_while(|(key, _)| key.0 == *source);
+            sighting.is_held = !later.any(|(_, date)| {
+                !date.is_before(window.close_unix_ms(window_s)) && oldest_file.is_none_or(|&it| it > date.own_unix_ms)
+            });
+            if sighting.is_held {
+                first_held.entry(source).or_insert(*window);
+            }
         }
-        // With nothing to release, a receipt for a window far ahead must not hide the later ones.
-        self.latest.retain(|source, _| self.receipts.iter().any(|(key, it)| key.0 == *source && it.is_held));
+        self.later.retain(|(source, window), _| first_held.get(source).is_some_and(|first| first <= window));
     }
 
     pub fn holds_back(&self, Dated { source, window, written_unix_ms }: Dated) -> bool {
@@ -81,7 +84,7 @@ impl FastClocks {
 
     pub fn warning(&self) -> Option<String> {
         let ((source, ..), held) = self.receipts.iter().find(|(_, it)| it.is_held)?;
-        let lead_s = held.written_unix_ms.saturating_sub(held.seen_unix_ms) / 1000;
+        let lead_s = held.date.lead_s();
         Some(format!(
             "the clock of source {source:?} is {lead_s} s fast, so each receipt waits for the next: set it right"
         ))
@@ -103,7 +106,7 @@ mod tests {
             [(900, 840, true), (840, 840, false), (900, 899, false), (990, 930, false)]
         {
             let mut clocks = FastClocks::default();
-            clocks.observe(&[dated(Some(0), written_unix_s)], now_unix_s * 1000, 900);
+            clocks.observe(&[dated(Some(0), written_unix_s)], now_unix_s * 1000, 0, 900);
             assert_eq!(
                 (clocks.holds_back(dated(Some(0), written_unix_s)), clocks.warning().is_some()),
                 (is_held, is_held)
@@ -122,8 +125,31 @@ mod tests {
             (1_741, vec![first(), second()], [false, true]),
         ];
         for (now_unix_s, files, expected) in scans {
-            clocks.observe(&files, now_unix_s * 1000, 900);
+            clocks.observe(&files, now_unix_s * 1000, 0, 900);
             assert_eq!([first(), second()].map(|it| clocks.holds_back(it)), expected, "at {now_unix_s}");
+        }
+    }
+
+    #[test]
+    fn a_box_that_first_sees_a_receipt_after_the_close_goes_by_its_own_clock() {
+        for (written_unix_s, lead_s, is_held) in [(901, 60, true), (961, 60, false), (901, 0, false), (901, -60, false)]
+        {
+            let mut clocks = FastClocks::default();
+            clocks.observe(&[dated(Some(0), written_unix_s)], 1_000_000, lead_s * 1000, 900);
+            assert_eq!(clocks.holds_back(dated(Some(0), written_unix_s)), is_held);
+        }
+    }
+
+    #[test]
+    fn a_receipt_from_far_ahead_holds_no_other_back() {
+        for (ahead_s, is_held) in [(43_200, true), (31_536_000, false)] {
+            let (wild, fast) = (|| dated(Some(ahead_s), ahead_s + 900), || dated(Some(0), 900));
+            let mut clocks = FastClocks::default();
+            clocks.observe(&[wild()], 1_000, 0, 900);
+            clocks.observe(&[wild(), fast()], 840_000, 0, 900);
+            assert!(clocks.holds_back(fast()));
+            clocks.observe(&[wild(), fast(), dated(Some(900), 1_800)], 1_800_000, 0, 900);
+            assert_eq!([wild(), fast()].map(|it| clocks.holds_back(it)), [is_held, false]);
         }
     }
 }

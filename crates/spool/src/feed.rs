@@ -163,7 +163,8 @@ impl Feed {
         self.check_zone_rules().await.inspect_err(|_| self.queue.clear())?;
         let (now_unix_ms, window_s) = (self.ingester.host.grid_unix_ms().await, self.table.window_s);
         let dated = Vec::from_iter(entries.iter().map(|it| Dated::of(it, window_s)));
-        self.fast_clocks.observe(&dated, now_unix_ms.inspect_err(|_| self.queue.clear())?, window_s);
+        let now_unix_ms = now_unix_ms.inspect_err(|_| self.queue.clear())?;
+        self.fast_clocks.observe(&dated, now_unix_ms, self.ingester.host.own_unix_ms() - now_unix_ms, window_s);
         self.readiness.observe(&entries, Instant::now());
         self.unnamed.observe(&entries, |path| self.queue.is_running(path));
         let present = self.queue.refill(entries);

@@ -103,13 +103,17 @@ pub struct Withdraw {
     pub file: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SendReceipt {
     pub table: String,
     pub window: String,
     /// The output of `sha256sum`, or `none`.
     pub text: String,
+    /// When the receipt was written, by the sender's clock. It is refused if that clock had ended the window early.
+    pub written_unix_ms: Option<i64>,
+    /// The same clock's time now.
+    pub sent_unix_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use xorcast_catalog::{Command, Intake, Source};
 use xorcast_model::NodeId;
-use xorcast_node::api::StartFeeding;
+use xorcast_node::api::{SendReceipt, StartFeeding};
 
 use crate::site::*;
 
@@ -38,7 +38,7 @@ async fn a_withdrawal_reaches_the_log_when_its_box_has_left_the_grid() {
 async fn nobody_vouches_for_a_window_that_is_still_to_come() {
     let site = Site::small().await;
     let (table, text) = (|| "t".to_owned(), "none".into());
-    let receipt = xorcast_node::api::SendReceipt { table: table(), window: window(2).to_string(), text };
+    let receipt = SendReceipt { table: table(), window: window(2).to_string(), text, ..Default::default() };
     assert!(site.nodes[0].push_receipt(receipt).await.unwrap_err().message.contains("has not begun"));
     let (node, window) = (NodeId(1).to_string(), Some(window(0).to_string()));
     let lost = xorcast_node::api::DeclareLost { table: table(), node, source: None, window };
@@ -46,13 +46,29 @@ async fn nobody_vouches_for_a_window_that_is_still_to_come() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_issue_a_pushed_receipt_from_a_clock_that_is_less_than_a_window_fast_vouches_for_the_whole_window() {
+async fn a_pushed_receipt_that_a_fast_clock_wrote_before_the_close_is_refused_even_after_it() {
+    let site = Site::small().await;
+    site.until_after_close(10_000).await;
+    // Each receipt's window, its date after that window's close, and how fast its sender's clock is.
+    let cases = [(0, 1, 60, true), (0, 65, 60, false), (0, 1, 0, false), (1, 0, 895, true), (1, -890, 0, false)];
+    for (number, written_s, lead_s, is_refused) in cases {
+        let written_unix_ms = Some((window(number + 1).start_unix_s + written_s) * 1000);
+        let sent_unix_ms = Some((window(1).start_unix_s + 10 + lead_s) * 1000);
+        let (table, window, text) = ("t".into(), window(number).to_string(), "none".into());
+        let answer =
+            site.nodes[0].push_receipt(SendReceipt { table, window, text, written_unix_ms, sent_unix_ms }).await;
+        assert_eq!(answer.err().map(|it| it.message.contains("s fast")), is_refused.then_some(true), "{written_s}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_issue_a_pushed_receipt_without_a_date_vouches_for_a_window_that_is_still_open() {
     let site = Site::small().await;
     site.until_after_close(1_000).await;
     site.schedule(1).await;
     site.deliver(1..5, 1).await;
     let receipt =
-        xorcast_node::api::SendReceipt { table: "t".into(), window: window(1).to_string(), text: "none".into() };
+        SendReceipt { table: "t".into(), window: window(1).to_string(), text: "none".into(), ..Default::default() };
     site.nodes[0].push_receipt(receipt).await.unwrap();
     let (tables, windows) = (["t".into()].into(), [window(1)].into());
     let leader = site.nodes[0].catalog.leader().borrow().unwrap();

@@ -259,7 +259,7 @@ impl Service<'_> {
         if !collector.pushes() {
             return self.spool(source.node).put(&collector.folder().join(format!("{window}.receipt")), text.as_bytes());
         }
-        let request = api::SendReceipt { table: TABLE.into(), window: window.to_string(), text };
+        let request = api::SendReceipt { table: TABLE.into(), window: window.to_string(), text, ..Default::default() };
         let send = async |node: &Node| node.push_receipt(request.clone()).await;
         if self.request(Some(source.node), &format!("receipt for {window}"), send).await.is_some() {
             self.record.borrow_mut().acknowledge_receipt(index, false, Instant::now());

@@ -39,9 +39,8 @@ impl Client {
         }
     }
 
-    pub async fn send_receipt(&self, name: &str, table: &str, window: Window, text: String) -> Result<()> {
-        let (node, request) =
-            (self.named(name)?, SendReceipt { table: table.to_owned(), window: window.to_string(), text });
+    pub async fn send_receipt(&self, name: &str, request: SendReceipt) -> Result<()> {
+        let node = self.named(name)?;
         tokio::select! {
             answer = json(self.request(&node, Method::POST, "/v1/receipt").json(&request)) => {
                 Ok(answer.map_err(|miss| miss.into_error(&node))?)

@@ -9,7 +9,8 @@ use xorcast_model::Shuffle;
 use xorcast_model::engine::OutputFormat;
 use xorcast_net::Airtime;
 use xorcast_node::api::{
-    CreateTable, DropTable, Job, JobState, Phase, RemoveSchedule, ResultQuery, Schedule, SetSchedule, Table,
+    CreateTable, DropTable, Job, JobState, Phase, RemoveSchedule, ResultQuery, Schedule, SendReceipt, SetSchedule,
+    Table,
 };
 
 use crate::client::Client;
@@ -180,7 +181,9 @@ impl Stage<'_> {
         let before = self.cluster.total_airtime().await?;
         let step = Step::begin("Ingesting the last files, and finishing the standing job");
         let boxes = self.cluster.state.nodes.iter().zip(receipts);
-        let vouch = try_join_all(boxes.map(|(node, text)| client.send_receipt(&node.name, &table.name, WINDOW, text)));
+        let receipt =
+            |text| SendReceipt { table: table.name.clone(), window: WINDOW.to_string(), text, ..Default::default() };
+        let vouch = try_join_all(boxes.map(|(node, text)| client.send_receipt(&node.name, receipt(text))));
         step.during(try_join(vouch, client.ingest_dealt(&table.name, WINDOW, &last, |_, _| ()))).await?;
         let query = ResultQuery { schedule: SCHEDULE.into(), ..Default::default() };
         let job = step.during(client.await_result(query, RESULT_WAIT_MAX)).await?;

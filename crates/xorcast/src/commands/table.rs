@@ -7,14 +7,15 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use xorcast_model::Window;
 use xorcast_node::api::{
-    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SetRetention, StartFeeding, StopFeeding,
-    Table, WindowTotals, Withdraw,
+    AlterTable, CreateTable, DeclareLost, DismissRefusals, DropTable, Feed, SendReceipt, SetRetention, StartFeeding,
+    StopFeeding, Table, WindowTotals, Withdraw,
 };
 use xorcast_node::{Digests, Receipt, unread_columns_advice};
 
 use super::ClusterArg;
 use crate::exit::{bad_file, bad_input, print};
 use crate::files::{name_of, read_text};
+use crate::host::now_unix_ms;
 use crate::input::{InputFile, check_names_differ, note_twins};
 use crate::progress::bytes;
 
@@ -249,6 +250,7 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
     check_names_differ(&files)?;
     note_twins(&files)?;
     let (client, receipt) = (args.cluster.client()?, args.receipt.as_deref().map(read_receipt).transpose()?);
+    let written_unix_ms = args.receipt.as_deref().and_then(modified_unix_ms);
     let named = receipt.as_deref().map(Receipt::parse).transpose()?.map(|receipt| receipt.0).unwrap_or_default();
     for file in &mut files {
         let digest = || std::fs::File::open(&file.path).and_then(Digests::of).map_err(bad_file(&file.path));
@@ -269,10 +271,16 @@ pub async fn ingest(args: IngestArgs) -> Result<()> {
         }
     }
     if let Some((text, window)) = receipt.zip(args.window) {
-        client.send_receipt(&args.node, &args.table, window, text).await?;
+        let (table, sent_unix_ms) = (args.table, Some(now_unix_ms()));
+        let request = SendReceipt { table, window: window.to_string(), text, written_unix_ms, sent_unix_ms };
+        client.send_receipt(&args.node, request).await?;
         print(format_args!("the receipt for {window} is acknowledged"))?;
     }
     Ok(())
+}
+
+fn modified_unix_ms(path: &Path) -> Option<i64> {
+    Some(chrono::DateTime::<chrono::Utc>::from(path.metadata().ok()?.modified().ok()?).timestamp_millis())
 }
 
 /// A bad receipt is refused before any file is sent.

@@ -166,3 +166,13 @@ fn a_receipt_from_a_clock_that_is_fast_waits_for_the_rows_that_follow_it() {
     spools.wait_until_taken("n000", &receipt.name);
     spools.ends_final(window, "a,10,10\n");
 }
+
+#[test]
+fn ingest_refuses_a_receipt_that_is_dated_after_a_close_still_to_come() {
+    let spools = Spools::new(&["n000"]);
+    let window = spools.next_window() + 3;
+    let command = spools.ingest("n001", window, &[], Some(&[]));
+    let close = std::time::UNIX_EPOCH + std::time::Duration::from_secs(spools.window(window + 1).start_unix_s as u64);
+    std::fs::File::open(spools.site.path(&spools.receipt(window, &[]).name)).unwrap().set_modified(close).unwrap();
+    spools.site.fails(&command, 2, "s fast");
+}
