@@ -7,9 +7,11 @@ told, and the windows became final and empty.
 
 **Cause.** The box refuses whichever of two twins comes second, and the advice knew only of the usual order.
 
-**Fix.** **Not a whole fix.** The advice now says to put such originals into the spool again. The original should take its twin's place instead, which
-is not built.
+**Fix.** A file is no longer refused for a twin that nobody has vouched for, from a folder that may be an archive. Both are listed, and the twin gives
+way as soon as the other folder is known to be a collector's. Until then, or if the twin has further rows, their windows wait for an operator. Changing only the
+advice was tried first, and left the loss to whoever overlooked it.
 
-**Test.** None: only the words changed.
+**Test.** `crates/catalog/tests/state/archives.rs`: `the_original_counts_and_its_archived_copy_does_not_in_any_order`, and the two after it.
+`an_original_takes_the_place_of_its_compressed_copy_that_came_first` in `crates/xorcast/tests/processes/spool/duplicates.rs`.
 
-**Cost.** None.
+**Cost.** Before the first receipt of a collector in a subfolder that nobody has announced, a provisional result may have both twins.

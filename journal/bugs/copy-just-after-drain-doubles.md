@@ -11,7 +11,8 @@ that had both are marked, as by a withdrawal.
 
 **Test.** `crates/catalog/tests/state/departed.rs`: `a_copy_that_came_before_the_box_had_left_counts_once_from_then_on`, which had every row twice.
 
-**Cost.** Until the first box has left, both copies count.
+**Cost.** Until the first box has left, both copies are listed. [A later rule](../equal-files.md) leaves a copy to the operator unless a result was final before it
+came, so the test now has receipts and a final job.
 
 **Tried.** Merging all equal files at a departure was weighed. Two boxes that feed side by side may rightly have the same bytes, and a drain must not
 take rows from them.

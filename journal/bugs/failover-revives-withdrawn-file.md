@@ -1,4 +1,4 @@
-# Open: a withdrawn file counts if another box sends it before the first has left
+# A withdrawn file counted if another box sent it before the first had left
 
 **Found by.** An independent tester (a model).
 
@@ -7,8 +7,9 @@ that file.
 
 **Cause.** A departure looks only for copies of files that are listed.
 
-**Fix.** None yet. It was found too late to be tried.
+**Fix.** If a spool takes bytes that were withdrawn from another box, their windows [wait for an operator](../equal-files.md). Refusing them could lose
+another collector's rows.
 
-**Test.** `crates/catalog/tests/state/departed.rs`: `known_issue_a_withdrawn_file_counts_if_another_box_sends_it_before_the_first_has_left`.
+**Test.** `crates/catalog/tests/state/equal_files.rs`: `a_withdrawn_file_that_another_boxs_spool_takes_waits_for_an_operator`.
 
-**Cost.** None.
+**Cost.** A file that is withdrawn from the wrong box and put into the right one's spool needs `dismiss --keep-rows`.

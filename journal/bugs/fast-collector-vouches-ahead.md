@@ -10,14 +10,18 @@
 `declare-lost` of a window that has not closed.
 That left clocks that are less than a window fast. A spool tells those from a program that ends its window early on purpose by the receipt's own date:
 it is after the close, while the grid's time is before it. Such a receipt waits for one that is written after the close, and for the files before that.
+A box that first sees a receipt after the close, as after a restart, takes its own clock's lead off that date. `ingest` sends the receipt's date and its own
+time, and the box refuses a receipt that was written early, however late it is sent.
 
 **Test.** `crates/spool/src/take_receipt.rs`: `once_a_receipt_comes_before_its_window_has_begun_each_waits_for_its_close`.
-`crates/node/tests/node/sources.rs`: `nobody_vouches_for_a_window_that_is_still_to_come`.
-`crates/xorcast/tests/processes/spool/finality.rs`: `a_receipt_from_a_clock_that_is_fast_waits_for_the_rows_that_follow_it`. It fails with the earlier program.
+`crates/spool/src/fast_clocks.rs`: `a_box_that_first_sees_a_receipt_after_the_close_goes_by_its_own_clock`.
+`crates/node/tests/node/sources.rs`: `nobody_vouches_for_a_window_that_is_still_to_come` and `a_pushed_receipt_that_a_fast_clock_wrote_before_the_close_is_refused_even_after_it`.
+`crates/xorcast/tests/processes/spool/finality.rs`: `a_receipt_from_a_clock_that_is_fast_waits_for_the_rows_that_follow_it` and
+`ingest_refuses_a_receipt_that_is_dated_after_a_close_still_to_come`.
 
-**Cost.** While a clock is fast, final results come up to two windows late. **Open:** a pushed receipt has no date, and a box that first sees a
-receipt after the close, as after a restart, cannot tell that it came early.
-`known_issue_a_pushed_receipt_from_a_clock_that_is_less_than_a_window_fast_vouches_for_the_whole_window` in `crates/node/tests/node/sources.rs` shows the first.
+**Cost.** While a clock is over 2 s fast, a spool's final results come up to two windows late, and a pusher's receipts are refused. **Open:** a client of the API that
+sends no date, and a late receipt whose clock is not the box's or has been set right since. Neither leaves anything to tell it from a right one.
+`known_issue_a_pushed_receipt_without_a_date_vouches_for_a_window_that_is_still_open` in `crates/node/tests/node/sources.rs` shows the first.
 
-**Tried.** Holding every early receipt until the close was weighed. It says the same then, so the result would be as short. Refusing it would
+**Tried.** Holding every early receipt until the close was weighed. It says the same then, so the result would be as short. Refusing every one would
 stop every program that delivers an open window whole, as a replay does. Rows that follow make the window run again, and count in `later_rows` meanwhile.

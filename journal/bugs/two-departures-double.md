@@ -1,4 +1,4 @@
-# Open: a copy counts twice if its box leaves before the first
+# A copy counted twice if its box left before the first
 
 **Found by.** An independent tester (a model).
 
@@ -6,8 +6,11 @@
 
 **Cause.** A departure looks for copies only on boxes that are still in the grid.
 
-**Fix.** None yet. It was found too late to be tried.
+**Fix.** When either box of a pair leaves, the window [waits for an operator](../equal-files.md), and `doctor` names the file. The same rule ends two other cases:
+a copy that stayed because the first box had delivered more, and two boxes' only equal files, of which a departure dropped one. Pairs that earlier rules
+left are found at the upgrade.
 
-**Test.** `crates/catalog/tests/state/departed.rs`: `known_issue_a_copy_counts_twice_if_its_box_leaves_before_the_first`.
+**Test.** `crates/catalog/tests/state/equal_files.rs`: `equal_files_wait_for_an_operator_once_either_box_leaves_or_is_stopped` and
+`a_pair_that_earlier_rules_left_is_put_to_an_operator`.
 
-**Cost.** None.
+**Cost.** One command by the operator.

@@ -189,6 +189,7 @@ impl State {
         let own = known.as_ref().filter(|it| it.progress != Progress::Awaited);
         let is_withdrawn = own.map_or(was_withdrawn, |content| content.progress == Progress::Withdrawn);
         if is_withdrawn && source.name != Source::INGEST {
+            self.inherit_withdrawal(table, delivery);
             return Err(Refusal::Withdrawn);
         }
         for (window, file) in parts {

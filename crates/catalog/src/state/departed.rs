@@ -41,6 +41,18 @@ impl State {
         self.departed_copies(table, node, &digests).iter().any(|it| it.content.progress == Progress::Withdrawn)
     }
 
+    /// A spool sets aside a file that was withdrawn from a box that has left, so its own receipts must not wait for that.
+    pub(super) fn inherit_withdrawal(&mut self, table: &str, &Delivery { ref source, sha256, blake3, .. }: &Delivery) {
+        let own = self.tables[table].ledger.content((source.node, sha256)).unwrap_or_default();
+        let is_new = self.follows(Rules::Fourth) && own.progress == Progress::Awaited && own.windows.is_empty();
+        if is_new && self.was_withdrawn_from_departed(table, source.node, [sha256, blake3]) {
+            let ledger = self.tables.get_mut(table).expect("it has the copy").ledger.of_mut(source.node);
+            let index = ledger.hear_from(&source.name);
+            ledger.windows_awaiting(sha256).into_iter().for_each(|window| ledger.strike_off(window, sha256));
+            ledger.update(sha256, index, |content| content.progress = Progress::Withdrawn);
+        }
+    }
+
     /// Before a delivery is listed.
     pub(super) fn inherit_copy(&mut self, table: &str, delivery: &mut Delivery) {
         let (heir, digests) = (&delivery.source, [delivery.sha256, delivery.blake3]);

@@ -179,3 +179,16 @@ fn a_box_that_returns_takes_its_pushed_file_back_from_the_heir() {
         assert!(!lacks(&state).contains("copy"), "{}", lacks(&state));
     }
 }
+
+#[test]
+fn no_receipt_of_the_heir_waits_for_a_file_that_was_withdrawn_from_the_departed_box() {
+    for is_named_first in [false, true] {
+        let mut state = after([spool(1, &[WINDOW]), withdraw("1.csv"), departure(), stop()]);
+        apply(&mut state, is_named_first.then(|| heirs_receipt(Source::SPOOL, &[1])));
+        assert_eq!(state.apply(resent(spooled(Source::SPOOL, 1, &[WINDOW]))), Err(Refusal::Withdrawn));
+        assert_eq!(
+            (lacks_after(&mut state, heirs_receipt(Source::SPOOL, &[1])), rows(&state)),
+            (String::new(), vec![0])
+        );
+    }
+}
