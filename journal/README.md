@@ -13,6 +13,7 @@ A file has the name of the tester's script, if there was one, and gives any othe
 | [Rules of the log](log-rules.md) | A rule changes at an entry of its own, so that old entries replay to the state that they gave |
 | [Since the pin](since-the-pin.md) | Row counts cannot tell whether a result holds a withdrawn file |
 | [Forced recovery](forced-recovery.md) | One function decides from a survey, before anything is written |
+| [Equal files](equal-files.md) | Where the same bytes on two boxes may be a copy, neither is dropped and the operator is asked |
 | [Mended copies](mended-copies.md) | Names and counts cannot tell a mended copy, so its rows do, or the operator is asked |
 | [Leads about the log and the API](leads-about-the-log-and-the-api.md) | What reading had suggested, and what each came to on the real program |
 | [Trials of SQL](trials-of-sql.md) | No count of tokens bounds planning, so a child process tries each statement |
