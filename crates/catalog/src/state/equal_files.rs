@@ -151,7 +151,7 @@ impl Ledger {
 }
 
 impl TableData {
-    /// An earlier doubt about the file stays as it is.
+    /// An earlier doubt about the file stays as it is. A pushed file is listed even without rows, and is then in none.
     pub(super) fn doubt(&mut self, key @ (node, _): FileKey, other: FileKey, cause: Cause) {
         let own = self.ledger.content(key).filter(|_| !self.ledger.equal_files.doubts.contains_key(&key));
         let Some(own) = own else { return };
@@ -159,7 +159,8 @@ impl TableData {
         let Some(mut doubt) = self.ledger.renewed(key, new) else { return };
         let listing =
             self.of_box_in(&doubt.windows.last().into_iter().copied().collect(), node, |it| own.is_listed_as(it));
-        doubt.name = listing.first().map(|(_, file)| Label::bare(&file.name)).unwrap_or_default();
+        let Some((_, file)) = listing.iter().find(|(_, file)| file.rows > 0) else { return };
+        doubt.name = Label::bare(&file.name);
         Arc::make_mut(&mut self.ledger.equal_files.doubts).insert(key, doubt);
     }
 }

@@ -258,16 +258,22 @@ impl State {
         self.tables.get(table).into_iter().flat_map(|data| data.ledger.boxes.keys().copied()).collect()
     }
 
-    /// Nothing, for a table that needs no receipts.
+    /// For a table that needs no receipts, only those with files that may be copies.
     pub fn feeds(&self, table: &str, before: Window) -> Vec<Feed> {
-        let Some(data) = self.tables.get(table).filter(|_| self.needs_receipts(table)) else { return Vec::new() };
-        let in_doubt = data.ledger.sources_in_doubt();
-        let sources =
-            data.ledger.all_sources().filter(|&(node, index, it)| it.counts() || in_doubt.contains(&(node, index)));
-        let silent = data.silent_windows(before);
+        let Some(data) = self.tables.get(table) else { return Vec::new() };
+        let (ledger, needs_receipts) = (&data.ledger, self.needs_receipts(table));
+        let in_doubt =
+            if needs_receipts { ledger.sources_in_doubt() } else { ledger.equal_files.sources_in_doubt().collect() };
+        let sources = ledger
+            .all_sources()
+            .filter(|&(node, index, it)| (needs_receipts && it.counts()) || in_doubt.contains(&(node, index)));
+        let silent = if needs_receipts { data.silent_windows(before) } else { Default::default() };
         sources
             .map(|(node, index, source)| {
-                let owed = |&window: &Window| Some((window, data.ledger.shortfall(node, index, source, window)?));
+                let owed = |&window: &Window| {
+                    let shortfall = ledger.shortfall(node, index, source, window)?;
+                    (needs_receipts || shortfall.question().is_some()).then_some((window, shortfall))
+                };
                 let recorded = data.windows.range(..before).rev().filter_map(|(window, _)| owed(window));
                 let silent = silent.iter().filter_map(owed).take(SHORTFALLS_PER_FEED_MAX);
                 let shortfalls =

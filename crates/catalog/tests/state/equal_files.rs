@@ -43,8 +43,7 @@ fn assert_waits_with_both(state: &State) {
     );
     assert!(state.clone().apply(dismiss()).unwrap_err().to_string().contains(&sha256(1).to_string()));
     assert!(matches!(state.clone().apply(Command::Submit(submission("new"))), Err(Refusal::Incomplete(_))));
-    let overdue = Spared::from([(TABLE.into(), [WINDOW].into())]);
-    assert_eq!(state.windows_awaited(&overdue, NEXT, |_| Some(Duration::MAX)), overdue);
+    assert!(state.windows_awaited(TABLE, &[WINDOW].into(), NEXT, |_| Some(Duration::MAX)).contains(&WINDOW));
     for (word, expected) in [(keep(), 10), (withdraw_from(BOX), 5), (withdraw_from(HEIR), 5)] {
         let mut state = state.clone();
         apply(&mut state, [word, Command::Submit(submission("new")), stop(), left(&[BOX, HEIR])]);
@@ -66,13 +65,22 @@ fn equal_files_of_two_boxes_that_are_both_waited_for_count_unasked_in_any_order(
 }
 
 #[test]
-fn a_file_without_rows_is_never_in_doubt() {
+fn a_spooled_file_without_rows_is_never_in_doubt() {
     let empty =
         |node| Delivery { source: Source::new(node, Source::SPOOL), parts: Vec::new(), ..spooled("", 1, &[WINDOW]) };
     let mut state = after([intake(Intake::Deliver(empty(BOX))), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
     let again = [intake(Intake::Deliver(empty(HEIR))), heirs_receipt(Source::SPOOL, &[1])];
     apply(&mut state, [Command::Submit(submission("j"))].into_iter().chain(again));
     assert_eq!(lacks_after(&mut state, departure()), "");
+}
+
+#[test]
+fn a_pushed_file_without_rows_is_never_in_doubt() {
+    let empty = || delivery(Source::INGEST, vec![(WINDOW, File { rows: 0, ..file(0, 2) })]);
+    let named = receipt_of(Source::new(BOX, Source::INGEST), WINDOW, &[2]);
+    let mut state = after(vouched(WINDOW, 1).into_iter().chain([intake(Intake::Deliver(empty())), named]));
+    apply(&mut state, [Command::Submit(submission("j")), resent(empty()), heirs_receipt(Source::INGEST, &[2])]);
+    assert_eq!([lacks(&state), lacks_after(&mut state, departure())], ["", ""]);
 }
 
 #[test]
@@ -112,7 +120,9 @@ fn a_table_without_receipts_asks_only_when_a_box_has_left() {
     let mut state = after([add(file(0, 1)), Command::Submit(submission("j")), again, Command::Submit(submission("k"))]);
     state.apply(departure()).unwrap();
     assert!(state.apply(Command::Submit(submission("l"))).unwrap_err().to_string().contains("may be a copy"));
+    assert_eq!(state.feeds(TABLE, NEXT).iter().map(|it| it.shortfalls.len()).collect_vec(), [1]);
     apply(&mut state, [withdraw_from(BOX), Command::Submit(submission("l"))]);
+    assert!(state.feeds(TABLE, NEXT).is_empty());
 }
 
 #[test]
