@@ -1,13 +1,21 @@
-# 12.000 was read as 12 beside whole numbers
+# 12.000 was read as 12 in a column of whole numbers
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** A German file had `950` and `12.000` in a `BIGINT` column, and no fraction to show its decimal mark.
+**How it showed.** A German file had `950` and `12.000` in a `BIGINT` column, and no fraction to show its decimal mark. So did one with nothing but
+round thousands, and a `DECIMAL(p, 0)`.
 
 **Cause.** A fraction of zeros is allowed in an integer.
 
-**Fix.** While no mark is declared or shown, such a cell is refused if its column also has numbers without places.
+**Fix.** While no mark is declared or shown, such a cell is refused if its column also has numbers without places. It is also refused unless something
+speaks for a decimal point: commas between the cells, or a number in any column whose point cannot be grouping, such as `0.000`.
 
-**Test.** `a_point_that_may_group_thousands_is_not_read_as_a_fraction_of_zero` in `crates/table/tests/values.rs`. Without the fix it read 12.
+**Test.** `a_point_that_may_group_thousands_is_not_read_as_a_fraction_of_zero` and
+`round_thousands_alone_are_read_as_units_only_if_the_file_shows_its_decimal_mark` in `crates/table/tests/values.rs`. Without the fix both read 12. The
+first had a file of `950.000`, `12.000` and `0` between semicolons, which is now refused, so it has commas.
 
-**Cost.** A column with nothing but round thousands has the bytes of one with three places, and is still read so. Declare the marks.
+**Cost.** A file with semicolons, tabs or bars, whose only points are those of `1.000` to `999.000`, needs `decimal_mark`.
+
+**Tried.** No rule can close the rest. `A,12.000` is what this program writes for 12 in a `DECIMAL(9, 3)`, and what a German sheet that is saved with
+commas writes for 12000. The first is an ordinary file. So that stays open, as
+`known_issue_nothing_but_round_german_thousands_between_commas_reads_as_units`.

@@ -315,7 +315,34 @@ fn unix_times_are_no_row_names() {
 }
 
 #[test]
-fn known_issue_row_names_that_are_words_without_quotes_shift_the_columns() {
-    let table = "(meter VARCHAR, kw DOUBLE, note VARCHAR)";
-    assert_eq!(read(table, "meter,kw,note\nnorth,1001,5,\n").as_deref(), Ok("north,1001.0,5\n"));
+fn row_names_that_are_words_without_quotes_do_not_shift_the_columns() {
+    for (table, text) in [
+        ("(meter VARCHAR, kw DOUBLE, note VARCHAR)", "meter,kw,note\nnorth,1001,5,\nsouth,1002,6.5,\n"),
+        ("(meter VARCHAR, kw DOUBLE, note VARCHAR)", "meter,kw,note\nnorth,M1,5,\n"),
+        ("(meter VARCHAR, kw DOUBLE, kvar DOUBLE)", "meter\tkw\tkvar\nnorth\t1001\t5.5\t\n"),
+        ("(meter VARCHAR, feeder VARCHAR)", "meter,feeder,note\n007,M1,F1,\n1900012345678,M2,F2,\n"),
+        ("(kvar DOUBLE)", "kw,kvar,note\nnorth,1.5,0.3,\n"),
+    ] {
+        assert_refused(table, text, "line 2: the rows have one cell more than the header");
+    }
+}
+
+#[test]
+fn rows_may_end_in_a_delimiter_if_their_values_show_where_they_belong() {
+    for (table, header, rows) in [
+        ("(meter VARCHAR, kw DOUBLE, kvar DOUBLE)", "meter,kw,kvar", "A,1.5,0.3\nB,2.0,0.1\n"),
+        ("(meter VARCHAR, feeder VARCHAR, kva INT)", "meter,feeder,kva", "M1,F1,400\nM2,F1,\n"),
+        ("(meter VARCHAR, day DATE, kwh INT)", "meter,day,kwh", "A,2027-01-05,7\n"),
+        ("(meter VARCHAR, since DATE, until DATE)", "meter,since,until", "A,2027-01-05,2027-01-06\n"),
+        ("(since DATE, until DATE)", "since,until", "2027-01-05,2027-01-06\n"),
+        ("(feeder VARCHAR, meter VARCHAR)", "feeder,meter", "F1,M1\nF1,M2\n"),
+    ] {
+        assert_eq!(read(table, format!("{header}\n{}", rows.replace('\n', ",\n"))).as_deref(), Ok(rows));
+    }
+}
+
+/// R writes these bytes for a row named `north`, with the meter 1001 and no reading.
+#[test]
+fn known_issue_row_names_shift_the_columns_of_a_file_that_reads_better_with_them() {
+    assert_eq!(read(TABLE, "meter_id,kw\nnorth,1001,\n").as_deref(), Ok("north,1001.000\n"));
 }

@@ -277,3 +277,22 @@ fn an_offset_on_the_date_is_not_dropped() {
     let table = "(ts TIMESTAMP) WITH (timestamp_columns = ('date', 'time'))";
     assert_refused(table, "date,time\n2027-01-05T00:00+01:00,10:00\n", "has an offset");
 }
+
+#[test]
+fn readings_by_both_clocks_of_the_spring_night_do_not_merge() {
+    let table = |more: &str| {
+        format!(
+            "(m VARCHAR, ts TIMESTAMP, kwh INT) WITH (time_zone = 'Europe/Paris', interval_end_seconds = 3600{more})"
+        )
+    };
+    let (old, new) = ("A,2027-03-28 02:00,5\n", "A,2027-03-28 03:00,6\n");
+    for more in ["", ", skipped_hour = 'filler'"] {
+        for rows in [[old, new], [new, old]] {
+            assert_refused(&table(more), format!("m,ts,kwh\n{}", rows.concat()), "a reading for that by both clocks");
+        }
+        let two_meters = read(&table(more), format!("m,ts,kwh\n{old}{}", new.replace('A', "B")));
+        assert_eq!(two_meters.as_deref(), Ok("A,2027-03-28T00:00:00Z,5\nB,2027-03-28T00:00:00Z,6\n"));
+    }
+    let dropped = read(&table(", skipped_hour = 'drop'"), format!("m,ts,kwh\n{old}{new}"));
+    assert_eq!(dropped.as_deref(), Ok("A,2027-03-28T00:00:00Z,5\n"));
+}

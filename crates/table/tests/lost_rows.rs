@@ -214,3 +214,44 @@ fn a_mean_is_a_channel_if_its_only_gap_is_one_that_every_row_has() {
         assert_eq!(read(READINGS, format!("{HEADER}{rows}")).as_deref(), Ok(rows));
     }
 }
+
+#[test]
+fn a_total_is_seen_whatever_summaries_follow_it() {
+    for below in ["Stdev,,1\n", "Total,,3\n", "Total kvarh,,7\n95th percentile,,2\nMax,,2\n", "Checked by,,\n"] {
+        let part = format!("{HEADER}A,x,1\nB,y,2\nTotal,,3\n{below}");
+        for text in [part.clone(), format!("{part}{HEADER}C,z,1\n")] {
+            assert_refused(READINGS, text, "looks like a total");
+        }
+    }
+    for label in ["Total kWh", "TOTAL (2 meters)", "Sum of kw"] {
+        assert_refused(READINGS, format!("{HEADER}A,x,1\nB,y,2\n{label},,3\n"), "line 4: it looks like a total");
+    }
+    for rows in [
+        "A,x,1\nSummit,,2\n",
+        "Total,,3\nB,,2\n",
+        "A,,1\nTotal,,3\nB,,2\n",
+        "A,x,1\nTotal,x,3\nB,,2\n",
+        "Total,,1\nTotal,,2\n",
+    ] {
+        assert_eq!(read(READINGS, format!("{HEADER}{rows}")).as_deref(), Ok(rows));
+    }
+    let channels = "L1,2027-01-05,230,5\nL1,2027-01-06,231,6\nTotal,2027-01-05,,15\nTotal,2027-01-06,,16\n";
+    let table = "(channel VARCHAR, day DATE, volts INT, kw INT)";
+    assert_eq!(read(table, format!("channel,day,volts,kw\n{channels}")).as_deref(), Ok(channels));
+}
+
+#[test]
+fn a_full_row_of_a_longer_name_begins_no_footer() {
+    let (table, rows) = ("(name VARCHAR, day DATE, kw INT) WITH (footer = 'Total')", "Acme,2027-01-05,1\n");
+    for name in ["TotalEnergies", "Total Gas", "Total,,1\nTotalEnergies"] {
+        assert_refused(table, format!("name,day,kw\n{rows}{name},2027-01-05,500\n"), "begins as the footer does");
+    }
+    for footer in ["Total,2027-01-05,1", "Total:,2027-01-05,1", "Totals,2027-01-05,1", "Total kWh,,1", "Totalled,by,us"]
+    {
+        assert_eq!(read(table, format!("name,day,kw\n{rows}{footer}\n")).as_deref(), Ok(rows));
+    }
+    assert_eq!(
+        read("(name VARCHAR, kw INT) WITH (footer = 'Total')", "name,kw\nA,1\nTotal kW,1\n").as_deref(),
+        Ok("A,1\n")
+    );
+}

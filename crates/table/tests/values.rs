@@ -312,11 +312,69 @@ fn a_point_that_may_group_thousands_is_not_read_as_a_fraction_of_zero() {
     let with = |options| read(&format!("{table} WITH ({options})"), mixed);
     assert_eq!(with("decimal_mark = ',', thousands_mark = '.'").as_deref(), Ok("A,950\nB,12000\n"));
     assert_eq!(with("decimal_mark = '.'").as_deref(), Ok("A,950\nB,12\n"));
-    assert_eq!(read(table, "meter;kwh\nA;950.000\nB;12.000\nC;0\n").as_deref(), Ok("A,950\nB,12\nC,0\n"));
+    assert_eq!(read(table, "meter,kwh\nA,950.000\nB,12.000\nC,0\n").as_deref(), Ok("A,950\nB,12\nC,0\n"));
+    assert_refused(table, mixed.replace(';', ","), "may be thousands");
+    assert_refused("(meter VARCHAR, kwh DECIMAL(12, 0))", mixed.replace(';', ","), "may be thousands");
 }
 
 #[test]
-fn known_issue_a_column_of_nothing_but_round_german_thousands_reads_as_units() {
+fn round_thousands_alone_are_read_as_units_only_if_the_file_shows_its_decimal_mark() {
     let table = "(meter VARCHAR, kwh BIGINT)";
-    assert_eq!(read(table, "meter;kwh\nA;3.000\nB;12.000\n").as_deref(), Ok("A,3\nB,12\n"));
+    for kind in ["BIGINT", "DECIMAL(12, 0)"] {
+        for text in ["meter;kwh\nA;3.000\nB;12.000\n", "meter\tkwh\tday\nA\t3.000\t5.1.2027\nB\t0\t6.1.2027\n"] {
+            assert_refused(&table.replace("BIGINT", kind), text, "line 2, column \"kwh\": \"3.000\" may be thousands");
+        }
+    }
+    for (other, value) in [("0.000", 0), ("1234.000", 1234), ("7.0", 7)] {
+        assert_eq!(read(table, format!("meter;kwh\nA;3.000\nB;{other}\n")), Ok(format!("A,3\nB,{value}\n")));
+    }
+    let long = format!("meter;kwh;pf\nA;3.000;0.98\n{}", "A;3.000;1\n".repeat(99_999));
+    assert_eq!(read(table, long), Ok("A,3\n".repeat(100_000)));
+    let marked = format!("{table} WITH (null = '-999')");
+    assert_eq!(read(&marked, "meter;kwh\nA;3\nB;-999.000\n").as_deref(), Ok("A,3\nB,\n"));
+}
+
+/// These are also the bytes of 3 and 12 with three places, as this program writes them.
+#[test]
+fn known_issue_nothing_but_round_german_thousands_between_commas_reads_as_units() {
+    let table = "(meter VARCHAR, kwh BIGINT)";
+    assert_eq!(read(table, "meter,kwh\nA,3.000\nB,12.000\n").as_deref(), Ok("A,3\nB,12\n"));
+}
+
+#[test]
+fn the_label_of_an_interval_is_not_taken_for_an_offset() {
+    let file = |gap: &str, times: &[&str]| String::from_iter(times.iter().map(|it| format!("2027-01-05{gap}{it}\n")));
+    let (whole, parts) = ("(ts TIMESTAMP)", "(ts TIMESTAMP) WITH (timestamp_columns = ('day', 'time'))");
+    for labels in [&["10:00-10:15"][..], &["9:45-10:00"], &["04:00-05:00"; 2], &["00:00-04:00", "04:00-08:00"]] {
+        assert_refused(whole, format!("ts\n{}", file(" ", labels)), "may name an interval");
+        assert_refused(parts, format!("day,time\n{}", file(",", labels)), "may name an interval");
+    }
+    for (gap, times) in [
+        ("T", &["04:00-05:00"][..]),
+        (" ", &["04:00:00-05:00"]),
+        (" ", &["00:00-05:00"; 2]),
+        (" ", &["04:00-05:00", "04:15-05:00", "04:30-05:00", "04:45-05:00", "05:00-05:00"]),
+        (" ", &["04:00-05:00", "04:30-05:00"]),
+        (" ", &["10:00-03:30"]),
+    ] {
+        read(whole, format!("ts\n{}", file(gap, times))).unwrap();
+    }
+    let declared = "(ts TIMESTAMP) WITH (timestamp_format = '%Y-%m-%d %H:%M%z')";
+    assert_eq!(read(declared, "ts\n2027-01-05 04:00-05:00\n").as_deref(), Ok("2027-01-05T09:00:00Z\n"));
+}
+
+#[test]
+fn a_unix_time_that_a_spreadsheet_shortened_is_refused() {
+    let exact = "2027-01-05T09:06:40Z";
+    let lost = "!may have lost its last digits";
+    check("TIMESTAMP", "timestamp_format = 'unix_ms'", &[("1.79914E+12", lost), ("1.79914e+12", exact)]);
+    check("TIMESTAMP", "timestamp_format = '%s'", &[("1.8E+09", lost), ("1.79914E9", exact)]);
+}
+
+#[test]
+fn a_sign_is_no_digit_of_a_group() {
+    for sign in ["+", "-", "\u{2212}"] {
+        assert_refused("(kwh DECIMAL(12, 3))", format!("kwh\n\"{sign}123,456\"\n"), "thousands_mark");
+        read("(kwh DECIMAL(12, 3))", format!("kwh\n\"{sign}0,456\"\n")).unwrap();
+    }
 }

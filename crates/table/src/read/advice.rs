@@ -26,11 +26,10 @@ pub fn explain(misfit: Misfit, cell: &[u8], data_type: &DataType, options: &Opti
         Misfit::SubMicrosecond => {
             format!("{value} is more precise than {kind} holds; declare sub_microsecond = 'truncate' or 'round'")
         }
-        Misfit::LostDigits => {
-            format!(
-                "{value} was saved as a float, and may have lost its last digits; write them all, or declare DOUBLE"
-            )
-        }
+        Misfit::LostDigits => format!(
+            "{value} was saved as a float, and may have lost its last digits; write them all{}",
+            if data_type.is_numeric() { ", or declare DOUBLE" } else { "" }
+        ),
         Misfit::Malformed => match str::from_utf8(cell) {
             Ok(text) => format!("{value} is not a valid {kind}{}", cure(text, data_type, options)),
             Err(_) => format!("{value} {NOT_UTF8}"),

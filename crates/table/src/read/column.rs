@@ -13,6 +13,7 @@ use fearless_simd::{Level, dispatch};
 use rustc_hash::FxBuildHasher;
 
 use super::advice::{MISSING, NOT_UTF8, ZERO_BYTE, explain};
+use super::interval_labels;
 use super::markers::Markers;
 use super::number::{Numbers, Shape};
 use super::rows::{self, Span};
@@ -110,6 +111,9 @@ impl<'a> Column<'a> {
     pub fn convert(&self) -> Result<Converted, BadCell> {
         let Self { field, options, numbers, .. } = *self;
         let mut times = Times::new(options);
+        if matches!(field.data_type(), DataType::Timestamp(..)) {
+            self.check_labels(self.cells)?;
+        }
         let array = match *field.data_type() {
             DataType::Int8 => self.integers::<Int8Type>(i8::MAX.into(), |it| it as i8),
             DataType::Int16 => self.integers::<Int16Type>(i16::MAX.into(), |it| it as i16),
@@ -142,6 +146,7 @@ impl<'a> Column<'a> {
     /// Takes these cells for the dates of timestamps, and `times_of_day` for the rest.
     pub fn convert_with_times(&self, times_of_day: Cells<'a>) -> Result<Converted, BadCell> {
         let Self { field, options, .. } = *self;
+        self.check_labels(times_of_day)?;
         let times = Times::new(options);
         let mut day_of = remembered(|cell| times.date_with_offset(cell));
         let (mut readings, mut null_rows) = (Vec::new(), Vec::new());
@@ -173,6 +178,12 @@ impl<'a> Column<'a> {
             readings.push(reading.map_err(|misfit| bad(misfit, &joined(), field.data_type()))?);
         }
         Ok(Converted::timestamps(&readings, self.nulls(&null_rows)?, field, options))
+    }
+
+    /// A pattern that has an offset says that the file's times do.
+    fn check_labels(&self, cells: Cells<'_>) -> Result<(), BadCell> {
+        let mut patterns = self.options.timestamp_format.iter().chain(&self.options.time_format);
+        if patterns.any(|it| it.text.contains('z')) { Ok(()) } else { interval_labels::check(cells) }
     }
 
     /// ISO times in a table without a zone.

@@ -34,6 +34,8 @@ pub struct CsvFile {
     pub assembler: Assembler,
     neighbours: Neighbours,
     cells: Vec<Span>,
+    /// The delimiter, or a number in any column, speaks against points that group thousands.
+    is_point_likely: bool,
     pub is_compressed: bool,
     /// What is wrong with the last row so far, should its part end with it.
     odd_ending: Option<ends::OddEnding>,
@@ -60,7 +62,7 @@ impl CsvFile {
         let has_header = header.headless != Some(Headless::Absent);
         let sieve = Sieve::new(&table.options, if has_header { header.span.of(&text.bytes) } else { &[] });
         let (options, assembler) = (Options { encoding, ..table.options.clone() }, Assembler::new(table));
-        let (neighbours, cells, odd_ending, open_last_line, doubtful_titles) = Default::default();
+        let (neighbours, cells, is_point_likely, odd_ending, open_last_line, doubtful_titles) = Default::default();
         let mut file = Self {
             text,
             options,
@@ -69,6 +71,7 @@ impl CsvFile {
             assembler,
             neighbours,
             cells,
+            is_point_likely,
             is_compressed,
             odd_ending,
             open_last_line,
@@ -166,8 +169,10 @@ impl CsvFile {
         }
         let columns = self.assembler.columns().map(|(field, _)| field.data_type()).zip(&self.header.origins);
         let fractional = columns.filter(|(data_type, _)| data_type.is_numeric() && !data_type.is_integer());
-        let cells =
-            fractional.flat_map(|(_, origin)| origin.positions()).flat_map(|at| self.column(&self.cells, at).iter());
+        let cells = fractional.flat_map(|(data_type, origin)| {
+            let cells = origin.positions().into_iter().flat_map(|at| self.column(&self.cells, at).iter());
+            cells.filter(|cell| !thousands::is_doubtful(data_type, cell))
+        });
         // A marker such as -999.9 may have a point among readings with commas.
         let is_marker = |cell: &[u8]| self.options.nulls.iter().any(|it| it.as_bytes() == cell && it.contains('.'));
         number::decimal_mark_shown(cells.filter(|cell| !is_marker(cell)))

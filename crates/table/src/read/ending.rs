@@ -31,6 +31,7 @@ const TOTALS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
 const MEANS: [&str; 3] = ["average", "avg", "mean"];
 /// These may be names too, so they show nothing by themselves.
 const OTHER_SUMMARIES: [&str; 7] = ["min", "max", "minimum", "maximum", "peak", "count", "median"];
+const SUMMARIES_MAX: usize = 12;
 
 /// A spreadsheet's summaries end it. Each begins with its word, and has gaps where nothing could be summed. Gives the
 /// index of each such row that is a total, and the place of its word.
@@ -46,6 +47,26 @@ pub fn totals(text: &[u8], cells: &[Span], width: usize) -> Vec<(usize, usize)> 
         [&TOTALS[..], &MEANS, &OTHER_SUMMARIES].into_iter().any(is_among).then(|| is_total.then_some((index, place)))
     };
     cells.chunks_exact(width).enumerate().rev().map_while(summary).flatten().collect()
+}
+
+/// The index of a total that summaries of any name follow. What sets them apart is a gap that they all have, and that no
+/// row above them has.
+pub fn total_above_summaries(text: &[u8], cells: &[Span], width: usize) -> Option<usize> {
+    let (rows, is_empty) = (cells.chunks_exact(width), |cell: &Span| content(cell.of(text)).is_empty());
+    let word = |row: &[Span]| row.iter().find(|cell| !is_empty(cell)).map_or(&[][..], |cell| label(cell.of(text)));
+    (0..width).find_map(|column| {
+        let count = rows.clone().rev().take(SUMMARIES_MAX).take_while(|row| is_empty(&row[column])).count();
+        let first = rows.len() - count;
+        let is_total = |row: &[Span]| TOTALS.iter().any(|it| begins_with_word(word(row), it));
+        let total = first + rows.clone().skip(first).position(is_total)?;
+        let is_plain_row = |row: &[Span]| !is_empty(&row[column]) && !is_total(row);
+        (first > 0 && rows.clone().take(first).all(is_plain_row)).then_some(total)
+    })
+}
+
+fn begins_with_word(text: &[u8], word: &str) -> bool {
+    let Some((start, rest)) = text.split_at_checked(word.len()) else { return false };
+    start.eq_ignore_ascii_case(word.as_bytes()) && matches!(rest, [] | [b' ' | b'(' | b':', ..])
 }
 
 pub fn label(cell: &[u8]) -> &[u8] {

@@ -49,7 +49,7 @@ pub struct LocalTimes {
     passes: BTreeMap<(usize, i64, Series), Pass>,
     /// By series, its last instant shortly before a repeated hour that is read in order.
     last_before: BTreeMap<Series, i64>,
-    /// Where times mark ends, and the source writes fillers.
+    /// Where times mark ends, and the skipped hour is not shifted.
     pub spring_ends: Option<SpringEnds>,
 }
 
@@ -101,7 +101,7 @@ impl LocalTimes {
         let key_columns = (0..fields.len()).filter(is_key).collect_vec();
         let is_certain =
             |&column: &usize| is_register || !options.series.is_empty() || !fields[column].data_type().is_integer();
-        let has_fillers = matches!(options.skipped_hour, Some(SkippedHour::Filler | SkippedHour::Drop));
+        let shifts = options.skipped_hour == Some(SkippedHour::Shift);
         let is_earlier = options.repeated_hour == Some(RepeatedHour::Earlier);
         Some(Self {
             zone: options.time_zone?,
@@ -123,7 +123,7 @@ impl LocalTimes {
             }),
             passes: BTreeMap::new(),
             last_before: BTreeMap::new(),
-            spring_ends: (has_fillers && options.interval_end_s.is_some()).then(SpringEnds::default),
+            spring_ends: (!shifts && options.interval_end_s.is_some()).then(SpringEnds::default),
         })
     }
 
@@ -231,7 +231,19 @@ impl LocalTimes {
             _ => return Ok(false),
         };
         let key = (change_us.div_euclid(DAY_US), cell.series(&self.series_columns));
-        self.spring_ends.as_mut().and_then(|ends| ends.is_filler(key, stamp)).ok_or_else(too_many)
+        let is_reading = matches!(stamp, Stamp::OldClock(Readings::Real) | Stamp::NewClock(Readings::Real));
+        let may_be_filler = self.skipped_hour.is_some();
+        let Some(ends) = self.spring_ends.as_mut().filter(|_| is_reading || may_be_filler) else { return Ok(false) };
+        let is_filler = ends.is_filler(key, stamp).ok_or_else(too_many)?;
+        match stamp {
+            _ if !is_reading || !ends.has_two_readings(key) => Ok(is_filler),
+            Stamp::NewClock(_) if self.skipped_hour == Some(SkippedHour::Drop) => Ok(true),
+            _ => Err(format!(
+                "ends the interval in which the clocks of {} went forward, and its series has a reading for that by \
+                 both clocks; check time_zone, or {OFFSETS_OR_SERIES}",
+                self.zone
+            )),
+        }
     }
 
     fn readings(&self, cell: &Cell) -> Readings {

@@ -9,6 +9,7 @@ mod csv;
 mod ending;
 mod header;
 mod interval_end;
+mod interval_labels;
 mod local_time;
 mod markers;
 mod number;

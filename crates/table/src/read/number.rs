@@ -114,7 +114,7 @@ impl Numbers {
             Err(_) if shift > 0 => return Err(Misfit::OutOfRange),
             Err(_) => self.without_noise(significant, shift.unsigned_abs()).ok_or(Misfit::TooPrecise)?,
         };
-        if scale == 0 && may_have_lost_digits(&text, significant, units) {
+        if scale == 0 && may_have_lost_digits(&text, units) {
             return Err(Misfit::LostDigits);
         }
         Ok(if mantissa.starts_with('-') { -units } else { units })
@@ -229,9 +229,14 @@ pub fn is_within_noise(written: f64, meant: f64, epsilon: f64) -> bool {
 
 /// A data frame writes a long ID that it holds as a double with an exponent. So does a spreadsheet from 12 digits on, and
 /// it keeps only six, as in `1.90001E+12`.
-fn may_have_lost_digits(text: &str, significant: &str, whole: i128) -> bool {
-    let is_shortened = text.contains("E+") && significant.len() <= 6 && whole >= 10i128.pow(11);
-    is_shortened || (text.contains(['e', 'E']) && whole >= 1 << f64::MANTISSA_DIGITS)
+fn may_have_lost_digits(text: &str, whole: i128) -> bool {
+    (is_shortened(text) && whole >= 10i128.pow(11)) || (text.contains(['e', 'E']) && whole >= 1 << f64::MANTISSA_DIGITS)
+}
+
+/// Whether it is in a spreadsheet's short form.
+pub fn is_shortened(text: &str) -> bool {
+    let significant = |mantissa: &str| mantissa.trim_end_matches('0').bytes().filter(u8::is_ascii_digit).count();
+    text.split_once("E+").is_some_and(|(mantissa, _)| significant(mantissa) <= 6)
 }
 
 fn is_digits(text: &str) -> bool {
@@ -245,9 +250,10 @@ pub fn decimal_mark_shown<'a>(cells: impl Iterator<Item = &'a [u8]>) -> Option<c
         if cell.contains(&b'.') {
             return Some('.');
         }
-        let mut parts = cell.strip_prefix(b"-").unwrap_or(cell).split(|&byte| byte == b',');
+        let mut parts = cell.split(|&byte| byte == b',');
         if let (Some(whole), Some(fraction), None) = (parts.next(), parts.next(), parts.next())
-            && (whole.starts_with(b"0") || whole.len() > 3 || fraction.len() != 3)
+            && let mut digits = whole.iter().filter(|byte| byte.is_ascii_digit())
+            && (digits.next() == Some(&b'0') || digits.count() >= 3 || fraction.len() != 3)
         {
             shown = Some(',');
         }

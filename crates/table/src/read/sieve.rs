@@ -24,7 +24,7 @@ pub struct Sieve {
     footers: Vec<String>,
     /// The lines of the footer so far. A repeated header ends it.
     footer_lines: usize,
-    /// The cells of lines below the footer's first that are as wide as rows, for the caller to check and clear.
+    /// The cells of the footer's lines that are as wide as rows, for the caller to check and clear.
     pub footer_cells: Vec<Span>,
     /// For each repeated header, the number of cells before it. The caller checks and clears them.
     pub part_ends: Vec<usize>,
@@ -127,7 +127,7 @@ impl Sieve {
             if row.iter().map(|cell| cell.of(text)).any(|cell| spans_lines(cell) && rows::has_stray_quote(cell)) {
                 return Err(Misfit::StrayQuote);
             }
-            if has_row_width(self.row_width.unwrap_or(width)) && !begins_with_any(line, &self.footers) {
+            if has_row_width(self.row_width.unwrap_or(width)) {
                 self.footer_cells.extend(row.iter().copied().chain(std::iter::repeat(padding)).take(width));
             }
         } else {

@@ -45,6 +45,10 @@ impl SpringEnds {
         self.look_ahead = Some(Box::new(read));
     }
 
+    pub fn has_two_readings(&self, key: Key) -> bool {
+        self.seen.get(&key).is_some_and(|it| [it.by_old_clock, it.by_new_clock] == [Some(Readings::Real); 2])
+    }
+
     /// `None` if the file has too many series.
     pub fn is_filler(&mut self, key: Key, stamp: Stamp) -> Option<bool> {
         let is_in_doubt = matches!(stamp, Stamp::OldClock(it) | Stamp::NewClock(it) if it < Readings::Real);

@@ -6,7 +6,7 @@ use chrono::format::{Item, Numeric, Pad, Parsed, parse, parse_and_remainder};
 use chrono::{Datelike, NaiveDate, NaiveTime, Timelike};
 
 use super::column::Misfit;
-use super::number::Numbers;
+use super::number::{self, Numbers};
 use crate::options::{Options, SubMicrosecond, TimeFormat};
 use crate::{DAY_US, SECOND_US};
 
@@ -232,6 +232,9 @@ fn with_leading_zeros<'a>(cell: &'a str, items: &[Item]) -> Option<Cow<'a, str>>
 /// A count since 1970, whose fraction has `places_us` places down to the microsecond.
 fn unix_time(cell: &str, places_us: usize, finer: Option<SubMicrosecond>) -> Result<DayAndTime, Misfit> {
     const FURTHER_PLACES: u32 = 18;
+    if number::is_shortened(cell) {
+        return Err(Misfit::LostDigits);
+    }
     let count = |places| Numbers::PLAIN.decimal(cell.as_bytes(), places, u128::MAX);
     let clock_us = match count(places_us) {
         Err(Misfit::TooPrecise) => {

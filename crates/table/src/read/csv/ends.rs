@@ -59,6 +59,13 @@ impl CsvFile {
         Ok(())
     }
 
+    pub(super) fn has_time(&self, row: &[Span]) -> bool {
+        let columns = self.assembler.columns().zip(&self.header.origins);
+        let mut times =
+            columns.filter(|((field, _), _)| field.data_type().is_temporal()).flat_map(|it| it.1.positions());
+        times.any(|position| !crate::read::rows::content(row[position].of(&self.text.bytes)).is_empty())
+    }
+
     /// Judges the row whose cells end at `end`, as the last of its part.
     fn odd_ending(&self, end: usize, part_ends: &[usize]) -> Option<OddEnding> {
         let (text, width, cells) = (&self.text.bytes, self.header.keys.len(), &self.cells[..end]);
@@ -85,6 +92,11 @@ impl CsvFile {
             return odd(cells[row * width], "the last row looks like a total, which would be counted twice", false);
         }
         let start = part_ends.iter().rfind(|&&start| start < end).map_or(0, |&start| start);
+        // A total that has a time of its own is a channel's reading.
+        let total = ending::total_above_summaries(text, &cells[start..], width);
+        if let Some(row) = total.map(|row| &cells[start + row * width..][..width]).filter(|row| !self.has_time(row)) {
+            return odd(row[0], "it looks like a total, which would be counted twice", false);
+        }
         let prose = &cells[end - width * ending::prose_rows(text, &cells[start..], width)..];
         if let Some(&first_cell) = prose.first().filter(|cell| self.follows_blank_line(**cell)) {
             return odd(first_cell, "it stands apart and has only words, which would be counted as a row", false);

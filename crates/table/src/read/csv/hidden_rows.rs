@@ -10,7 +10,7 @@ use crate::read::number::Numbers;
 use crate::read::origin::Origin;
 use crate::read::rows::{self, Span};
 use crate::read::titles::{Line, Neighbours};
-use crate::read::{Fault, advice, header, sieve};
+use crate::read::{Fault, advice, ending, header, sieve};
 
 /// The lines by which a title, a footer or a file's layout is judged.
 pub const NEIGHBOURS_MAX: usize = 100;
@@ -105,10 +105,32 @@ impl CsvFile {
 
     pub(super) fn check_footer(&mut self) -> Result<(), Fault> {
         let cells = std::mem::take(&mut self.sieve.footer_cells);
-        match cells.chunks_exact(self.header.keys.len()).find(|row| self.may_be_row(row)) {
-            Some(row) => Err(Fault::at(self.text.line_at(row[0].start), "a row of data stands below the footer")),
-            None => Ok(()),
+        for row in cells.chunks_exact(self.header.keys.len()) {
+            let problem = match sieve::begins_with_any(&self.text.bytes[row[0].start as usize..], &self.options.footers)
+            {
+                true if self.only_begins_like_footer(row) => "a row of data begins as the footer does",
+                false if self.may_be_row(row) => "a row of data stands below the footer",
+                _ => continue,
+            };
+            return Err(Fault::at(self.text.line_at(row[0].start), problem));
         }
+        Ok(())
+    }
+
+    /// Whether it is a full row of a longer name, as `TotalEnergies` is beside `Total`.
+    fn only_begins_like_footer(&self, row: &[Span]) -> bool {
+        let cells = row[..self.named_width()].iter().map(|cell| rows::content(cell.of(&self.text.bytes))).collect_vec();
+        let is_longer_name = |footer: &String| match ending::label(cells[0]).strip_prefix(footer.as_bytes()) {
+            None | Some(b"" | b"s") => false,
+            Some(rest) => {
+                self.has_time(row) || (rest[0].is_ascii_alphabetic() && footer.ends_with(char::is_alphabetic))
+            }
+        };
+        let mut footers = self.options.footers.iter().filter(|it| cells[0].starts_with(it.as_bytes())).peekable();
+        footers.peek().is_some()
+            && footers.all(is_longer_name)
+            && !cells.contains(&&[][..])
+            && self.fit(row) == Fit::Typed
     }
 
     /// The first header says where the columns are, and columns of text would take another's names for values.
