@@ -14,5 +14,4 @@ all of them worked out.
 **Cost.** Nothing measurable.
 
 **Tried.** Judging an argument's length before DataFusion had doubled its parts: nine levels of short ones then ran for 11 s.
-A `CASE` in the `THEN` of another, with arithmetic between them, still doubles its planning time with each level. It took a second at 12
-levels. Deeper ones meet the limit on planning.
+A nested `CASE` doubled for [another reason](nested-case-never-planned.md).

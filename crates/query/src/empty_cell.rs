@@ -10,10 +10,8 @@ use xorcast_model::engine::{EmptyCell, RESULTS_PREFIX, Source};
 use crate::leaf::{Leaf, Origin};
 
 /// Their text is empty only if they were given some that is.
-const KEEPING_TEXT: [&str; 12] = [
-    "coalesce", "nvl", "nullif", "greatest", "least", "upper", "lower", "initcap", "reverse", "md5", "to_char",
-    "strftime",
-];
+const KEEPING_TEXT: [&str; 10] =
+    ["coalesce", "nvl", "nullif", "greatest", "least", "upper", "lower", "initcap", "reverse", "md5"];
 /// The same, of the calls that planning puts in.
 const PLANNED_KEEPING_TEXT: [&str; 8] = ["||", "as_text", "first_known", "apart", "copied", "identity", "keep", "key"];
 
@@ -84,6 +82,11 @@ fn may_make_empty_text(part: &Expr, inputs: &DFSchema) -> bool {
         Expr::Literal(value, _) => {
             !value.is_null() && value.try_as_str().map_or_else(may_be_empty, |_| is_empty_text(part))
         }
+        // That code writes nothing for a whole second.
+        Expr::ScalarFunction(call) if matches!(call.name(), "strftime" | "to_char") => {
+            let pattern = call.args[1].as_literal().and_then(|it| it.try_as_str()?);
+            pattern.is_none_or(|it| it.replace("%.f", "").is_empty())
+        }
         Expr::ScalarFunction(call) => {
             !KEEPING_TEXT.iter().chain(&PLANNED_KEEPING_TEXT).any(|&it| it == call.name()) && may_be_empty()
         }
@@ -101,12 +104,23 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_sql_tells_what_an_empty_cell_is() {
+    fn meaning_in(sql: &str) -> EmptyCell {
         let table = |name: &str| {
             let definition = format!("CREATE TABLE \"{name}\" (k VARCHAR, id VARCHAR NOT NULL, v INT, ts TIMESTAMP)");
             QueryTable { name: name.into(), definition, bytes: 0 }
         };
+        let query = Query { sql: sql.into(), tables: vec![table("t"), table("results.s")], ..Query::default() };
+        crate::engine().plan(&query).unwrap().empty_cell()
+    }
+
+    /// `results.NAME` then refuses such a cell.
+    #[test]
+    fn known_issue_a_lone_empty_cell_may_be_null_or_empty_text() {
+        assert_eq!(meaning_in("SELECT trim(k) FROM t"), EmptyCell::Either);
+    }
+
+    #[test]
+    fn the_sql_tells_what_an_empty_cell_is() {
         let mut wrong = Vec::new();
         for (sql, meaning) in [
             ("SELECT k FROM t WHERE substr(k, 2) <> '' ORDER BY v", EmptyCell::Null),
@@ -122,6 +136,9 @@ mod tests {
             ("SELECT length(trim(k)) FROM t", EmptyCell::Null),
             ("SELECT coalesce(max(k), '') FROM t", EmptyCell::Text),
             ("SELECT CASE WHEN v > 5 THEN 'high' ELSE '' END FROM t", EmptyCell::Text),
+            ("SELECT strftime(ts, '%S%.f') FROM t", EmptyCell::Null),
+            ("SELECT strftime(ts, '%.f') FROM t", EmptyCell::Either),
+            ("SELECT to_char(max(ts), '%.f%.f') FROM t", EmptyCell::Either),
             ("SELECT trim(k) FROM t", EmptyCell::Either),
             ("SELECT max(trim(id)) FROM t", EmptyCell::Either),
             ("SELECT (SELECT '' FROM t WHERE v > 5 LIMIT 1)", EmptyCell::Either),
@@ -129,8 +146,7 @@ mod tests {
             ("SELECT k FROM t UNION ALL SELECT ''", EmptyCell::Either),
             ("SELECT k FROM results.s", EmptyCell::Either),
         ] {
-            let query = Query { sql: sql.into(), tables: vec![table("t"), table("results.s")], ..Query::default() };
-            let found = crate::engine().plan(&query).unwrap().empty_cell();
+            let found = meaning_in(sql);
             wrong.extend((found != meaning).then_some((sql, found)));
         }
         assert_eq!(wrong, []);

@@ -96,3 +96,28 @@ fn the_version_names_the_rules() {
     let release = engine().zone_rules().unwrap();
     assert!(release >= "2026f" && engine().version().ends_with(&format!("(time-zone rules {release})")));
 }
+
+#[test]
+fn an_instant_stays_one_beside_a_date_and_in_quotes() {
+    let day = "DATE '2020-01-01'";
+    for instant in [
+        format!("coalesce(v, {day})"),
+        format!("greatest({day}, v)"),
+        format!("(CASE WHEN v < {day} THEN {day} ELSE v END)"),
+        format!("[{day}, v][2]"),
+        format!("greatest({day}, v AT TIME ZONE 'Asia/Tokyo' AT TIME ZONE 'Asia/Tokyo')"),
+        format!("(SELECT max(u) FROM (SELECT {day} AS u UNION ALL SELECT v FROM t))"),
+        "list_max(generate_series(DATE '2027-01-05', v, INTERVAL 1 HOUR))".to_owned(),
+        "'2027-01-05T10:00:00Z'".to_owned(),
+        "'2027-01-05 12:00+02:00'".to_owned(),
+    ] {
+        for local in [format!("{instant} AT TIME ZONE 'Europe/Paris'"), format!("timezone('Europe/Paris', {instant})")]
+        {
+            assert_eq!(answer("(v TIMESTAMPTZ)", &["2027-01-05T10:00Z"], &local), ["2027-01-05T11:00:00Z"], "{local}");
+        }
+    }
+    for reading in ["v", "'2027-01-05 11:00'"] {
+        let instant = format!("{reading} AT TIME ZONE 'Europe/Paris'");
+        assert_eq!(answer("(v VARCHAR)", &["2027-01-05 11:00"], &instant), ["2027-01-05T10:00:00Z"]);
+    }
+}

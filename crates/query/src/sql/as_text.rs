@@ -4,12 +4,12 @@ use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringArray, StringBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringArray, StringBuilder, StructArray};
 use arrow::compute::cast_with_options;
-use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use datafusion::common::format::DEFAULT_CAST_OPTIONS;
-use datafusion::common::{DFSchema, Result, exec_err, plan_err, resources_err};
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, resources_err};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, lit, try_cast};
 use xorcast_model::engine::check_room;
 
 use super::kernel::{Args, Kernel};
@@ -31,32 +31,31 @@ const SPELL_ITEMS: Kernel = Kernel {
     name: "items_as_text",
     takes: "a list",
     types: |args| Some((args.to_vec(), DataType::new_list(DataType::Utf8, true))),
-    compute: |args| {
-        let (_, offsets, items, nulls) = args.arrays[0].as_list::<i32>().clone().into_parts();
-        let item = Arc::new(Field::new_list_field(DataType::Utf8, true));
-        Ok(Arc::new(ListArray::try_new(item, offsets, Arc::new(spell(&items)?), nulls)?))
-    },
+    compute: |args| spell_parts(&args.arrays[0], &args.result),
 };
+/// Takes a list or a row, and a NULL of the type that it has once some parts are text.
+const SPELL_PARTS: Kernel =
+    Kernel { name: "parts_as_text", types: |args| Some((args.to_vec(), args.last()?.clone())), ..SPELL_ITEMS };
 /// Takes a list of text, a separator, and perhaps what to write for NULL.
 const JOIN_ITEMS: Kernel = Kernel { name: "array_to_string", compute: join_items, ..SPELL };
 
 /// Rewrites the top of `expr`, whose operands must have been given their types.
 pub fn rewrite(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let (Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })) = expr else { return Ok(None) };
-    let Ok(from) = expr.get_type(schema) else { return Ok(None) };
-    let kernel = match (&from, field.data_type()) {
-        (from, to) if to.is_string() && has_own_spelling(from) => SPELL,
-        (DataType::List(from), DataType::List(to))
-            if to.data_type().is_string() && has_own_spelling(from.data_type()) =>
-        {
-            SPELL_ITEMS
-        }
-        (from, to) if spells_a_part(from, to) => {
-            return plan_err!("not supported: a cast to text deep in a list or a row: cast each value by itself");
-        }
-        _ => return Ok(None),
+    let (Expr::Cast(Cast { expr: value, field: to }) | Expr::TryCast(TryCast { expr: value, field: to })) = expr else {
+        return Ok(None);
     };
-    kernel.call(vec![*expr.clone()]).cast_to(field.data_type(), schema).map(Some)
+    let Ok(from) = value.get_type(schema) else { return Ok(None) };
+    let spelled = with_parts_spelled(&from, to.data_type());
+    let text = match &spelled {
+        same if *same == from => return Ok(None),
+        DataType::Utf8 => SPELL.call(vec![*value.clone()]),
+        _ => SPELL_PARTS.call(vec![*value.clone(), lit(ScalarValue::try_new_null(&spelled)?)]),
+    };
+    // Other parts may still fail to convert.
+    Ok(Some(match expr {
+        Expr::TryCast(_) if spelled.is_nested() => try_cast(text, to.data_type().clone()),
+        _ => text.cast_to(to.data_type(), schema)?,
+    }))
 }
 
 /// The value that `text` spells.
@@ -84,15 +83,38 @@ fn has_own_spelling(data_type: &DataType) -> bool {
     matches!(data_type, Float32 | Float64 | Time64(_) | Timestamp(..) | Duration(_) | Interval(_) | List(_) | Struct(_))
 }
 
-fn spells_a_part(from: &DataType, to: &DataType) -> bool {
+/// `from`, with text for each part that has its own spelling and is text in `to`.
+fn with_parts_spelled(from: &DataType, to: &DataType) -> DataType {
+    let part = |own: &FieldRef, twin: &FieldRef| {
+        Arc::new(own.as_ref().clone().with_data_type(with_parts_spelled(own.data_type(), twin.data_type())))
+    };
     match (from, to) {
-        (DataType::List(from), DataType::List(to)) => spells_a_part(from.data_type(), to.data_type()),
-        (DataType::Struct(from), DataType::Struct(to)) => from.iter().zip(to).any(|(own, in_its_place)| {
-            let twin = to.find(own.name()).map_or(in_its_place, |(_, twin)| twin);
-            spells_a_part(own.data_type(), twin.data_type())
-        }),
-        _ => to.is_string() && has_own_spelling(from),
+        (DataType::List(from), DataType::List(to)) => DataType::List(part(from, to)),
+        (DataType::Struct(from), DataType::Struct(to)) => {
+            let twin = |place, own: &FieldRef| to.find(own.name()).map(|(_, twin)| twin).or(to.get(place));
+            let parts = from.iter().enumerate().map(|(place, own)| part(own, twin(place, own).unwrap_or(own)));
+            DataType::Struct(parts.collect())
+        }
+        _ if to.is_string() && has_own_spelling(from) => DataType::Utf8,
+        _ => from.clone(),
     }
+}
+
+/// `to` differs from their type only in having text for some parts.
+fn spell_parts(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    Ok(match to {
+        _ if values.data_type() == to => values.clone(),
+        DataType::List(item) => {
+            let (_, offsets, items, nulls) = values.as_list::<i32>().clone().into_parts();
+            Arc::new(ListArray::try_new(item.clone(), offsets, spell_parts(&items, item.data_type())?, nulls)?)
+        }
+        DataType::Struct(fields) => {
+            let parts = values.as_struct().columns().iter().zip(fields);
+            let parts = parts.map(|(part, field)| spell_parts(part, field.data_type())).collect::<Result<_>>()?;
+            Arc::new(StructArray::try_new(fields.clone(), parts, values.nulls().cloned())?)
+        }
+        _ => Arc::new(spell(values)?),
+    })
 }
 
 fn spell(values: &ArrayRef) -> Result<StringArray> {

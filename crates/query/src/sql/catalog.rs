@@ -40,6 +40,8 @@ pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     options.sql_parser.enable_subquery_sort_elimination = false;
     options.execution.skip_physical_aggregate_schema_check = true;
     options.execution.sort_spill_reservation_bytes = 1 << 20;
+    // Each side of a union would get a sort of its own, and each sort that much memory.
+    options.optimizer.repartition_sorts = false;
     options.optimizer.enable_leaf_expression_pushdown = false;
     options.optimizer.enable_dynamic_filter_pushdown = false;
     config = config.set_str("datafusion.execution.time_zone", "UTC");

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, Distinct, ExactNumberInfo, Expr, GroupByExpr, Ident, ObjectName, Select, SelectItem,
-    TableAlias, TableFactor, Value, VisitorMut,
+    CastKind, DataType, Distinct, ExactNumberInfo, Expr, Function, GroupByExpr, Ident, NamedWindowDefinition,
+    NamedWindowExpr, ObjectName, Select, SelectItem, TableAlias, TableFactor, Value, VisitorMut, WindowFrameBound,
+    WindowSpec, WindowType,
 };
 
 use super::clauses::Verdict;
@@ -40,6 +41,11 @@ impl VisitorMut for Dialect {
             self.name(&mut from.relation);
             from.joins.iter_mut().for_each(|join| self.name(&mut join.relation));
         }
+        for NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = window {
+                bare_offsets(window);
+            }
+        }
         name_twins(&mut select.projection);
         spell_out_places(select)?;
         stars::respell(select)
@@ -56,6 +62,9 @@ impl VisitorMut for Dialect {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> Verdict {
         respell(expr)?;
+        if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
+            bare_offsets(window);
+        }
         match expr {
             Expr::Function(call)
                 if call.over.is_some() && UNSIGNED.contains(&call.name.to_string().to_lowercase().as_str()) =>
@@ -83,6 +92,25 @@ pub fn cast(expr: Expr, data_type: DataType) -> Expr {
 
 pub fn text(text: &str) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_owned()))
+}
+
+/// A frame takes only a bare number, and a parameter's value comes in brackets or in quotes.
+fn bare_offsets(window: &mut WindowSpec) {
+    let Some(frame) = &mut window.window_frame else { return };
+    for bound in [&mut frame.start_bound].into_iter().chain(&mut frame.end_bound) {
+        let (WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset))) = bound else {
+            continue;
+        };
+        while let Expr::Nested(inner) = &**offset {
+            *offset = inner.clone();
+        }
+        if let Expr::Value(it) = &mut **offset
+            && let Value::SingleQuotedString(digits) = &it.value
+            && digits.parse::<u64>().is_ok()
+        {
+            it.value = Value::Number(digits.clone(), false);
+        }
+    }
 }
 
 /// DataFusion refuses a select list that has one expression twice without an alias.

@@ -7,13 +7,13 @@ use datafusion::sql::sqlparser::ast::{
     visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 
 use super::text::is;
 
 pub fn before_parsing(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut mended: Vec<TokenWithSpan> = Vec::new();
-    for TokenWithSpan { token, span } in tokens {
+    for (place, TokenWithSpan { token, span }) in tokens.iter().cloned().enumerate() {
         let is_name = mended.last().is_some_and(|last| last.token == Token::Period || is(last, Keyword::AS));
         let words = |words: &str| words.split(' ').map(Token::make_keyword).collect();
         let is_word = |word: &str| {
@@ -26,11 +26,27 @@ pub fn before_parsing(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             // They would be taken for aliases.
             _ if is_word("isnull") => words("IS NULL"),
             _ if is_word("notnull") => words("IS NOT NULL"),
+            // The parser would read the arguments twice, at each level of nesting: first in search of the IN.
+            Token::Word(ref word) if is_word("position") && is_plain_call(&tokens[place + 1..]) => {
+                vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() })]
+            }
             _ => vec![token],
         };
         mended.extend(new.into_iter().map(|token| TokenWithSpan { token, span }));
     }
     mended
+}
+
+/// Whether they begin with brackets that have no IN of their own.
+fn is_plain_call(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    for token in tokens {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        if depth <= 0 || (depth == 1 && is(token, Keyword::IN)) {
+            return token.token == Token::RParen && depth == 0;
+        }
+    }
+    false
 }
 
 pub fn after_parsing(query: &mut Query) {

@@ -18,6 +18,7 @@ mod layers;
 mod lists;
 mod misparsed;
 mod names;
+mod nested_cases;
 mod numbers;
 mod optimizer;
 mod order;

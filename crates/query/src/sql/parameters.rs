@@ -211,6 +211,9 @@ impl Found {
             Expr::ScalarFunction(call) if call.name() == "time_bucket" || call.name() == "date_bin" => {
                 call.args.iter().take(1).for_each(|width| self.expect(width, &INTERVAL, place.node))
             }
+            Expr::ScalarFunction(call) if call.name() == "to_timestamp" && call.args.len() == 1 => {
+                self.expect(&call.args[0], &DataType::Float64, place.node)
+            }
             Expr::Between(between) => self.among(vec![&between.expr, &between.low, &between.high], place),
             Expr::InList(test) => self.among(test.list.iter().chain([&*test.expr]).collect(), place),
             Expr::InSubquery(InSubquery { expr, subquery, .. })

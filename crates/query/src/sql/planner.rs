@@ -8,7 +8,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, GetFieldAccess, cast, lit};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::time::{self, DURATION, INTERVAL, TIME, TIMESTAMP, intervals};
-use super::{chains, lists, names, numbers, stars, unify, using};
+use super::{chains, lists, names, nested_cases, numbers, stars, unify, using};
 
 /// Their arguments are brought to one type.
 pub const UNIFY_ARGUMENTS: [&str; 7] = ["coalesce", "nvl", "nvl2", "nullif", "greatest", "least", "make_array"];
@@ -113,7 +113,7 @@ impl ExprPlanner for Planner {
     }
 
     fn plan_at_time_zone(&self, args: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
-        Ok(PlannerResult::Planned(time::TIMEZONE.call(args)))
+        Ok(PlannerResult::Planned(time::TIMEZONE.call(time::zones::with_quoted_instant(args))))
     }
 
     fn plan_scalar(&self, mut call: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
@@ -148,7 +148,11 @@ impl ExprPlanner for Planner {
                 );
             }
             (name, [case]) if name == unify::TYPED.name => {
-                return planned(unify::operands(std::mem::take(case), schema)?);
+                let case = unify::operands(std::mem::take(case), schema)?;
+                return planned(nested_cases::with_typed_parts(case, schema)?);
+            }
+            (name, _) if name == time::TIMEZONE.name || name == time::AT_ZONE.name => {
+                return planned(call.func.call(time::zones::with_quoted_instant(call.args)));
             }
             // It gives a view, and whatever holds one view holds all the buffers that came with it.
             ("md5", _) => return planned(cast(call.func.call(call.args), DataType::Utf8)),
@@ -189,6 +193,7 @@ fn operand_type(side: &Expr, own: &DataType, other: &DataType, is_sum: bool) -> 
     match quoted(side) {
         Some(text) if is_sum && is_point && time::is_time(text) => Some(other.clone()),
         Some(text) if is_sum && is_span(other) && time::is_time(text) => Some(TIMESTAMP),
+        Some(text) if is_sum && *other == DataType::Date32 && text.parse::<i64>().is_ok() => Some(DataType::Int64),
         Some(_) if is_sum && matches!(other, DataType::Timestamp(..)) => Some(INTERVAL),
         Some(text)
             if matches!(other, DataType::Duration(_))

@@ -15,7 +15,7 @@ use super::arithmetic::checked;
 use super::functions::canonical;
 use super::kernel::try_constants;
 use super::time::{self, intervals};
-use super::{SESSION, as_text, coalesce, numbers, strings};
+use super::{SESSION, as_text, coalesce, nested_cases, numbers, strings};
 use crate::rewrite::{aliased, columns, keeping_names, project};
 
 /// Of the expression that an error names.
@@ -49,6 +49,9 @@ fn place(expr: &Expr) -> String {
 fn rewrite(expr: Expr, schema: &DFSchema, place: &Arc<str>) -> Result<Expr> {
     check(&expr)?;
     time::zones::check(&expr, schema)?;
+    if nested_cases::is_typed_part(&expr, schema)? {
+        return Ok(expr);
+    }
     if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = &expr
         && field.data_type().is_nested()
         && cuts_fractions(&expr.get_type(schema)?, field.data_type())

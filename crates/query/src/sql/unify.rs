@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::kernel::{IDENTITY, Kernel};
 use super::planner::{UNIFY_ARGUMENTS, quoted};
-use super::time::zones;
+use super::time::{TIMESTAMP, zones};
 use crate::rewrite::{aliased, columns, project};
 
 /// Marks a CASE for the planner, which has no other way to see one.
@@ -54,6 +54,15 @@ fn type_among(own: &DataType, all: &[DataType], meeting: Meeting) -> DataType {
 
 /// Returns whether it cast `expr`.
 fn bring(expr: &mut Expr, all: &[DataType], meeting: Meeting, schema: &DFSchema) -> bool {
+    // DataFusion would drop an instant's zone beside a date, though not beside its midnight.
+    if meeting == Meeting::InOneColumn
+        && all.iter().any(zones::is_instant)
+        && matches!(expr.get_type(schema), Ok(DataType::Date32))
+    {
+        *expr = cast(std::mem::take(expr), TIMESTAMP);
+        bring(expr, all, meeting, schema);
+        return true;
+    }
     let wanted =
         expr.get_type(schema).ok().and_then(|own| Some(type_among(&own, all, meeting)).filter(|it| *it != own));
     wanted.map(|wanted| *expr = cast(std::mem::take(expr), wanted)).is_some()
@@ -178,6 +187,14 @@ pub fn in_values(mut values: Values) -> Result<LogicalPlan> {
         other => matches!(other, DataType::Decimal128(30.., 15) | DataType::Decimal128(14.., 7)),
     };
     let mut fields = values.schema.fields().to_vec();
+    for index in fields.iter().positions(|field| matches!(field.data_type(), DataType::Timestamp(_, None))) {
+        let casts =
+            values.values.iter().filter_map(|row| if let Expr::Cast(it) = &row[index] { Some(it) } else { None });
+        let from = casts.flat_map(|it| it.expr.get_type(&DFSchema::empty())).collect_vec();
+        if from.contains(&DataType::Date32) && from.iter().any(zones::is_instant) {
+            return plan_err!("a column of VALUES mixes dates and instants: write the dates as TIMESTAMPTZ");
+        }
+    }
     for (index, field) in fields.iter_mut().enumerate().filter(|(_, field)| is_of_planner(field.data_type())) {
         let written = |row: &Vec<Expr>| match row[index].clone() {
             Expr::Cast(cast) if is_of_planner(cast.field.data_type()) => *cast.expr,

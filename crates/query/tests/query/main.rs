@@ -6,6 +6,7 @@ mod corpus;
 mod exactness;
 mod generator;
 mod large;
+mod long_sql;
 mod lookups;
 mod random;
 mod refusals;

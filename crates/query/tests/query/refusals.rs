@@ -250,3 +250,17 @@ fn months_do_not_become_days() {
         assert!(error.contains("an interval has months"), "{call}: {error}");
     }
 }
+
+#[test]
+fn an_instant_is_not_taken_for_a_clock_reading() {
+    for (sql, reason) in [
+        (
+            "SELECT ('2027-01-05 10:00:0' || grp || 'Z') AT TIME ZONE 'Europe/Paris' FROM samples WHERE grp > 0",
+            "a zone of its own",
+        ),
+        ("SELECT * FROM (VALUES (TIMESTAMPTZ '2027-01-05 10:00Z'), (DATE '2020-01-01'))", "mixes dates and instants"),
+    ] {
+        let error = cluster::run(&corpus::tables(0), sql, 0).unwrap_err().to_string();
+        assert!(error.contains(reason), "{sql}: {error}");
+    }
+}

@@ -7,7 +7,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Int64Type, IntervalMonthDayNanoType};
 use datafusion::common::{Result, exec_err, resources_err};
 
-use super::{as_interval, as_timestamp, clock, of_type};
+use super::{TIMESTAMP, as_interval, as_timestamp, clock, of_type, timestamp_in_utc, zones};
 use crate::sql::kernel::{Args, Kernel, Types, Values};
 
 const SERIES_ROWS_MAX: usize = 10_000_000;
@@ -27,7 +27,11 @@ fn types(args: &[DataType]) -> Types {
         [_] | [_, _] | [_, _, _] if args.iter().all(|arg| arg.is_integer() || arg.is_null()) => {
             vec![DataType::Int64; args.len()]
         }
-        [start, end, step] => vec![as_timestamp(start)?, as_timestamp(end)?, as_interval(step)?],
+        [start, end, step] => {
+            let start = as_timestamp(start)?;
+            let start = if start == TIMESTAMP && zones::is_instant(end) { timestamp_in_utc() } else { start };
+            vec![start, as_timestamp(end)?, as_interval(step)?]
+        }
         _ => return None,
     };
     let result = DataType::new_list(args[0].clone(), true);

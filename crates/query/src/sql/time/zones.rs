@@ -1,16 +1,16 @@
 //! `AT TIME ZONE`, which turns a clock reading into an instant, and an instant into a clock reading.
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast};
 use itertools::Itertools;
 
 use super::clock::{self, Repeated};
-use super::text::names_a_zone;
+use super::text::{names_a_zone, read_all};
 use super::{INTERVAL, TIMESTAMP, as_text, as_timestamp, timestamp_in_utc};
 use crate::rewrite::{aliased, columns, project};
-use crate::sql::kernel::{Args, Kernel, Types};
+use crate::sql::kernel::{Args, Kernel, Types, Values};
 use crate::sql::planner::quoted;
 
 /// The zone in the type of instants that have no one zone. RFC 3339 writes an unknown offset so.
@@ -44,13 +44,32 @@ pub const AT_ZONE: Kernel = Kernel {
 
 fn types(args: &[DataType]) -> Types {
     let [zone, time] = args else { return None };
-    let time = as_timestamp(time)?;
-    let result = if time == TIMESTAMP { timestamp_in_utc() } else { TIMESTAMP };
-    Some((vec![as_text(zone)?, time], result))
+    let read = as_timestamp(time)?;
+    let result = if read == TIMESTAMP { timestamp_in_utc() } else { TIMESTAMP };
+    Some((vec![as_text(zone)?, if time.is_string() { DataType::Utf8 } else { read }], result))
+}
+
+/// Text in quotes that has an offset is an instant, and no clock reading.
+pub fn with_quoted_instant(mut args: Vec<Expr>) -> Vec<Expr> {
+    if let [_, time] = &mut args[..]
+        && quoted(time).is_some_and(names_a_zone)
+    {
+        *time = cast(std::mem::take(time), timestamp_in_utc());
+    }
+    args
+}
+
+/// Other text is taken for clock readings before its values are known.
+fn times(args: &Args) -> Result<Values<i64>> {
+    let Some(readings) = read_all(&args.arrays[1], &TIMESTAMP, false) else { return args.times(1) };
+    if let Some(text) = args.texts(1).into_iter().flatten().find(|text| names_a_zone(text)) {
+        return exec_err!("'{text}' has a zone of its own: cast it to TIMESTAMPTZ first");
+    }
+    Ok(readings?.as_primitive::<TimestampMicrosecondType>().iter().collect())
 }
 
 fn compute(args: &Args) -> Result<ArrayRef> {
-    let (zones, times, gives_readings) = (args.parsed(0, clock::zone)?, args.times(1)?, args.result == TIMESTAMP);
+    let (zones, times, gives_readings) = (args.parsed(0, clock::zone)?, times(args)?, args.result == TIMESTAMP);
     args.each_time(|row| {
         let (zone, time) = (Some(*zones.get(row)?), *times.get(row)?);
         Some(if gives_readings { clock::reading(zone, time) } else { clock::instant(zone, time, Repeated::Later) })
@@ -61,10 +80,15 @@ fn in_no_zone() -> DataType {
     DataType::Timestamp(TimeUnit::Microsecond, Some(NO_ZONE.into()))
 }
 
+pub fn is_instant(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(_)))
+}
+
 /// The type for timestamps of these types in one column, if their zones differ.
 pub fn of_mixture(types: &[DataType]) -> Option<DataType> {
     let mut zones = types.iter().filter_map(|it| match it {
         DataType::Timestamp(_, zone) => Some(zone.as_deref().filter(|zone| !matches!(*zone, "UTC" | "+00:00"))),
+        DataType::Date32 => Some(None),
         _ => None,
     });
     (!zones.all_equal()).then(in_no_zone)
