@@ -6,8 +6,8 @@
 
 **Cause.** The inferred type cast the text in UTC. A bare text takes the zone of what it meets.
 
-**Fix.** A time that comes as text, with no type from the client, stays a bare text. Still open: such a client's `ts - $1` with a time is refused, and
-needs a cast.
+**Fix.** A time that comes as text, with no type from the client, stays a bare text. Such a client's `ts - $1` with a time was
+[mended later](date-plus-parameter-adds-seconds.md).
 
 **Test.** `crates/postgres/src/parameters.rs`: `a_time_that_comes_as_text_without_a_type_keeps_none`. It was not run without the fix, but the tester's
 script was.

@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 import asyncpg
+import pg8000.native
 import psycopg
 from psycopg import errors
 from psycopg.types import TypeInfo
@@ -161,6 +162,7 @@ class Psql(unittest.TestCase):
             ("SELECT * FROM nothing", "no table nothing"),
             ("SELECT * FROM r", "which windows"),
             ("DROP TABLE r", "only reads"),
+            ("COPY (SELECT 1) TO STDOUT", "COPY is not supported: .*plain SELECT"),
             ("SET TIME ZONE 'Europe/Paris'", "always UTC"),
             ("SET statement_timeout = soon", "whole number"),
             ("SET work_mem = 1", "no setting"),
@@ -566,6 +568,28 @@ class Parameters(unittest.TestCase):
                 text_rows(connection, sql, "007", "8.2"), [(8, "007", "0078")]
             )
 
+    def test_the_offset_that_jdbc_adds_to_a_date_or_a_local_time_is_passed_over(
+        self,
+    ) -> None:
+        unknown, date, timestamp, with_zone = 0, 1082, 1114, 1184
+        with connect() as connection:
+            for text, kind, wanted in [
+                ("2027-01-05 10:00:00+01", timestamp, "TIMESTAMP '2027-01-05 10:00'"),
+                (
+                    "2027-01-05 10:00:00.5-03:30",
+                    timestamp,
+                    "TIMESTAMP '2027-01-05 10:00:00.5'",
+                ),
+                ("2027-01-05 10:00:00+01", with_zone, "TIMESTAMP '2027-01-05 09:00'"),
+                ("2027-01-05 10:00:00+01", unknown, "TIMESTAMP '2027-01-05 09:00'"),
+                ("2027-01-05 +01", unknown, "DATE '2027-01-05'"),
+                ("2027-01-05 -05", date, "TIMESTAMP '2027-01-05'"),
+            ]:
+                answer = connection.pgconn.exec_params(
+                    f"SELECT {wanted} = $1".encode(), [text.encode()], [kind]
+                )
+                self.assertEqual(answer.get_value(0, 0), b"t", (text, kind))
+
     def test_a_parameter_stays_a_value_in_a_query_of_the_catalog(self) -> None:
         with connect() as connection:
             for value in ["a''b", "x\\' UNION ALL SELECT 'more' --"]:
@@ -598,6 +622,14 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
                 [9, 2**70, Decimal("0.125")],
                 1,
             ),
+            ("SELECT count(*) FROM t WHERE kwh = $1", [0.13], 1),
+            ("SELECT count(*) FROM t WHERE kwh BETWEEN $1 AND $2", [0.12, 0.12], 1),
+            (
+                "SELECT count(*) FROM t WHERE kwh >= $1",
+                [Decimal("0.13" + "0" * 20 + "1")],
+                0,
+            ),
+            ("SELECT to_timestamp($1)", [TEN.timestamp()], TEN),
             ("SELECT count(*) FROM t WHERE f = $1 AND g = $2", [0.1, 0.1], 1),
             (
                 "SELECT count(*) FROM t WHERE f < $1 AND kw < $2",
@@ -688,7 +720,64 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
                 await cursor.fetch(2)
 
 
+class Pg8000(unittest.TestCase):
+    """It describes a statement before it has values, and sends those as text."""
+
+    def test_a_value_beside_a_time_is_read_as_what_it_spells(self) -> None:
+        login = address()
+        connection = pg8000.native.Connection(**login | {"port": int(login["port"])})
+        self.addCleanup(connection.close)
+        ten, minute, day = (
+            TEN.replace(tzinfo=None),
+            dt.timedelta(minutes=1),
+            "DATE '2027-01-03'",
+        )
+        cases: list[tuple[str, Any, Any]] = [
+            ("max(epoch(ts - :p))", ten, 360),
+            ("count(*) FILTER (WHERE ts - :p > INTERVAL 1 MINUTE)", ten, 1),
+            ("count(*) FILTER (WHERE ts - :p < INTERVAL 1 MINUTE)", TEN, 2),
+            ("epoch(:p - max(ts))", ten, -360),
+            ("(:p - max(ts))::text", ten, "-00:06:00"),
+            ("max(ts) - :p", minute, ten + 5 * minute),
+            ("max(ts) - :p", "60", ten + 5 * minute),
+            (f"count(*) FILTER (WHERE ts < {day} + :p)", 7, 3),
+            (f"count(*) FILTER (WHERE ts < {day} + :p)", minute, 0),
+            (f"count(*) FILTER (WHERE ts >= {day} + 7 - :p)", 7, 3),
+            (
+                "count(*) FILTER (WHERE ts >= to_timestamp(:p))",
+                int(TEN.timestamp()) + 60,
+                1,
+            ),
+            (
+                "count(*) OVER (ORDER BY ts ROWS BETWEEN :p PRECEDING AND :p FOLLOWING)",
+                1,
+                2,
+            ),
+        ]
+        for column, value, wanted in cases:
+            with self.subTest(column=column, value=value):
+                rows = connection.run(f"SELECT {column} FROM r WHERE {WINDOW}", p=value)
+                self.assertEqual(rows[0][0], wanted)
+        # The client has been told that this column is a timestamp.
+        with self.assertRaisesRegex(
+            pg8000.native.DatabaseError, "a type for each parameter"
+        ):
+            connection.run(f"SELECT ts - :p FROM r WHERE {WINDOW}", p=ten)
+
+
 class Transactions(unittest.TestCase):
+    def test_the_status_is_sound_at_once_after_rollback_to(self) -> None:
+        with connect() as connection:
+            self.assertRaises(
+                errors.ProgrammingError,
+                connection.execute,
+                "BEGIN; SAVEPOINT a; SELECT nothing",
+            )
+            connection.execute("ROLLBACK TO a")
+            self.assertEqual(
+                connection.info.transaction_status, psycopg.pq.TransactionStatus.INTRANS
+            )
+
     def test_nothing_runs_in_a_transaction_that_has_failed(self) -> None:
         with connect() as connection:
             for end in ["ROLLBACK", "COMMIT"]:

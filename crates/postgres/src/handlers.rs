@@ -15,6 +15,7 @@ use pgwire::api::store::{Entry, PortalStore};
 use pgwire::api::{ClientInfo, ClientPortalStore, DEFAULT_NAME, PgWireConnectionState, Type};
 use pgwire::error::{PgWireError, PgWireResult};
 use pgwire::messages::extendedquery::Execute;
+use pgwire::messages::response::TransactionStatus;
 use pgwire::messages::startup::Authentication;
 use pgwire::messages::{PgWireBackendMessage, PgWireFrontendMessage};
 use tokio::sync::OnceCell;
@@ -110,6 +111,10 @@ impl Session {
         let (response, notices) = self.execute(statement, values, format).await?;
         for notice in notices {
             client.feed(PgWireBackendMessage::NoticeResponse(report("NOTICE", code::WARNING, notice).into())).await?;
+        }
+        // pgwire knows no way out of a failed transaction but its end.
+        if let Statement::RollbackTo(_) = statement {
+            client.set_transaction_status(TransactionStatus::Transaction);
         }
         if let Statement::Deallocate(only) = statement {
             self.held.lock().deallocate(only.as_ref()).iter().for_each(|name| client.portal_store().rm_statement(name));

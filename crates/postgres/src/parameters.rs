@@ -14,6 +14,9 @@ use crate::{code, error, rows};
 /// Enough to spell any `DOUBLE` exactly. Eight bytes could otherwise stand for 131,072 digits.
 const NUMERIC_DIGITS_MAX: usize = 1_100;
 
+/// A decimal with more places is a binary fraction by chance less than once in a million.
+const EXACT_PLACES_MAX: usize = 9;
+
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 pub fn quoted(text: &str) -> String {
@@ -59,11 +62,25 @@ impl Types<'_> {
         self.given(index).or(inferred).cloned().unwrap_or(Type::UNKNOWN)
     }
 
-    /// A time that came as text is read like a literal, in the zone of what it meets.
-    fn of_value(&self, index: usize, is_binary: bool) -> Type {
-        match self.in_sql(index) {
-            Type::TIMESTAMPTZ if !is_binary && self.given(index).is_none() => Type::UNKNOWN,
-            kind => kind,
+    /// A time that came as text is read like a literal, in the zone of what it meets. So is what only may be an interval:
+    /// a time can be taken from a time too, and a number added to a date.
+    fn of_value(&self, index: usize, as_text: Option<&str>) -> Type {
+        match (self.in_sql(index), as_text.filter(|_| self.given(index).is_none())) {
+            (Type::TIMESTAMPTZ, Some(_)) => Type::UNKNOWN,
+            (Type::INTERVAL, Some(text)) if is_number_or_time(text.trim()) => Type::UNKNOWN,
+            (kind, _) => kind,
+        }
+    }
+
+    /// A client that is told `numeric` writes out all of a float's binary fraction, so that 0.1 is more than a DECIMAL's 0.1.
+    fn without_float_noise(&self, index: usize, text: String) -> String {
+        let places = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        let was_told = self.given(index).is_none() && self.on_wire(index) == Type::NUMERIC;
+        match text.parse::<f64>() {
+            Ok(float) if was_told && places > EXACT_PLACES_MAX && format!("{float:.places$}") == text => {
+                float.to_string()
+            }
+            _ => text,
         }
     }
 
@@ -78,6 +95,23 @@ impl Types<'_> {
     pub fn null(&self, index: usize) -> String {
         literal(&self.in_sql(index), None).unwrap_or_else(|_| "NULL".into())
     }
+}
+
+/// JDBC adds its machine's offset to a date and to a time that has no zone, and counts on PostgreSQL to pass over it.
+fn without_idle_offset<'a>(given: Option<&Type>, text: &'a str) -> &'a str {
+    let Ok((_, after_day)) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d") else { return text };
+    let Some((clock, offset)) = after_day.split_once(['+', '-']) else { return text };
+    let is_idle = match given {
+        Some(&Type::TIMESTAMP | &Type::DATE) => true,
+        Some(_) => false,
+        None => clock == " ",
+    };
+    let is_offset = !offset.is_empty() && offset.bytes().all(|byte| byte.is_ascii_digit() || byte == b':');
+    if is_idle && is_offset { text[..text.len() - offset.len() - 1].trim_end() } else { text }
+}
+
+fn is_number_or_time(text: &str) -> bool {
+    text.parse::<f64>().is_ok() || NaiveDate::parse_and_remainder(text, "%Y-%m-%d").is_ok()
 }
 
 /// Whether some value is in binary, and its type was not given.
@@ -98,12 +132,14 @@ pub fn values<S>(portal: &Portal<S>, inferred: &Inferred) -> PgWireResult<Vec<Va
     check_formats(portal)?;
     let types = Types { given: &portal.statement.parameter_types, inferred };
     let value = |(index, value): (usize, &Option<bytes::Bytes>)| {
-        let kind = types.of_value(index, portal.parameter_format.is_binary(index));
-        let text = value.as_deref().map(|bytes| match portal.parameter_format.is_binary(index) {
-            true => text_of(&types.on_wire(index), bytes),
+        let is_binary = portal.parameter_format.is_binary(index);
+        let text = value.as_deref().map(|bytes| match is_binary {
+            true => text_of(&types.on_wire(index), bytes).map(|text| types.without_float_noise(index, text)),
             false => Ok(str::from_utf8(bytes)?.to_owned()),
         });
         let value = text.transpose().and_then(|text| {
+            let kind = types.of_value(index, (!is_binary).then(|| text.as_deref().unwrap_or_default()));
+            let text = text.map(|text| without_idle_offset(types.given(index), &text).to_owned());
             let untyped = text.as_deref().filter(|_| kind == Type::UNKNOWN);
             let as_number = untyped.and_then(|text| literal(&Type::NUMERIC, Some(text)).ok());
             Ok(Value { literal: literal(&kind, text.as_deref())?, as_number })
@@ -203,8 +239,9 @@ mod tests {
     #[test]
     fn a_time_that_comes_as_text_without_a_type_keeps_none() {
         let inferred = Inferred::from([(0, Type::TIMESTAMPTZ)]);
-        let kind = |given, is_binary| Types { given: &[given], inferred: &inferred }.of_value(0, is_binary);
-        assert_eq!(kind(None, false), Type::UNKNOWN);
-        assert_eq!([kind(None, true), kind(Some(Type::TIMESTAMPTZ), false)], [Type::TIMESTAMPTZ; 2]);
+        let kind = |given, as_text| Types { given: &[given], inferred: &inferred }.of_value(0, as_text);
+        let time = Some("2027-01-05 10:00");
+        assert_eq!(kind(None, time), Type::UNKNOWN);
+        assert_eq!([kind(None, None), kind(Some(Type::TIMESTAMPTZ), time)], [Type::TIMESTAMPTZ; 2]);
     }
 }

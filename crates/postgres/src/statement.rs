@@ -10,8 +10,8 @@ use crate::parameters::quoted;
 use crate::settings::{SERVER_VERSION, Settings, shortened};
 use crate::{code, error};
 
-const WRITES: [&str; 11] =
-    ["alter", "copy", "create", "delete", "drop", "grant", "insert", "merge", "revoke", "truncate", "update"];
+const WRITES: [&str; 10] =
+    ["alter", "create", "delete", "drop", "grant", "insert", "merge", "revoke", "truncate", "update"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
@@ -58,6 +58,13 @@ impl Text {
             }
         }
         (Self(pieces), uses)
+    }
+
+    /// The parameters whose neighbouring SQL passes a test, which is given what stands before and after.
+    pub fn parameters_where(&self, test: fn(&str, &str) -> bool) -> Vec<usize> {
+        let sql = |at: usize| if let Some(Piece::Sql(text)) = self.0.get(at) { text.trim() } else { "" };
+        let passing = self.0.iter().enumerate().filter(|(at, _)| test(sql(at.wrapping_sub(1)), sql(at + 1)));
+        passing.filter_map(|(_, piece)| if let Piece::Parameter(index) = piece { Some(*index) } else { None }).collect()
     }
 
     pub fn has_values(&self) -> bool {
@@ -166,6 +173,11 @@ fn classify(tokens: &[Spelled]) -> PgWireResult<Statement> {
                 Some(sign) if words[1] != "local" => set(name(&words[first..sign]), sign + 1),
                 _ => return unsupported("the only form of SET is SET name = value"),
             }
+        }
+        ["copy", ..] => {
+            return unsupported(
+                "COPY is not supported: read with a plain SELECT, and load files with `xorcast ingest`",
+            );
         }
         [verb, ..] if WRITES.contains(&verb) => {
             return Err(error(code::READ_ONLY, format!("cannot {}: this connection only reads", verb.to_uppercase())));

@@ -1,0 +1,17 @@
+# JDBC's local times moved by the client's offset
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** On a machine in Paris, a `LocalDateTime` of 10:00 found the row of 09:00. A date failed the job.
+
+**Cause.** The driver adds its offset to both, and counts on PostgreSQL to pass over it. Our cast converts to UTC.
+
+**Fix.** The offset is dropped from a parameter that is typed `timestamp` or `date`, and from a date that has no type.
+
+**Test.** `test_the_offset_that_jdbc_adds_to_a_date_or_a_local_time_is_passed_over` in `tests/postgres/clients_check.py`. Without the fix the first
+case was false.
+
+**Cost.** Nothing measurable.
+
+**Tried.** A time with an offset and no type stays an instant, as a literal is. node-postgres sends its instants so, and JDBC's `setTimestamp` has the
+same bytes.
