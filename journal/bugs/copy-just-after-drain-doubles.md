@@ -16,3 +16,6 @@ came, so the test now has receipts and a final job.
 
 **Tried.** Merging all equal files at a departure was weighed. Two boxes that feed side by side may rightly have the same bytes, and a drain must not
 take rows from them.
+
+**Second reading.** A second reader (a model) found that change of the test justified. Without a final result, the old test asked for the guess that
+[dropped a neighbour's rows](drain-drops-neighbours-rows.md). Its assertions are unchanged, and `equal_files.rs` tests that the other case waits.
