@@ -8,6 +8,6 @@
 
 **Fix.** That wrapper went when [a query's memory was bounded](../query-memory.md). `crates/query/src/run/paced.rs` took its place.
 
-**Test.** The tester's script holds at ab06273, in 0.4 s. The fix came with no test of its own.
+**Test.** `many_cross_joins_of_one_row_end` in `crates/query/tests/query/long_sql.rs`, which was written after the fix. The tester's script holds at ab06273, in 0.4 s.
 
 **Cost.** None of its own.
