@@ -71,4 +71,5 @@ reads! {
     fn baselines(job: String) -> Baselines = |state| state.baselines(&job);
     fn scheduled_queries(table: String) -> Vec<crate::ScheduledQuery> = |state| state.scheduled_queries(&table);
     fn possible_copies(table: String, window: Window) -> Vec<PossibleCopy> = |state| state.possible_copies(&table, window);
+    fn stuck_windows() -> BTreeMap<String, Window> = |state| state.stuck_windows();
 }

@@ -75,6 +75,10 @@ impl xorcast_schedule::Host for Node {
         self.grid_unix_ms().await.ok()
     }
 
+    fn least_faults_max(&self) -> usize {
+        self.least_faults_max().into()
+    }
+
     fn job_spec(
         &self,
         key: Digest,

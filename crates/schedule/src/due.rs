@@ -45,6 +45,8 @@ pub(crate) struct Outlook<'a> {
     pub down: &'a BTreeSet<NodeId>,
     pub arrivals: &'a Arrivals,
     pub faults_max: usize,
+    /// See [`crate::Host::least_faults_max`].
+    pub least_faults_max: usize,
     pub now_unix_ms: i64,
 }
 
@@ -280,8 +282,8 @@ impl Outlook<'_> {
             return Some(Reason::Owed);
         }
         let pinned = &last.pin.gaps;
-        let is_back = !pinned.left_out.is_subset(cut_off);
-        let is_final_now = gaps.is_empty() && pinned.left_out.is_disjoint(cut_off);
+        let still_out = pinned.left_out.iter().filter(|&&it| self.may_be_unreadable(it, cut_off)).count();
+        let (is_back, is_final_now) = (still_out < pinned.left_out.len(), gaps.is_empty() && still_out == 0);
         if is_final_now && last.is_provisional() {
             return Some(Reason::BecameFinal);
         }
@@ -403,17 +405,22 @@ impl Outlook<'_> {
 
     /// Those with more boxes down than their files were stored to survive.
     fn cut_off_segments(&self) -> BTreeSet<SegmentId> {
-        if self.down.len() <= self.faults_max {
+        if self.down.len() <= self.least_faults_max {
             return BTreeSet::new();
         }
         let is_cut_off = |&segment: &SegmentId| {
             let down = self.grid.nodes_on(segment).filter(|node| self.down.contains(node)).count();
-            down > self.faults_max || down == self.grid.nodes_on(segment).count()
+            down > self.least_faults_max || down == self.grid.nodes_on(segment).count()
         };
         self.grid.segments().into_iter().filter(is_cut_off).collect()
     }
 
-    /// Those of `cut_off` that took in a file of which too few keepers are up.
+    /// A segment with too few boxes, as one that has been drained, has its files kept by others.
+    fn may_be_unreadable(&self, segment: SegmentId, cut_off: &BTreeSet<SegmentId>) -> bool {
+        cut_off.contains(&segment) || (!cut_off.is_empty() && self.grid.nodes_on(segment).count() <= self.faults_max)
+    }
+
+    /// The segments that took in a file of which too few keepers are up.
     fn unreadable(&self, files: impl IntoIterator<Item = File>, cut_off: &BTreeSet<SegmentId>) -> BTreeSet<SegmentId> {
         // A box that has left the grid is not among those that are down, and stays a keeper while its objects have spares.
         let is_up = |node| self.grid.segment_of(node).is_some() && !self.down.contains(&node);
@@ -421,7 +428,11 @@ impl Outlook<'_> {
             let mut placements = file.objects.iter().map(|object| &object.placement);
             placements.any(|it| it.keepers.iter().filter(|it| is_up(it.node)).count() < it.k.into())
         };
-        files.into_iter().filter(|it| cut_off.contains(&it.segment) && is_unreadable(it)).map(|it| it.segment).collect()
+        files
+            .into_iter()
+            .filter(|it| self.may_be_unreadable(it.segment, cut_off) && is_unreadable(it))
+            .map(|it| it.segment)
+            .collect()
     }
 
     fn files(&self, table: &str, window: Window) -> Vec<File> {
@@ -443,7 +454,7 @@ impl Outlook<'_> {
 /// Whether a job runs for the window, or will once its delays are over and every segment is back.
 pub(crate) fn is_owed_a_job(state: &State, of: &RankedSchedule, window: Window) -> bool {
     let (grid, down, arrivals) = &Default::default();
-    let in_the_end = Outlook { state, grid, down, arrivals, faults_max: 0, now_unix_ms: i64::MAX };
+    let in_the_end = Outlook { state, grid, down, arrivals, faults_max: 0, least_faults_max: 0, now_unix_ms: i64::MAX };
     let closed = in_the_end.closed_window(of, window, false);
     let history = &closed.history;
     let tries = history.jobs.iter().take_while(|job| job.output().is_none()).map(|job| match history.ending(job) {

@@ -15,6 +15,8 @@ mod pace;
 mod relocation;
 mod rounds;
 mod submitter;
+#[cfg(test)]
+mod test_log;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +42,9 @@ pub type ResultColumns = BTreeMap<String, Vec<String>>;
 pub trait Host: Send + Sync {
     /// The time that the grid agrees on, once enough boxes have answered.
     async fn grid_unix_ms(&self) -> Option<i64>;
+
+    /// While s is being lowered, boxes that have restarted store by the new one already.
+    fn least_faults_max(&self) -> usize;
 
     /// A job or a round over this input. Those of one schedule and window build on each other.
     fn job_spec(

@@ -41,7 +41,8 @@ fn look<T>(
 ) -> T {
     let (grid, health, faults_max) =
         (scheduler.link.grid(), scheduler.link.health().borrow().clone(), scheduler.faults_max);
-    lead.state(|state| read(Outlook { state, grid: &grid, down: &health.down, arrivals, faults_max, now_unix_ms }))
+    let (down, least_faults_max) = (&health.down, scheduler.host.least_faults_max());
+    lead.state(|state| read(Outlook { state, grid: &grid, down, arrivals, faults_max, least_faults_max, now_unix_ms }))
 }
 
 /// A job that was refused waits in `refused`, by ID, and holds up no other.

@@ -13,7 +13,8 @@ impl State {
         result.pin.readings().filter(|(name, _)| tables.contains(*name)).any(|(name, pinned)| {
             let read = || self.windows_read(name, &result.windows, result.pin.range.as_ref());
             let is_refilled = self.additions.refilled.get(name).is_some_and(|it| it.is_superset(&read()));
-            let rows = || self.input_change(name, result.span()).and_then(|change| change.rows).unwrap_or(0);
+            let span = || self.range_of_rerun(result).unwrap_or(result.span());
+            let rows = || self.input_change(name, span()).and_then(|change| change.rows).unwrap_or(0);
             self.tables.get(name).is_some_and(|data| data.table.created_at > result.pin.position)
                 && !is_refilled
                 && rows() < pinned.rows

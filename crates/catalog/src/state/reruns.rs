@@ -1,14 +1,17 @@
 //! What a scheduled window needs if it is to run again, and what must therefore stay.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xorcast_model::Window;
 use xorcast_model::engine::OutputFormat;
 
-use super::{Job, Position, Refusal, Rules, State};
+use super::results::LATEST;
+use super::tables::TableData;
+use super::{Job, Position, RankedSchedule, Refusal, Rules, State, schedule_behind, window_after};
 
 /// Of one table. A roll-up over results can run again for ever, but a version may be as large as a day of readings.
 const ROLL_UP_VERSIONS_MAX: usize = 32;
@@ -27,6 +30,88 @@ impl State {
     pub fn can_run_again(&self, job: &Job) -> bool {
         job.pin.versions.iter().all(|(table, &version)| self.has_lookup_version(table, version))
             && job.pin.readings().all(|(table, _)| self.tables.contains_key(table))
+    }
+
+    /// Whether a window can run this job's query again, and have it mean the same. Nothing checks earlier SQL against a table
+    /// that is made again, or that is altered while the schedule is removed.
+    pub fn can_keep_query(&self, of: &RankedSchedule, job: &Job) -> bool {
+        let is_unchecked = |data: &TableData| {
+            let altered_at = data.replaced_definitions.range(job.pin.position..).next().map(|(&at, _)| at);
+            data.table.created_at > job.pin.position || altered_at.is_some_and(|at| at < of.rank.made_at)
+        };
+        let mut tables = job.pin.tables.keys().filter_map(|name| self.tables.get(name));
+        self.can_run_again(job) && (job.sql == of.schedule.sql || !tables.any(is_unchecked))
+    }
+
+    /// A job without a range read all its schedule's window, which has several in a table that was made again with shorter ones.
+    pub fn range_of_rerun(&self, job: &Job) -> Option<Range<Window>> {
+        job.pin.range.clone().or_else(|| {
+            let (window, window_s) = (*job.windows.last()?, self.schedules.get(job.schedule.as_ref()?)?.window_s);
+            let has_shorter = job.pin.readings().any(|(table, _)| (1..window_s).contains(&self.window_s(table)));
+            has_shorter.then(|| window..window_after(window, window_s.into()))
+        })
+    }
+
+    /// By schedule, the first window whose input has changed, and which only a backfill can run again.
+    pub fn stuck_windows(&self) -> BTreeMap<String, Window> {
+        let is_stuck = |of: &RankedSchedule, window: Window| {
+            self.revisions(&of.name, window).next().is_some_and(|last| {
+                let is_asked_for = self.backfilled_at(&of.name, window) > Some(last.pin.position);
+                let mut changes = last.pin.tables.keys().filter_map(|table| self.input_change(table, last.span()));
+                last.output().is_some()
+                    && !is_asked_for
+                    && !self.can_keep_query(of, &last)
+                    && changes.any(|change| change.at > last.pin.position)
+                    && !self.cannot_be_backfilled(of, window)
+            })
+        };
+        let first = |of: RankedSchedule| {
+            let window = self.scheduled_windows(&of, LATEST).into_iter().rfind(|&window| is_stuck(&of, window))?;
+            Some((of.name, window))
+        };
+        self.ranked_schedules().into_iter().filter_map(first).collect()
+    }
+
+    /// A window keeps its query, so a schedule may read more results than its present SQL does.
+    pub(super) fn results_ever_read(&self, schedule: &str) -> impl Iterator<Item = &String> {
+        self.additions.results_ever_read.get(schedule).into_iter().flatten()
+    }
+
+    pub(super) fn note_results_read<'a>(&mut self, schedule: &str, tables: impl Iterator<Item = &'a String>) {
+        for table in tables.filter(|_| self.follows(Rules::Fourth)).cloned().collect_vec() {
+            self.additions.results_ever_read.entry(schedule.to_owned()).or_default().insert(table);
+        }
+    }
+
+    pub(super) fn adopt_results_read(&mut self) {
+        let present = self.ranked_schedules().into_iter().map(|it| (it.name, it.reach.results.into_keys().collect()));
+        let jobs = self.jobs.since(if self.schedule_book.revised_at.is_empty() { Position::MAX } else { 0 });
+        let kept = jobs.filter_map(|job| Some((job.schedule.clone()?, job.pin.results.keys().cloned().collect())));
+        for (schedule, tables) in BTreeSet::<(String, Vec<String>)>::from_iter(present.chain(kept)) {
+            self.note_results_read(&schedule, tables.iter());
+        }
+    }
+
+    /// A schedule behind these tables of results that reads those of `name`, if only by the query that a window keeps.
+    pub(super) fn reader_behind<'a>(&'a self, tables: impl Iterator<Item = &'a String>, name: &str) -> Option<&'a str> {
+        let (mut ahead, mut seen) = (Vec::from_iter(tables.filter_map(|it| schedule_behind(it))), BTreeSet::new());
+        while let Some(reader) = ahead.pop() {
+            let is_new = seen.insert(reader);
+            let tables = self.results_ever_read(reader).filter(|table| is_new && self.still_reads(reader, table));
+            ahead.extend(tables.filter_map(|it| schedule_behind(it)));
+            if ahead.contains(&name) {
+                return Some(reader);
+            }
+        }
+        None
+    }
+
+    fn still_reads(&self, reader: &str, table: &String) -> bool {
+        let committed = self.jobs.of_schedule(reader, LATEST).filter(|job| job.output().is_some());
+        let running = self.running_jobs().filter(|job| job.schedule.as_deref() == Some(reader)).map(Cow::Borrowed);
+        let mut jobs = committed.dedup_by(|a, b| a.windows == b.windows).chain(running);
+        self.schedules.get(reader).is_some_and(|it| it.tables.contains(table))
+            || jobs.any(|job| job.pin.results.contains_key(table))
     }
 
     /// The jobs of any schedule that read one of these windows, oldest first.

@@ -69,6 +69,8 @@ pub(super) struct Additions {
     pub gone_files: GoneFiles,
     /// What boxes have handed in of entries that a forced recovery lost.
     pub recalled: BTreeSet<Digest>,
+    /// By schedule, the tables of results.
+    pub results_ever_read: BTreeMap<String, BTreeSet<String>>,
 }
 
 /// One field of [`Additions`], as a snapshot has it. A stored format: add variants at the end. A field that a snapshot
@@ -96,6 +98,7 @@ pub(crate) enum Addition {
     Recalled(BTreeSet<Digest>),
     /// By table, like `RefusedRows`.
     EqualFiles(BTreeMap<String, EqualFiles>),
+    ResultsEverRead(BTreeMap<String, BTreeSet<String>>),
 }
 
 impl State {
@@ -117,7 +120,7 @@ impl State {
                 Rules::First => {}
                 Rules::Second => self.mend_for_second_rules(),
                 Rules::Third => self.mend_for_third_rules(),
-                Rules::Fourth => self.adopt_equal_files(),
+                Rules::Fourth => self.mend_for_fourth_rules(),
             }
         }
         changed(before < rules)
@@ -140,6 +143,11 @@ impl State {
         self.adopt_half_gone_files();
     }
 
+    fn mend_for_fourth_rules(&mut self) {
+        self.adopt_equal_files();
+        self.adopt_results_read();
+    }
+
     pub(crate) fn additions(&self) -> Vec<Addition> {
         let Additions {
             rules,
@@ -159,6 +167,7 @@ impl State {
             stranded,
             gone_files,
             recalled,
+            results_ever_read,
         } = self.additions.clone();
         vec![
             Addition::Rules(rules),
@@ -180,6 +189,7 @@ impl State {
             Addition::GoneFiles(gone_files),
             Addition::Recalled(recalled),
             Addition::EqualFiles(self.equal_files()),
+            Addition::ResultsEverRead(results_ever_read),
         ]
     }
 
@@ -205,6 +215,7 @@ impl State {
             Addition::GoneFiles(it) => additions.gone_files = it,
             Addition::Recalled(it) => additions.recalled = it,
             Addition::EqualFiles(it) => self.restore_equal_files(it),
+            Addition::ResultsEverRead(it) => additions.results_ever_read = it,
         }
     }
 }

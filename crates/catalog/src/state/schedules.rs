@@ -155,7 +155,8 @@ impl State {
     pub fn scheduled_windows(&self, of: &RankedSchedule, before: Window) -> Vec<Window> {
         let RankedSchedule { name, schedule, .. } = of;
         let (mut windows, first) = (BTreeMap::<Window, bool>::new(), self.first_window(name, schedule));
-        for table in BTreeSet::from_iter(self.tables.keys().chain(&schedule.tables)) {
+        for table in BTreeSet::from_iter(self.tables.keys().chain(&schedule.tables).chain(self.results_ever_read(name)))
+        {
             let is_read = schedule.tables.contains(table);
             self.begun_windows(of, table, first..before)
                 .for_each(|it| *windows.entry(it).or_default() |= is_read && it >= schedule.from);
@@ -177,7 +178,7 @@ impl State {
         table: &'a str,
         range: Range<Window>,
     ) -> impl Iterator<Item = Window> {
-        let has_reach = of.reach != Reach::default();
+        let has_reach = of.reach != Reach::default() || schedule_behind(table).is_some();
         let results = schedule_behind(table).and_then(|name| self.schedule_book.revised_at.get(name));
         let last_before = move |end: Window| {
             let span = range.start..end.max(range.start);
@@ -215,16 +216,7 @@ impl State {
     pub fn backfill_plan(&self, name: &str, from: Window, to: Window) -> Option<BackfillPlan> {
         let of = self.ranked_schedule(name)?;
         let Schedule { tables, window_s, .. } = &of.schedule;
-        let has_expired = |&window: &Window| {
-            let mut inputs = tables.iter().filter_map(|table| self.tables.get_key_value(table));
-            inputs.any(|(table, data)| {
-                self.windows_read(table, &[window].into(), of.range(window).as_ref())
-                    .iter()
-                    .any(|&it| data.tombstones.has(it) || self.has_lost_input(table, it))
-            }) || self
-                .result_among(&Vec::from_iter(self.revisions(name, window)), false)
-                .is_some_and(|result| self.lacks_dropped_input(result, tables))
-        };
+        let has_expired = |&window: &Window| self.cannot_be_backfilled(&of, window);
         let (mut windows, mut end) = (BTreeSet::new(), to);
         while let page @ [_, ..] = &Vec::from_iter(
             tables.iter().map(|it| Vec::from_iter(self.begun_windows(&of, it, from..end))).filter(|it| !it.is_empty()),
@@ -242,6 +234,18 @@ impl State {
         let searched = range.take(EXPIRED_WINDOWS_SEARCHED_MAX / windows_read as usize);
         let expired = searched.filter(has_expired).take(PAGE_ITEMS_MAX).collect();
         Some(BackfillPlan { windows, provisional, expired })
+    }
+
+    pub(super) fn cannot_be_backfilled(&self, of: &RankedSchedule, window: Window) -> bool {
+        let tables = &of.schedule.tables;
+        let mut inputs = tables.iter().filter_map(|table| self.tables.get_key_value(table));
+        inputs.any(|(table, data)| {
+            self.windows_read(table, &[window].into(), of.range(window).as_ref())
+                .iter()
+                .any(|&it| data.tombstones.has(it) || self.has_lost_input(table, it))
+        }) || self
+            .result_among(&Vec::from_iter(self.revisions(&of.name, window)), false)
+            .is_some_and(|result| self.lacks_dropped_input(result, tables))
     }
 
     pub(super) fn lookback_s(&self, name: &str) -> u32 {
@@ -273,6 +277,12 @@ impl State {
         {
             return refuse(format!(
                 "schedule {name:?} can read only schedules that were made before it, and {later:?} was not"
+            ));
+        }
+        if let Some(reader) = self.reader_behind(reach.results.keys(), name) {
+            return refuse(format!(
+                "windows of schedule {reader:?} still read the results of {name:?}, so each would revise the other: \
+                 backfill {reader:?}, or use a new name"
             ));
         }
         let changes_length = earlier.as_ref().is_some_and(|it| it.schedule.window_s != schedule.window_s);
@@ -314,6 +324,7 @@ impl State {
             let windows = || committed.filter_map(|job| Some((*job.windows.last()?, self.position))).collect();
             self.schedule_book.revised_at.entry(source.to_owned()).or_insert_with(windows);
         }
+        self.note_results_read(name, reach.results.keys());
         self.schedule_book.reaches.insert(name.to_owned(), reach.clone()).unwrap_or_default() != reach
     }
 

@@ -87,6 +87,8 @@ pub struct Schedule {
     pub count_column: Option<String>,
     pub priority: i32,
     pub lookback_s: u32,
+    /// In a listing, the first window whose input has changed, and which only a backfill can run again.
+    pub stuck_window: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -87,7 +87,7 @@ impl Node {
         let (columns, by) = (plan.result_columns, self.stamp(who));
         let change = ScheduleChange::Set { name, schedule, priority, reach, columns, by };
         self.propose(Command::Schedules(change).as_of(seen)).await?;
-        Ok(view(set))
+        Ok(view(set, None))
     }
 
     /// Cancels its running jobs. Its results stay.
@@ -100,7 +100,8 @@ impl Node {
     /// In the order in which they go.
     pub async fn schedules(&self) -> Result<Vec<api::Schedule>> {
         let schedules = self.catalog.ranked_schedules(self.deadline()).await?;
-        Ok(schedules.into_iter().map(view).collect())
+        let stuck = self.catalog.stuck_windows(self.deadline()).await?;
+        Ok(schedules.into_iter().map(|it| (stuck.get(&it.name), it)).map(|(stuck, it)| view(it, stuck)).collect())
     }
 
     /// Returns once the log has the request. Whichever box leads then runs the windows.
@@ -185,7 +186,7 @@ fn no_schedule(name: &str) -> Error {
     Error::new(ErrorKind::NotFound, format!("there is no schedule {name:?}"))
 }
 
-fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule) -> api::Schedule {
+fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule, stuck: Option<&Window>) -> api::Schedule {
     let (key_column, count_column) = schedule.coverage.map(|it| (it.key, it.count)).unzip();
     api::Schedule {
         name,
@@ -199,5 +200,6 @@ fn view(RankedSchedule { name, schedule, rank, reach }: RankedSchedule) -> api::
         count_column,
         priority: rank.priority,
         lookback_s: reach.lookback_s,
+        stuck_window: stuck.map(Window::to_string),
     }
 }

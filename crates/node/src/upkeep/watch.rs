@@ -38,6 +38,10 @@ impl Node {
     pub fn note_configured_s(&self, s: u8) {
         *self.copies.configured_s.lock() = Some(s);
     }
+
+    pub(crate) fn least_faults_max(&self) -> u8 {
+        self.copies.configured_s.lock().map_or(self.policy.faults_max, |it| it.min(self.policy.faults_max))
+    }
 }
 
 #[derive(Clone)]
@@ -152,8 +156,8 @@ impl Watcher<'_> {
 
     /// `None` if it must be done again.
     async fn survey(&self, confirmed: &mut Confirmed, began: Instant) -> Option<Redundancy> {
-        let Node { vault, link, policy, copies, .. } = self.node;
-        let s = copies.configured_s.lock().map_or(policy.faults_max, |it| it.min(policy.faults_max));
+        let Node { vault, link, .. } = self.node;
+        let s = self.node.least_faults_max();
         let (mut generations, grid) = (vault.roll_call(Look::Disk).await, link.grid());
         generations.retain(|node, _| grid.members.contains_key(node));
         self.repairs.queue.lock().begin_survey(generations != confirmed.generations, Instant::now());

@@ -72,3 +72,45 @@ async fn keepers_that_have_left_the_grid_do_not_hide_that_a_segment_is_lost() {
     let job = site.job(-1, "", 30).await;
     assert_eq!((job.state, &job.left_out_segments[..]), (JobState::Committed, &[2][..]));
 }
+
+/// Has the files of some boxes kept by just two others, which then go down with `more`. Gives the segments that are left out.
+async fn left_out_after_losing(
+    site: &Site,
+    feeders: std::ops::Range<u16>,
+    keepers: [u16; 2],
+    more: &[u16],
+) -> Vec<u16> {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    keepers.iter().chain(more).for_each(|&node| site.network.cut(NodeId(node)));
+    let files = site.nodes[0].catalog.files("t".into(), window(-1), None, 99, deadline).await.unwrap();
+    for file in files.into_iter().filter(|it| feeders.contains(&it.node.0)) {
+        let (old, mut new) = (file.objects[0].clone(), file.objects[0].clone());
+        new.placement.keepers = keepers.map(|node| Keeper { node: NodeId(node), shard: 0 }).into();
+        let owner = Owner::File { table: "t".into(), window: window(-1), node: file.node, name: file.name };
+        site.propose(Command::ReplaceObject { owner, old, new }).await;
+    }
+    site.until_after_close(-5_000).await;
+    site.schedule(-1).await;
+    let job = site.job(-1, "", 30).await;
+    site.until_after_close(30_000).await;
+    assert_eq!((job.state, site.nodes[0].jobs(None, 9).await.unwrap().len()), (JobState::Committed, 1));
+    job.left_out_segments
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_is_lost_by_the_lowered_s_that_its_boxes_store_by() {
+    let site = Site::start(Grid::uniform(3, 5), 2, |_| 0).await;
+    site.deliver(0..15, -1).await;
+    site.nodes.iter().for_each(|node| node.note_configured_s(1));
+    assert_eq!(left_out_after_losing(&site, 10..15, [13, 14], &[]).await, [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_segment_is_left_out_with_the_lost_one_that_keeps_its_files() {
+    let mut grid = Grid::uniform(4, 5);
+    grid.members.retain(|node, _| node.0 <= 15);
+    let site = Site::start(grid, 2, |_| 0).await;
+    site.deliver(0..10, -1).await;
+    site.deliver(15..16, -1).await;
+    assert_eq!(left_out_after_losing(&site, 15..16, [13, 14], &[10, 11, 12]).await, [3]);
+}

@@ -15,7 +15,7 @@ const JOBS_SEARCHED: usize = 300;
 pub async fn findings(client: &Client) -> Result<Vec<String>> {
     let (slots, mut findings): (Vec<Slot>, _) = (client.get("/v1/slots", &()).await?, Vec::new());
     let jobs: Vec<Job> = client.get("/v1/jobs", &[("limit", JOBS_SEARCHED)]).await?;
-    for Schedule { name, tables, .. } in client.get::<Vec<_>>("/v1/schedules", &()).await? {
+    for Schedule { name, tables, stuck_window, .. } in client.get::<Vec<_>>("/v1/schedules", &()).await? {
         let waiting = slots.iter().filter(|slot| slot.schedule == name).take_while(|slot| !slot.has_result());
         let waiting = Vec::from_iter(waiting);
         if let Some(job) = waiting.iter().find(|it| it.state == SlotState::Failed).and_then(|it| it.job_id.as_ref()) {
@@ -27,13 +27,19 @@ pub async fn findings(client: &Client) -> Result<Vec<String>> {
                 format!("{name}: window {window} has readings, and no job. Check that its lookup tables are loaded")
             }));
         }
-        findings.extend(stuck_window(client, &name, &jobs).await);
+        findings.extend(failing_window(client, &name, &jobs).await);
+        findings.extend(stuck_window.map(|window| {
+            format!(
+                "{name}: the result of window {window} is out of date, and a table or lookup version of its query has gone \
+                 or changed. Run `schedule backfill` from that window on"
+            )
+        }));
     }
     Ok(findings)
 }
 
 /// A window keeps the SQL of its result, which a later release may refuse. `jobs` come newest first.
-async fn stuck_window(client: &Client, name: &str, jobs: &[Job]) -> Option<String> {
+async fn failing_window(client: &Client, name: &str, jobs: &[Job]) -> Option<String> {
     let own = jobs.iter().rev().filter(|job| job.schedule.as_deref() == Some(name));
     let lasts = BTreeMap::from_iter(own.filter_map(|job| Some((job.windows.last()?, job))));
     for (window, job) in lasts.into_iter().filter(|(_, job)| job.state == JobState::Failed) {

@@ -1,0 +1,155 @@
+//! A log on which the scheduler's own jobs commit at once.
+
+use xorcast_catalog::*;
+use xorcast_model::*;
+
+use crate::due::Outlook;
+use crate::needed_input;
+
+pub const LOAD: &str = "load";
+pub const OTHER: &str = "other";
+/// Long after the retention of the first windows.
+pub const NOW_UNIX_MS: i64 = 200 * 900_000;
+
+pub fn nth(index: i64) -> Window {
+    Window { start_unix_s: index * 900 }
+}
+
+pub struct Log(pub State);
+
+impl Log {
+    /// Two tables have windows 1 to `last` from box 0, but for those of the first that are `unsent`.
+    pub fn new(last: i64, unsent: &[i64]) -> Self {
+        let mut log = Self(State::default());
+        log.apply(Command::Recovery(RecoveryChange::Rules(Rules::LATEST)));
+        for table in [LOAD, OTHER] {
+            log.create(table);
+            for index in (1..=last).filter(|it| table == OTHER || !unsent.contains(it)) {
+                log.push(table, index);
+                log.vouch(table, index);
+            }
+        }
+        log
+    }
+
+    pub fn apply(&mut self, command: Command) {
+        self.0.apply(command).unwrap();
+    }
+
+    pub fn create(&mut self, table: &str) {
+        let (name, definition, by) = (table.into(), table.into(), Stamp::default());
+        self.apply(Command::CreateTable { name, definition, is_lookup: false, by });
+    }
+
+    pub fn change_table(&mut self, table: &str, change: TableChange) {
+        let created_at = self.0.table(table).unwrap().created_at;
+        self.apply(Command::ChangeTable { name: table.into(), created_at, change, by: Stamp::default() });
+    }
+
+    pub fn push(&mut self, table: &str, index: i64) {
+        let (content, source) = (Digest::of(&index.to_le_bytes()), Source::new(NodeId(0), Source::INGEST));
+        let file =
+            File { node: source.node, segment: SegmentId(0), name: "f".into(), content, rows: 5, objects: vec![] };
+        let delivery = Delivery {
+            source,
+            sha256: content,
+            blake3: content,
+            window_s: 900,
+            arrived_in: nth(index),
+            parts: vec![(nth(index), file)],
+            is_complete: true,
+            set_aside_rows: 0,
+            stored_after: Position::MAX,
+            replaces: Default::default(),
+        };
+        self.apply(Command::Intake { table: table.into(), intake: Intake::Deliver(delivery) });
+    }
+
+    pub fn vouch(&mut self, table: &str, index: i64) {
+        let files = vec![(Digest::of(&index.to_le_bytes()), "f".into())];
+        let (source, window) = (Source::new(NodeId(0), Source::INGEST), nth(index));
+        let intake = Intake::Receipt { source, window, window_s: 900, files };
+        self.apply(Command::Intake { table: table.into(), intake });
+    }
+
+    pub fn set(&mut self, name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s: u32) {
+        self.apply(setting(name, tables, from, window_s, lookback_s));
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.apply(Command::Schedules(ScheduleChange::Remove { name: name.into(), by: Stamp::default() }));
+    }
+
+    pub fn backfill(&mut self, name: &str, index: i64) {
+        let (name, windows, by) = (name.into(), [nth(index)].into(), Stamp::default());
+        self.apply(Command::Schedules(ScheduleChange::Backfill { name, windows, by }));
+        self.catch_up(NOW_UNIX_MS);
+    }
+
+    pub fn result(&self, schedule: &str) -> Job {
+        self.0.results(schedule, None, false, 1).remove(0)
+    }
+
+    /// Submits the first job that is due, and gives its ID.
+    pub fn start(&mut self, now_unix_ms: i64) -> Option<String> {
+        let (grid, down, arrivals) = &Default::default();
+        let commands =
+            Outlook { state: &self.0, grid, down, arrivals, faults_max: 1, least_faults_max: 1, now_unix_ms }
+                .commands();
+        self.0.apply(commands.into_iter().next()?).unwrap().into_job().map(|job| job.id)
+    }
+
+    pub fn commit(&mut self, job: String) {
+        let (output, stats) = (Output { parts: Vec::new() }, JobStats::default());
+        self.apply(Command::Commit { job, attempt: 1, output, stats, unix_ms: 0 });
+    }
+
+    pub fn catch_up(&mut self, now_unix_ms: i64) {
+        while let Some(job) = self.start(now_unix_ms) {
+            self.commit(job);
+        }
+    }
+
+    /// Of each table, while the box is away.
+    pub fn needed(&mut self) -> [Vec<i64>; 2] {
+        self.apply(Command::Age { agreed_unix_ms: 0, default_retention_s: None });
+        let needed = needed_input(&self.0, NOW_UNIX_MS, &|_| None);
+        [LOAD, OTHER].map(|name| needed.get(name).into_iter().flatten().map(|it| it.start_unix_s / 900).collect())
+    }
+
+    pub fn expire(&mut self) {
+        self.apply(Command::Age { agreed_unix_ms: 0, default_retention_s: None });
+        let spared = needed_input(&self.0, NOW_UNIX_MS, &|_| None);
+        self.apply(Command::AgeSparing {
+            agreed_unix_ms: NOW_UNIX_MS,
+            default_retention_s: DEFAULT_RETENTION_S,
+            spared,
+        });
+    }
+
+    /// Input expires before, during and after each job.
+    pub fn catch_up_while_input_expires(&mut self) {
+        self.expire();
+        while let Some(job) = self.start(NOW_UNIX_MS) {
+            self.expire();
+            self.commit(job);
+            self.expire();
+        }
+    }
+
+    pub fn is_final(&self, schedule: &str, index: i64) -> bool {
+        self.0.results(schedule, Some(nth(index)), true, 1).iter().any(|job| job.windows.contains(&nth(index)))
+    }
+}
+
+/// Its SQL is the names of its tables.
+pub fn setting(name: &str, tables: &[&str], from: i64, window_s: u32, lookback_s: u32) -> Command {
+    let (columns, tables) = (vec!["n".to_owned()], tables.iter().map(|&it| it.to_owned()));
+    let results = tables.clone().filter(|it| schedule_behind(it).is_some()).map(|it| (it, columns.clone()));
+    let reach = Reach { lookback_s, step_s: (window_s != 900).then_some(900), results: results.collect() };
+    let (sql, (format, options, by)) = (tables.clone().collect(), Default::default());
+    let (tables, from) = (tables.collect(), nth(from));
+    let schedule = Schedule { sql, tables, format, options, from, window_s, grace_ms: 0, coverage: None };
+    let name = name.into();
+    Command::Schedules(ScheduleChange::Set { name, schedule, priority: None, reach, columns, by })
+}
