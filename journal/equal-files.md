@@ -10,7 +10,7 @@ Both files count unasked only while the two boxes feed side by side. Their windo
 
 - a result was final with the first file before the second came, so nobody owed the second,
 - either box leaves, or an operator stops or stands in for either source, or
-- a spool takes bytes that were withdrawn from another box.
+- a spool takes bytes that were withdrawn from another box, or from a dropped table of that name.
 
 A departure still drops a copy unasked, but only in the first case, and only if the box that leaves has delivered nothing since and had no equal
 file before. That is as much as is known of a copy that comes after the departure.

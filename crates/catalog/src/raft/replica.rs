@@ -89,7 +89,7 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{RecoveryChange, Rules};
+    use crate::{RecoveryChange, Rules, Table, TableChange};
 
     const COMMANDS: &[u8] = include_bytes!("../../tests/fixtures/commands-0.4.0.bin");
     const SNAPSHOT: &[u8] = include_bytes!("../../tests/fixtures/snapshot-0.4.0.bin");
@@ -137,6 +137,20 @@ mod tests {
             assert!(replayed.state.follows(Rules::LATEST));
             assert_eq!(replayed.state, loaded.state);
             assert_eq!(replayed.state, Replica::from_snapshot(&loaded.to_snapshot()).unwrap().state);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_keeps_what_later_rules_know_of_tables_that_are_then_dropped() {
+        for (commands, _) in logs_of_0_5_0() {
+            let latest = Command::Recovery(RecoveryChange::Rules(Rules::LATEST));
+            let mut replica = replayed([latest].into_iter().chain(commands).collect());
+            for Table { name, created_at, .. } in replica.state.tables() {
+                assert_eq!(replica.state, Replica::from_snapshot(&replica.to_snapshot()).unwrap().state);
+                let (change, by) = (TableChange::Drop, Default::default());
+                _ = replica.state.apply(Command::ChangeTable { name, created_at, change, by });
+            }
+            assert_eq!(replica.state, Replica::from_snapshot(&replica.to_snapshot()).unwrap().state);
         }
     }
 

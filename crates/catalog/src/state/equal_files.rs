@@ -22,6 +22,8 @@ pub(crate) struct EqualFiles {
     /// Another box has had the same bytes, and no operator has said that both count.
     undecided: Arc<BTreeSet<FileKey>>,
     doubts: Arc<BTreeMap<FileKey, Doubt>>,
+    /// From a dropped table of this name. They may have been wrong only by its definition.
+    withdrawn_before: Arc<BTreeSet<Digest>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +47,15 @@ pub(super) enum Cause {
     Withdrawn,
     /// The other file has other bytes, and is from a folder of the same box that may be an archive.
     SameRows,
+    /// It had been withdrawn before its table was dropped and made again.
+    WithdrawnBefore,
+}
+
+impl Cause {
+    /// Otherwise the doubt ends once no other file is left.
+    fn is_withdrawal(self) -> bool {
+        matches!(self, Self::Withdrawn | Self::WithdrawnBefore)
+    }
 }
 
 impl EqualFiles {
@@ -66,6 +77,10 @@ impl EqualFiles {
         Some(doubt.describe(key))
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
     pub(super) fn is_unowed_copy(&self, copy: FileKey, first: FileKey) -> bool {
         self.doubts.get(&copy).is_some_and(|it| (it.other, it.cause) == (first, Cause::Unowed))
     }
@@ -77,6 +92,9 @@ impl Doubt {
         let what = match self.cause {
             Cause::SourceEnded | Cause::Unowed => format!("the same bytes as a file of {other}"),
             Cause::Withdrawn => format!("the same bytes as a file that was withdrawn from {other}"),
+            Cause::WithdrawnBefore => {
+                "the same bytes as a file that was withdrawn before the table was made again".into()
+            }
             Cause::SameRows => format!("the same rows as a file from another folder (digest {other_sha256})"),
         };
         format!("{name:?} (digest {sha256}) with {what}, so one may be a copy")
@@ -121,11 +139,11 @@ impl Ledger {
             _ => self.besides(node, doubt.other.1),
         };
         let waits = |&window: &Window| {
-            doubt.cause == Cause::Withdrawn || others.iter().any(|(_, other)| may_repeat(&own, other, window))
+            doubt.cause.is_withdrawal() || others.iter().any(|(_, other)| may_repeat(&own, other, window))
         };
         (doubt.source, doubt.windows) = (own.source, own.windows.iter().copied().filter(waits).collect());
         others.retain(|(_, other)| !other.windows.is_empty());
-        if doubt.cause != Cause::Withdrawn && others.iter().all(|&(other, _)| other != doubt.other.0) {
+        if !doubt.cause.is_withdrawal() && others.iter().all(|&(other, _)| other != doubt.other.0) {
             doubt.other.0 = others.first()?.0;
         }
         Some(doubt).filter(|it| !it.windows.is_empty())
@@ -140,6 +158,19 @@ impl Ledger {
                 Some(doubt) => _ = doubts.insert(key, doubt),
                 None => _ = doubts.remove(&key),
             }
+        }
+    }
+
+    /// For a table that is made again. A file that still counts on another box was withdrawn only as a copy.
+    pub(super) fn withdrawals_for_successor(&self) -> EqualFiles {
+        let contents = self.boxes().flat_map(|(_, ledger)| ledger.contents());
+        let own = contents.filter(|(_, it)| it.progress == Progress::Withdrawn).map(|(sha256, _)| sha256);
+        let earlier = self.equal_files.withdrawn_before.iter().copied();
+        let counts =
+            |&sha256: &Digest| self.boxes().any(|(_, it)| it.content(sha256).is_some_and(|it| !it.windows.is_empty()));
+        EqualFiles {
+            withdrawn_before: Arc::new(own.filter(|it| !counts(it)).chain(earlier).collect()),
+            ..EqualFiles::default()
         }
     }
 
@@ -191,7 +222,9 @@ impl State {
         let ended = || listed.iter().find(|(other, it)| has_ended || ledger.has_ended(*other, it));
         let doubt = (unowed().map(|it| (it.0, Cause::Unowed)))
             .or_else(|| ended().map(|it| (it.0, Cause::SourceEnded)))
-            .or(withdrawn.map(|it| (it.0, Cause::Withdrawn)));
+            .or(withdrawn.map(|it| (it.0, Cause::Withdrawn)))
+            .or((own.is_split && ledger.equal_files.withdrawn_before.contains(&sha256))
+                .then_some((node, Cause::WithdrawnBefore)));
         let data = self.tables.get_mut(table).expect("it has the file");
         if !listed.is_empty() {
             let keys = listed.iter().map(|&(other, _)| (other, sha256)).chain([key]);
@@ -237,18 +270,19 @@ impl State {
 
     /// Collectors that have equal files in this window have them in many, so one word covers all of the same two boxes.
     pub(super) fn keep_equal_files(&mut self, table: &str, window: Window) -> bool {
-        let EqualFiles { undecided, doubts } =
+        let EqualFiles { undecided, doubts, withdrawn_before } =
             &mut self.tables.get_mut(table).expect("it was checked").ledger.equal_files;
         let boxes = |(key, doubt): (&FileKey, &Doubt)| (key.0.min(doubt.other.0), key.0.max(doubt.other.0));
         let pairs = BTreeSet::from_iter(doubts.iter().filter(|(_, it)| it.windows.contains(&window)).map(boxes));
         let is_meant = |it: &(&FileKey, &Doubt)| {
             it.1.windows.contains(&window)
-                || (it.1.cause != Cause::Withdrawn && it.1.cause != Cause::SameRows && pairs.contains(&boxes(*it)))
+                || (matches!(it.1.cause, Cause::SourceEnded | Cause::Unowed) && pairs.contains(&boxes(*it)))
         };
         let kept = BTreeSet::from_iter(doubts.iter().filter(is_meant).map(|(key, _)| key.1));
         if !kept.is_empty() {
             Arc::make_mut(doubts).retain(|key, _| !kept.contains(&key.1));
             Arc::make_mut(undecided).retain(|key| !kept.contains(&key.1));
+            Arc::make_mut(withdrawn_before).retain(|it| !kept.contains(it));
         }
         !kept.is_empty()
     }
@@ -267,12 +301,16 @@ impl State {
     }
 
     pub(super) fn equal_files(&self) -> BTreeMap<String, EqualFiles> {
-        self.tables.iter().map(|(name, data)| (name.clone(), data.ledger.equal_files.clone())).collect()
+        let ledgers =
+            self.additions.dropped_sources.iter().chain(self.tables.iter().map(|(name, data)| (name, &data.ledger)));
+        ledgers.map(|(name, ledger)| (name.clone(), ledger.equal_files.clone())).collect()
     }
 
+    /// After the sources of dropped tables.
     pub(super) fn restore_equal_files(&mut self, mut by_table: BTreeMap<String, EqualFiles>) {
-        for (name, data) in &mut self.tables {
-            data.ledger.equal_files = by_table.remove(name).unwrap_or_default();
+        let live = self.tables.iter_mut().map(|(name, data)| (name, &mut data.ledger));
+        for (name, ledger) in live.chain(&mut self.additions.dropped_sources) {
+            ledger.equal_files = by_table.remove(name).unwrap_or_default();
         }
     }
 }

@@ -144,7 +144,8 @@ impl Ledger {
     pub fn successor(&self, departed: &BTreeSet<NodeId>, rules: Rules) -> Self {
         let boxes = self.boxes().filter(|(node, _)| !departed.contains(node));
         let boxes = boxes.filter_map(|(node, ledger)| Some((node, Arc::new(ledger.successor(rules)?)))).collect();
-        Self { boxes, ..Self::default() }
+        let equal_files = if rules >= Rules::Fourth { self.withdrawals_for_successor() } else { EqualFiles::default() };
+        Self { boxes, equal_files, ..Self::default() }
     }
 
     pub fn has_sources(&self) -> bool {

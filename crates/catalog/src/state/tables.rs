@@ -211,7 +211,7 @@ impl State {
     fn remember_dropped(&mut self, TableData { table, ledger, .. }: TableData) {
         let sources = ledger.successor(&self.additions.departed, self.rules());
         let dropped = &mut self.additions.dropped_sources;
-        if sources.has_sources() {
+        if sources.has_sources() || !sources.equal_files.is_empty() {
             (DROPPED_TABLES_MAX - 1..dropped.len()).for_each(|_| _ = dropped.pop_first());
             dropped.insert(table.name, sources);
         }

@@ -6,6 +6,7 @@ mod commands;
 mod departed;
 mod equal_files;
 mod expiry;
+mod failover_walks;
 mod guessed_copies;
 mod late_rows;
 mod mending;

@@ -57,3 +57,19 @@ fn a_file_that_is_withdrawn_before_it_comes_is_given_up_in_all_its_windows() {
         1
     );
 }
+
+#[test]
+fn a_withdrawn_file_that_comes_to_a_table_that_was_made_again_waits_for_an_operator() {
+    let mut state = after([spool(1, &[WINDOW]), withdraw("1.csv")]);
+    for _ in 0..2 {
+        let drop = drop_table(&state, TABLE);
+        apply(&mut state, [drop, create(TABLE, false)]);
+    }
+    apply(&mut state, [spool(1, &[WINDOW]), spool(2, &[WINDOW]), receipt(WINDOW, &[1, 2])]);
+    assert!(lacks(&state).contains("withdrawn before the table was made again"), "{}", lacks(&state));
+    let keep = intake(Intake::KeepRefusedRows { window: WINDOW, by: Stamp::default() });
+    for (word, expected) in [(keep, 10), (withdraw("1.csv"), 5)] {
+        let mut state = state.clone();
+        assert_eq!((lacks_after(&mut state, word), rows(&state)), (String::new(), vec![expected]));
+    }
+}
