@@ -22,10 +22,11 @@ use crate::raft::{LeaderId, LogId, Proposal, Snapshot, SnapshotMeta, Types, Vote
 use crate::reads::Read;
 use crate::state::Verdict;
 use crate::voter::{Order, Voter};
-use crate::{Job, Leadership, campaign, finder, fitness, founding, held_results, leader, restoring, witness};
+use crate::{Caution, Job, Leadership, campaign, finder, fitness, founding, held_results, leader, restoring, witness};
 
 /// After this long the caller is told that the job is still running, and asks again.
 const WAIT_MAX: Duration = Duration::from_secs(10);
+const KEEPER_WAIT_MAX: Duration = Duration::from_secs(1);
 
 type Answer<T> = Result<T, NoAnswer>;
 
@@ -91,12 +92,20 @@ async fn propose(parts: &Parts, proposal: Proposal) -> Answer<(Verdict, LogId)> 
     let verdict = leadership.write(proposal.clone()).await?;
     let applied = wire::decode(&proposal.command).ok().filter(|_| verdict.is_ok());
     if let Some(caution) = applied.and_then(|command| leadership.state(|state| state.caution_after(&command))) {
-        let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
-        if !leadership.have_most_boxes_note(request).await {
-            return Err(NoAnswer::TimedOut);
-        }
+        have_caution_held(&leadership, caution).await?;
     }
     Ok((verdict, leadership.applied()))
+}
+
+async fn have_caution_held(leadership: &Leadership, caution: Caution) -> Answer<()> {
+    let (context, only_keeper) = (&leadership.context, caution.only_keeper());
+    let request = Request::HoldCaution(HeldCaution { entry: leadership.applied(), caution });
+    let Some(keeper) = only_keeper else {
+        return leadership.have_most_boxes_note(request).await.then_some(()).ok_or(NoAnswer::TimedOut);
+    };
+    // A box whose disk fails must still be able to deliver.
+    _ = context.call_within::<()>(context.pace.stretch(KEEPER_WAIT_MAX), keeper, Class::Control, &request).await;
+    Ok(())
 }
 
 async fn read(parts: &Parts, query: &[u8]) -> Answer<(Bytes, LeaderId)> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
-use xorcast_catalog::{Command, Intake, Leadership};
+use xorcast_catalog::{Catalog, Command, Intake, Leadership};
 use xorcast_ingest::Result;
 use xorcast_model::wire;
 use xorcast_net::{Class, Link, Service};
@@ -30,9 +30,16 @@ pub(crate) async fn run(spool: Spool) {
             spool.status.asked_about.lock().extend(own.iter().cloned());
             !own.is_empty()
         });
-        std::future::ready(wire::encode(&has_folder))
+        let catalog = spool.ingester.catalog.clone();
+        async move { wire::encode(&(has_folder || !has_handed_in(&catalog).await)) }
     });
     ingester.catalog.while_leading(|lead| keep_calling(&ingester.link, lead)).await;
+}
+
+/// After a forced recovery, this box may know of a pusher that the log lacks. The log says what is unlisted only after that.
+async fn has_handed_in(catalog: &Catalog) -> bool {
+    let was_never_recovered = catalog.leader().borrow().is_some() && catalog.epoch() == 0;
+    was_never_recovered || catalog.unlisted(Vec::new(), catalog.deadline()).await.is_ok()
 }
 
 /// Has every spool look a table up again. One that misses this learns of the change from its next file.

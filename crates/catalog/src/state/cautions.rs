@@ -2,6 +2,7 @@
 //!
 //! Most of an operator's words let a result go. If a forced recovery loses one, the result waits again. Those that hold a
 //! result back, a withdrawal and a source that was announced, are kept by every box, which hands them in after a recovery.
+//! A pusher has no folder by which its box could tell of it again, so that box keeps word of its first receipt.
 
 use std::collections::BTreeSet;
 
@@ -31,6 +32,7 @@ enum Word {
         files: Vec<WithdrawnFile>,
         void_jobs: Vec<String>,
     },
+    Pushes(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +43,13 @@ struct WithdrawnFile {
     twins: Vec<String>,
 }
 
+impl Caution {
+    /// The box that keeps it, if not all do.
+    pub(crate) fn only_keeper(&self) -> Option<NodeId> {
+        if let Word::Pushes(node) = self.word { Some(node) } else { None }
+    }
+}
+
 impl State {
     /// For a command that has been applied, be it as a repeat.
     pub fn caution_after(&self, command: &Command) -> Option<Caution> {
@@ -48,10 +57,21 @@ impl State {
         let word = match intake {
             Intake::StartFeeding { source, .. } => Word::Feeds(source.clone()),
             Intake::Withdraw { node, window, .. } => self.withdrawn_from(table, *node, *window)?,
+            Intake::Receipt { source, window, .. } if self.is_first_push(table, source, *window) => {
+                let deed = (format!("found that {source} feeds table {table:?}"), 0);
+                return Some(Caution { table: table.clone(), deed, word: Word::Pushes(source.node) });
+            }
             _ => return None,
         };
         let (by, what) = intake.describe(table)?;
         Some(Caution { table: table.clone(), deed: (what, by.unix_ms), word })
+    }
+
+    fn is_first_push(&self, table: &str, source: &Source, window: Window) -> bool {
+        let mut own =
+            self.tables.get(table).and_then(|data| data.ledger.of(source.node)).into_iter().flat_map(|it| it.sources());
+        source.name == Source::INGEST
+            && own.any(|it| !it.is_spool() && it.receipts.is_some_and(|(first, _)| first == window))
     }
 
     fn withdrawn_from(&self, table: &str, node: NodeId, window: Window) -> Option<Word> {
@@ -95,6 +115,11 @@ impl State {
                     None => self.additions.dropped_sources.entry(table).or_default(),
                 };
                 ledger.of_mut(source.node).announce(&source.name, rules);
+            }
+            Word::Pushes(node) => {
+                let rules = self.rules();
+                let Ok(data) = self.windowed_mut(&table) else { return changed(false) };
+                data.ledger.of_mut(node).announce(Source::INGEST, rules);
             }
             Word::Withdrawn { table_created_at, window, files, void_jobs } => {
                 for id in void_jobs {

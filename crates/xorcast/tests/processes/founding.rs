@@ -242,13 +242,16 @@ fn a_spool_that_runs_through_a_forced_recovery_goes_by_what_the_log_then_has() {
 #[test]
 fn what_held_results_back_outlives_the_entries_that_a_forced_recovery_loses() {
     let grid = Grid::start(1);
-    let (site, [feeder, absent, announced, ..]) = (&grid.site, &grid.others[..]) else { panic!("too few boxes") };
+    let (site, [feeder, absent, announced, pusher, ..]) = (&grid.site, &grid.others[..]) else {
+        panic!("too few boxes")
+    };
     let feeds = || site.ok("table feeds --cluster c --table r");
+    let boxes = || feeds().lines().filter(|line| line.starts_with('n')).count();
     let lists = |node: &String| feeds().lines().any(|line| line.starts_with(node));
     site.write("r.sql", "CREATE TABLE r (ts TIMESTAMP, kw BIGINT)");
     site.ok("table create --cluster c --schema r.sql");
     std::fs::create_dir_all(site.path(&format!("c/spool/{feeder}/r"))).unwrap();
-    eventually("only one box feeds", || lists(feeder) && feeds().lines().count() == 1);
+    eventually("only one box feeds", || lists(feeder) && boxes() == 1);
     site.ok(&format!("ingest --cluster c --node {feeder} --table t --window {WINDOW} a.csv"));
     grid.take_images_of_voters();
 
@@ -257,10 +260,12 @@ fn what_held_results_back_outlives_the_entries_that_a_forced_recovery_loses() {
     std::fs::create_dir_all(site.path(&format!("c/spool/{absent}/r"))).unwrap();
     eventually("the log has the source", || lists(absent));
     site.ok(&format!("table start-feeding --cluster c --table r --node {announced} --source .ingest"));
+    site.write("receipt", "none\n");
+    site.ok(&format!("ingest --cluster c --node {pusher} --table r --window {WINDOW} --receipt receipt"));
     grid.fault("kill", std::slice::from_ref(absent));
     grid.recover_from_images();
 
-    eventually("the sources are owed", || lists(absent) && lists(announced) && feeds().lines().count() == 3);
+    eventually("the sources are owed", || [absent, announced, pusher].into_iter().all(lists) && boxes() == 4);
     site.write("a.csv", "k,v\nmended,1\n");
     site.ok(&format!("ingest --cluster c --node {feeder} --table t --window {WINDOW} a.csv"));
     let submit = format!("{SUBMIT} --job-id new --sql sum.sql --output new.csv");
