@@ -30,6 +30,7 @@ mod repeats;
 mod resort;
 mod semantics;
 mod shares;
+mod skipping_nulls;
 mod sliding;
 mod sorted_by_subquery;
 mod spellings;

@@ -17,6 +17,7 @@ use xorcast_model::engine::check_room;
 use super::SESSION;
 use super::time::INTERVAL;
 use crate::error::external;
+use crate::run::check_may_go_on;
 use crate::sizes::value_bytes;
 
 /// A frame's result, times its rows.
@@ -139,6 +140,8 @@ impl Accumulator for Frame {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        // All rows of a partition may get their results in one step.
+        check_may_go_on().map_err(external)?;
         let (mut fold, folded) = self.folded.take().map_or_else(|| self.new_fold().map(|fold| (fold, 0)), Ok)?;
         for batch in self.batches.range(folded..) {
             // A constant separator comes once for each row.

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use xorcast_operators::{first_rows_of, without_sort};
 
 use super::order::{then_by, total_order};
-use super::{as_text, comparisons, picks, shares, sliding};
+use super::{as_text, comparisons, picks, shares, skipping_nulls, sliding};
 use crate::rewrite::{columns, named, project};
 
 /// Their result depends on the order of the rows in a group or frame.
@@ -137,8 +137,9 @@ fn in_window(window: Window, breakers: &[SortExpr]) -> Result<LogicalPlan> {
         check_count(&call)?;
         let mut expr = expr.clone();
         let any_value = (call.fun.name() == "any_value").then(least);
-        if let Some(function) = any_value.or_else(|| sliding::replacement(&call, window.input.schema())) {
-            call.fun = function.into();
+        let aggregate = any_value.or_else(|| sliding::replacement(&call, window.input.schema()));
+        if let Some(function) = aggregate.map(Into::into).or_else(|| skipping_nulls::replacement(&call)) {
+            call.fun = function;
             let name = expr.schema_name().to_string();
             expr = Expr::WindowFunction(call.clone()).alias(name);
         }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -157,7 +156,7 @@ impl Cluster {
                         &sources,
                         self.whole(&sources),
                         &self.resources,
-                        &false.into(),
+                        &self.resources.abandoned,
                         &mut write,
                     )?;
                     return Ok(file);
@@ -225,7 +224,7 @@ impl Cluster {
                 result.push(chunk);
                 Ok(())
             };
-            stage.reduce(&ranges, streams, &AtomicBool::new(false), &mut keep)?;
+            stage.reduce(&ranges, streams, &self.resources.abandoned, &mut keep)?;
         }
         Ok(result)
     }

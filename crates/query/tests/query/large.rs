@@ -2,6 +2,8 @@
 
 use std::fmt::Write;
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rand::prelude::*;
 
@@ -228,6 +230,30 @@ fn a_frame_grows_or_shrinks_without_being_read_again() {
         let rows = format!("SELECT id, {call} OVER (ORDER BY id {frame}) AS m FROM t WHERE id < 200000");
         assert_eq!(run(&format!("SELECT count(*) AS n FROM ({rows}) WHERE m = {right}")), "n\n200000\n", "{call}");
     }
+}
+
+#[test]
+fn a_run_of_nulls_is_not_read_again_for_each_of_its_rows() {
+    let to_the_end = "ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING";
+    for (call, frame) in [("lead(v", ""), ("lag(v, -1", ""), ("last_value(v", to_the_end)] {
+        let ids = "SELECT id, CASE WHEN id = 5 THEN id END AS v FROM t WHERE id < 1000000";
+        let rows = format!("SELECT {call} IGNORE NULLS) OVER (ORDER BY id {frame}) AS next FROM ({ids})");
+        assert_eq!(run(&format!("SELECT sum(next) AS n FROM ({rows})")), "n\n25\n", "{call}");
+    }
+}
+
+#[test]
+fn a_frame_that_is_folded_anew_for_each_row_stops_when_it_is_cancelled() {
+    let (tables, mut cluster) = (&*TABLES, Cluster::new(0));
+    let cancelled = cluster.resources.abandoned.clone();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(3));
+        cancelled.store(true, Relaxed);
+    });
+    let call = "regr_count(value, value) OVER (ORDER BY value ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)";
+    let error =
+        cluster.run(tables, &format!("SELECT max(n) FROM (SELECT {call} AS n FROM range(500000))")).unwrap_err();
+    assert!(error.to_string().contains("cancelled"), "{error}");
 }
 
 #[test]
