@@ -107,6 +107,7 @@ async fn canvass(context: &Context, voter: &Voter) -> Tally {
 
 pub fn answer_canvass(parts: &Parts, from: NodeId, last: Option<LogId>) -> Result<Leaning, NoAnswer> {
     let (context, voter) = (&*parts.context, parts.log.voter());
+    context.note_canvass(from);
     // Nothing repairs a replaced voter's log, so in time a whole set of former voters could have old disks.
     if last < parts.witness.entry() {
         return Ok(Leaning { is_leaderless: false, last: None, support: Support::Blank });

@@ -85,6 +85,10 @@ impl Context {
         })
     }
 
+    pub fn note_canvass(&self, from: NodeId) {
+        self.silence.lock().canvassed_by(from);
+    }
+
     pub fn waits_for(&self, node: NodeId) -> bool {
         !self.patience_left().is_zero() && self.silence.lock().awaited() == Some(node)
     }

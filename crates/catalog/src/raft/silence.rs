@@ -25,6 +25,8 @@ pub struct Silence {
     last: Option<NodeId>,
     since: Instant,
     requests_open: usize,
+    /// The box that it waited for has said that it neither leads nor stands.
+    is_released: bool,
     /// In the previous period of `MEMORY`, and in the present one.
     longest: [Duration; 2],
     period_began: Instant,
@@ -32,7 +34,8 @@ pub struct Silence {
 
 impl Silence {
     pub fn new(heartbeat: Duration, now: Instant) -> Self {
-        Self { heartbeat, last: None, since: now, requests_open: 0, longest: Default::default(), period_began: now }
+        let (requests_open, is_released, longest) = Default::default();
+        Self { heartbeat, last: None, since: now, requests_open, is_released, longest, period_began: now }
     }
 
     /// The box that it waits for.
@@ -53,7 +56,12 @@ impl Silence {
             }
             self.longest[1] = self.longest[1].max(ended.unwrap_or_default());
         }
-        self.requests_open += 1;
+        (self.requests_open, self.is_released) = (self.requests_open + 1, false);
+    }
+
+    /// Only a box that neither leads nor stands canvasses, so it is not worth waiting for, although it is up.
+    pub fn canvassed_by(&mut self, from: NodeId) {
+        self.is_released |= self.last.take_if(|last| *last == from).is_some();
     }
 
     pub fn request_ended(&mut self, now: Instant) {
@@ -62,6 +70,9 @@ impl Silence {
 
     /// How much longer it waits, if nothing comes.
     pub fn patience_left(&self, is_down: bool, now: Instant) -> Duration {
+        if self.is_released {
+            return Duration::ZERO;
+        }
         let learned = self.longest[0].max(self.longest[1]).mul_f64(1.5) + self.heartbeat;
         let most = self.heartbeat.mul_f64(if is_down { PATIENCE_IF_DOWN } else { PATIENCE_MAX });
         let least = self.heartbeat.mul_f64(PATIENCE_MIN);

@@ -137,6 +137,21 @@ async fn a_leader_that_keeps_stalling_is_given_more_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn patient_voters_do_not_wait_for_a_box_that_is_up_and_no_longer_leads() {
+    let mut cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
+    for follower in cluster.with_role(Role::Follower) {
+        cluster.network.cut(follower);
+        wait(3).await;
+        cluster.network.heal(follower);
+        wait(2).await;
+    }
+    let leader = [cluster.leader()];
+    cluster.crash(&leader);
+    cluster.start(&leader);
+    assert_eq!(cluster.client().propose(create_table("second"), within(2)).await, Ok(Applied::Changed));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_can_send_but_not_hear_is_replaced() {
     let cluster = Cluster::up(1, 6, Config::new(2, 1)).await;
     cluster.network.deafen(cluster.leader());
