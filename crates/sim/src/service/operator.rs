@@ -147,7 +147,21 @@ impl Service<'_> {
         self.record.borrow_mut().excused.extend(meant.map(|(index, _)| (index, window)));
         let (source, window) = (source.map(|it| it.name.clone()), Some(window.to_string()));
         let request = api::DeclareLost { table: TABLE.into(), node: node.to_string(), source, window };
-        let declare = async |it: &Node| it.declare_lost(WHO, request.clone()).await;
+        let declare = async |it: &Node| {
+            let verdict = it.declare_lost(WHO, request.clone()).await;
+            // A collector's folder that has had no receipt yet looks like an archive, and the refusal says what to do.
+            let is_asked_for = |it: &&Source| {
+                let advice = format!("start-feeding --source {}`", it.name);
+                it.node == node && verdict.as_ref().is_err_and(|error| error.to_string().contains(&advice))
+            };
+            let Some(source) = self.plot.collectors.iter().map(|it| &it.source).find(is_asked_for) else {
+                return verdict;
+            };
+            self.world.history.count("operators: folders announced");
+            let source = Some(source.name.clone());
+            it.start_feeding(WHO, api::StartFeeding { table: TABLE.into(), node: node.to_string(), source }).await?;
+            it.declare_lost(WHO, request.clone()).await
+        };
         self.request(None, &format!("{request:?}"), declare).await;
     }
 
