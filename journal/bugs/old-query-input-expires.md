@@ -10,4 +10,5 @@
 
 **Test.** `an_owed_window_keeps_what_its_own_query_reads_when_its_schedule_is_set_without_that` in `crates/schedule/src/needs/tests.rs`.
 
-**Cost.** The leader looks up the query of each of a schedule's newest 1,000 windows every 5 s, while any overdue window is not itself owed.
+**Cost.** The leader looks up the query of each of a schedule's newest 1,000 windows every 5 s, while any overdue window is not itself owed. With 400 sources,
+two tables and 900 overdue windows that took 0.15 s on a busy machine, and 0.75 s while all caught up. So it works on a copy of the state.

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
-use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership};
-use xorcast_model::wire;
+use xorcast_catalog::{Command, DEFAULT_RETENTION_S, Intake, Leadership, Position, Spared, State};
+use xorcast_model::{NodeId, wire};
 use xorcast_net::Class;
 use xorcast_schedule::needed_input;
 use xorcast_store::Disk;
@@ -60,8 +60,7 @@ async fn age(node: &Node, lead: Leadership) {
         }
         if let Some((at, unix_ms)) = agreement {
             let agreed_unix_ms = unix_ms.saturating_add(at.elapsed().as_millis() as i64);
-            let up_for = |node| up_since.get(&node).map(Instant::elapsed);
-            let mut spared = lead.state(|state| needed_input(state, agreed_unix_ms, &up_for));
+            let (seen, mut spared) = needed_now(node, &lead, agreed_unix_ms, up_since.clone()).await;
             if !spared.is_empty() && disks_seen_at.is_none_or(|at| at.elapsed() > AGREEMENT_AGE_MAX) {
                 disks_seen_at = Some(Instant::now());
                 if are_disks_short(node).await {
@@ -74,15 +73,28 @@ async fn age(node: &Node, lead: Leadership) {
                 }
             }
             if lead.state(|state| state.has_overdue_input(agreed_unix_ms, DEFAULT_RETENTION_S, &spared)) {
-                _ = lead
-                    .propose(Command::AgeSparing { agreed_unix_ms, default_retention_s: DEFAULT_RETENTION_S, spared })
-                    .await;
+                let expiry = Command::AgeSparing { agreed_unix_ms, default_retention_s: DEFAULT_RETENTION_S, spared };
+                _ = lead.propose(expiry.as_of(seen)).await;
             } else if lead.state(|state| state.has_undated_input() || state.has_marks()) {
                 _ = lead.propose(Command::Age { agreed_unix_ms, default_retention_s: None }).await;
             }
         }
         sleep(INTERVAL).await;
     }
+}
+
+/// With the position that it was worked out at. A thousand windows that catch up take too long to hold up the log.
+async fn needed_now(
+    node: &Node,
+    lead: &Leadership,
+    now_unix_ms: i64,
+    up_since: BTreeMap<NodeId, Instant>,
+) -> (Position, Spared) {
+    let has_overdue = |state: &State| !state.overdue_windows(now_unix_ms, DEFAULT_RETENTION_S).is_empty();
+    let (seen, state) = lead.state(|state| (state.position(), has_overdue(state).then(|| state.clone())));
+    let Some(state) = state else { return (seen, Spared::new()) };
+    let up_for = BTreeMap::from_iter(up_since.into_iter().map(|(node, since)| (node, since.elapsed())));
+    (seen, node.cpu.brief(move || needed_input(&state, now_unix_ms, &|node| up_for.get(&node).copied())).await)
 }
 
 async fn are_disks_short(node: &Node) -> bool {

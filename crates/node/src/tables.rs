@@ -10,12 +10,16 @@ use crate::{Error, ErrorKind, Node, Result, api};
 impl Node {
     /// The same definition again changes nothing.
     pub async fn create_table(&self, who: &str, statement: String) -> Result<api::Table> {
+        let seen = self.catalog.position(self.deadline()).await?;
         self.try_out(TableStatement::Create(statement.clone())).await?;
         let TableInfo { name, definition, is_lookup, .. } = self.table_info(statement).await?;
         if let Some(schedule) = schedule_behind(&name) {
             return Err(Error::invalid(format!("the name {name:?} is kept for the results of schedule {schedule:?}")));
         }
-        self.propose(Command::CreateTable { name: name.clone(), definition, is_lookup, by: self.stamp(who) }).await?;
+        self.propose(
+            Command::CreateTable { name: name.clone(), definition, is_lookup, by: self.stamp(who) }.as_of(seen),
+        )
+        .await?;
         self.view_table(self.table(&name).await?).await
     }
 

@@ -55,7 +55,8 @@ impl<'a> Needs<'a> {
                 next = next.max(readers.end);
             }
         }
-        for window in windows {
+        // Newest first, since one that waits spares its lookback too.
+        for window in windows.into_iter().rev() {
             let history = History::new(self.state, of, window);
             let Some(Query { tables, range, .. }) = history.query() else { continue };
             let read = span(window, range.as_ref());

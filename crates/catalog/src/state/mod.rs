@@ -88,6 +88,7 @@ pub use tables::{LookupVersion, Table, WindowSummary};
 pub const PAGE_ITEMS_MAX: usize = 1_000;
 pub const NAME_BYTES_MAX: usize = 255;
 const AUDIT_ENTRIES_MAX: usize = 20_000;
+const RETENTION_WAS_SET: &str = "set the retention of table";
 
 /// Counts the commands applied so far.
 pub type Position = u64;
@@ -262,7 +263,7 @@ fn describe(command: &Command) -> Option<(Stamp, String)> {
         Command::SetSchedule { name, schedule: None, by } => (by, format!("removed schedule {name:?}")),
         Command::SetRetention { table, retention_s, by } => {
             let retention = retention_s.map_or("the default".into(), |seconds| format!("{seconds} s"));
-            (by, format!("set the retention of table {table:?} to {retention}"))
+            (by, format!("{RETENTION_WAS_SET} {table:?} to {retention}"))
         }
         Command::SetSetting { name, by, .. } => (by, format!("changed {name:?}")),
         Command::Intake { table, intake } => return intake.describe(table),

@@ -1,10 +1,10 @@
 //! A box may be paused with a request in hand. Its client then repeats the request through another box, and goes on to
 //! other changes, which the first copy must not undo when it lands.
 
-use super::schedules::{was_removed, was_set};
+use super::schedules::{was_backfilled, was_removed, was_set};
 use super::{
-    Applied, Command, Position, Refusal, Rules, ScheduleChange, State, Verdict, describe, was_cancelled,
-    was_recovered_between,
+    Applied, Command, Position, RETENTION_WAS_SET, Refusal, Rules, ScheduleChange, State, Verdict, describe,
+    was_cancelled, was_recovered_between,
 };
 
 impl State {
@@ -18,6 +18,10 @@ impl State {
             {
                 return Err(Refusal::Swept);
             }
+            // It changes nothing, or is refused for its definition.
+            Command::CreateTable { name, .. } if self.tables.contains_key(name) => Vec::new(),
+            Command::AgeSparing { .. } => self.lines_since(seen, RETENTION_WAS_SET),
+            Command::Schedules(ScheduleChange::Backfill { name, .. }) => self.lines_since(seen, &was_backfilled(name)),
             Command::Cancel { job, .. } => vec![was_cancelled(job)],
             Command::Schedules(ScheduleChange::Set { name, .. } | ScheduleChange::Remove { name, .. }) => {
                 vec![was_set(name), was_removed(name)]
@@ -33,5 +37,10 @@ impl State {
             _ if self.follows(Rules::Third) => Err(Refusal::Overtaken),
             _ => Ok(Applied::Unchanged),
         }
+    }
+
+    fn lines_since(&self, seen: Position, start: &str) -> Vec<String> {
+        let since = self.audit.iter().rev().take_while(|entry| entry.position > seen);
+        since.filter(|entry| entry.what.starts_with(start)).map(|entry| entry.what.clone()).collect()
     }
 }

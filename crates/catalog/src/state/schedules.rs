@@ -363,7 +363,7 @@ impl State {
                 else {
                     return Err(Refusal::Invalid(format!("schedule {name:?} has nothing to backfill")));
                 };
-                let what = format!("backfilled schedule {name:?}, windows {first} to {last}");
+                let what = format!("{}, windows {first} to {last}", was_backfilled(&name));
                 let mut backfills = self.schedule_book.backfills.remove(&name).unwrap_or_default();
                 backfills = backfills.split_off(&self.oldest_window(&of));
                 backfills.extend(windows.into_iter().map(|window| (window, self.position)));
@@ -420,6 +420,10 @@ impl State {
 
 pub(super) fn was_set(name: &str) -> String {
     format!("set schedule {name:?}")
+}
+
+pub(super) fn was_backfilled(name: &str) -> String {
+    format!("backfilled schedule {name:?}")
 }
 
 pub(super) fn was_removed(name: &str) -> String {

@@ -115,6 +115,7 @@ impl Node {
         if to.is_some_and(|to| to <= from) {
             return Err(Error::invalid("a backfill's end is not part of it, and must be later than its start"));
         }
+        let seen = self.catalog.position(self.deadline()).await?;
         let window_s = self.find_schedule(&name).await?.ok_or_else(|| no_schedule(&name))?.schedule.window_s;
         let open = Window::containing(self.grid_unix_ms().await? / 1000, window_s);
         let to = to.map_or(open, |to| to.min(open));
@@ -128,7 +129,7 @@ impl Node {
         };
         if !plan.windows.is_empty() {
             let change = ScheduleChange::Backfill { name, windows: plan.windows, by: self.stamp(who) };
-            self.propose(Command::Schedules(change)).await?;
+            self.propose(Command::Schedules(change).as_of(seen)).await?;
         }
         Ok(answer)
     }
