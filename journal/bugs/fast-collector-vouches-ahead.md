@@ -11,7 +11,8 @@
 That left clocks that are less than a window fast. A spool tells those from a program that ends its window early on purpose by the receipt's own date:
 it is after the close, while the grid's time is before it. Such a receipt waits for one that is written after the close, and for the files before that.
 A box that first sees a receipt after the close, as after a restart, takes its own clock's lead off that date. `ingest` sends the receipt's date and its own
-time, and the box refuses a receipt that was written early, however late it is sent.
+time, and the box refuses a receipt that was written early, however late it is sent. A further receipt from 2 s before the close still got through, and gave 8 of 10 rows. So the
+grid's 2 s of doubt now count against a clock that is known to be fast.
 
 **Test.** `crates/spool/src/take_receipt.rs`: `once_a_receipt_comes_before_its_window_has_begun_each_waits_for_its_close`.
 `crates/spool/src/fast_clocks.rs`: `a_box_that_first_sees_a_receipt_after_the_close_goes_by_its_own_clock`.

@@ -75,8 +75,10 @@ impl ReceiptDate {
         Self { own_unix_ms, grid_unix_ms: now_unix_ms.min(own_unix_ms.saturating_sub(lead_ms.max(0))) }
     }
 
+    /// A clock that is known to be fast does not get the benefit of the doubt.
     pub fn is_before(self, close_unix_ms: i64) -> bool {
-        self.grid_unix_ms < close_unix_ms - LEAD_MS_MAX
+        let is_fast = self.own_unix_ms.saturating_sub(self.grid_unix_ms) > LEAD_MS_MAX;
+        self.grid_unix_ms < close_unix_ms + if is_fast { LEAD_MS_MAX } else { -LEAD_MS_MAX }
     }
 
     /// Whether its writer took the window for closed when it was not. A program that knowingly delivers an open window

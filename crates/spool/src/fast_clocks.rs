@@ -132,7 +132,8 @@ mod tests {
 
     #[test]
     fn a_box_that_first_sees_a_receipt_after_the_close_goes_by_its_own_clock() {
-        for (written_unix_s, lead_s, is_held) in [(901, 60, true), (961, 60, false), (901, 0, false), (901, -60, false)]
+        for (written_unix_s, lead_s, is_held) in
+            [(901, 60, true), (959, 60, true), (965, 60, false), (901, 0, false), (901, -60, false)]
         {
             let mut clocks = FastClocks::default();
             clocks.observe(&[dated(Some(0), written_unix_s)], 1_000_000, lead_s * 1000, 900);

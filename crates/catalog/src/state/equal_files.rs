@@ -124,11 +124,11 @@ impl Ledger {
         holders.exactly_one().ok().filter(|&(other, _)| !self.equal_files.undecided.contains(&(other, sha256)))
     }
 
-    /// Whether its source no longer speaks for a file's last window.
-    fn has_ended(&self, node: NodeId, content: &Content) -> bool {
+    /// Whether its source no longer speaks for a file in one of these windows.
+    fn has_ended(&self, node: NodeId, content: &Content, windows: &[Window]) -> bool {
         let source = self.of(node).expect("it has the file").source(content.source);
-        let is_excused = |&window: &Window| source.is_vouched_for(window) && !source.has_sent_receipt(window);
-        !source.counts() || content.windows.iter().max().is_some_and(is_excused)
+        !source.counts()
+            || windows.iter().any(|&window| source.is_vouched_for(window) && !source.has_sent_receipt(window))
     }
 
     /// The doubt as it stands now, if it does.
@@ -212,14 +212,16 @@ impl State {
         let (listed, unlisted): (Vec<_>, Vec<_>) = others.into_iter().partition(|(_, it)| may_repeat(&own, it, window));
         // A push is how an operator undoes a withdrawal.
         let withdrawn = unlisted.iter().find(|(_, it)| own.is_split && it.progress == Progress::Withdrawn);
+        // Between two pushers, each window has a pair of its own.
+        let concerned = |it: &Content| if own.is_split || it.is_split { it.windows.clone() } else { vec![window] };
         let unowed = || {
-            listed
-                .first()
-                .filter(|(other, it)| ledger.expects_receipts() && self.was_final_with(table, *other, it, &own))
+            listed.first().filter(|(other, it)| {
+                ledger.expects_receipts() && self.was_final_with(table, *other, it, &concerned(it))
+            })
         };
-        let has_ended =
-            had_left || ledger.has_ended(node, &own) || ledger.equal_files.doubts.keys().any(|it| it.1 == sha256);
-        let ended = || listed.iter().find(|(other, it)| has_ended || ledger.has_ended(*other, it));
+        let was_in_doubt = ledger.equal_files.doubts.keys().any(|it| it.1 == sha256);
+        let has_ended = had_left || was_in_doubt || ledger.has_ended(node, &own, &concerned(&own));
+        let ended = || listed.iter().find(|(other, it)| has_ended || ledger.has_ended(*other, it, &concerned(it)));
         let doubt = (unowed().map(|it| (it.0, Cause::Unowed)))
             .or_else(|| ended().map(|it| (it.0, Cause::SourceEnded)))
             .or(withdrawn.map(|it| (it.0, Cause::Withdrawn)))
@@ -233,14 +235,11 @@ impl State {
         doubt.into_iter().for_each(|(other, cause)| data.doubt(key, (other, sha256), cause));
     }
 
-    /// Whether a job was final with a box's file, and without its `equal`. Late rows are never waited for, so only the
-    /// last window that has both tells.
-    fn was_final_with(&self, table: &str, node: NodeId, file: &Content, equal: &Content) -> bool {
-        let equals = BTreeSet::from_iter(&equal.windows);
-        let last = file.windows.iter().filter(|it| file.is_split || equal.is_split || equals.contains(it)).max();
-        last.is_some_and(|&window| {
-            self.has_final_job(table, window, self.tables[table].first_added(window)(node, file))
-        })
+    /// Whether a job was final with a box's file in one of these windows.
+    fn was_final_with(&self, table: &str, node: NodeId, file: &Content, windows: &[Window]) -> bool {
+        // A file's newest window is listed first.
+        let since = windows.iter().max().map(|&newest| self.tables[table].first_added(newest)(node, file));
+        since.is_some_and(|since| self.has_final_job(table, windows, since))
     }
 
     /// An operator has stopped or stood in for a source of this box, or the box has left.
@@ -248,7 +247,7 @@ impl State {
         let (data, has_left) =
             (self.tables.get_mut(table).expect("it has the box"), self.additions.departed.contains(&node));
         for key in Vec::from_iter(data.ledger.equal_files.undecided.range(keys_of(node)).copied()) {
-            if data.ledger.content(key).is_some_and(|it| has_left || data.ledger.has_ended(node, &it)) {
+            if data.ledger.content(key).is_some_and(|it| has_left || data.ledger.has_ended(node, &it, &it.windows)) {
                 data.doubt(key, key, Cause::SourceEnded);
             }
         }

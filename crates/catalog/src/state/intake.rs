@@ -275,7 +275,8 @@ impl State {
             Intake::Calendar { window_s } => data.window_s = window_s,
             Intake::StopFeeding { node, source, by } => {
                 let owed_before = self.owed_before(table, &by);
-                let did_feed = self.windowed_mut(table)?.ledger.of_mut(node).stop(source.as_deref(), owed_before);
+                let did_feed =
+                    self.windowed_mut(table)?.ledger.of_mut(node).stop(source.as_deref(), owed_before, rules);
                 self.review_after_move(table, node);
                 self.doubt_files_of_ended_sources(table, node);
                 return if did_feed || source.is_none() { changed(did_feed) } else { Err(not_feeding(node)) };

@@ -264,7 +264,7 @@ impl BoxLedger {
     }
 
     /// False if there is no such source.
-    pub fn stop(&mut self, name: Option<&str>, owed_before: Option<Window>) -> bool {
+    pub fn stop(&mut self, name: Option<&str>, owed_before: Option<Window>, rules: Rules) -> bool {
         let chosen = self.chosen(name);
         let stopped = owed_before.map_or(Standing::Stopped, |owed_before| Standing::Retired { owed_before });
         for &index in &chosen {
@@ -274,6 +274,9 @@ impl BoxLedger {
         }
         if name.is_none() {
             self.deny();
+            // A pusher whose files are all awaited does not count yet, and would once one is withdrawn.
+            let idle = self.sources.iter_mut().filter(|it| rules >= Rules::Fourth && it.standing == Standing::Feeding);
+            idle.for_each(|source| source.standing = Standing::Stopped);
         }
         !chosen.is_empty()
     }

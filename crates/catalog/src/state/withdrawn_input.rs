@@ -82,9 +82,11 @@ impl State {
         }
     }
 
-    /// Whether a job that was pinned since this position read the window, and lacked nothing. A query may read an open one.
-    pub(super) fn has_final_job(&self, table: &str, window: Window, since: Position) -> bool {
-        let holdings = Holdings::from([(window, vec![Holding { pins: since..self.position, segment: None }])]);
+    /// Whether a job that was pinned since this position read one of the windows, and lacked nothing. A query may read an open one.
+    pub(super) fn has_final_job(&self, table: &str, windows: &[Window], since: Position) -> bool {
+        let holdings = Holdings::from_iter(
+            windows.iter().map(|&it| (it, vec![Holding { pins: since..self.position, segment: None }])),
+        );
         self.jobs
             .since(since)
             .any(|job| !job.is_provisional() && !is_query_id(&job.id) && holds(&job, table, &holdings))

@@ -192,3 +192,13 @@ fn no_receipt_of_the_heir_waits_for_a_file_that_was_withdrawn_from_the_departed_
         );
     }
 }
+
+#[test]
+fn a_pusher_that_had_only_inherited_a_refused_file_stays_stopped_when_that_is_withdrawn() {
+    let part = intake(Intake::Deliver(Delivery { is_complete: false, ..spooled(Source::SPOOL, 1, &[WINDOW]) }));
+    let stop_heir = intake(Intake::StopFeeding { node: HEIR, source: None, by: Stamp::default() });
+    let other = receipt_of(Source::new(NodeId(2), Source::INGEST), WINDOW, &[]);
+    let mut state = after([other, part, departure(), stop(), resent(pushed_whole(1)), stop_heir]);
+    let withdraw = Intake::Withdraw { node: HEIR, window: WINDOW, file: "1.csv".into(), by: Stamp::default() };
+    assert_eq!(lacks_after(&mut state, intake(withdraw)), "");
+}

@@ -115,6 +115,35 @@ fn an_operator_does_not_vouch_unawares_for_a_file_that_another_box_has_too() {
 }
 
 #[test]
+fn a_copy_is_in_doubt_though_only_the_first_of_its_windows_was_final_or_stood_in_for() {
+    let lost =
+        Intake::DeclareLost { node: BOX, source: None, window: Some(WINDOW), before: NEXT, by: Stamp::default() };
+    let copy = vec![resent(spooled(Source::SPOOL, 1, &[WINDOW, NEXT])), heirs_receipt(Source::SPOOL, &[1])];
+    let (was_final, lost) = (vec![receipt(WINDOW, &[1]), Command::Submit(submission("j"))], vec![intake(lost)]);
+    for steps in [[&was_final, &copy], [&lost, &copy], [&copy, &lost]] {
+        assert_waits_with_both(&after(
+            [spool(1, &[WINDOW, NEXT])].into_iter().chain(steps.into_iter().flatten().cloned()),
+        ));
+    }
+}
+
+#[test]
+fn a_pusher_may_catch_up_newest_first_with_the_same_bytes_as_another() {
+    let pushed = |window: Window| {
+        delivery(
+            Source::INGEST,
+            vec![(window, File { objects: vec![object(window.start_unix_s as u64)], ..file(0, 1) })],
+        )
+    };
+    let named = |node, window| receipt_of(Source::new(node, Source::INGEST), window, &[1]);
+    let mut state = after([WINDOW, NEXT].map(|it| [intake(Intake::Deliver(pushed(it))), named(BOX, it)]).concat());
+    let job = Command::Submit(Submission { windows: [NEXT].into(), ..submission("j") });
+    apply(&mut state, [resent(pushed(NEXT)), named(HEIR, NEXT), job, resent(pushed(WINDOW))]);
+    assert_eq!(lacks_after(&mut state, named(HEIR, WINDOW)), "");
+    assert!(lacks_after(&mut state, departure()).contains("may be a copy") && rows(&state) == [10, 10]);
+}
+
+#[test]
 fn a_table_without_receipts_asks_only_when_a_box_has_left() {
     let again = resent(delivery(Source::INGEST, vec![(WINDOW, file(0, 1))]));
     let mut state = after([add(file(0, 1)), Command::Submit(submission("j")), again, Command::Submit(submission("k"))]);
