@@ -32,7 +32,7 @@ pub enum Protection {
     Copies,
 }
 
-/// With the boxes that the asker's s needs, which are more than the keeper's while s is being lowered.
+/// With the boxes that the asker's s needs, which may be more or fewer than the keeper's while s is being lowered.
 type Restore = (Object, Protection, usize, BTreeSet<NodeId>);
 
 pub fn serve(vault: &Vault) {
@@ -41,7 +41,6 @@ pub fn serve(vault: &Vault) {
         let vault = inner.upgrade().map(Vault);
         async move {
             let (vault, whole) = (vault?, object.whole());
-            let boxes_needed = vault.boxes_needed(protection).max(boxes_needed);
             let restored = vault.restore_whole(&whole, protection, boxes_needed, |node| lost.contains(&node)).await;
             Some(restored.map(|whole| object.within(&whole)))
         }
@@ -141,25 +140,21 @@ impl Vault {
         })
     }
 
-    /// `restore`, done by one of the object's keepers, so that its bytes stay on their segment.
+    /// `restore` for the loss of `s` boxes, done by one of the object's keepers, so that its bytes stay on their segment.
     pub async fn restore_by_keeper(
         &self,
         object: &Object,
         protection: Protection,
+        s: u8,
         lost: &BTreeSet<NodeId>,
     ) -> Result<Object, VaultError> {
-        let (link, placement) = (&self.0.link, &object.placement);
+        let (link, placement, boxes_needed) = (&self.0.link, &object.placement, self.boxes_needed_for(s, protection));
         let keepers = placement.keepers.iter().map(|keeper| keeper.node);
         let rank = |node: &NodeId| {
             (self.0.link.has_been_late(*node, Lateness::Costly), !placement.cell.members.contains(node), self.random())
         };
         if let Some(node) = keepers.filter(|node| link.is_up(*node) && !lost.contains(node)).min_by_key(rank) {
-            let call = link.call(
-                node,
-                RESTORE,
-                Class::Repair,
-                wire::encode(&(object, protection, self.boxes_needed(protection), lost)),
-            );
+            let call = link.call(node, RESTORE, Class::Repair, wire::encode(&(object, protection, boxes_needed, lost)));
             let airtime = link.airtime(link.grid().segment_of(node), object.whole().bytes);
             match timeout(RESTORE_WAIT_MAX + RESTORE_AIRTIMES_MAX * airtime, call)
                 .await
@@ -171,7 +166,8 @@ impl Vault {
                 None => self.0.link.note_late(node, Lateness::Costly),
             }
         }
-        self.restore(object, protection, |node| lost.contains(&node)).await
+        let whole = self.restore_whole(&object.whole(), protection, boxes_needed, |node| lost.contains(&node)).await?;
+        Ok(object.within(&whole))
     }
 
     /// Reads one of this box's packs and checks every byte. A damaged pack stops counting in `has` and `audit`.

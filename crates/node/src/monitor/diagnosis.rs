@@ -18,6 +18,9 @@ pub struct Diagnosis {
     pub log_obstacle: Option<String>,
     /// It is a voter, but may not vote until it has caught up with the log.
     pub is_catching_up: bool,
+    /// The s that it started with needs more boxes than the grid has now, so it can store nothing.
+    #[serde(default)]
+    pub lacks_boxes_for_its_s: bool,
     /// The boxes that it does not hear from.
     pub down: Vec<String>,
     /// Some boxes of its segment hear unicast but not multicast.
@@ -50,6 +53,7 @@ impl Node {
             unix_ms: (self.clock)(),
             leader: log.leader.map(|leader| grid.name(leader)),
             is_catching_up: log.role == Role::Recovering,
+            lacks_boxes_for_its_s: usize::from(self.policy.faults_max) >= grid.members.len(),
             log_obstacle: self.log_obstacle(),
             down: grid.nodes().filter(|&node| !self.link.is_up(node)).map(|node| grid.name(node)).collect(),
             multicast_is_failing: self.link.multicast_is_failing(),

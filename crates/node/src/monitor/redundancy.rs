@@ -33,20 +33,34 @@ impl Redundancy {
         grid.nodes().map(|node| node.0).eq(self.box_numbers.iter().copied())
     }
 
-    pub(crate) fn count_exposed(&mut self, owner: &Owner, margin: i32, is_lost: bool, grid: &Grid) {
-        self.exposed += 1;
+    /// For one listing of an exposed object. Several windows or outputs may share the object.
+    pub(crate) fn note_exposed(&mut self, owner: &Owner, margin: i32, is_lost: bool, grid: &Grid) -> Harm {
         self.margin = self.margin.min(margin);
-        let (count, names) = match margin {
-            0.. => return,
-            _ if is_lost => (&mut self.lost, &mut self.lost_names),
-            _ => (&mut self.unreadable, &mut self.unreadable_names),
+        let (harm, names) = match margin {
+            0.. => return Harm::Short,
+            _ if is_lost => (Harm::Lost, &mut self.lost_names),
+            _ => (Harm::Unreadable, &mut self.unreadable_names),
         };
-        *count += 1;
         if names.len() < NAMES_MAX {
             names.push(name(owner, grid));
             names.dedup();
         }
+        harm
     }
+
+    /// Once for each exposed object.
+    pub(crate) fn count(&mut self, harm: Harm) {
+        self.exposed += 1;
+        self.unreadable += u64::from(harm == Harm::Unreadable);
+        self.lost += u64::from(harm == Harm::Lost);
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Harm {
+    Short,
+    Unreadable,
+    Lost,
 }
 
 fn name(owner: &Owner, grid: &Grid) -> String {

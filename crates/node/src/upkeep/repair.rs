@@ -52,7 +52,8 @@ async fn restore(node: &Node, lead: &Leadership, Task { owner, object, lost, .. 
     if !lead.state(|state| state.unlisted(&[object.id]).is_empty()) {
         return Ok(());
     }
-    let restored = node.vault.restore_by_keeper(object, super::protection_of(owner), lost).await?;
+    let restored =
+        node.vault.restore_by_keeper(object, super::protection_of(owner), node.least_faults_max(), lost).await?;
     relist(lead, owner, object, &restored).await?;
     if matches!(owner, Owner::Lookup { .. }) {
         relist(lead, owner, &restored, &node.vault.restore_far_shards(restored.clone()).await?).await?;

@@ -171,11 +171,14 @@ impl Watcher<'_> {
         // One window's excerpt may have all its copies while the object's other chunks are lost.
         let whole = |(owner, object): (Owner, Object)| (owner, object.whole().into_owned());
         let mut listed = state.objects_since(survey.since()).map(whole).peekable();
+        let mut harms = BTreeMap::new();
         while listed.peek().is_some() {
             let (page_began, page) = (Instant::now(), Vec::from_iter(listed.by_ref().take(OBJECTS_PER_PAGE)));
             for shortfall in survey.check(page, length).await {
                 if shortfall.is_exposed {
-                    redundancy.count_exposed(&shortfall.owner, shortfall.margin, shortfall.is_lost, &grid);
+                    let harm = redundancy.note_exposed(&shortfall.owner, shortfall.margin, shortfall.is_lost, &grid);
+                    let worst = harms.entry(shortfall.object.id).or_insert(harm);
+                    *worst = harm.max(*worst);
                 }
                 self.queue(shortfall);
             }
@@ -183,6 +186,7 @@ impl Watcher<'_> {
                 self.rest(page_began.elapsed()).await;
             }
         }
+        harms.into_values().for_each(|harm| redundancy.count(harm));
         let is_complete;
         (*confirmed, is_complete) = survey.end();
         let silent: Vec<_> = grid.nodes().filter(|node| !confirmed.generations.contains_key(node)).collect();

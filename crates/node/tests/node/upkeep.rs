@@ -460,3 +460,44 @@ async fn a_voter_that_cannot_write_is_not_ready() {
     sleep(Duration::from_secs(1)).await;
     cluster.nodes[voter].ready().await.unwrap_err();
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_two_files_share_counts_once() {
+    let cluster = Cluster::of(1, 3, 1).await;
+    let object = cluster.add_file().await;
+    let shared = File {
+        node: NodeId(1),
+        segment: SegmentId(0),
+        name: "b".into(),
+        content: object.digest,
+        rows: 1,
+        objects: vec![object.clone()],
+    };
+    let command = Command::AddFile { table: "t".into(), window: WINDOW, file: shared, unix_ms: 0 };
+    cluster.nodes[0].catalog.propose(command, Instant::now() + MINUTE).await.unwrap();
+    for disk in &cluster.disks {
+        let packs = disk.files().into_iter().filter(|file| file.name.starts_with("packs/"));
+        packs.for_each(|pack| assert!(disk.corrupt(&pack.name, None)));
+    }
+    join_all(cluster.nodes.iter().map(|node| node.vault.scrub(object.id))).await;
+    let found = cluster.redundancy().await;
+    assert_eq!((found.objects, found.exposed, found.lost, found.lost_names.len()), (1, 1, 1, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_goes_by_a_lowered_s_that_no_box_has_restarted_with() {
+    let cluster = Cluster::of(1, 7, 3).await;
+    let mut object = cluster.put(Purpose::Output).await;
+    // As after revocations: one copy is left, and only three boxes can store, where the running s needs four.
+    object.placement.keepers.truncate(1);
+    let keeper = usize::from(object.placement.keepers[0].node.0);
+    for disk in (0..7).filter(|&node| node != keeper).take(4).map(|node| &cluster.disks[node]) {
+        disk.mount().remove(&format!("packs/{:016x}", object.id.0)).await.unwrap();
+        // Only the log may use that.
+        disk.set_capacity(Some(8 << 20));
+    }
+    cluster.nodes.iter().for_each(|node| node.note_configured_s(1));
+    cluster.list("a", &object).await.unwrap();
+    sleep(5 * MINUTE).await;
+    assert_eq!(cluster.redundancy().await.exposed, 0);
+}

@@ -142,7 +142,7 @@ impl Survey {
             ("credentials", self.on_other_roster.iter().filter_map(|(fault, names)| about(names, fault)).collect()),
             ("versions", self.versions()),
             ("spools", self.spools()),
-            ("copies", self.copies.clone()),
+            ("copies", self.copies()),
             ("readings", self.readings.clone()),
             ("schedules", self.schedules.clone()),
         ]
@@ -184,6 +184,11 @@ impl Survey {
             self.those(|it| it.leader.is_none() && it.log_obstacle == *reason, reason.as_deref().unwrap_or(NO_LEADER))
         };
         reasons.into_iter().filter_map(explain).chain(catching_up).collect()
+    }
+
+    fn copies(&self) -> Vec<String> {
+        let text = "its s needs more boxes than are left, so it stores nothing. Restart such boxes, one at a time";
+        self.those(|it| it.lacks_boxes_for_its_s, text).into_iter().chain(self.copies.clone()).collect()
     }
 
     fn multicast(&self) -> Vec<String> {
@@ -284,7 +289,8 @@ mod tests {
     fn each_ailment_is_named_once_under_its_own_check() {
         assert!(healthy().findings().iter().all(|(_, findings)| findings.is_empty()));
         type Ailment = (&'static str, &'static str, fn(&mut Answer));
-        let ailments: [Ailment; 13] = [
+        let ailments: [Ailment; 14] = [
+            ("copies", "b: its s needs more", |it| it.diagnosis.lacks_boxes_for_its_s = true),
             ("spools", "b: folder \"t\": no", |it| it.diagnosis.spool_errors = [("t".into(), "no".into())].into()),
             ("reachability", "b: cannot hear most", |it| it.diagnosis.down = vec!["a".into(), "c".into()]),
             ("reachability", "c: running, but not heard", |it| it.diagnosis.down = vec!["c".into(), "dead".into()]),
