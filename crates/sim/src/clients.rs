@@ -81,10 +81,14 @@ fn submission(world: &World<'_>, Request { id, sql, window }: &Request) -> api::
     }
 }
 
+pub async fn submit(world: &World<'_>, node: &Node, request: &Request) -> xorcast_node::Result<api::Job> {
+    node.submit(WHO, submission(world, request)).await
+}
+
 /// For a job of which nothing is promised.
 pub async fn submit_and_wait(world: &World<'_>, request: &Request) {
     let run = async |it: &Node| {
-        it.submit(WHO, submission(world, request)).await?;
+        submit(world, it, request).await?;
         it.job(&request.id, JOB_DEADLINE).await
     };
     world.ask(world.any_box(), patience(2), run).await;

@@ -7,6 +7,7 @@ mod amnesia;
 mod clients;
 mod engine;
 pub mod fuzz;
+mod heavy_loss;
 mod history;
 mod nemesis;
 mod scenario;
@@ -54,6 +55,19 @@ pub fn run(scenario: &Scenario) -> Outcome {
 /// All the spools of a scenario in service begin to feed a table at once.
 pub fn start_all_spools(scenario: &Scenario, is_table_late: bool) -> Outcome {
     let (outcome, panic) = simulate(scenario, async |world| service::first_start(world, is_table_late).await);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// Jobs are timed while many frames are lost, and leaders are struck.
+pub fn run_under_heavy_loss(seed: u64) -> Outcome {
+    let (outcome, panic) = simulate(&heavy_loss::scenario(seed), heavy_loss::strike_at_random);
+    Outcome { violation: panic.or(outcome.violation), ..outcome }
+}
+
+/// The same grid, where every leader is cut off after `term`.
+pub fn run_with_short_terms(seed: u64, term: Duration, is_lossy: bool) -> Outcome {
+    let story = async |world: &World<'_>| heavy_loss::strike_each_leader(world, term, is_lossy).await;
+    let (outcome, panic) = simulate(&heavy_loss::scenario(seed), story);
     Outcome { violation: panic.or(outcome.violation), ..outcome }
 }
 

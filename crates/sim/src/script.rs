@@ -176,7 +176,7 @@ async fn race(world: &World<'_>, window: Window, index: usize) {
     tokio::join!(biased; join_all(verbs.iter().copied().map(client)), cancel);
 }
 
-fn healthy_with_role(world: &World<'_>, role: Role) -> Option<NodeId> {
+pub fn healthy_with_role(world: &World<'_>, role: Role) -> Option<NodeId> {
     let healthy = world.healthy();
     world.with_role(role).into_iter().find(|node| healthy.contains(node))
 }
