@@ -31,6 +31,18 @@ The others are Start with the changes that they name, and with whatever else had
 outages of each kind. Its lossy links lose a third of the datagrams, but neither delay nor reorder them, since this kernel has no `netem`. It passed before
 [corrections were made prompt](bugs/corrections-wait-on-idle-grid.md), so only that change's own test shows the wait.
 
+## The last runs
+
+On the same kind of machine, beside other work. Load is the average over a minute, as its mean and its most during the run. Each row is one run, and none was void.
+
+| Check | Program | Load | Result |
+|---|---|---|---|
+| `outages standing` | ab06273, which has the mended withdrawal | 139, 288 | All kept, in 767 results with 18 withdrawals. Every window ended whole |
+| [12 faults on the busiest segment](#the-busiest-segment), 3 windows | ab06273 | 174, 242 | Right answers after 5.9 to 11.1 s. The largest box had 482 MiB of 512 |
+| A job over an old window with those faults, twice | ab06273 | 78, 111 | Right answers after 39 and 41 s. The largest box had 329 MiB |
+| A job that is first seen at the close with those faults, three times | a26dc19 | 60, 84 | Right answers after 16 to 26 s. The largest box had 460 MiB |
+| `outages lossy`, to look for the cause | a26dc19, with no change for it | 65, 124 | All kept, in 305 jobs. The slowest first attempt took 4.5 s. That clears nothing, so [the cause was sought in the simulator](bugs/heavy-loss-and-struck-leaders.md#what-was-left) |
+
 ## The void run
 
 One run of `standing` at 2978603 had no job with a stand-in. Its record was not kept, so the cause is inferred. A job needs a stand-in only if a share's owner
@@ -60,7 +72,18 @@ xorcast bench --segments 2 --nodes-per-segment 25 --data data --clock placed --p
 ```
 
 These are two average segments of the full grid, with their disks in memory and wider gaps between files. The full grid's busiest segment has more rows, and 493 MiB
-leaves little room. Neither that segment nor 500 boxes were tried.
+leaves little room. 500 boxes were not tried.
+
+## The busiest segment
+
+The full grid's busiest segment has 1.18 times the average input, by its files at a hundredth of the rows. With `--rows 3.03e8` the larger of two segments has 1.22 times, and takes all 12 faults.
+The two commands above ran on that, with disks in memory, and then this one:
+
+```
+xorcast bench --preset busiest --segments 2 --data data --repeats 3
+```
+
+The peak is the largest resident size of any box. The other 14 segments were not there, and no voter had a day's log, which takes 104 MB more and would have to come out of its caches.
 
 ## Planted bugs
 

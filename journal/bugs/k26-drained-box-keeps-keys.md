@@ -17,3 +17,7 @@
 **Tried.** Weighed, and not built. A new authority that the old one has not signed would stop the forecaster at every drain. curl, psql and Python read no list of
 revoked keys by default. A key for each box would stay good for its address, and would make the roster several times as long. The chain is a line
 with one name throughout, because such links do not count against the path length of 0 that 0.4.0 gave its authority.
+
+**What no fix can remove.** A client that has only the old `api.crt`, and reaches only whoever has the drained box's disk, sees just what it saw from that box before the drain. Word of the
+drain must come to it by another way, and the new `api.crt` is that word. A key that expires would only shorten the time, and would stop every client whenever the operator's folder is
+not at hand to renew it. So the manual has this among its limits.
