@@ -10,7 +10,7 @@
 **Fix.** A date beside an instant is first cast to its midnight, and a series that ends at an instant is of instants. Text in quotes that has a zone
 is an instant. Computed text with a zone fails the job, and `VALUES` that mix the two are refused.
 
-**Test.** `an_instant_stays_one_beside_a_date_and_in_quotes` in `crates/query/tests/zones.rs`, and `an_instant_is_not_taken_for_a_clock_reading`. They
-were not run without the fix, but the tester's scripts were.
+**Test.** `an_instant_stays_one_beside_a_date_and_in_quotes` in `crates/query/tests/zones.rs`, and `an_instant_is_not_taken_for_a_clock_reading`. Both
+failed without the fix.
 
 **Cost.** A date beside an instant of a named zone leaves it no one zone, as a `TIMESTAMP` does, so its hour is refused.

@@ -9,6 +9,7 @@ rows, if those were 2% of all. With 50% it was right.
 
 **Fix.** In `crates/query/src/cut/key.rs`, only a cast from another date or time is.
 
-**Test.** The tester's script holds at ab06273. The fix came with no test of its own.
+**Test.** The tester's script holds at ab06273. `a_key_that_can_fail_waits_for_the_filter` in `crates/query/tests/query/exactness.rs`
+came later. It fails if every key is taken to be safe.
 
 **Cost.** With such a key, the map applies the filter.

@@ -8,7 +8,7 @@
 
 **Fix.** The sides are sorted together.
 
-**Test.** `a_union_may_have_many_sides` and `a_union_may_have_many_joins` in `crates/query/tests/query/long_sql.rs`. The program without the fix
-failed such statements from 32 sides on.
+**Test.** `a_union_may_have_many_sides` and `a_union_may_have_many_joins` in `crates/query/tests/query/long_sql.rs`. The first failed so without the
+fix. The second guards the time to plan, and passes either way.
 
 **Cost.** Nothing measurable.

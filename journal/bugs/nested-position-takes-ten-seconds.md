@@ -11,4 +11,5 @@ processor time.
 
 **Test.** `position_may_nest_deeply` in `crates/query/tests/query/long_sql.rs`. The program without the fix did not end such a statement in 15 s.
 
-**Cost.** No test now reaches the limit on time, which takes 10 s to meet.
+**Cost.** None. The limit on time is now met by `test_sql_that_never_ends_planning_is_refused` in `tests/postgres/clients_check.py`, whose client
+waits as long as it takes.

@@ -596,6 +596,15 @@ class Parameters(unittest.TestCase):
                 sql = "SELECT $1 FROM pg_tables WHERE tablename = 'r'"
                 self.assertEqual(text_rows(connection, sql, value), [(value,)])
 
+    def test_sql_that_never_ends_planning_is_refused(self) -> None:
+        """The parser reads each level twice, at first in search of its IN."""
+        with connect() as connection:
+            with self.assertRaisesRegex(errors.ProgrammingError, "too long to plan"):
+                connection.execute(
+                    "SELECT " + "position(" * 40 + "1" + ", 1 IN (1))" * 40
+                )
+            self.assertEqual(connection.execute("SELECT 1").fetchall(), [(1,)])
+
     def test_deep_sql_that_names_the_catalog_is_refused(self) -> None:
         with connect() as connection:
             self.assertRaises(

@@ -346,3 +346,9 @@ fn rows_may_end_in_a_delimiter_if_their_values_show_where_they_belong() {
 fn known_issue_row_names_shift_the_columns_of_a_file_that_reads_better_with_them() {
     assert_eq!(read(TABLE, "meter_id,kw\nnorth,1001,\n").as_deref(), Ok("north,1001.000\n"));
 }
+
+#[test]
+fn a_delimiter_at_the_end_of_each_line_hides_no_decimal_comma() {
+    assert_refused(TABLE, "meter_id,kw,\nA,1,5,\nA,2,5,\n", "needs quotes");
+    assert_eq!(read(TABLE, "meter_id,kw,\nA,1,a note\nB,2,\n").as_deref(), Ok("A,1.000\nB,2.000\n"));
+}

@@ -140,3 +140,11 @@ fn a_count_that_the_writer_gave_a_unit_is_no_number() {
         assert_refused("(v BIGINT)", file, "is not a valid BIGINT");
     }
 }
+
+#[test]
+fn a_float_that_has_lost_digits_is_no_time() {
+    let unix = "(v TIMESTAMP) WITH (timestamp_format = '%s', null = '1e20')";
+    assert_refused(unix, of(Float32Array::from(vec![1_799_143_260.0])), "lost its last digits");
+    assert_eq!(read(unix, of(Float32Array::from(vec![1e20]))).as_deref(), Ok("\"\"\n"));
+    assert_eq!(read(unix, of(Float64Array::from(vec![1_799_143_260.0]))).as_deref(), Ok("2027-01-05T10:01:00Z\n"));
+}

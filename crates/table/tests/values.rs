@@ -378,3 +378,9 @@ fn a_sign_is_no_digit_of_a_group() {
         read("(kwh DECIMAL(12, 3))", format!("kwh\n\"{sign}0,456\"\n")).unwrap();
     }
 }
+
+#[test]
+fn a_number_that_marks_missing_readings_is_no_time_of_day() {
+    check("TIME", "time_format = '%H%M', null = ('0', '99:99')", &[("0000", "00:00:00"), ("0", ""), ("99:99", "")]);
+    check("TIME", "null = '0:00'", &[("00:00:00", "")]);
+}

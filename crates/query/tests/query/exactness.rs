@@ -265,3 +265,15 @@ fn buckets_of_dates_from_a_date_are_dates() {
     let sql = "SELECT time_bucket(INTERVAL '1 year', v, DATE '2000-04-01') AS year FROM t";
     assert_eq!(answer("DATE", &["2027-03-31", "2027-04-01"], sql).unwrap(), "year\n2026-04-01\n2027-04-01\n");
 }
+
+#[test]
+fn a_key_that_can_fail_waits_for_the_filter() {
+    let row = |n| if n % 50 == 49 { "9999999999,-1\n".to_owned() } else { format!("{},{n}\n", 20_000 + n % 5) };
+    let (mut tables, csv) = (Tables::default(), format!("day,kw\n{}", String::from_iter((0..20_000).map(row))));
+    tables.add("CREATE TABLE r (day BIGINT, kw INTEGER)", &csv, 2, &mut StdRng::seed_from_u64(0));
+    let sql = "SELECT day::DATE AS day, percentile_disc(0.5) WITHIN GROUP (ORDER BY kw) AS kw FROM r WHERE kw >= 0 GROUP BY 1";
+    for seed in 0..4 {
+        let rows = cluster::run(&tables, sql, seed).unwrap();
+        assert!(rows.starts_with("day,kw\n2024-10-04,9995\n2024-10-05,9996\n"), "{rows}");
+    }
+}

@@ -44,18 +44,18 @@ fn position_may_nest_deeply() {
 
 #[test]
 fn a_union_may_have_many_sides() {
-    let sql = (0..150).map(|n| format!("SELECT id + {n} AS n FROM samples WHERE id = 1")).join(" UNION ALL ");
+    let sql = (0..150).map(|n| format!("SELECT id + {n} AS n FROM samples WHERE id < 1")).join(" UNION ALL ");
     for seed in 0..4 {
-        assert_eq!(run(&sql, seed), format!("n\n{}\n", (1..=150).join("\n")));
+        assert_eq!(run(&sql, seed), format!("n\n{}\n", (0..150).join("\n")));
     }
 }
 
 #[test]
 fn a_union_may_have_many_joins() {
-    let side = |n| format!("SELECT max(b.id) AS n FROM samples a JOIN samples b ON a.id + {n} = b.id WHERE a.id = 1");
+    let side = |n| format!("SELECT b.id AS n FROM samples a JOIN samples b ON a.id + {n} = b.id WHERE a.id < 1");
     let sql = (0..48).map(side).join(" UNION ALL ");
-    for seed in 0..2 {
-        assert_eq!(run(&sql, seed), format!("n\n{}\n", (1..=48).join("\n")));
+    for seed in 0..4 {
+        assert_eq!(run(&sql, seed), format!("n\n{}\n", (0..48).join("\n")));
     }
 }
 

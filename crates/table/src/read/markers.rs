@@ -37,7 +37,11 @@ impl Markers {
         let (times, texts) = (Times::new(options), options.nulls.iter().map(String::as_bytes));
         let values = match data_type {
             DataType::Date32 => some(texts.map(|text| times.date(text).ok()), Values::Dates),
-            DataType::Time64(_) => some(texts.map(|text| times.time(text).ok()), Values::Times),
+            // A marker such as 0 is meant for the readings, and not for each midnight.
+            DataType::Time64(_) => {
+                let clocks = texts.filter(|text| !text.iter().all(u8::is_ascii_digit));
+                some(clocks.map(|text| times.time(text).ok()), Values::Times)
+            }
             DataType::Timestamp(..) => {
                 some(texts.map(|text| times.reading(text, &options.timestamp_format).ok()), Values::Timestamps)
             }

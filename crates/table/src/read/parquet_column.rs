@@ -41,6 +41,7 @@ impl Target<'_> {
             // Its shortest text would be another double.
             (DataType::Float32, DataType::Float64) => self.convert(&doubles(array)),
             (from, to) if from.is_floating() && (to.is_integer() || to.is_decimal()) => self.exact_numbers(array),
+            (DataType::Float32, to) if to.is_temporal() => refuse_lost_digits(array, self.through_text(array)?),
             (from, to) if from != to && from.is_numeric() && to.is_floating() => self.nearest_floats(array),
             (DataType::Decimal128(..), DataType::Decimal128(precision, _))
                 if array.as_primitive::<Decimal128Type>().validate_decimal_precision(*precision).is_err() =>
@@ -113,15 +114,7 @@ impl Target<'_> {
         }
         let numbers = if is_narrow { Numbers::OF_REALS } else { Numbers::PLAIN };
         let converted = self.column(&printed, self.options, numbers).convert()?;
-        let has_lost_digits =
-            |&row: &usize| converted.array.is_valid(row) && floats.value(row).abs() >= exact_max(array);
-        match (0..array.len()).find(has_lost_digits).filter(|_| places == 0) {
-            Some(row) => {
-                Err(shortest
-                    .refuse(row, "is stored as a float, which has lost its last digits; write it as an integer"))
-            }
-            None => Ok(converted),
-        }
+        if places == 0 { refuse_lost_digits(array, converted) } else { Ok(converted) }
     }
 
     /// A fraction becomes the nearest float, as in CSV. A whole number may be an ID or a count, and must stay itself.
@@ -209,6 +202,16 @@ impl Target<'_> {
 
     fn column<'a>(&'a self, printed: &'a Printed, options: &'a Options, numbers: Numbers) -> Column<'a> {
         Column { cells: printed.cells(), field: self.field, options, numbers, markers: self.markers }
+    }
+}
+
+fn refuse_lost_digits(floats: &ArrayRef, converted: Converted) -> Result<Converted, BadCell> {
+    const PROBLEM: &str = "is stored as a float, which has lost its last digits; write it as an integer";
+    let values = doubles(floats);
+    let is_too_large = |row| values.as_primitive::<Float64Type>().value(row).abs() >= exact_max(floats);
+    match (0..floats.len()).find(|&row| converted.array.is_valid(row) && is_too_large(row)) {
+        Some(row) => Err(Printed::new(floats)?.refuse(row, PROBLEM)),
+        None => Ok(converted),
     }
 }
 

@@ -110,7 +110,9 @@ impl Sieve {
         let line = Span { start: row[0].start, end }.of(text);
         let filled = row.iter().rposition(|cell| !rows::content(cell.of(text)).is_empty()).map_or(0, |last| last + 1);
         let named = header.keys.iter().rposition(|key| !key.is_empty()).map_or(0, |last| last + 1);
-        let has_row_width = |usual| row.len() == usual && row.len() >= named && filled <= width;
+        // A row that is longer than the header has no cell to spare for the header's last delimiter.
+        let filled_max = if row.len() > width { named } else { width };
+        let has_row_width = |usual| row.len() == usual && row.len() >= named && filled <= filled_max;
         let padding = Span { start: end, end };
         if filled == named && row.iter().zip(&header.keys).all(|(cell, key)| is_name(cell.of(text), key)) {
             self.footer_lines = 0;
